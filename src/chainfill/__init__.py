@@ -1,0 +1,1 @@
+"""A distributed EVM event indexer."""

@@ -1,0 +1,81 @@
+"""The validated config. `ChainDefinition` is stored; endpoints hold secrets and never are."""
+
+from dataclasses import dataclass, field
+
+from msgspec import Struct
+
+from chainfill.abi.model import Event
+
+MAX_SOURCES_PER_CHAIN = 64
+"""Each stored row names its sources in a 64-bit mask."""
+
+
+class FactoryRule(Struct, frozen=True):
+    parent_index: int
+    """Index of the factory in `ChainDefinition.sources`."""
+    event: Event
+    """Always one of the parent's `events`."""
+    path: tuple[int, ...]
+    """Parameter position, then tuple component positions."""
+
+
+class Source(Struct, frozen=True):
+    """One source on one chain."""
+
+    name: str
+    fingerprint: str
+    """16 hex digits over all that decides which logs match, and over no name."""
+    events: tuple[Event, ...]
+    addresses: tuple[bytes, ...]
+    matches_any_address: bool
+    start_block: int
+    """No log below it matches. For a source with only factories, the lowest of its parents."""
+    factories: tuple[FactoryRule, ...]
+    depth: int
+    """0 without factories, else 1 more than the deepest parent."""
+
+
+class ChainDefinition(Struct, frozen=True):
+    name: str
+    chain_id: int
+    version: str
+    """Digest of all other fields."""
+    sources: tuple[Source, ...]
+    """In config order."""
+    end_block: int | None = None
+    chunk_size: int = 50_000
+    finality_depth: int | None = None
+    """None selects the `finalized` tag, and a default depth where the tag fails."""
+    block_timestamps: bool = True
+
+    @property
+    def key(self) -> str:
+        """Name in the stores. It includes `chain_id`, so that two chains never share records."""
+        return f"{self.name}-{self.chain_id}"
+
+
+@dataclass(frozen=True)
+class Endpoint:
+    url: str = field(repr=False)
+    label: str
+    """Safe to log, and unique within the chain: no credentials, path or query."""
+    max_requests_per_second: float | None = None
+    account: str | None = None
+
+
+@dataclass(frozen=True)
+class ChainConfig:
+    definition: ChainDefinition
+    endpoints: tuple[Endpoint, ...]
+
+
+@dataclass(frozen=True)
+class ApiConfig:
+    public: bool = False
+    """Serve without API keys beyond loopback."""
+
+
+@dataclass(frozen=True)
+class Config:
+    chains: dict[str, ChainConfig]
+    api: ApiConfig = ApiConfig()

@@ -1,0 +1,53 @@
+"""What the supervisor tells each process about its node and the stores."""
+
+from dataclasses import dataclass, field
+from pathlib import Path
+
+
+@dataclass(frozen=True)
+class SqliteLocation:
+    path: Path
+
+
+@dataclass(frozen=True)
+class EtcdLocation:
+    urls: tuple[str, ...]
+
+
+@dataclass(frozen=True)
+class DirectoryLocation:
+    path: Path
+
+
+@dataclass(frozen=True)
+class S3Location:
+    endpoints: tuple[str, ...]
+    """Equivalent gateways, nearest first. Empty means the default AWS endpoint."""
+    bucket: str
+    region: str
+    access_key_id: str | None = None
+    secret_access_key: str | None = field(default=None, repr=False)
+
+
+MetadataLocation = SqliteLocation | EtcdLocation
+ObjectStoreLocation = DirectoryLocation | S3Location
+
+
+@dataclass(frozen=True)
+class ProcessSettings:
+    node: str
+    name: str
+    """Unique in the cluster and stable across restarts, such as `node0/worker3`."""
+    metadata: MetadataLocation
+    objects: ObjectStoreLocation
+    replication_factor: int
+    secret: str = field(repr=False)
+    cache_directory: Path
+    """Shared by the processes of one node. Its content can be lost at any time."""
+    scratch_directory: Path
+    """Private to the process and empty when it starts."""
+    cache_bytes: int = 4 << 30
+    bind_host: str = "127.0.0.1"
+    advertised_host: str = "127.0.0.1"
+    port: int = 0
+    """The listening port of a coordinator or an API server."""
