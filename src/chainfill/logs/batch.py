@@ -1,0 +1,198 @@
+"""`LogBatch`: logs as NumPy columns."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass, replace
+from typing import Any
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+from chainfill.errors import ChainfillError
+from chainfill.logs.serialization import ColumnType, deserialize_columns, serialize_columns
+
+MAX_TOPIC_COUNT = 4
+
+ROW_COLUMNS: dict[str, ColumnType] = {
+    "block_number": (np.int64, ()),
+    "block_timestamp": (np.int64, ()),
+    "transaction_index": (np.uint32, ()),
+    "log_index": (np.uint32, ()),
+    "block_hash": (np.uint8, (32,)),
+    "transaction_hash": (np.uint8, (32,)),
+    "address": (np.uint8, (20,)),
+    "topic_count": (np.uint8, ()),
+    "topics": (np.uint8, (MAX_TOPIC_COUNT, 32)),
+    "source_mask": (np.uint64, ()),
+}
+"""The columns that have one fixed-size value per log."""
+
+_FORMAT_TAG = b"CFL1"
+_CONTENT_COLUMNS = ("block_hash", "transaction_hash", "address", "topic_count", "topics")
+
+
+class ConflictingLogsError(ChainfillError):
+    """Two different logs have the same block number, transaction index and log index."""
+
+
+@dataclass(frozen=True, slots=True, eq=False)
+class LogBatch:
+    """C-contiguous columns with one row per log. Derived batches may share memory with their origin."""
+
+    block_number: NDArray[np.int64]
+    block_timestamp: NDArray[np.int64]
+    """0 where unknown."""
+    transaction_index: NDArray[np.uint32]
+    log_index: NDArray[np.uint32]
+    block_hash: NDArray[np.uint8]
+    transaction_hash: NDArray[np.uint8]
+    address: NDArray[np.uint8]
+    topic_count: NDArray[np.uint8]
+    topics: NDArray[np.uint8]
+    """Shape (rows, 4, 32). Unused topics are zero."""
+    data_offsets: NDArray[np.int64]
+    """Row i has `data[data_offsets[i]:data_offsets[i + 1]]`. The first offset is 0."""
+    data: NDArray[np.uint8]
+    source_mask: NDArray[np.uint64]
+    """One bit per source that the log matches; 0 until matched."""
+
+    def __len__(self) -> int:
+        return len(self.block_number)
+
+    def __eq__(self, other: object) -> bool:
+        return isinstance(other, LogBatch) and all(
+            map(np.array_equal, self._get_columns(), other._get_columns())
+        )
+
+    @property
+    def nbytes(self) -> int:
+        return sum(column.nbytes for column in self._get_columns())
+
+    @staticmethod
+    def empty() -> "LogBatch":
+        columns = {name: np.empty((0, *shape), dtype) for name, (dtype, shape) in ROW_COLUMNS.items()}
+        return _build_batch(columns, np.zeros(1, np.int64), np.empty(0, np.uint8))
+
+    @staticmethod
+    def concatenate(batches: Sequence["LogBatch"]) -> "LogBatch":
+        batches = [batch for batch in batches if len(batch)]
+        if len(batches) <= 1:
+            return batches[0] if batches else LogBatch.empty()
+        columns = {name: np.concatenate([getattr(batch, name) for batch in batches]) for name in ROW_COLUMNS}
+        data_lengths = np.concatenate([np.diff(batch.data_offsets) for batch in batches])
+        data = np.concatenate([batch.data[: batch.data_offsets[-1]] for batch in batches])
+        return _build_batch(columns, _compute_offsets(data_lengths), data)
+
+    def get_data(self, row: int) -> bytes:
+        return self.data[self.data_offsets[row] : self.data_offsets[row + 1]].tobytes()
+
+    def get_topics(self, row: int) -> list[bytes]:
+        return [topic.tobytes() for topic in self.topics[row, : self.topic_count[row]]]
+
+    def take(self, indexes: ArrayLike) -> "LogBatch":
+        """Copy the rows at `indexes`, or those where a boolean `indexes` is true."""
+        # Deferred: importing Numba would slow every process that only reads the config.
+        from chainfill.logs.gather import gather_ranges
+
+        rows = np.asarray(indexes)
+        rows = np.flatnonzero(rows) if rows.dtype == bool else rows.astype(np.int64, copy=False)
+        columns = {name: getattr(self, name).take(rows, axis=0) for name in ROW_COLUMNS}
+        starts = self.data_offsets[:-1].take(rows)
+        data_offsets = _compute_offsets(self.data_offsets[1:].take(rows) - starts)
+        data = np.empty(data_offsets[-1], np.uint8)
+        gather_ranges(self.data, starts, data_offsets, data)
+        return _build_batch(columns, data_offsets, data)
+
+    def slice(self, start: int, stop: int) -> "LogBatch":
+        """Return a view of the rows `[start:stop]`."""
+        start, stop, _ = slice(start, stop).indices(len(self))
+        stop = max(start, stop)
+        if stop - start == len(self):
+            return self
+        columns = {name: getattr(self, name)[start:stop] for name in ROW_COLUMNS}
+        offsets = self.data_offsets[start : stop + 1]
+        return _build_batch(columns, offsets - offsets[0], self.data[offsets[0] : offsets[-1]])
+
+    def slice_blocks(self, first_block: int, last_block: int) -> "LogBatch":
+        """Return a view of the rows from `first_block` through `last_block`. The batch must be sorted."""
+        start = self.block_number.searchsorted(first_block, "left")
+        stop = self.block_number.searchsorted(last_block, "right")
+        return self.slice(int(start), int(stop))
+
+    def select(self, source_mask: NDArray[np.uint64]) -> "LogBatch":
+        """Return the rows where `source_mask` is non-zero, with that mask."""
+        masked = replace(self, source_mask=source_mask)
+        is_selected = source_mask != 0
+        return masked if is_selected.all() else masked.take(is_selected)
+
+    def sort_unique(self) -> "LogBatch":
+        """Sort by (block, transaction index, log index) and merge the copies of each log.
+
+        A merged row has the union of the masks, and the timestamp of whichever copy knows it.
+        Raises `ConflictingLogsError` if rows with one key differ in a hash, address, topic or data.
+        """
+        blocks = self.block_number
+        positions = self.transaction_index.astype(np.uint64) << np.uint64(32) | self.log_index
+        same_block = blocks[1:] == blocks[:-1]
+        if ((blocks[1:] > blocks[:-1]) | (same_block & (positions[1:] > positions[:-1]))).all():
+            return self
+
+        order = np.lexsort((positions, blocks))
+        blocks, positions = blocks[order], positions[order]
+        is_first = np.append(True, (blocks[1:] != blocks[:-1]) | (positions[1:] != positions[:-1]))
+        unique = self.take(order[is_first])
+        if len(unique) < len(self):
+            copies = self.take(order[~is_first])
+            unique_rows = (np.cumsum(is_first) - 1)[~is_first]
+            np.maximum.at(unique.block_timestamp, unique_rows, copies.block_timestamp)
+            np.bitwise_or.at(unique.source_mask, unique_rows, copies.source_mask)
+            _check_copies(unique.take(unique_rows), copies)
+        return unique
+
+    def to_bytes(self) -> bytes:
+        return serialize_columns(_FORMAT_TAG, self._get_columns())
+
+    @staticmethod
+    def from_bytes(data: bytes | bytearray | memoryview) -> "LogBatch":
+        """Invert `to_bytes`. Raises `CorruptColumnsError`."""
+        column_types: list[ColumnType] = [*ROW_COLUMNS.values(), (np.int64, ()), (np.uint8, ())]
+        *columns, data_offsets, log_data = deserialize_columns(_FORMAT_TAG, column_types, data)
+        return _build_batch(dict(zip(ROW_COLUMNS, columns, strict=True)), data_offsets, log_data)
+
+    def _get_columns(self) -> list[NDArray[Any]]:
+        row_columns = [getattr(self, name) for name in ROW_COLUMNS]
+        return [*row_columns, self.data_offsets, self.data[: self.data_offsets[-1]]]
+
+
+def _build_batch(
+    row_columns: dict[str, NDArray[Any]], data_offsets: NDArray[np.int64], data: NDArray[np.uint8]
+) -> LogBatch:
+    return LogBatch(**row_columns, data_offsets=data_offsets, data=data)
+
+
+def _compute_offsets(lengths: NDArray[np.int64]) -> NDArray[np.int64]:
+    offsets = np.zeros(len(lengths) + 1, np.int64)
+    np.cumsum(lengths, out=offsets[1:])
+    return offsets
+
+
+def _check_copies(left: LogBatch, right: LogBatch) -> None:
+    """Raise unless each row of `left` has the content of the same row of `right`."""
+    for name in _CONTENT_COLUMNS:
+        _check_no_difference(left, name, getattr(left, name) != getattr(right, name))
+    _check_no_difference(left, "data", left.data_offsets[1:] != right.data_offsets[1:])
+    different_bytes = np.flatnonzero(left.data != right.data)
+    if len(different_bytes):
+        row = left.data_offsets.searchsorted(different_bytes[0], "right") - 1
+        raise _build_conflict_error(left, int(row), "data")
+
+
+def _check_no_difference(logs: LogBatch, column_name: str, is_different: NDArray[np.bool_]) -> None:
+    if is_different.any():
+        raise _build_conflict_error(logs, int(np.nonzero(is_different)[0][0]), column_name)
+
+
+def _build_conflict_error(logs: LogBatch, row: int, column_name: str) -> ConflictingLogsError:
+    return ConflictingLogsError(
+        f"two logs with block_number {logs.block_number[row]}, transaction_index "
+        f"{logs.transaction_index[row]} and log_index {logs.log_index[row]} differ in {column_name}"
+    )
