@@ -1,0 +1,363 @@
+"""A chain's metadata as the fold of its commit log. No I/O and no clock.
+
+Rules:
+
+- Records of one kind never overlap for one source fingerprint.
+- The watermark is the end of the gap-free prefix of every source's events and children.
+- `blocks` is a hash-linked run that contains `base_block`. Workers cover blocks at or below the
+  base, which are finalized. The head follower covers those above it.
+- A rollback cuts records and blocks back to the ancestor and raises the branch epoch.
+
+`apply` trusts its input: the leader validates each mutation before it commits it.
+"""
+
+from bisect import bisect_left, bisect_right
+from collections import Counter
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import dataclass
+from functools import cached_property
+from itertools import takewhile
+from operator import attrgetter
+
+import msgspec
+from msgspec import Struct
+
+from chainfill.config.model import ChainDefinition
+from chainfill.metadata.coverage import MAX_BLOCK, Coverage
+from chainfill.metadata.records import (
+    ActivateDefinition,
+    AddRecord,
+    AppendBlocks,
+    BlockId,
+    InlineBlob,
+    Mutation,
+    ProposeDefinition,
+    RaiseObjectGeneration,
+    Record,
+    RecordKind,
+    RemoveRecords,
+    ReportHead,
+    Rollback,
+    SetBase,
+    SetFinalized,
+    SetStallReason,
+)
+
+RETAINED_FINALIZED_HASHES = 256
+"""Hashes kept below the base, which give a reorg slightly below finality its exact ancestor."""
+RETAINED_ROLLBACKS = 4096
+
+LayerKey = tuple[RecordKind, tuple[str, ...]]
+"""Records with the same kind and sources are disjoint, so one list is sorted by both ends."""
+
+_get_first_block = attrgetter("first_block")
+_get_last_block = attrgetter("last_block")
+
+
+class RollbackEntry(Struct, frozen=True, array_like=True):
+    epoch: int
+    ancestor_block: int
+    reason: str
+    unix_time: float
+    depth: int
+
+
+def _slice_layer(layer: Sequence[Record], first_block: int, last_block: int) -> Sequence[Record]:
+    start = bisect_left(layer, first_block, key=_get_last_block)
+    return layer[start : bisect_right(layer, last_block, key=_get_first_block)]
+
+
+def _find_records(
+    layers: Mapping[LayerKey, Sequence[Record]], kind: RecordKind, first_block: int, last_block: int
+) -> list[Record]:
+    slices = [_slice_layer(layer, first_block, last_block) for key, layer in layers.items() if key[0] is kind]
+    slices = [records for records in slices if records]
+    if len(slices) == 1:
+        return list(slices[0])
+    return sorted((record for records in slices for record in records), key=_get_first_block)
+
+
+def _find_ancestor(rollbacks: Sequence[RollbackEntry], epoch: int) -> int | None:
+    later = takewhile(lambda entry: entry.epoch > epoch, reversed(rollbacks))
+    return min((entry.ancestor_block for entry in later), default=None)
+
+
+@dataclass(frozen=True)
+class Snapshot:
+    """An immutable view of the records under one definition."""
+
+    definition: ChainDefinition
+    watermark: int | None
+    watermark_hash: bytes | None
+    finalized_block: int | None
+    """The finalized part of the watermark."""
+    discovery_frontier: int | None
+    branch_epoch: int
+    rollbacks: tuple[RollbackEntry, ...]
+    layers: Mapping[LayerKey, tuple[Record, ...]]
+    """Only layers that cover a source of `definition`."""
+    row_counts: Mapping[LayerKey, Mapping[int, int]]
+
+    def get_records(
+        self, kind: RecordKind, first_block: int = 0, last_block: int = MAX_BLOCK
+    ) -> list[Record]:
+        """Return the records that intersect the range, ordered by first block."""
+        return _find_records(self.layers, kind, first_block, last_block)
+
+    def get_ancestor(self, epoch: int) -> int | None:
+        """Return the lowest ancestor of the rollbacks after `epoch`, or None if there were none."""
+        return _find_ancestor(self.rollbacks, epoch)
+
+    def count_events(self, fingerprints: Iterable[str], last_block: int = MAX_BLOCK) -> int:
+        """Count the saved events of these sources, in the records that end at or below `last_block`."""
+        selected = set(fingerprints)
+        total = 0
+        for key, layer in self.layers.items():
+            kind, sources = key
+            if kind is RecordKind.EVENTS:
+                mask = sum(1 << index for index, source in enumerate(sources) if source in selected)
+                total += sum(count for bits, count in self.row_counts[key].items() if bits & mask)
+                for record in _slice_layer(layer, last_block + 1, MAX_BLOCK):
+                    total -= sum(entry.count for entry in record.row_counts if entry.source_mask & mask)
+        return total
+
+    @cached_property
+    def event_count(self) -> int:
+        """Events at or below the watermark."""
+        if self.watermark is None:
+            return 0
+        return self.count_events((source.fingerprint for source in self.definition.sources), self.watermark)
+
+    @cached_property
+    def saved_event_count(self) -> int:
+        """All saved events, those above the watermark included."""
+        return self.count_events(source.fingerprint for source in self.definition.sources)
+
+
+class _Checkpoint(Struct):
+    """The stored fields of `ChainState`, under the same names."""
+
+    definition: ChainDefinition | None
+    pending_definition: ChainDefinition | None
+    blocks: list[BlockId]
+    base_block: int | None
+    finalized_block: int | None
+    branch_epoch: int
+    rollbacks: tuple[RollbackEntry, ...]
+    head_report: ReportHead | None
+    confirmation: ReportHead | None
+    stall_reason: str | None
+    object_generation: int
+
+
+class ChainState:
+    def __init__(self) -> None:
+        self.sequence = 0
+        self.definition: ChainDefinition | None = None
+        """The active definition, which answers queries."""
+        self.pending_definition: ChainDefinition | None = None
+        """Backfills beside the active definition and then replaces it."""
+        self.blocks: list[BlockId] = []
+        self.base_block: int | None = None
+        self.finalized_block: int | None = None
+        """The provider's finalized block, which may be far above the watermark."""
+        self.branch_epoch = 0
+        self.rollbacks: tuple[RollbackEntry, ...] = ()
+        self.head_report: ReportHead | None = None
+        self.confirmation: ReportHead | None = None
+        """The last report that confirmed blocks."""
+        self.stall_reason: str | None = None
+        self.object_generation = 0
+
+        self.records: dict[str, Record] = {}
+        self.coverage = Coverage()
+        self.inline_bytes = 0
+        self.layers: dict[LayerKey, list[Record]] = {}
+        self._row_counts: dict[LayerKey, Counter[int]] = {}
+        self._snapshots: dict[str, Snapshot] = {}
+
+    @property
+    def definitions(self) -> list[ChainDefinition]:
+        """The active definition, then the pending one."""
+        return [definition for definition in (self.definition, self.pending_definition) if definition]
+
+    @property
+    def tip(self) -> BlockId | None:
+        return self.blocks[-1] if self.blocks else None
+
+    def get_block_hash(self, number: int) -> bytes | None:
+        """Return the hash from the hash-linked run, or from a record that ends at this block."""
+        if self.blocks and self.blocks[0].number <= number <= self.blocks[-1].number:
+            return self.blocks[number - self.blocks[0].number].hash
+        records = (record for kind in RecordKind for record in self.get_records(kind, number, number))
+        return next((record.last_block_hash for record in records if record.last_block == number), None)
+
+    def get_records(
+        self, kind: RecordKind, first_block: int = 0, last_block: int = MAX_BLOCK
+    ) -> list[Record]:
+        return _find_records(self.layers, kind, first_block, last_block)
+
+    def get_ancestor(self, epoch: int) -> int | None:
+        """Return the lowest ancestor of the rollbacks after `epoch`, or None if there were none."""
+        return _find_ancestor(self.rollbacks, epoch)
+
+    def is_abandoned(self, epoch: int, block_number: int) -> bool:
+        """Tell whether a rollback after `epoch` cut `block_number` off."""
+        ancestor = self.get_ancestor(epoch)
+        return ancestor is not None and ancestor < block_number
+
+    def _get_prefix_end(self, definition: ChainDefinition, kinds: Iterable[RecordKind]) -> int | None:
+        if self.tip is None:
+            return None
+        limit = (
+            self.tip.number if definition.end_block is None else min(self.tip.number, definition.end_block)
+        )
+        ends = (self.coverage.get_prefix_end(kind, source) for kind in kinds for source in definition.sources)
+        end = min([limit, *ends])
+        return None if end < min(source.start_block for source in definition.sources) <= limit else end
+
+    def get_watermark(self, definition: ChainDefinition) -> int | None:
+        return self._get_prefix_end(definition, RecordKind)
+
+    def get_snapshot(self, definition: ChainDefinition) -> Snapshot:
+        """Return the view under `definition`. It is the same object until the records change."""
+        if definition.version not in self._snapshots:
+            fingerprints = {source.fingerprint for source in definition.sources}
+            keys = [key for key in self.layers if not fingerprints.isdisjoint(key[1])]
+            watermark = self.get_watermark(definition)
+            finalized = self.finalized_block
+            self._snapshots[definition.version] = Snapshot(
+                definition=definition,
+                watermark=watermark,
+                watermark_hash=None if watermark is None else self.get_block_hash(watermark),
+                finalized_block=None if watermark is None or finalized is None else min(watermark, finalized),
+                discovery_frontier=self._get_prefix_end(definition, [RecordKind.CHILDREN]),
+                branch_epoch=self.branch_epoch,
+                rollbacks=self.rollbacks,
+                layers={key: tuple(self.layers[key]) for key in keys},
+                row_counts={key: dict(self._row_counts[key]) for key in keys},
+            )
+        return self._snapshots[definition.version]
+
+    def apply(self, sequence: int, mutations: Iterable[Mutation]) -> None:
+        if sequence != self.sequence + 1:
+            raise ValueError(f"expected log entry {self.sequence + 1}, found {sequence}")
+        self.sequence = sequence
+        for mutation in mutations:
+            self._apply_mutation(mutation)
+            if not isinstance(mutation, ReportHead):
+                self._snapshots.clear()
+
+    def _apply_mutation(self, mutation: Mutation) -> None:
+        match mutation:
+            case AddRecord(record):
+                self._add_record(record)
+            case RemoveRecords(ids):
+                for record_id in ids:
+                    self._remove_record(self.records[record_id])
+            case AppendBlocks(hashes):
+                first_block = self.blocks[-1].number + 1
+                self.blocks += [BlockId(first_block + index, value) for index, value in enumerate(hashes)]
+            case SetBase(block):
+                self._set_base(block)
+            case SetFinalized(block_number):
+                self.finalized_block = block_number
+            case Rollback():
+                self._roll_back(mutation)
+            case ReportHead():
+                self.head_report = mutation
+                if mutation.confirmed_block is not None:
+                    self.confirmation = mutation
+            case ProposeDefinition(definition):
+                if self.definition is None or self.definition.version == definition.version:
+                    self.definition, self.pending_definition = definition, None
+                else:
+                    self.pending_definition = definition
+            case ActivateDefinition():
+                self.definition, self.pending_definition = self.pending_definition, None
+            case SetStallReason(reason):
+                self.stall_reason = reason
+            case RaiseObjectGeneration():
+                self.object_generation += 1
+
+    def _add_record(self, record: Record) -> None:
+        key = (record.kind, record.sources)
+        layer = self.layers.setdefault(key, [])
+        layer.insert(bisect_left(layer, record.first_block, key=_get_first_block), record)
+        self.records[record.id] = record
+        self.coverage.add(record)
+        self._update_totals(record, self._row_counts.setdefault(key, Counter()), 1)
+
+    def _remove_record(self, record: Record) -> None:
+        key = (record.kind, record.sources)
+        layer = self.layers[key]
+        del layer[bisect_left(layer, record.first_block, key=_get_first_block)]
+        del self.records[record.id]
+        self.coverage.remove(record)
+        self._update_totals(record, self._row_counts[key], -1)
+        if not layer:
+            del self.layers[key], self._row_counts[key]
+
+    def _update_totals(self, record: Record, row_counts: Counter[int], sign: int) -> None:
+        self.inline_bytes += sign * count_inline_bytes(record)
+        for entry in record.row_counts:
+            row_counts[entry.source_mask] += sign * entry.count
+
+    def _set_base(self, block: BlockId) -> None:
+        self.base_block = block.number
+        if self.blocks and self.blocks[0].number <= block.number <= self.blocks[-1].number:
+            del self.blocks[: max(0, block.number - RETAINED_FINALIZED_HASHES - self.blocks[0].number)]
+        else:
+            self.blocks = [block]
+
+    def _roll_back(self, rollback: Rollback) -> None:
+        ancestor = rollback.ancestor_block
+        depth = self.blocks[-1].number - ancestor
+        for kind in RecordKind:
+            for record in reversed(self.get_records(kind, ancestor + 1)):
+                self._remove_record(record)
+                if record.has_block_counts and record.first_block <= ancestor and rollback.ancestor_hash:
+                    clipped = msgspec.structs.replace(
+                        record,
+                        last_block=ancestor,
+                        last_block_hash=rollback.ancestor_hash,
+                        row_counts=tuple(
+                            entry for entry in record.row_counts if entry.last_block <= ancestor
+                        ),
+                    )
+                    self._add_record(clipped)
+        if rollback.ancestor_hash is not None:
+            self.blocks = [block for block in self.blocks if block.number < ancestor]
+            self.blocks.append(BlockId(ancestor, rollback.ancestor_hash))
+            assert self.base_block is not None and self.finalized_block is not None
+            self.base_block = min(self.base_block, ancestor)
+            self.finalized_block = min(self.finalized_block, ancestor)
+            self.confirmation = None
+        self.branch_epoch += 1
+        entry = RollbackEntry(self.branch_epoch, ancestor, rollback.reason, rollback.unix_time, depth)
+        entries = [*self.rollbacks, entry]
+        if len(entries) > RETAINED_ROLLBACKS:
+            # The merged entry keeps the lower ancestor, so a very old cursor is refused, never accepted.
+            lowest = min(entries[0].ancestor_block, entries[1].ancestor_block)
+            entries[:2] = [msgspec.structs.replace(entries[1], ancestor_block=lowest)]
+        self.rollbacks = tuple(entries)
+
+    def encode_checkpoint(self) -> bytes:
+        fields = _Checkpoint(**{name: getattr(self, name) for name in _Checkpoint.__struct_fields__})
+        return msgspec.msgpack.encode(
+            (fields, [record for layer in self.layers.values() for record in layer])
+        )
+
+    @classmethod
+    def decode_checkpoint(cls, sequence: int, payload: bytes) -> "ChainState":
+        fields, records = msgspec.msgpack.decode(payload, type=tuple[_Checkpoint, list[Record]])
+        state = cls()
+        state.sequence = sequence
+        vars(state).update(msgspec.structs.asdict(fields))
+        for record in records:
+            state._add_record(record)
+        return state
+
+
+def count_inline_bytes(record: Record) -> int:
+    return sum(len(blob.data) for blob in record.blobs if isinstance(blob, InlineBlob))

@@ -1,0 +1,117 @@
+"""Sets of blocks, and the watermark and frontiers that follow from them."""
+
+from bisect import bisect_left, bisect_right
+from collections import defaultdict
+from collections.abc import Iterator
+
+from chainfill.config.model import ChainDefinition, Source
+from chainfill.metadata.records import Record, RecordKind
+
+MAX_BLOCK = 2**63 - 2
+
+
+class BlockSet:
+    """Disjoint, non-adjacent inclusive ranges in ascending order."""
+
+    def __init__(self) -> None:
+        self._firsts: list[int] = []
+        self._lasts: list[int] = []
+
+    def __iter__(self) -> Iterator[tuple[int, int]]:
+        return zip(self._firsts, self._lasts, strict=True)
+
+    def _find_overlap(self, first_block: int, last_block: int) -> tuple[int, int]:
+        return bisect_left(self._lasts, first_block), bisect_right(self._firsts, last_block)
+
+    def add(self, first_block: int, last_block: int) -> None:
+        start, stop = self._find_overlap(first_block - 1, last_block + 1)
+        if start < stop:
+            first_block = min(first_block, self._firsts[start])
+            last_block = max(last_block, self._lasts[stop - 1])
+        self._firsts[start:stop] = [first_block]
+        self._lasts[start:stop] = [last_block]
+
+    def remove(self, first_block: int, last_block: int) -> None:
+        start, stop = self._find_overlap(first_block, last_block)
+        if start >= stop:
+            return
+        remainders = [(self._firsts[start], first_block - 1), (last_block + 1, self._lasts[stop - 1])]
+        remainders = [(first, last) for first, last in remainders if first <= last]
+        self._firsts[start:stop] = [first for first, _ in remainders]
+        self._lasts[start:stop] = [last for _, last in remainders]
+
+    def overlaps(self, first_block: int, last_block: int) -> bool:
+        start, stop = self._find_overlap(first_block, last_block)
+        return start < stop
+
+    def find_first_missing(self, first_block: int) -> int:
+        """Return the lowest block at or above `first_block` that is not in the set."""
+        index = bisect_right(self._firsts, first_block) - 1
+        return max(first_block, self._lasts[index] + 1) if index >= 0 else first_block
+
+    def find_first_present(self, first_block: int) -> int:
+        """Return the lowest block at or above `first_block` that is in the set, or `MAX_BLOCK` + 1."""
+        index = bisect_left(self._lasts, first_block)
+        return max(first_block, self._firsts[index]) if index < len(self._firsts) else MAX_BLOCK + 1
+
+
+class Coverage:
+    """The blocks that records cover, per record kind and source fingerprint."""
+
+    def __init__(self) -> None:
+        self._sets: defaultdict[tuple[RecordKind, str], BlockSet] = defaultdict(BlockSet)
+
+    def get_blocks(self, kind: RecordKind, fingerprint: str) -> BlockSet:
+        return self._sets[kind, fingerprint]
+
+    def _get_record_sets(self, record: Record) -> list[BlockSet]:
+        return [self._sets[record.kind, fingerprint] for fingerprint in record.sources if fingerprint]
+
+    def add(self, record: Record) -> None:
+        for blocks in self._get_record_sets(record):
+            blocks.add(record.first_block, record.last_block)
+
+    def remove(self, record: Record) -> None:
+        for blocks in self._get_record_sets(record):
+            blocks.remove(record.first_block, record.last_block)
+
+    def truncate(self, last_block: int) -> None:
+        for blocks in self._sets.values():
+            blocks.remove(last_block + 1, MAX_BLOCK)
+
+    def overlaps(self, record: Record) -> bool:
+        sets = self._get_record_sets(record)
+        return any(blocks.overlaps(record.first_block, record.last_block) for blocks in sets)
+
+    def contains(self, record: Record) -> bool:
+        sets = self._get_record_sets(record)
+        return all(blocks.find_first_missing(record.first_block) > record.last_block for blocks in sets)
+
+    def get_prefix_end(self, kind: RecordKind, source: Source) -> int:
+        """Return the last block of the gap-free prefix, which begins at the source's start block."""
+        if kind is RecordKind.CHILDREN and not source.factories:
+            return MAX_BLOCK
+        return self._sets[kind, source.fingerprint].find_first_missing(source.start_block) - 1
+
+    def get_frontier(self, definition: ChainDefinition, source_mask: int) -> int:
+        """Return the block through which the children of all sources in `source_mask` are known."""
+        sources = select_sources(definition, source_mask)
+        return min(
+            (self.get_prefix_end(RecordKind.CHILDREN, source) for source in sources), default=MAX_BLOCK
+        )
+
+
+def select_sources(definition: ChainDefinition, source_mask: int) -> list[Source]:
+    return [source for index, source in enumerate(definition.sources) if source_mask >> index & 1]
+
+
+def get_gate_mask(definition: ChainDefinition, kind: RecordKind, source_mask: int) -> int:
+    """Return the sources whose child sets filter the rows of a record of `kind` and `source_mask`."""
+    if kind is RecordKind.CHILDREN:
+        sources = select_sources(definition, source_mask)
+        source_mask = sum({1 << rule.parent_index for source in sources for rule in source.factories})
+    return source_mask & get_child_source_mask(definition)
+
+
+def get_child_source_mask(definition: ChainDefinition) -> int:
+    return sum(1 << index for index, source in enumerate(definition.sources) if source.factories)
