@@ -1,0 +1,154 @@
+"""The messages between a caller and the endpoint pool. Every provider request needs a permit."""
+
+from enum import IntEnum
+from typing import Protocol
+
+from msgspec import Struct
+
+HEAD_PRIORITY = -1
+
+
+class Outcome(IntEnum):
+    """The result of one HTTP request, or of one call in it."""
+
+    SUCCESS = 0
+    CANCELLED = 1
+    """The caller did not use the permit, or did not wait for the response."""
+    RATE_LIMITED = 2
+    QUOTA_EXCEEDED = 3
+    """Also a rejected API key: both last until someone acts."""
+    UNAVAILABLE = 4
+    """A connection error, a gateway error or a malformed response."""
+    TIMEOUT = 5
+    RANGE_TOO_WIDE = 6
+    TOO_MANY_RESULTS = 7
+    QUERY_TOO_SLOW = 8
+    TOO_MANY_ADDRESSES = 9
+    BATCH_TOO_LARGE = 10
+    ADDRESS_REQUIRED = 11
+    PRUNED = 12
+    UNKNOWN_BLOCK = 13
+    UNSUPPORTED_METHOD = 14
+    UNKNOWN_ERROR = 15
+    WRONG_CHAIN = 16
+
+
+class PermitRequest(Struct, omit_defaults=True):
+    chain: str
+    priority: int
+    """Lower first: `HEAD_PRIORITY`, or the first block that a backfill request needs."""
+    call_count: int = 1
+    endpoint_index: int | None = None
+    """Only this endpoint, whatever its health."""
+    avoided_endpoints: int = 0
+    """Bit mask of endpoints to use only when no other is healthy."""
+    last_block: int = 0
+    is_topic_scan: bool = False
+
+
+class EndpointLimits(Struct, frozen=True, omit_defaults=True):
+    """What has been learned about one endpoint."""
+
+    max_range: int | None = None
+    max_results: int = 10_000
+    max_addresses: int = 5_600
+    """The default fits a 256 KB request body."""
+    max_batch_size: int = 100
+    requires_address: bool = False
+    supports_receipts: bool = True
+    size_error_signatures: tuple[int, ...] = ()
+    """Unrecognized errors that are known to ask for a smaller query."""
+    accepted_address_count: int = 0
+    has_accepted_topic_scan: bool = False
+    hedge_delay: float = 3.0
+
+    required_answers: int = 8
+    """Agreeing answers that prove a range empty when no log witnesses it."""
+    has_omitted_logs: bool = False
+    max_log_count: int = 0
+    """The most logs seen in one response. No hidden cap lies far below it."""
+    max_anchored_log_count: int = 0
+    """The most logs in a response that provably lacked none at its start."""
+    truncation_count: int | None = None
+    """The log count of the last response that proved to be truncated."""
+    history_start: int = 0
+    """Logs below this block are pruned."""
+    lowest_log_block: int | None = None
+    lowest_head: int = 0
+    """The head of the slowest backend recently seen behind the URL."""
+    head_sample_count: int = 0
+
+
+class Permit(Struct, omit_defaults=True):
+    permit_id: int
+    endpoint_index: int
+    call_count: int
+    """The calls granted, which may be fewer than requested."""
+    limits: EndpointLimits
+    probe_from_block: int | None = None
+    """Set when the holder must first examine the endpoint: chain id, head, and history from this block."""
+    checks_head_only: bool = False
+
+
+class QueryShape(Struct, frozen=True, array_like=True):
+    first_block: int
+    last_block: int
+    address_count: int
+
+    @property
+    def block_count(self) -> int:
+        return self.last_block - self.first_block + 1
+
+
+class CallReport(Struct, omit_defaults=True):
+    """The outcome of a permit. With `permit_id` 0 it carries only findings about an earlier response."""
+
+    chain: str
+    endpoint_index: int
+    permit_id: int = 0
+    outcome: Outcome = Outcome.SUCCESS
+    call_count: int = 0
+    refused_count: int = 0
+    """Calls refused for their rate."""
+    latency: float = 0.0
+    error: str = ""
+    error_signature: int = 0
+    retry_after: float = 0.0
+    stated_limit: int | None = None
+    query: QueryShape | None = None
+    stalled_seconds: float = 0.0
+    """How long the caller has made no progress on `query`."""
+
+    log_count: int = 0
+    lowest_log_block: int | None = None
+    is_anchored: bool = False
+    is_empty: bool = False
+    omission_count: int = 0
+    """Earlier answers of the endpoint that proved to lack logs."""
+    truncation_count: int | None = None
+    head_block: int | None = None
+    finalized_block: int | None = None
+    history_start: int | None = None
+    """Concludes a probe."""
+
+
+class PermitSource(Protocol):
+    async def acquire(self, request: PermitRequest) -> Permit:
+        """Wait for a permit. Cancellable."""
+
+    def report(self, report: CallReport) -> None:
+        """Send a report. It may be lost."""
+
+
+class EndpointStatus(Struct):
+    label: str
+    is_healthy: bool
+    last_error: str | None
+    requests_per_second: float
+    """The current rate budget."""
+    call_count: int
+    refused_count: int
+    error_count: int
+    omission_count: int
+    head_block: int | None
+    limits: EndpointLimits
