@@ -24,3 +24,8 @@ class Event(Struct, frozen=True, omit_defaults=True):
     @property
     def topic_count(self) -> int:
         return sum(parameter.indexed for parameter in self.parameters) + (not self.anonymous)
+
+    @property
+    def layout(self) -> tuple[str, tuple[bool, ...], bool]:
+        """All that decides how a log encodes the event. It has no parameter name."""
+        return self.signature, tuple(parameter.indexed for parameter in self.parameters), self.anonymous

@@ -1,0 +1,59 @@
+"""Reads a config file."""
+
+import re
+import tomllib
+from pathlib import Path
+
+from chainfill.config.endpoints import build_endpoints
+from chainfill.config.errors import ConfigError
+from chainfill.config.graph import build_definition
+from chainfill.config.model import ApiConfig, ChainConfig, Config
+from chainfill.config.schema import ChainTable, RootTable, convert_table
+from chainfill.config.sources import declare_sources
+
+MAX_CONFIG_FILE_SIZE = 64 << 20
+
+_NAME = re.compile(r"[A-Za-z0-9_][A-Za-z0-9_-]{0,63}")
+
+
+def load_config(path: Path) -> Config:
+    """Read and validate the TOML file at `path`. Raises `ConfigError`, which names the file and key."""
+    try:
+        with path.open(encoding="utf-8-sig") as file:
+            text = file.read(MAX_CONFIG_FILE_SIZE + 1)
+        if len(text) > MAX_CONFIG_FILE_SIZE:
+            raise ConfigError(f"the file is larger than {MAX_CONFIG_FILE_SIZE >> 20} MiB")
+        return parse_config(text, path.parent)
+    except OSError as error:
+        raise ConfigError(f"can't read the config file {path}: {error.strerror}") from None
+    except UnicodeDecodeError:
+        raise ConfigError(f"{path}: the file is not UTF-8 text; save it with the UTF-8 encoding") from None
+    except ConfigError as error:
+        raise ConfigError(f"{path}: {error}") from None
+
+
+def parse_config(text: str, base_directory: Path) -> Config:
+    """Validate TOML text. `base_directory` is where relative `abi` paths start."""
+    try:
+        root = convert_table(tomllib.loads(text), RootTable, "")
+    except (ValueError, RecursionError) as error:
+        raise ConfigError(f"invalid TOML: {error}") from None
+    for name in root.chains:
+        check_name(name, "chains")
+    for name in root.sources:
+        check_name(name, "sources")
+    tables = {name: convert_table(value, ChainTable, f"chains.{name}") for name, value in root.chains.items()}
+    sources = declare_sources(root.sources, list(tables), base_directory)
+    chains = {
+        name: ChainConfig(
+            build_definition(name, table, sources), build_endpoints(table.rpc_urls, f"chains.{name}.rpc_urls")
+        )
+        for name, table in tables.items()
+    }
+    return Config(chains, convert_table(root.api, ApiConfig, "api"))
+
+
+def check_name(name: str, key: str) -> None:
+    """Refuse a chain or source name that is not safe in URLs, object keys and file names."""
+    if not _NAME.fullmatch(name):
+        raise ConfigError(f"{key}: the name {name!r} must be 1 to 64 ASCII letters, digits, '_' or '-'")
