@@ -12,6 +12,14 @@ class SqliteLocation:
 @dataclass(frozen=True)
 class EtcdLocation:
     urls: tuple[str, ...]
+    """Client URLs of all members, nearest first."""
+    key_prefix: str = "chainfill/"
+    ca_file: Path | None = None
+    certificate_file: Path | None = None
+    key_file: Path | None = None
+    """None if `certificate_file` also holds the private key."""
+    username: str | None = None
+    password: str | None = field(default=None, repr=False)
 
 
 @dataclass(frozen=True)
@@ -51,3 +59,5 @@ class ProcessSettings:
     advertised_host: str = "127.0.0.1"
     port: int = 0
     """The listening port of a coordinator or an API server."""
+    api_process_count: int = 1
+    """The API processes of this node. They share `port` through SO_REUSEPORT."""

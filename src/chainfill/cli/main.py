@@ -1,0 +1,38 @@
+"""Registers the commands and turns expected failures into one message."""
+
+import sys
+from typing import Annotated
+
+import typer
+
+from chainfill.errors import ChainfillError
+
+# Typer's own tracebacks can print local variables, which hold RPC URLs with API keys.
+app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
+
+
+def print_version(is_requested: bool) -> None:
+    if is_requested:
+        from importlib.metadata import version
+
+        print(f"chainfill {version('chainfill')}")
+        raise typer.Exit
+
+
+@app.callback()
+def read_global_options(
+    version: Annotated[
+        bool, typer.Option("--version", callback=print_version, is_eager=True, help="Print the version.")
+    ] = False,
+) -> None:
+    """Index the events of EVM chains into a complete, ordered database that follows reorgs."""
+
+
+# Commands, in the order of `--help`.
+
+
+def main() -> None:
+    try:
+        app(prog_name="chainfill")
+    except ChainfillError as error:
+        sys.exit(f"Error: {error}")

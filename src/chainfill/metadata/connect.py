@@ -1,0 +1,37 @@
+"""Opens the metadata store that a location names."""
+
+from chainfill.errors import ChainfillError
+from chainfill.metadata.etcd_store import EtcdStore
+from chainfill.metadata.records import FORMAT_VERSION
+from chainfill.metadata.sqlite_store import SqliteStore
+from chainfill.metadata.store import MetadataStore
+from chainfill.settings import MetadataLocation, SqliteLocation
+
+FORMAT_VERSION_KEY = "format_version"
+
+
+class FormatVersionError(ChainfillError):
+    """The store was written in a format that this version of chainfill cannot read."""
+
+
+def create_metadata_store(location: MetadataLocation) -> MetadataStore:
+    """Return a client without contacting the store."""
+    return SqliteStore(location.path) if isinstance(location, SqliteLocation) else EtcdStore(location)
+
+
+async def open_metadata_store(location: MetadataLocation) -> MetadataStore:
+    """Connect and check the format version, which a new store is given here."""
+    store = create_metadata_store(location)
+    expected = str(FORMAT_VERSION).encode()
+    try:
+        while (found := await store.get(FORMAT_VERSION_KEY)) is None:
+            await store.transact({FORMAT_VERSION_KEY: None}, {FORMAT_VERSION_KEY: expected})
+        if found != expected:
+            raise FormatVersionError(
+                f"The metadata store has format version {found.decode(errors='replace')}, "
+                f"and this version of chainfill reads only format version {FORMAT_VERSION}"
+            )
+    except BaseException:
+        await store.close()
+        raise
+    return store

@@ -1,0 +1,174 @@
+"""The replicated metadata store: etcd, with failover between its members.
+
+A paused member accepts connections and never answers, so a timeout would cost seconds. Reads are hedged
+instead, and the member that answers first gets the later calls. A write is sent only once, because a
+delayed copy could undo a later write; while it is pending, hedged reads show whether to keep waiting.
+"""
+
+import asyncio
+import contextlib
+import time
+from base64 import b64decode
+from collections.abc import AsyncGenerator, Mapping, Sequence
+from typing import Any
+
+from chainfill.metadata.etcd_client import EtcdCallError, EtcdClient
+from chainfill.metadata.store import MetadataStore, MetadataUnavailableError, OutcomeUnknownError
+from chainfill.settings import EtcdLocation
+
+HEDGE_DELAY_SECONDS = 0.2
+READ_TIMEOUT_SECONDS = 3.0
+WRITE_TIMEOUT_SECONDS = 5.0
+ATTEMPTS_PER_MEMBER = 3
+"""A leader change fails the reads in flight on every member, so one attempt each is too few."""
+
+
+def _discard_task(task: asyncio.Future[Any]) -> None:
+    if task.done() and not task.cancelled():
+        task.exception()
+    task.cancel()
+
+
+class EtcdStore(MetadataStore):
+    def __init__(self, location: EtcdLocation) -> None:
+        super().__init__()
+        self._client = EtcdClient(location)
+        self._urls = location.urls
+        self._prefix = location.key_prefix.encode()
+        self._preferred_url = self._urls[0]
+        self._preference_changed = asyncio.Event()
+        self._is_preferred_healthy = False
+        self._raft_term = 0
+
+    async def get_range(self, start: str, end: str, limit: int = 0) -> list[tuple[str, bytes]]:
+        reply = await self._read({**self._encode_range(start, end), "limit": limit})
+        return [
+            (b64decode(item["key"])[len(self._prefix) :].decode(), b64decode(item.get("value", "")))
+            for item in reply.get("kvs", ())
+        ]
+
+    async def transact(
+        self,
+        conditions: Mapping[str, bytes | None],
+        puts: Mapping[str, bytes],
+        delete_ranges: Sequence[tuple[str, str]] = (),
+    ) -> bool:
+        comparisons = [
+            {"key": self._encode_key(key), "target": "VERSION", "version": 0}
+            if value is None
+            else {"key": self._encode_key(key), "target": "VALUE", "value": value}
+            for key, value in conditions.items()
+        ]
+        operations = [{"request_delete_range": self._encode_range(*keys)} for keys in delete_ranges] + [
+            {"request_put": {"key": self._encode_key(key), "value": value}} for key, value in puts.items()
+        ]
+        request = {"compare": comparisons, "success": operations}
+        attempts_left = len(self._urls)
+        while True:
+            if not self._is_preferred_healthy:
+                await self._probe()
+            try:
+                return bool((await self._write(request)).get("succeeded"))
+            except EtcdCallError as error:
+                self._is_preferred_healthy = False
+                if error.was_sent:
+                    raise OutcomeUnknownError(str(error)) from error
+                attempts_left -= 1
+                if attempts_left == 0:
+                    raise
+
+    async def close(self) -> None:
+        await super().close()
+        await self._client.close()
+
+    def _encode_key(self, key: str) -> bytes:
+        return self._prefix + key.encode()
+
+    def _encode_range(self, start: str, end: str) -> dict[str, bytes]:
+        return {"key": self._encode_key(start), "range_end": self._encode_key(end)}
+
+    async def _probe(self) -> None:
+        await self._read({"key": self._encode_key("probe")})
+
+    async def _read(self, request: Mapping[str, object]) -> Any:
+        """Send a linearizable range request to more and more members, and return the first reply."""
+        first_index = self._urls.index(self._preferred_url)
+        queue = list(self._urls[first_index:] + self._urls[:first_index]) * ATTEMPTS_PER_MEMBER
+        deadline = time.monotonic() + READ_TIMEOUT_SECONDS
+        pending: dict[asyncio.Task[Any], str] = {}
+        errors: dict[str, str] = {}
+        try:
+            while (queue or pending) and time.monotonic() < deadline:
+                url = next((url for url in queue if url not in pending.values()), None)
+                if url is not None:
+                    queue.remove(url)
+                    pending[asyncio.create_task(self._client.call(url, "kv/range", request))] = url
+                done, _ = await asyncio.wait(
+                    pending, timeout=HEDGE_DELAY_SECONDS, return_when=asyncio.FIRST_COMPLETED
+                )
+                for task in done:
+                    url = pending.pop(task)
+                    try:
+                        return self._accept_reply(url, task.result())
+                    except EtcdCallError as error:
+                        errors[url] = str(error)
+        finally:
+            for task in pending:
+                _discard_task(task)
+        self._is_preferred_healthy = False
+        errors |= {url: f"etcd at {url}: no reply in {READ_TIMEOUT_SECONDS:g} s" for url in pending.values()}
+        raise MetadataUnavailableError("; ".join(errors.values()))
+
+    def _accept_reply(self, url: str, reply: Any) -> Any:
+        self._raft_term = int(reply["header"]["raft_term"])
+        self._is_preferred_healthy = True
+        if url != self._preferred_url:
+            self._preferred_url = url
+            self._preference_changed.set()
+            self._preference_changed = asyncio.Event()
+        return reply
+
+    async def _write(self, request: Mapping[str, object]) -> Any:
+        url = self._preferred_url
+        call = asyncio.create_task(self._client.call(url, "kv/txn", request, WRITE_TIMEOUT_SECONDS))
+        failover = asyncio.create_task(self._wait_for_failover(url, self._raft_term))
+        try:
+            await asyncio.wait((call, failover), return_when=asyncio.FIRST_COMPLETED)
+            if call.done():
+                return call.result()
+            raise EtcdCallError(url, "no reply to a write before the member or its leader was replaced")
+        finally:
+            _discard_task(call)
+            _discard_task(failover)
+
+    async def _wait_for_failover(self, url: str, raft_term: int) -> None:
+        """Return once the member at `url` has stopped answering, or a new term may have dropped a write."""
+        while self._preferred_url == url and self._raft_term == raft_term:
+            await asyncio.sleep(HEDGE_DELAY_SECONDS)
+            with contextlib.suppress(MetadataUnavailableError):
+                await self._probe()
+        # A member that was only slow gets the time to finish.
+        await asyncio.sleep(HEDGE_DELAY_SECONDS / 2)
+
+    async def _follow_key(self, key: str) -> AsyncGenerator[bytes | None, None]:
+        reply = await self._read({"key": self._encode_key(key)})
+        url = self._preferred_url
+        # The stream of a paused member stays open and silent, so it ends when the reads move on.
+        failover = asyncio.create_task(self._preference_changed.wait())
+        request = {"key": self._encode_key(key), "start_revision": int(reply["header"]["revision"]) + 1}
+        messages = self._client.stream(url, "watch", {"create_request": request})
+        receive = asyncio.ensure_future(anext(messages, None))
+        try:
+            yield b64decode(reply["kvs"][0].get("value", "")) if "kvs" in reply else None
+            while True:
+                await asyncio.wait((receive, failover), return_when=asyncio.FIRST_COMPLETED)
+                if failover.done() or (message := receive.result()) is None or message.get("canceled"):
+                    return
+                receive = asyncio.ensure_future(anext(messages, None))
+                for event in message.get("events", ())[-1:]:
+                    yield None if event.get("type") == "DELETE" else b64decode(event["kv"].get("value", ""))
+        finally:
+            failover.cancel()
+            receive.cancel()
+            await asyncio.gather(receive, return_exceptions=True)
+            await messages.aclose()
