@@ -1,8 +1,12 @@
 """Fixtures shared by all test packages."""
 
+import shutil
+from contextlib import closing
 from pathlib import Path
 
 import pytest
+
+from tests.harness.testbed import Harness
 
 REAL_DATA_DIRECTORY = Path(__file__).resolve().parents[2] / "shared" / "data"
 
@@ -13,3 +17,33 @@ def real_data_directory():
     if not REAL_DATA_DIRECTORY.is_dir():
         pytest.skip(f"{REAL_DATA_DIRECTORY} does not exist")
     return REAL_DATA_DIRECTORY
+
+
+def provide_harness(request, tmp_path_factory):
+    """The directory is large, so it is kept only after a failure."""
+    previous_failure_count = request.session.testsfailed
+    with closing(Harness(tmp_path_factory.mktemp("testbed"))) as harness:
+        yield harness
+    if request.session.testsfailed == previous_failure_count:
+        shutil.rmtree(harness.directory)
+
+
+@pytest.fixture
+def testbed(request, tmp_path_factory):
+    yield from provide_harness(request, tmp_path_factory)
+
+
+@pytest.fixture(scope="module")
+def module_testbed(request, tmp_path_factory):
+    yield from provide_harness(request, tmp_path_factory)
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_runtest_makereport(item):
+    """Attach the logs of the test's processes to a failure."""
+    report = yield
+    if report.failed:
+        for harness in getattr(item, "funcargs", {}).values():
+            if isinstance(harness, Harness):
+                report.sections.extend(harness.read_logs().items())
+    return report

@@ -1,0 +1,244 @@
+"""Backfill a fresh simulated chain on this machine, verify the result and print the figures.
+
+The clock starts when the indexer's command is launched on an empty data directory. It stops when a
+lookup by transaction hash over the whole history, with `to_block=latest`, returns the right events.
+CPU time, memory and calls are read at that moment; the digest is verified afterwards.
+
+    python benchmarks/backfill.py --profile full --scale 0.01 --mode cluster --cores 0-7
+"""
+
+import argparse
+import dataclasses
+import json
+import secrets
+import signal
+import sys
+import tempfile
+import time
+from collections import Counter
+from pathlib import Path
+
+from chainfill.errors import ChainfillError
+from chainfill.testbed.indexer import Indexer
+from chainfill.testbed.resources import ResourceMonitor
+from chainfill.testbed.simulator import Simulator
+from chainfill.testbed.timeline import ChainTimeline, follow_backfill
+from chainfill.testbed.verification import split_blocks, verify_ranges
+
+MEBIBYTE = 1 << 20
+NODE_KILL_PROGRESS = 0.4
+REORG_PROGRESS = 0.7
+REORG_DEPTH = 64
+
+
+def parse_cores(text):
+    bounds = [part.split("-") for part in text.split(",")]
+    return [core for bound in bounds for core in range(int(bound[0]), int(bound[-1]) + 1)]
+
+
+def parse_options():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    add = parser.add_argument
+    add("--mode", choices=["run", "cluster"], default="cluster")
+    add("--profile", default="demo", help="simulator profiles, separated by commas")
+    add("--scale", type=float, default=1)
+    add("--seed", type=int, default=secrets.randbelow(2**31), help="default: a fresh one")
+    add("--workers", type=int, help="default: the indexer's")
+    add("--cores", type=parse_cores, default=[], help="pin the indexer, for example 0-7")
+    add("--simulator-cores", type=parse_cores, default=[], help="pin the simulator, for example 8-11")
+    add("--simulator-nodes", type=int, default=4, help="simulator processes")
+    add("--set", action="append", default=[], metavar="KEY=JSON", help="simulator setting")
+    add("--endpoint", action="append", default=[], metavar="PROFILES", help="simulator endpoint")
+    add("--faults", action="store_true", help="kill one node at 40%% of the events, and reorganize at 70%%")
+    add("--kill-node", default="node0", help="the node that --faults kills")
+    add("--no-warmup", action="store_true", help="skip the untimed backfill that compiles the kernels")
+    add("--verification-threads", type=int, default=6)
+    add("--timeout", type=float, default=3600, help="seconds")
+    add("--directory", type=Path, help="keep data and logs in this new directory")
+    add("--json", type=Path, help="also write the figures and the progress samples to this file")
+    return parser.parse_args()
+
+
+class FaultSchedule:
+    """Injects each fault once, when the share of committed events reaches its threshold."""
+
+    def __init__(self, indexer, simulator, timeline, node):
+        self._timeline = timeline
+        self._expected_event_count = simulator.chain.get("truth")["event_count"]
+        self.pending_faults = [
+            (NODE_KILL_PROGRESS, lambda: self._kill_node(indexer, node)),
+            (REORG_PROGRESS, lambda: simulator.chain.run_action("reorg", depth=REORG_DEPTH)),
+        ]
+
+    @staticmethod
+    def _kill_node(indexer, node):
+        if not indexer.signal_processes(node=node):
+            raise ChainfillError(f"--kill-node: no running process belongs to {node}")
+
+    def inject_due_faults(self):
+        progress = self._timeline.event_count / self._expected_event_count
+        while self.pending_faults and self.pending_faults[0][0] <= progress:
+            self.pending_faults.pop(0)[1]()
+
+
+def run_warmup(options, directory):
+    with (
+        Simulator(directory, "small", {"chain.block_time": 0.2}) as simulator,
+        Indexer(simulator.config_path, directory, options.mode, worker_count=1) as indexer,
+    ):
+        timeline = ChainTimeline(indexer.get_clients(), simulator.chain)
+        indexer.start(wait=False)
+        follow_backfill([timeline], time.time(), options.timeout, indexer.process.check_running)
+
+
+def measure_stored_bytes(indexer):
+    """The size of one replica of the objects. Garage's own metadata is not included."""
+    storage_nodes = indexer.list_processes("storage")
+    directories = [Path(node["data_directory"]) / "data" for node in storage_nodes]
+    return max(
+        sum(path.stat().st_size for path in directory.rglob("*") if path.is_file())
+        for directory in directories or [indexer.data_directory / "objects"]
+    )
+
+
+def compute_floor(chain, last_block):
+    """The fewest calls, and the seconds that they take on all endpoints together (None without a limit)."""
+    endpoint_count = len(chain.get_status()["rpc_urls"])
+    floors = [chain.get("floor", to_block=last_block, endpoint=index) for index in range(endpoint_count)]
+    is_limited = all(floor["seconds"] for floor in floors)
+    seconds = 1 / sum(1 / floor["seconds"] for floor in floors) if is_limited else None
+    return min(floor["calls"] for floor in floors), seconds
+
+
+def verify_chain(indexer, timeline, thread_count):
+    """Return the number of events through the block that was the watermark at the finish."""
+    chain = timeline.simulator
+    last_block = min(timeline.status["watermark"], indexer.wait_for_paused_head(chain)["watermark"])
+    block_ranges = split_blocks(0, last_block, 16 * thread_count)
+    return verify_ranges(timeline.clients, [chain], block_ranges, thread_count)
+
+
+def run_benchmark(options, directory):
+    arguments = [f"--set={setting}" for setting in options.set]
+    arguments += [f"--endpoint={endpoint}" for endpoint in options.endpoint]
+    with (
+        Simulator(
+            directory,
+            options.profile,
+            seed=options.seed,
+            scale=options.scale,
+            node_count=options.simulator_nodes,
+            cores=options.simulator_cores,
+            arguments=arguments,
+        ) as simulator,
+        Indexer(
+            simulator.config_path, directory, options.mode, options.workers, cores=options.cores
+        ) as indexer,
+    ):
+        timelines = [ChainTimeline(indexer.get_clients(chain.chain), chain) for chain in simulator.chains]
+        faults = (
+            FaultSchedule(indexer, simulator, timelines[0], options.kill_node) if options.faults else None
+        )
+        for chain in simulator.chains:
+            chain.post("counters/reset")
+
+        def check_indexer():
+            indexer.process.check_running()
+            if faults:
+                faults.inject_due_faults()
+
+        start_time = time.time()
+        indexer.start(wait=False)
+        with ResourceMonitor(indexer) as monitor:
+            wall_seconds = follow_backfill(timelines, start_time, options.timeout, check_indexer)
+        counters = [chain.get("counters") for chain in simulator.chains]
+
+        verification_start = time.time()
+        event_count = sum(
+            verify_chain(indexer, timeline, options.verification_threads) for timeline in timelines
+        )
+        verification_seconds = time.time() - verification_start
+        floors = [compute_floor(timeline.simulator, timeline.initial_head_block) for timeline in timelines]
+        floor_seconds = [seconds for _, seconds in floors if seconds]
+        return {
+            "options": {key: value for key, value in vars(options).items() if not isinstance(value, Path)},
+            "event_count": event_count,
+            "child_count": sum(timeline.status["child_count"] or 0 for timeline in timelines),
+            "wall_seconds": wall_seconds,
+            "first_commit_seconds": min(timeline.get_first_commit_seconds() for timeline in timelines),
+            "tail_seconds": max(timelines, key=lambda timeline: timeline.finish_seconds).get_tail_seconds(),
+            "verification_seconds": verification_seconds,
+            "roles": {role: dataclasses.asdict(usage) for role, usage in monitor.get_usage().items()},
+            "peak_total_bytes": monitor.peak_total_bytes,
+            "stored_bytes": measure_stored_bytes(indexer),
+            "calls": sum(counter["calls"] for counter in counters),
+            "refused_calls": sum(counter["refused_calls"] for counter in counters),
+            "calls_by_method": sum((Counter(counter["calls_by_method"]) for counter in counters), Counter()),
+            "logs_served": sum(counter["logs_served"] for counter in counters),
+            "simulator_cpu_seconds": sum(counter["cpu_seconds"] for counter in counters),
+            "floor_calls": sum(calls for calls, _ in floors),
+            "floor_seconds": max(floor_seconds, default=None),
+            "samples": {
+                timeline.simulator.chain: [dataclasses.astuple(sample) for sample in timeline.samples]
+                for timeline in timelines
+            },
+        }
+
+
+def print_report(result):
+    event_count, wall_seconds = result["event_count"], result["wall_seconds"]
+    cpu_seconds = sum(usage["cpu_seconds"] for usage in result["roles"].values())
+    print(f"\n{'role':<12}{'processes':>10}{'CPU s':>9}{'events/CPU s':>14}{'peak MiB, one process':>23}")
+    for role, usage in result["roles"].items():
+        rate = event_count / max(usage["cpu_seconds"], 0.01)
+        print(
+            f"{role:<12}{usage['process_count']:>10}{usage['cpu_seconds']:>9.1f}{rate:>14.0f}"
+            f"{usage['peak_process_bytes'] / MEBIBYTE:>23.0f}"
+        )
+    methods = ", ".join(f"{method} {count}" for method, count in result["calls_by_method"].most_common())
+    floor_seconds = result["floor_seconds"]
+    rows = {
+        "digest": f"exact: {event_count} events, {result['child_count']} children "
+        f"(verified in {result['verification_seconds']:.1f} s)",
+        "wall time": f"{wall_seconds:.2f} s",
+        "events per second": f"{event_count / wall_seconds:.0f}",
+        "events per CPU-second": f"{event_count / cpu_seconds:.0f} ({cpu_seconds:.1f} CPU s, all processes)",
+        "time over floor": f"{wall_seconds / floor_seconds:.3f} (floor {floor_seconds:.1f} s)"
+        if floor_seconds
+        else "no floor: the provider has no rate limit",
+        "calls over floor": f"{result['calls'] / result['floor_calls']:.3f} ({result['calls']} calls, "
+        f"{result['refused_calls']} refused, floor {result['floor_calls']})",
+        "calls by method": methods,
+        "logs served per event": f"{result['logs_served'] / event_count:.3f}",
+        "first commit": f"{result['first_commit_seconds']:.2f} s",
+        "last 1% of events": f"{result['tail_seconds']:.2f} s ({result['tail_seconds'] / wall_seconds:.1%})",
+        "peak memory": f"{result['peak_total_bytes'] / MEBIBYTE:.0f} MiB (sum of resident sets)",
+        "bytes per event": f"{result['stored_bytes'] / event_count:.1f} (one replica, indexes included)",
+        "simulator": f"{result['simulator_cpu_seconds']:.1f} CPU s, not counted above",
+    }
+    print("", *(f"{name + ':':<23}{value}" for name, value in rows.items()), sep="\n")
+
+
+def main():
+    options = parse_options()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    print(
+        f"mode {options.mode}, profile {options.profile}, scale {options.scale}, seed {options.seed}",
+        flush=True,
+    )
+    with tempfile.TemporaryDirectory(prefix="chainfill-benchmark-") as temporary_directory:
+        directory = options.directory or Path(temporary_directory) / "timed"
+        directory.mkdir(parents=True)
+        try:
+            if not options.no_warmup:
+                run_warmup(options, Path(temporary_directory) / "warmup")
+            result = run_benchmark(options, directory)
+        except ChainfillError as error:
+            sys.exit(f"error: {error}")
+    print_report(result)
+    if options.json:
+        options.json.write_text(json.dumps(result))
+
+
+if __name__ == "__main__":
+    main()
