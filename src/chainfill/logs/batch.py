@@ -27,6 +27,7 @@ ROW_COLUMNS: dict[str, ColumnType] = {
 """The columns that have one fixed-size value per log."""
 
 _FORMAT_TAG = b"CFL1"
+_COLUMN_TYPES: list[ColumnType] = [*ROW_COLUMNS.values(), (np.int64, ()), (np.uint8, ())]
 _CONTENT_COLUMNS = ("block_hash", "transaction_hash", "address", "topic_count", "topics")
 
 
@@ -149,13 +150,12 @@ class LogBatch:
         return unique
 
     def to_bytes(self) -> bytes:
-        return serialize_columns(_FORMAT_TAG, self._get_columns())
+        return serialize_columns(_FORMAT_TAG, _COLUMN_TYPES, self._get_columns())
 
     @staticmethod
     def from_bytes(data: bytes | bytearray | memoryview) -> "LogBatch":
         """Invert `to_bytes`. Raises `CorruptColumnsError`."""
-        column_types: list[ColumnType] = [*ROW_COLUMNS.values(), (np.int64, ()), (np.uint8, ())]
-        *columns, data_offsets, log_data = deserialize_columns(_FORMAT_TAG, column_types, data)
+        *columns, data_offsets, log_data = deserialize_columns(_FORMAT_TAG, _COLUMN_TYPES, data)
         return _build_batch(dict(zip(ROW_COLUMNS, columns, strict=True)), data_offsets, log_data)
 
     def _get_columns(self) -> list[NDArray[Any]]:

@@ -26,12 +26,15 @@ class CorruptColumnsError(ChainfillError):
     """Serialized columns are damaged, or have another content tag or version."""
 
 
-def serialize_columns(tag: bytes, columns: Sequence[NDArray[Any]]) -> bytes:
+def serialize_columns(
+    tag: bytes, column_types: Sequence[ColumnType], columns: Sequence[NDArray[Any]]
+) -> bytes:
     import pyarrow  # Deferred: processes that only read the config never need it.
 
     parts: list[Any] = [np.array([len(column) for column in columns], np.int64)]
-    for column in columns:
-        parts += [np.ascontiguousarray(column), bytes(-column.nbytes % 8)]
+    for column, (dtype, _) in zip(columns, column_types, strict=True):
+        values = np.ascontiguousarray(column, dtype)
+        parts += [values, bytes(-values.nbytes % 8)]
     payload = b"".join(parts)
     body = b"".join([_SIZE.pack(len(payload)), pyarrow.Codec("zstd", 1).compress(payload)])
     return _HEADER.pack(tag, xxhash.xxh3_64_intdigest(body)) + body
