@@ -73,6 +73,8 @@ class ChainConfig:
 class ApiConfig:
     public: bool = False
     """Serve without API keys beyond loopback."""
+    cors_origins: tuple[str, ...] | None = None
+    """Web origins that may call the API. None allows all, but only loopback ones to a keyless local API."""
 
 
 @dataclass(frozen=True)

@@ -1,0 +1,135 @@
+"""Renders logs of mixed events in the forms that the API returns."""
+
+import json
+from collections.abc import Sequence
+from dataclasses import replace
+from typing import Any
+
+import numpy as np
+import pyarrow as pa
+
+from chainfill.abi.columns import build_error_column, build_text_array, build_validity, wrap_fixed_binary
+from chainfill.abi.decoder import ERROR_MESSAGES, LOSSY, Integers, Tokens, decode_rows
+from chainfill.abi.errors import DecodeError
+from chainfill.abi.json_writer import JsonWriter, write_argument_objects
+from chainfill.abi.model import Event
+from chainfill.abi.program import Program, compile_events
+from chainfill.logs import MAX_TOPIC_COUNT, LogBatch
+
+_JSON_CHUNK_ROWS = 2048
+"""Keeps the tokens and text of one chunk in the CPU cache."""
+
+
+class EventRenderer:
+    """Decodes each log as an event of the first source that it matches. Thread-safe."""
+
+    arrow_schema = pa.schema(
+        [
+            ("block_number", pa.int64()),
+            ("block_hash", pa.binary(32)),
+            ("block_timestamp", pa.int64()),
+            ("transaction_index", pa.uint32()),
+            ("transaction_hash", pa.binary(32)),
+            ("log_index", pa.uint32()),
+            ("address", pa.binary(20)),
+            ("source", pa.string()),
+            ("event", pa.string()),
+            ("args", pa.large_string()),
+            ("decode_error", pa.string()),
+            ("topics", pa.list_(pa.binary(32))),
+            ("data", pa.large_binary()),
+            ("finalized", pa.bool_()),
+        ]
+    )
+
+    def __init__(self, sources: Sequence[tuple[str, Sequence[Event]]]) -> None:
+        """`sources` are (name, events), and bit i of a row's `source_mask` means `sources[i]`."""
+        groups = [*(events for _, events in sources), ()]
+        self._source_count = len(sources)
+        self._program = Program(groups)
+        self._identifying_program = Program(groups, paths=())
+        # One label per event, then one per group for the logs that are none of its events.
+        labels: list[tuple[str | None, str | None]] = [
+            *((name, event.name) for name, events in sources for event in events),
+            *((name, None) for name, _ in sources),
+            (None, None),
+        ]
+        self._source_names = pa.array([source for source, _ in labels], pa.string())
+        self._event_names = pa.array([event for _, event in labels], pa.string())
+        members = [f'"source":{json.dumps(source)},"event":{json.dumps(event)}' for source, event in labels]
+        self._writer = JsonWriter(self._program, members)
+
+    def render_json(
+        self, logs: LogBatch, finalized_block: int, separator: bytes, include_raw: bool = False
+    ) -> bytes:
+        """Return one JSON object per log, each followed by `separator`.
+
+        `include_raw` adds `topics` and `data` to all. Without it they are added where `args` loses bytes.
+        """
+        parts = []
+        for start in range(0, max(len(logs), 1), _JSON_CHUNK_ROWS):
+            chunk = logs.slice(start, start + _JSON_CHUNK_ROWS)
+            tokens, labels = self._decode_logs(self._program, chunk)
+            text = self._writer.write_events(chunk, tokens, labels, finalized_block, separator, include_raw)
+            parts.append(bytes(text))
+        return b"".join(parts)
+
+    def to_arrow(self, logs: LogBatch, finalized_block: int, include_args: bool = True) -> pa.RecordBatch:
+        """Return a batch of `arrow_schema`. Without `include_args`, `args` and `decode_error` are null."""
+        tokens, labels = self._decode_logs(self._program if include_args else self._identifying_program, logs)
+        if include_args:
+            offsets, text = write_argument_objects(self._program, tokens, logs.data)
+            arguments = build_text_array(offsets, text, build_validity(tokens.statuses <= LOSSY))
+            errors = build_error_column(tokens.statuses)
+        else:
+            arguments, errors = pa.nulls(len(logs), pa.large_string()), pa.nulls(len(logs), pa.string())
+        is_used = np.arange(MAX_TOPIC_COUNT, dtype=np.uint8) < logs.topic_count[:, None]
+        topic_offsets = np.zeros(len(logs) + 1, np.int32)
+        np.cumsum(logs.topic_count, out=topic_offsets[1:])
+        topics = logs.topics.reshape(-1, 32).take(np.flatnonzero(is_used), axis=0)
+        data_buffers = [None, pa.py_buffer(logs.data_offsets), pa.py_buffer(logs.data)]
+        columns = [
+            pa.array(logs.block_number),
+            wrap_fixed_binary(logs.block_hash),
+            pa.array(logs.block_timestamp, mask=logs.block_timestamp == 0),
+            pa.array(logs.transaction_index),
+            wrap_fixed_binary(logs.transaction_hash),
+            pa.array(logs.log_index),
+            wrap_fixed_binary(logs.address),
+            self._source_names.take(labels),
+            self._event_names.take(labels),
+            arguments,
+            errors,
+            pa.ListArray.from_arrays(topic_offsets, wrap_fixed_binary(topics)),
+            pa.Array.from_buffers(pa.large_binary(), len(logs), data_buffers),
+            pa.array(logs.block_number <= finalized_block),
+        ]
+        return pa.RecordBatch.from_arrays(columns, schema=self.arrow_schema)
+
+    def _decode_logs(self, program: Program, logs: LogBatch) -> tuple[Tokens, Integers]:
+        """Return the tokens and the label index of each row."""
+        bits_below_first_source = ~logs.source_mask & (logs.source_mask - np.uint64(1))
+        groups = np.minimum(np.bitwise_count(bits_below_first_source), self._source_count, dtype=np.int64)
+        tokens = decode_rows(program, logs, np.arange(len(logs)), groups)
+        return tokens, np.where(tokens.event_indexes >= 0, tokens.event_indexes, len(program.events) + groups)
+
+
+def decode_log(event: Event, topics: Sequence[bytes], data: bytes) -> dict[str, Any]:
+    """Return the `args` of one log as the API renders them. Raises `DecodeError`."""
+    if len(topics) > MAX_TOPIC_COUNT or any(len(topic) != 32 for topic in topics):
+        raise DecodeError(f"expected at most {MAX_TOPIC_COUNT} topics of 32 bytes")
+    padded_topics = bytearray(b"".join(topics).ljust(MAX_TOPIC_COUNT * 32, b"\0"))
+    logs = replace(
+        LogBatch.empty(),
+        block_number=np.zeros(1, np.int64),
+        topic_count=np.array([len(topics)], np.uint8),
+        topics=np.frombuffer(padded_topics, np.uint8).reshape(1, MAX_TOPIC_COUNT, 32),
+        data_offsets=np.array([0, len(data)], np.int64),
+        data=np.frombuffer(bytearray(data), np.uint8),
+    )
+    program = compile_events((event,), None)
+    tokens = decode_rows(program, logs, np.zeros(1, np.int64))
+    if tokens.statuses[0] > LOSSY:
+        raise DecodeError(f"{event.signature}: {ERROR_MESSAGES[int(tokens.statuses[0])]}")
+    arguments: dict[str, Any] = json.loads(write_argument_objects(program, tokens, logs.data)[1].tobytes())
+    return arguments
