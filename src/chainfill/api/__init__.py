@@ -1,0 +1,1 @@
+"""The HTTP API. `server.run_api` is the entry point."""

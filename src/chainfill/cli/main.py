@@ -5,6 +5,7 @@ from typing import Annotated
 
 import typer
 
+from chainfill.cli import status
 from chainfill.errors import ChainfillError
 
 # Typer's own tracebacks can print local variables, which hold RPC URLs with API keys.
@@ -29,6 +30,7 @@ def read_global_options(
 
 
 # Commands, in the order of `--help`.
+app.command("status")(status.show_status)
 
 
 def main() -> None:

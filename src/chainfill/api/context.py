@@ -1,0 +1,112 @@
+"""The state that the routes of one API process share."""
+
+import asyncio
+import contextlib
+import functools
+from collections.abc import AsyncIterator
+from pathlib import Path
+
+from aiohttp import web
+
+from chainfill.abi import EventRenderer
+from chainfill.api.access import AccessControl, Client
+from chainfill.api.fair_queue import FairQueue
+from chainfill.api.live_feed import LiveFeed
+from chainfill.api.progress_cache import ProgressCache
+from chainfill.api.request_metrics import RequestMetrics
+from chainfill.config.model import ChainDefinition, Config
+from chainfill.metadata.replica import ChainReplica
+from chainfill.metadata.store import MetadataStore
+from chainfill.query.child_index import ChildIndex
+from chainfill.query.children import ChildLister
+from chainfill.query.refusals import UnavailableError, UnknownChainError
+from chainfill.query.scan import Scanner
+from chainfill.query.snapshots import ChainReader
+from chainfill.segments import BlobStore
+from chainfill.settings import ProcessSettings
+
+LOOKUP_TIMEOUT_SECONDS = 30.0
+CHILD_COUNT_TIMEOUT_SECONDS = 2.0
+
+
+class Chain:
+    def __init__(
+        self, definition: ChainDefinition, store: MetadataStore, blobs: BlobStore, scanner: Scanner
+    ) -> None:
+        self.name = definition.name
+        self.reader = ChainReader(ChainReplica(store, definition.key), definition)
+        self.children = ChildIndex(blobs)
+        self.feed = LiveFeed(self.reader, scanner)
+        self._renderers: dict[str, EventRenderer] = {}
+        self._child_load: asyncio.Task[int | None] | None = None
+
+    def get_renderer(self, definition: ChainDefinition) -> EventRenderer:
+        if definition.version not in self._renderers:
+            sources = [(source.name, source.events) for source in definition.sources]
+            self._renderers[definition.version] = EventRenderer(sources)
+        return self._renderers[definition.version]
+
+    async def _load_child_count(self) -> int | None:
+        with contextlib.suppress(UnavailableError):
+            while (snapshot := self.reader.get_active_snapshot()) is not None:
+                async with self.reader.guard_reads():
+                    await self.children.synchronize(snapshot)
+                if snapshot.branch_epoch == self.reader.replica.state.branch_epoch:
+                    return self.children.count_children(snapshot.definition)
+            return 0
+        return None
+
+    async def count_children(self) -> int | None:
+        """Return None while the children are still loading, which then goes on in the background."""
+        if self._child_load is None or self._child_load.done():
+            self._child_load = asyncio.create_task(self._load_child_count())
+        task = self._child_load
+        await asyncio.wait([task], timeout=CHILD_COUNT_TIMEOUT_SECONDS)
+        return task.result() if task.done() else None
+
+
+class Context:
+    def __init__(
+        self, settings: ProcessSettings, config: Config, store: MetadataStore, blobs: BlobStore
+    ) -> None:
+        self.settings = settings
+        self.config = config
+        self.store = store
+        self.blobs = blobs
+        self.scanner = Scanner(blobs)
+        self.child_lister = ChildLister(self.scanner)
+        self.chains = {
+            name: Chain(chain.definition, store, blobs, self.scanner) for name, chain in config.chains.items()
+        }
+        self.progress = ProgressCache(store)
+        self.access = AccessControl(settings, config.api, self.shared_directory / "quotas")
+        self.metrics = RequestMetrics(settings.name, self.shared_directory)
+        self.lookup_queue = FairQueue(capacity=256, client_capacity=128, target_delay=0.5, max_delay=10)
+        """Pages, most of whose time is spent waiting for the object store."""
+        self.bulk_queue = FairQueue(capacity=8, client_capacity=4, target_delay=2, max_delay=30)
+        """Exports and other work that holds much memory."""
+
+    @functools.cached_property
+    def shared_directory(self) -> Path:
+        """For the API processes of one node."""
+        path = self.settings.cache_directory / "api"
+        path.mkdir(parents=True, exist_ok=True)
+        return path
+
+    def get_chain(self, request: web.Request) -> Chain:
+        name = request.match_info["chain"]
+        if name not in self.chains:
+            raise UnknownChainError(f"Unknown chain {name!r}. The chains are {', '.join(self.chains)}.")
+        return self.chains[name]
+
+    @contextlib.asynccontextmanager
+    async def admit_lookup(self, client: Client) -> AsyncIterator[None]:
+        try:
+            async with self.lookup_queue.acquire(client.name), asyncio.timeout(LOOKUP_TIMEOUT_SECONDS):
+                yield
+        except TimeoutError:
+            raise UnavailableError(f"The read took more than {LOOKUP_TIMEOUT_SECONDS:g} seconds.") from None
+
+
+CONTEXT = web.AppKey("context", Context)
+CLIENT = web.RequestKey("client", Client)

@@ -1,0 +1,123 @@
+"""Pages of events and of children."""
+
+import asyncio
+from collections.abc import Callable
+from typing import Any, TypeVar
+
+import msgspec
+from aiohttp import web
+
+from chainfill.api.context import CLIENT, CONTEXT
+from chainfill.api.export import export_events
+from chainfill.api.parameters import CHILD_PARAMETERS, EVENT_PARAMETERS, Query
+from chainfill.api.responses import create_json_response, join_json_array
+from chainfill.query.children import ChildPage
+from chainfill.query.cursors import encode_cursor, get_block_end
+from chainfill.query.refusals import InvalidRequestError
+from chainfill.query.scan import Position
+from chainfill.query.snapshots import PinnedRange, Selection
+
+MAX_INLINE_ROWS = 1000
+"""Larger pages are rendered in a thread, so that they do not delay other requests."""
+
+ResultT = TypeVar("ResultT")
+
+routes = web.RouteTableDef()
+
+
+async def render_rows(row_count: int, render: Callable[[], ResultT]) -> ResultT:
+    return render() if row_count <= MAX_INLINE_ROWS else await asyncio.to_thread(render)
+
+
+def _describe_page(
+    query: Query, selection: Selection[Any], pinned: PinnedRange, resume: Position | None
+) -> dict[str, object]:
+    next_cursor = poll_cursor = None
+    if resume is not None:
+        next_cursor = encode_cursor(pinned.create_cursor(query.digest, selection, resume))
+    elif not query.descending:
+        # The previous page may have come from a server that was further ahead.
+        end = max(get_block_end(pinned.last_block), pinned.scan_range.after or get_block_end(-1))
+        poll_cursor = encode_cursor(pinned.create_cursor(query.digest, selection, end, follows_chain=True))
+    snapshot = pinned.snapshot
+    return {
+        "next_cursor": next_cursor,
+        "poll_cursor": poll_cursor,
+        "to_block": pinned.last_block,
+        "watermark": snapshot.watermark,
+        "finalized_block": snapshot.finalized_block,
+        "config_version": snapshot.definition.version,
+    }
+
+
+@routes.get("/v1/chains/{chain}/events", allow_head=False)
+async def get_events(request: web.Request) -> web.StreamResponse:
+    context = request.app[CONTEXT]
+    chain = context.get_chain(request)
+    query = Query(request, EVENT_PARAMETERS)
+    selection, range_request, limit = query.select_events(), query.get_range_request(), query.get_limit()
+    output_format = query.get_choice("format")
+    if query.get_choice("decode") == "false" and output_format != "arrow":
+        raise InvalidRequestError("decode=false needs format=arrow.")
+    if output_format != "json":
+        return await export_events(request, chain, query, selection, range_request)
+
+    async def read_page(pinned: PinnedRange) -> web.Response:
+        definition = pinned.snapshot.definition
+        renderer = chain.get_renderer(definition)
+        async with context.admit_lookup(request[CLIENT]):
+            logs, resume = await context.scanner.read_page(
+                pinned.snapshot, selection.get_filter(definition), pinned.scan_range, limit
+            )
+            events = await render_rows(
+                len(logs), lambda: renderer.render_json(logs, pinned.finalized_block, b",")
+            )
+        fields = _describe_page(query, selection, pinned, resume)
+        return create_json_response({"events": join_json_array(events), **fields})
+
+    return await chain.reader.read(range_request, selection, read_page)
+
+
+def _describe_children(
+    page: ChildPage, creation_events: bytes, pinned: PinnedRange
+) -> list[dict[str, object]]:
+    sources = pinned.snapshot.definition.sources
+    events = msgspec.json.decode(join_json_array(creation_events), type=list[dict[str, msgspec.Raw]])
+    return [
+        {
+            **event,
+            "address": f"0x{address.tobytes().hex()}",
+            "source": sources[source_index].name,
+            "parent": event["address"],
+            "parent_source": event["source"],
+            "creation_block": event["block_number"],
+        }
+        for event, address, source_index in zip(events, page.address, page.source_index.tolist(), strict=True)
+    ]
+
+
+@routes.get("/v1/chains/{chain}/children")
+async def get_children(request: web.Request) -> web.Response:
+    context = request.app[CONTEXT]
+    chain = context.get_chain(request)
+    query = Query(request, CHILD_PARAMETERS)
+    selection, range_request, limit = query.select_children(), query.get_range_request(), query.get_limit()
+
+    async def read_page(pinned: PinnedRange) -> web.Response:
+        definition = pinned.snapshot.definition
+        renderer = chain.get_renderer(definition)
+        async with context.admit_lookup(request[CLIENT]):
+            page = await context.child_lister.read_page(
+                pinned.snapshot, selection.get_filter(definition), pinned.scan_range, limit
+            )
+            children = await render_rows(
+                len(page.logs),
+                lambda: _describe_children(
+                    page, renderer.render_json(page.logs, pinned.finalized_block, b","), pinned
+                ),
+            )
+        return create_json_response(
+            {"children": children, **_describe_page(query, selection, pinned, page.resume)}
+        )
+
+    return await chain.reader.read(range_request, selection, read_page)

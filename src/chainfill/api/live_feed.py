@@ -1,0 +1,84 @@
+"""Wakes a chain's stream subscribers, and reads each new block once for all of them."""
+
+import asyncio
+import time
+from collections import OrderedDict
+from dataclasses import dataclass, field
+
+from chainfill.logs import LogBatch
+from chainfill.metadata.chain_state import Snapshot
+from chainfill.query.filters import build_event_filter
+from chainfill.query.scan import Position, Scanner, ScanRange
+from chainfill.query.snapshots import ChainReader
+
+HEARTBEAT_SECONDS = 1.0
+CHECK_INTERVAL_SECONDS = 0.1
+STALE_GRACE_SECONDS = 0.4
+"""The confirmation of a new block or branch may follow it by a commit."""
+MAX_SHARED_BLOCKS = 128
+MAX_SHARED_ROWS = 10_000
+RETAINED_READS = 8
+
+
+@dataclass
+class SharedRead:
+    """The unfiltered events of the newest blocks."""
+
+    logs: LogBatch
+    resume: Position | None
+    rendered: dict[tuple[str, int], bytes] = field(default_factory=dict)
+    """JSON by filter and finalized block, so subscribers with equal filters share the work."""
+
+
+class LiveFeed:
+    def __init__(self, reader: ChainReader, scanner: Scanner) -> None:
+        self._reader = reader
+        self._scanner = scanner
+        self._reads: OrderedDict[tuple[str, int, ScanRange], asyncio.Task[SharedRead]] = OrderedDict()
+        self.update = asyncio.Event()
+        """Set and replaced when subscribers have something to send. Take it before reading the state."""
+        self.heartbeat_count = 0
+        self.is_stale = False
+
+    async def run(self) -> None:
+        reader = self._reader
+        previous_summary: object = None
+        heartbeat_time = confirmation_time = time.monotonic()
+        while True:
+            await reader.replica.wait_for_change(CHECK_INTERVAL_SECONDS)
+            now, state = time.monotonic(), reader.replica.state
+            watermarks = [state.get_watermark(definition) for definition in state.definitions]
+            if not watermarks or watermarks[0] is None or reader.replica.is_confirmed(watermarks[0]):
+                confirmation_time = now
+            self.is_stale = now - confirmation_time > STALE_GRACE_SECONDS
+            if now - heartbeat_time >= HEARTBEAT_SECONDS - CHECK_INTERVAL_SECONDS:
+                heartbeat_time = now
+                self.heartbeat_count += 1
+            summary = (
+                watermarks,
+                state.confirmation and state.confirmation.confirmed_block,
+                state.branch_epoch,
+                state.finalized_block,
+                self.is_stale,
+                self.heartbeat_count,
+            )
+            if summary != previous_summary:
+                previous_summary = summary
+                self.update.set()
+                self.update = asyncio.Event()
+
+    async def _read_range(self, snapshot: Snapshot, scan_range: ScanRange) -> SharedRead:
+        event_filter = build_event_filter(snapshot.definition)
+        async with self._reader.guard_reads():
+            return SharedRead(
+                *await self._scanner.read_page(snapshot, event_filter, scan_range, MAX_SHARED_ROWS)
+            )
+
+    async def read_shared(self, snapshot: Snapshot, scan_range: ScanRange) -> SharedRead:
+        key = (snapshot.definition.version, snapshot.branch_epoch, scan_range)
+        task = self._reads.get(key)
+        if task is None or (task.done() and task.exception()):
+            task = self._reads[key] = asyncio.create_task(self._read_range(snapshot, scan_range))
+            if len(self._reads) > RETAINED_READS:
+                self._reads.popitem(last=False)
+        return task.result() if task.done() else await asyncio.shield(task)

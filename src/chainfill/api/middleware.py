@@ -1,0 +1,74 @@
+"""What every request passes through: keys and quotas, error bodies, CORS and metrics."""
+
+import logging
+import time
+
+from aiohttp import hdrs, web
+from aiohttp.typedefs import Handler
+
+from chainfill.abi import ArgumentError
+from chainfill.api.context import CLIENT, CONTEXT
+from chainfill.api.responses import create_error_response, create_refusal_response
+from chainfill.query.filters import InvalidFilterError
+from chainfill.query.refusals import InvalidRequestError, RefusalError
+
+logger = logging.getLogger(__name__)
+
+OPEN_ROUTES = frozenset({"/", "/dashboard/{name}", "/openapi.json", "/healthz", "/readyz"})
+"""They reveal nothing about the data, so they need no key."""
+EXPOSED_HEADERS = "Retry-After, Chainfill-To-Block, Chainfill-Watermark, Chainfill-Config-Version"
+PREFLIGHT_HEADERS = {
+    "Access-Control-Allow-Methods": "GET, POST",
+    "Access-Control-Allow-Headers": "Authorization, Content-Type, Last-Event-ID, Cache-Control",
+    "Access-Control-Max-Age": "7200",
+}
+
+
+async def _run_handler(request: web.Request, handler: Handler, route: str) -> tuple[web.StreamResponse, str]:
+    """Return the response and its outcome label."""
+    access = request.app[CONTEXT].access
+    try:
+        if request.method == hdrs.METH_OPTIONS:
+            return web.Response(status=web.HTTPNoContent.status_code, headers=PREFLIGHT_HEADERS), "ok"
+        if route not in OPEN_ROUTES:
+            request[CLIENT] = client = access.authenticate(request)
+            access.charge(client)
+        return await handler(request), "ok"
+    except (InvalidFilterError, ArgumentError) as error:
+        return create_refusal_response(InvalidRequestError(str(error))), InvalidRequestError.code
+    except RefusalError as error:
+        return create_refusal_response(error), error.code
+    except web.HTTPClientError as error:
+        code = "not_found" if isinstance(error, web.HTTPNotFound) else InvalidRequestError.code
+        response = create_error_response(error.status, code, f"{request.method} {request.path}: {error.text}")
+        if hdrs.ALLOW in error.headers:
+            response.headers[hdrs.ALLOW] = error.headers[hdrs.ALLOW]
+        return response, code
+    except ConnectionError:
+        raise
+    except Exception:
+        logger.exception("%s %s failed", request.method, route)
+        return create_error_response(500, "internal", "The server failed. Its log has the cause."), "internal"
+
+
+@web.middleware
+async def handle_request(request: web.Request, handler: Handler) -> web.StreamResponse:
+    start_time = time.monotonic()
+    resource = request.match_info.route.resource
+    route = "unknown" if resource is None else resource.canonical
+    response, outcome = await _run_handler(request, handler, route)
+    seconds = None if response.prepared else time.monotonic() - start_time
+    request.app[CONTEXT].metrics.record_response(route, outcome, seconds)
+    return response
+
+
+async def add_common_headers(request: web.Request, response: web.StreamResponse) -> None:
+    headers = response.headers
+    # A cached answer could outlive its branch.
+    headers[hdrs.CACHE_CONTROL] = "no-store"
+    headers["X-Content-Type-Options"] = "nosniff"
+    origin = request.headers.get(hdrs.ORIGIN)
+    if origin is not None and request.app[CONTEXT].access.allows_origin(origin):
+        headers[hdrs.ACCESS_CONTROL_ALLOW_ORIGIN] = origin
+        headers[hdrs.ACCESS_CONTROL_EXPOSE_HEADERS] = EXPOSED_HEADERS
+        headers[hdrs.VARY] = hdrs.ORIGIN

@@ -1,0 +1,163 @@
+"""The JSON bodies of the API. The OpenAPI description is generated from them."""
+
+from typing import Any
+
+from msgspec import UNSET, Struct, UnsetType
+
+from chainfill.query.snapshots import IndexingState
+
+
+class RollbackSummary(Struct):
+    branch_epoch: int
+    ancestor_block: int
+    depth: int
+    reason: str
+    unix_time: float
+
+
+class ChainStatus(Struct):
+    chain: str
+    chain_id: int
+    state: IndexingState
+    stall_reason: str | None
+    head_block: int | None
+    discovery_frontier: int | None
+    watermark: int | None
+    watermark_hash: str | None
+    finalized_block: int | None
+    branch_epoch: int
+    event_count: int
+    child_count: int | None
+    replication_factor: int
+    start_block: int
+    end_block: int | None
+    saved_event_count: int
+    saved_fraction: float
+    events_per_second: float | None
+    estimated_seconds_left: float | None
+    config_version: str | None
+    pending_config_version: str | None
+    last_rollback: RollbackSummary | None
+
+
+class ChainList(Struct):
+    chains: list[ChainStatus]
+
+
+class Argument(Struct):
+    name: str
+    type: str
+    indexed: bool
+    components: list["Argument"] | UnsetType = UNSET
+
+
+class EventDeclaration(Struct):
+    name: str
+    signature: str
+    topic0: str | None
+    table: str
+    arguments: list[Argument]
+
+
+class Factory(Struct):
+    source: str
+    event: str
+    parameter: str
+
+
+class SourceStatus(Struct):
+    name: str
+    pending: bool
+    addresses: list[str] | str
+    factories: list[Factory]
+    events: list[EventDeclaration]
+    start_block: int
+    watermark: int | None
+    discovery_frontier: int | None
+    saved_event_count: int
+
+
+class SourceList(Struct):
+    sources: list[SourceStatus]
+    config_version: str
+
+
+class ChainActivity(Struct):
+    """Block ranges are inclusive."""
+
+    saved_ranges: list[tuple[int, int]]
+    in_flight_ranges: list[tuple[int, int]]
+    rollbacks: list[RollbackSummary]
+    endpoints: list[dict[str, Any]]
+
+
+class ReplicaHealth(Struct):
+    role: str
+    address: str
+    healthy: bool
+
+
+class ClusterStatus(Struct):
+    node: str
+    leader: str | None
+    term: int | None
+    worker_counts: dict[str, int]
+    replicas: list[ReplicaHealth]
+
+
+class LogFields(Struct, kw_only=True):
+    block_number: int
+    block_hash: str
+    block_timestamp: int | None
+    transaction_index: int
+    transaction_hash: str
+    log_index: int
+    address: str
+    source: str
+    event: str | None
+    args: dict[str, Any] | None
+    finalized: bool
+    decode_error: str | UnsetType = UNSET
+    topics: list[str] | UnsetType = UNSET
+    data: str | UnsetType = UNSET
+
+
+class EventObject(LogFields):
+    """Integers in `args` are decimal strings."""
+
+
+class ChildObject(LogFields, kw_only=True):
+    """`address` and `source` are the child's. The other log fields are those of its creation event."""
+
+    parent: str
+    parent_source: str
+    creation_block: int
+
+
+class PageFields(Struct):
+    next_cursor: str | None
+    poll_cursor: str | None
+    to_block: int
+    watermark: int
+    finalized_block: int | None
+    config_version: str
+
+
+class EventPage(PageFields):
+    events: list[EventObject]
+
+
+class ChildPage(PageFields):
+    children: list[ChildObject]
+
+
+class ErrorFields(Struct):
+    code: str
+    message: str
+    watermark: int | UnsetType | None = UNSET
+    finalized_block: int | UnsetType | None = UNSET
+    ancestor_block: int | UnsetType = UNSET
+
+
+class ErrorBody(Struct):
+    error: ErrorFields

@@ -1,0 +1,213 @@
+"""Query parameters: one table for validation and for the OpenAPI description."""
+
+import math
+from collections.abc import Collection
+from dataclasses import dataclass
+from datetime import UTC, datetime
+from typing import Any, get_args
+
+import xxhash
+from aiohttp import web
+
+from chainfill.config.model import ChainDefinition
+from chainfill.metadata.coverage import MAX_BLOCK
+from chainfill.query.children import ChildFilter, build_child_filter
+from chainfill.query.cursors import Cursor, decode_cursor
+from chainfill.query.filters import EventFilter, build_event_filter
+from chainfill.query.refusals import InvalidRequestError
+from chainfill.query.snapshots import DEFAULT_TIMEOUT_SECONDS, BlockTag, RangeRequest, Selection
+
+DEFAULT_LIMIT = 100
+MAX_LIMIT = 10_000
+MAX_TIMEOUT_SECONDS = 300
+MAX_UNIX_TIME = 2**40
+ARGUMENT_PREFIX = "args."
+BLOCK_TAGS: tuple[BlockTag, ...] = get_args(BlockTag)
+
+
+@dataclass(frozen=True)
+class Parameter:
+    description: str
+    schema: dict[str, Any]
+    is_filter: bool = False
+
+    @property
+    def is_repeatable(self) -> bool:
+        return bool(self.schema["type"] == "array")
+
+
+def _describe_filter(description: str) -> Parameter:
+    return Parameter(f"{description} Repeat for OR.", {"type": "array", "items": {"type": "string"}}, True)
+
+
+def _describe_choice(description: str, *choices: str) -> Parameter:
+    return Parameter(description, {"type": "string", "enum": list(choices), "default": choices[0]})
+
+
+PARAMETERS = {
+    "from_block": Parameter("First block, inclusive.", {"type": "integer", "minimum": 0}),
+    "to_block": Parameter(
+        "Last block, inclusive: a number, `latest`, `watermark` or `finalized`.",
+        {"type": "string", "default": "latest"},
+    ),
+    "from_time": Parameter("Earliest block time: Unix seconds or ISO 8601.", {"type": "string"}, True),
+    "to_time": Parameter("Latest block time: Unix seconds or ISO 8601.", {"type": "string"}, True),
+    "source": _describe_filter("Source name."),
+    "event": _describe_filter("Event name or signature."),
+    "address": _describe_filter("Contract address, in any letter case."),
+    "parent": _describe_filter("Address of the contract that created the child."),
+    "transaction_hash": _describe_filter("Transaction hash."),
+    "order": _describe_choice("Order by block, transaction index and log index.", "asc", "desc"),
+    "limit": Parameter(
+        "Maximum size of a JSON page.",
+        {"type": "integer", "minimum": 1, "maximum": MAX_LIMIT, "default": DEFAULT_LIMIT},
+    ),
+    "cursor": Parameter("`next_cursor` or `poll_cursor` of the previous page.", {"type": "string"}),
+    "timeout": Parameter(
+        "Seconds to wait for the range to become complete before refusing.",
+        {"type": "number", "minimum": 0, "maximum": MAX_TIMEOUT_SECONDS, "default": DEFAULT_TIMEOUT_SECONDS},
+    ),
+    "format": _describe_choice("`json` is one page. The others stream the range.", "json", "ndjson", "arrow"),
+    "decode": _describe_choice("With `format=arrow`, `false` leaves `args` null.", "true", "false"),
+}
+
+_COMMON = ("from_block", "to_block", "from_time", "to_time", "source", "address", "timeout")
+STREAM_PARAMETERS = (*_COMMON, "event", "transaction_hash")
+EVENT_PARAMETERS = (*STREAM_PARAMETERS, "order", "limit", "cursor", "format", "decode")
+CHILD_PARAMETERS = (*_COMMON, "parent", "order", "limit", "cursor")
+
+
+def check_no_parameters(request: web.Request) -> None:
+    for name in request.query:
+        raise InvalidRequestError(f"Unknown parameter {name!r}. This path takes none.")
+
+
+class Query:
+    """The validated parameters of one request."""
+
+    def __init__(self, request: web.Request, allowed_names: Collection[str]) -> None:
+        self._path = request.path
+        self._values: dict[str, list[str]] = {}
+        for name, value in request.query.items():
+            values = self._values.setdefault(name, [])
+            values.append(value)
+            if name.startswith(ARGUMENT_PREFIX):
+                continue
+            if name not in allowed_names:
+                known_names = ", ".join([*allowed_names, "args.NAME"])
+                raise InvalidRequestError(f"Unknown parameter {name!r}. The parameters are {known_names}.")
+            if len(values) > 1 and not PARAMETERS[name].is_repeatable:
+                raise InvalidRequestError(f"{name} is given more than once.")
+        self.descending = self.get_choice("order") == "desc"
+        filters = [
+            (name, sorted({value.lower() for value in values}))
+            if name in ("address", "parent", "transaction_hash")
+            else (name, sorted(set(values)))
+            for name, values in sorted(self._values.items())
+            if name not in PARAMETERS or PARAMETERS[name].is_filter
+        ]
+        self.filter_key = ascii(filters)
+        """Equal for queries with the same filters."""
+        self.digest = xxhash.xxh32_intdigest(ascii((self._path, self.descending, self.filter_key)).encode())
+
+    def __contains__(self, name: str) -> bool:
+        return name in self._values
+
+    def get_values(self, name: str) -> list[str]:
+        return self._values.get(name, [])
+
+    def get_choice(self, name: str) -> str:
+        choices = PARAMETERS[name].schema["enum"]
+        value: str = self._values.get(name, choices)[0]
+        if value not in choices:
+            raise InvalidRequestError(f"{name} must be one of {', '.join(choices)}, not {value!r}.")
+        return value
+
+    def _get_integer(
+        self, name: str, default: int, minimum: int, maximum: int, alternatives: str = ""
+    ) -> int:
+        if name not in self._values:
+            return default
+        text = self._values[name][0]
+        if not (text.isascii() and text.isdigit() and len(text) < 20 and minimum <= int(text) <= maximum):
+            bounds = "a block number" if maximum == MAX_BLOCK else f"an integer from {minimum} to {maximum}"
+            raise InvalidRequestError(f"{name} must be {bounds}{alternatives}, not {text!r}.")
+        return int(text)
+
+    def get_limit(self) -> int:
+        return self._get_integer("limit", DEFAULT_LIMIT, 1, MAX_LIMIT)
+
+    def _get_to_block(self) -> int | BlockTag:
+        text = self._values.get("to_block", ["latest"])[0]
+        for tag in BLOCK_TAGS:
+            if text == tag:
+                return tag
+        return self._get_integer("to_block", 0, 0, MAX_BLOCK, ", latest, watermark or finalized")
+
+    def _get_timeout(self) -> float:
+        if "timeout" not in self._values:
+            return DEFAULT_TIMEOUT_SECONDS
+        text = self._values["timeout"][0]
+        try:
+            timeout = float(text)
+        except ValueError:
+            timeout = math.nan
+        if not 0 <= timeout <= MAX_TIMEOUT_SECONDS:
+            raise InvalidRequestError(f"timeout must be 0 to {MAX_TIMEOUT_SECONDS} seconds, not {text!r}.")
+        return timeout
+
+    def _get_time(self, name: str) -> int | None:
+        if name not in self._values:
+            return None
+        text = self._values[name][0]
+        if text.isdigit():
+            return self._get_integer(name, 0, 0, MAX_UNIX_TIME, " (Unix seconds)")
+        try:
+            moment = datetime.fromisoformat(text)
+        except ValueError:
+            raise InvalidRequestError(
+                f"{name} must be Unix seconds or ISO 8601 (with + written as %2B), not {text!r}."
+            ) from None
+        seconds = moment.replace(tzinfo=moment.tzinfo or UTC).timestamp()
+        return math.ceil(seconds) if name == "from_time" else math.floor(seconds)
+
+    def _get_shared_filters(self) -> dict[str, Any]:
+        from_time, to_time = self._get_time("from_time"), self._get_time("to_time")
+        if from_time is not None and to_time is not None and from_time > to_time:
+            raise InvalidRequestError(f"from_time ({from_time}) is after to_time ({to_time}).")
+        arguments = {
+            name.removeprefix(ARGUMENT_PREFIX): values
+            for name, values in self._values.items()
+            if name.startswith(ARGUMENT_PREFIX)
+        }
+        return {
+            "sources": self.get_values("source"),
+            "addresses": self.get_values("address"),
+            "arguments": arguments,
+            "from_time": from_time,
+            "to_time": to_time,
+        }
+
+    def select_events(self) -> Selection[EventFilter]:
+        filters = self._get_shared_filters()
+        events, hashes = self.get_values("event"), self.get_values("transaction_hash")
+
+        def build_filter(definition: ChainDefinition) -> EventFilter:
+            return build_event_filter(definition, events=events, transaction_hashes=hashes, **filters)
+
+        return Selection(build_filter, filters["sources"])
+
+    def select_children(self) -> Selection[ChildFilter]:
+        filters, parents = self._get_shared_filters(), self.get_values("parent")
+        return Selection(
+            lambda definition: build_child_filter(definition, parents=parents, **filters), filters["sources"]
+        )
+
+    def _get_cursor(self) -> Cursor | None:
+        return decode_cursor(self._values["cursor"][0], self.digest) if "cursor" in self._values else None
+
+    def get_range_request(self) -> RangeRequest:
+        first_block, to_block = self._get_integer("from_block", 0, 0, MAX_BLOCK), self._get_to_block()
+        if isinstance(to_block, int) and first_block > to_block:
+            raise InvalidRequestError(f"from_block ({first_block}) is above to_block ({to_block}).")
+        return RangeRequest(first_block, to_block, self.descending, self._get_cursor(), self._get_timeout())

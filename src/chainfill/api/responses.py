@@ -1,0 +1,67 @@
+"""JSON responses, refusals and guarded writes."""
+
+import asyncio
+import math
+
+import msgspec
+from aiohttp import web
+
+from chainfill.query.refusals import RefusalError
+
+WRITE_TIMEOUT_SECONDS = 30.0
+"""A client that accepts no data for this long is disconnected."""
+
+
+class UnauthorizedError(RefusalError):
+    """The API key is missing, unknown or revoked."""
+
+    code = "unauthorized"
+    http_status = 401
+
+
+class RateLimitedError(RefusalError):
+    """The API key is over its quota."""
+
+    code = "rate_limited"
+    http_status = 429
+
+    def __init__(self, message: str, retry_after: float = 1.0) -> None:
+        super().__init__(message)
+        self.retry_after = retry_after
+
+
+def create_json_response(value: object, status: int = 200) -> web.Response:
+    return web.Response(body=msgspec.json.encode(value), status=status, content_type="application/json")
+
+
+def create_error_response(status: int, code: str, message: str, **details: int | None) -> web.Response:
+    # A message may quote a parameter, and a URL can carry lone surrogates, which JSON cannot.
+    message = message.encode(errors="replace").decode()
+    return create_json_response({"error": {"code": code, "message": message, **details}}, status)
+
+
+def create_refusal_response(error: RefusalError) -> web.Response:
+    response = create_error_response(error.http_status, error.code, str(error), **error.details)
+    if isinstance(error, RateLimitedError):
+        response.headers["Retry-After"] = str(math.ceil(error.retry_after))
+    elif isinstance(error, UnauthorizedError):
+        response.headers["WWW-Authenticate"] = "Bearer"
+    elif error.http_status == web.HTTPServiceUnavailable.status_code:
+        response.headers["Retry-After"] = "1"
+    return response
+
+
+def join_json_array(items: bytes) -> msgspec.Raw:
+    """Turn JSON values that are each followed by a comma into an array."""
+    return msgspec.Raw(b"".join((b"[", memoryview(items)[:-1], b"]")))
+
+
+async def write_with_timeout(response: web.StreamResponse, data: bytes) -> None:
+    async with asyncio.timeout(WRITE_TIMEOUT_SECONDS):
+        await response.write(data)
+
+
+def abort_connection(request: web.Request) -> None:
+    """End a response without its final chunk, so that the client cannot take it for complete."""
+    if request.transport is not None:
+        request.transport.abort()

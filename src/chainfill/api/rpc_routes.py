@@ -1,0 +1,297 @@
+"""`eth_getLogs`, `eth_blockNumber` and `eth_chainId` over JSON-RPC."""
+
+import dataclasses
+from collections.abc import Iterable
+from itertools import pairwise
+from typing import Annotated, Any, Literal
+
+import msgspec
+import numpy as np
+from aiohttp import web
+from msgspec import UNSET, Meta, Struct, UnsetType
+
+from chainfill.api.access import Client
+from chainfill.api.context import CLIENT, CONTEXT, Chain, Context
+from chainfill.api.event_routes import render_rows
+from chainfill.api.responses import RateLimitedError, create_json_response
+from chainfill.api.rpc_coverage import RpcFilter, check_coverage
+from chainfill.logs import LogBatch
+from chainfill.metadata.chain_state import Snapshot
+from chainfill.query.filters import EventFilter, build_event_filter
+from chainfill.query.refusals import IncompleteRangeError, InvalidRequestError, RefusalError, UnavailableError
+from chainfill.query.scan import ScanRange
+from chainfill.query.snapshots import PinnedRange, RangeRequest, Selection
+
+MAX_RESULTS = 10_000
+MAX_BATCH_SIZE = 100
+MAX_BATCH_RESULTS = 5 * MAX_RESULTS
+
+# JSON-RPC 2.0 and EIP-1474
+PARSE_ERROR = -32700
+INVALID_REQUEST = -32600
+METHOD_NOT_FOUND = -32601
+INVALID_PARAMS = -32602
+RESOURCE_UNAVAILABLE = -32002
+LIMIT_EXCEEDED = -32005
+
+_Address = Annotated[str, Meta(pattern=r"^0x[0-9a-fA-F]{40}\Z")]
+_Hash = Annotated[str, Meta(pattern=r"^0x[0-9a-fA-F]{64}\Z")]
+_Block = Annotated[str, Meta(pattern=r"^(0x[0-9a-fA-F]{1,15}|earliest|latest|finalized)\Z")]
+
+routes = web.RouteTableDef()
+
+
+class TooManyResultsError(InvalidRequestError):
+    """The logs do not fit in one response."""
+
+    code = "too_many_results"
+
+
+class UnknownMethodError(InvalidRequestError):
+    """The method is not one of the three that an index can answer."""
+
+    code = "unknown_method"
+
+
+_ERROR_CODES: dict[type[RefusalError], int] = {
+    TooManyResultsError: LIMIT_EXCEEDED,
+    RateLimitedError: LIMIT_EXCEEDED,
+    UnknownMethodError: METHOD_NOT_FOUND,
+}
+
+
+class _Call(Struct):
+    jsonrpc: Literal["2.0"]
+    method: str
+    params: list[Any] | dict[str, Any] | None = None
+    id: int | float | str | UnsetType | None = UNSET
+
+
+class _FilterObject(Struct, rename="camel", forbid_unknown_fields=True):
+    from_block: _Block | None = None
+    to_block: _Block | None = None
+    block_hash: _Hash | None = None
+    address: _Address | Annotated[list[_Address], Meta(max_length=10_000)] | None = None
+    topics: (
+        Annotated[
+            list[_Hash | Annotated[list[_Hash | None], Meta(max_length=1000)] | None], Meta(max_length=4)
+        ]
+        | None
+    ) = None
+
+
+class _Log(Struct, rename="camel", gc=False):
+    address: str
+    topics: list[str]
+    data: str
+    block_number: str
+    block_hash: str
+    transaction_hash: str
+    transaction_index: str
+    log_index: str
+    block_timestamp: str | UnsetType
+    removed: bool = False
+
+
+def _decode_alternatives(value: str | list[str] | list[str | None] | None) -> list[bytes]:
+    texts = value if isinstance(value, list) else [value]
+    return [] if None in texts else [bytes.fromhex(text[2:]) for text in texts if text is not None]
+
+
+def _format_logs(logs: LogBatch) -> msgspec.Raw:
+    def format_column(column: np.ndarray[Any, Any]) -> list[str]:
+        text, width = column.tobytes().hex(), 2 * column.shape[-1]
+        return [f"0x{text[start : start + width]}" for start in range(0, len(text), width)]
+
+    topics, data, offsets = format_column(logs.topics), logs.data.tobytes(), logs.data_offsets.tolist()
+    columns: dict[str, Iterable[Any]] = {
+        "address": format_column(logs.address),
+        "topics": [topics[4 * row : 4 * row + count] for row, count in enumerate(logs.topic_count.tolist())],
+        "data": [f"0x{data[start:stop].hex()}" for start, stop in pairwise(offsets)],
+        "block_number": map(hex, logs.block_number.tolist()),
+        "block_hash": format_column(logs.block_hash),
+        "transaction_hash": format_column(logs.transaction_hash),
+        "transaction_index": map(hex, logs.transaction_index.tolist()),
+        "log_index": map(hex, logs.log_index.tolist()),
+        "block_timestamp": [
+            hex(timestamp) if timestamp else UNSET for timestamp in logs.block_timestamp.tolist()
+        ],
+    }
+    items = list(map(_Log, *(columns[name] for name in _Log.__struct_fields__ if name in columns)))
+    return msgspec.Raw(msgspec.json.encode(items))
+
+
+class _Batch:
+    """The calls of one HTTP request."""
+
+    def __init__(self, context: Context, chain: Chain, client: Client) -> None:
+        self._context = context
+        self._chain = chain
+        self._client = client
+        self._log_count = 0
+        self._pinned_ranges: dict[int, PinnedRange] = {}
+
+    def _resolve_block(self, block: str | None, pinned: PinnedRange) -> int:
+        if block in (None, "latest"):
+            return self._chain.reader.resolve_to_block(pinned.snapshot, RangeRequest())
+        if block == "finalized":
+            # A JSON-RPC result does not say where it ends, so the finalized part of the watermark won't do.
+            finalized_block = self._chain.reader.replica.state.finalized_block
+            end_block = pinned.snapshot.definition.end_block
+            if pinned.finalized_block not in (finalized_block, end_block):
+                raise IncompleteRangeError(
+                    "The finalized block is not indexed yet.", watermark=pinned.snapshot.watermark
+                )
+            return pinned.finalized_block
+        return 0 if block == "earliest" else int(block, 16)
+
+    def _find_block(self, block_hash: str) -> int:
+        expected = bytes.fromhex(block_hash[2:])
+        for block in reversed(self._chain.reader.replica.state.blocks):
+            if block.hash == expected:
+                return block.number
+        raise UnavailableError(f"blockHash {block_hash} is not a recent block of the indexed branch.")
+
+    async def _scan_logs(
+        self, snapshot: Snapshot, event_filter: EventFilter, scan_range: ScanRange
+    ) -> LogBatch:
+        batches: list[LogBatch] = []
+        row_count = 0
+        while True:
+            logs, resume = await self._context.scanner.read_page(
+                snapshot, event_filter, scan_range, MAX_RESULTS + 1 - row_count
+            )
+            batches.append(logs)
+            row_count += len(logs)
+            if row_count > MAX_RESULTS:
+                # Clients parse this wording, which is Infura's, to narrow the range.
+                first, last = scan_range.first_block, int(logs.block_number[-1]) - 1
+                hint = f"Try with this block range [{first:#x}, {last:#x}]." if last >= first else ""
+                raise TooManyResultsError(f"query returned more than {MAX_RESULTS} results. {hint}".strip())
+            if resume is None:
+                return LogBatch.concatenate(batches)
+            scan_range = scan_range._replace(after=resume)
+
+    async def _get_logs(self, index: int, params: object) -> msgspec.Raw:
+        try:
+            (fields,) = msgspec.convert(params, tuple[_FilterObject])
+        except msgspec.ValidationError as error:
+            raise InvalidRequestError(f"Invalid filter: {error}") from None
+        if self._log_count > MAX_BATCH_RESULTS:
+            raise TooManyResultsError(f"The batch returned more than {MAX_BATCH_RESULTS} results.")
+        reader = self._chain.reader
+        request = RangeRequest()
+        if (block_hash := fields.block_hash) is not None:
+            if fields.from_block or fields.to_block:
+                raise InvalidRequestError("blockHash excludes fromBlock and toBlock.")
+            number = await reader.wait_until_accepted(lambda: self._find_block(block_hash), request.deadline)
+            fields.from_block = fields.to_block = hex(number)
+        if fields.to_block == "finalized":
+            request = dataclasses.replace(request, to_block="finalized")
+        elif fields.to_block not in (None, "latest"):
+            number = 0 if fields.to_block == "earliest" else int(fields.to_block, 16)
+            request = dataclasses.replace(request, to_block=number)
+        log_filter = RpcFilter(
+            _decode_alternatives(fields.address), [_decode_alternatives(item) for item in fields.topics or ()]
+        )
+        addresses = [f"0x{address.hex()}" for address in log_filter.addresses]
+        selection = Selection(
+            lambda definition: build_event_filter(definition, addresses=addresses, topics=log_filter.topics)
+        )
+
+        async def read_logs(pinned: PinnedRange) -> msgspec.Raw:
+            snapshot, last_block = pinned.snapshot, pinned.last_block
+            if block_hash is not None and self._find_block(block_hash) != last_block:
+                raise UnavailableError(f"blockHash {block_hash} is no longer on the indexed branch.")
+            if fields.to_block == "finalized":
+                self._resolve_block("finalized", pinned)
+            first_block = self._resolve_block(fields.from_block, pinned)
+            if first_block > last_block:
+                raise InvalidRequestError(f"fromBlock ({first_block}) is above toBlock ({last_block}).")
+            async with self._context.admit_lookup(self._client):
+                await self._chain.children.synchronize(snapshot)
+                check_coverage(snapshot.definition, self._chain.children.child_sets, log_filter, first_block)
+                event_filter = selection.get_filter(snapshot.definition)
+                logs = await self._scan_logs(snapshot, event_filter, ScanRange(first_block, last_block))
+                logs = logs.take(logs.topic_count >= len(log_filter.topics))
+                self._log_count += len(logs)
+                self._pinned_ranges[index] = pinned
+                return await render_rows(4 * len(logs), lambda: _format_logs(logs))
+
+        return await reader.read(request, selection, read_logs)
+
+    async def _call_method(self, index: int, call: _Call) -> object:
+        reader = self._chain.reader
+        if index > 0:
+            self._context.access.charge(self._client)
+        match call.method:
+            case "eth_chainId":
+                return hex(reader.configured_definition.chain_id)
+            case "eth_blockNumber":
+                pinned = await reader.pin(RangeRequest(to_block="watermark"), Selection(lambda _: None))
+                return hex(pinned.last_block)
+            case "eth_getLogs":
+                return await self._get_logs(index, call.params)
+        raise UnknownMethodError(
+            f"The method {call.method} does not exist here. "
+            "The methods are eth_getLogs, eth_blockNumber and eth_chainId."
+        )
+
+    async def run(self, items: list[Any]) -> list[dict[str, object]]:
+        replies: dict[int, dict[str, object]] = {}
+        for index, item in enumerate(items):
+            try:
+                call = msgspec.convert(item, _Call)
+            except msgspec.ValidationError as error:
+                replies[index] = _create_error_reply(None, INVALID_REQUEST, f"Invalid request: {error}")
+                continue
+            if call.id is UNSET:
+                continue
+            try:
+                replies[index] = {
+                    "jsonrpc": "2.0",
+                    "id": call.id,
+                    "result": await self._call_method(index, call),
+                }
+            except RefusalError as error:
+                replies[index] = _create_refusal_reply(call.id, error)
+        # The later calls took time, so the earlier results are checked again.
+        for index, pinned in self._pinned_ranges.items():
+            try:
+                self._chain.reader.check_block(pinned.snapshot, pinned.last_block)
+            except RefusalError as error:
+                replies[index] = _create_refusal_reply(replies[index]["id"], error)
+        return list(replies.values())
+
+
+def _create_error_reply(call_id: object, code: int, message: str, **fields: object) -> dict[str, object]:
+    return {"jsonrpc": "2.0", "id": call_id, "error": {"code": code, "message": message, **fields}}
+
+
+def _create_refusal_reply(call_id: object, error: RefusalError) -> dict[str, object]:
+    default_code = INVALID_PARAMS if isinstance(error, InvalidRequestError) else RESOURCE_UNAVAILABLE
+    code = _ERROR_CODES.get(type(error), default_code)
+    message = (
+        str(error)
+        .replace("to_block=watermark", "a toBlock up to eth_blockNumber")
+        .replace("to_block", "toBlock")
+    )
+    return _create_error_reply(call_id, code, message, data={"code": error.code, **error.details})
+
+
+@routes.post("/v1/chains/{chain}/rpc")
+async def call_rpc(request: web.Request) -> web.Response:
+    context = request.app[CONTEXT]
+    chain = context.get_chain(request)
+    try:
+        body = msgspec.json.decode(await request.read())
+    except (msgspec.DecodeError, RecursionError, UnicodeDecodeError) as error:
+        return create_json_response(_create_error_reply(None, PARSE_ERROR, f"Parse error: {error}"))
+    items = body if isinstance(body, list) else [body]
+    if not 0 < len(items) <= MAX_BATCH_SIZE:
+        message = f"A batch must have 1 to {MAX_BATCH_SIZE} calls, not {len(items)}."
+        return create_json_response(_create_error_reply(None, INVALID_REQUEST, message))
+    replies = await _Batch(context, chain, request[CLIENT]).run(items)
+    if not replies:
+        return web.Response(status=web.HTTPNoContent.status_code)
+    return create_json_response(replies if isinstance(body, list) else replies[0])

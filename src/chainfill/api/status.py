@@ -1,0 +1,175 @@
+"""Descriptions of a chain's state for the status routes and the metrics."""
+
+import asyncio
+import contextlib
+from collections.abc import Sequence
+
+from chainfill.abi import get_parameter
+from chainfill.abi.model import Event, Parameter
+from chainfill.api import models
+from chainfill.api.context import Chain, Context
+from chainfill.config.model import ChainDefinition, FactoryRule, Source
+from chainfill.metadata.chain_state import ChainState
+from chainfill.metadata.progress import ChainProgress
+from chainfill.metadata.records import RecordKind
+from chainfill.metadata.store import MetadataUnavailableError
+
+SYNCHRONIZE_TIMEOUT_SECONDS = 0.5
+MAX_LISTED_ROLLBACKS = 20
+
+BlockRanges = list[tuple[int, int]]
+
+
+async def synchronize_chain(chain: Chain) -> None:
+    """Read the log, so that the watermark does not seem to fall when a client changes servers."""
+    with contextlib.suppress(MetadataUnavailableError, TimeoutError):
+        async with asyncio.timeout(SYNCHRONIZE_TIMEOUT_SECONDS):
+            await chain.reader.replica.synchronize()
+
+
+async def _get_chain_progress(context: Context, chain: Chain) -> ChainProgress | None:
+    progress = await context.progress.get_progress()
+    return progress.chains.get(chain.name) if progress else None
+
+
+def _get_newest_definition(chain: Chain) -> ChainDefinition:
+    reader = chain.reader
+    return reader.replica.state.definitions[-1] if reader.is_ready else reader.configured_definition
+
+
+def _find_saved_ranges(state: ChainState, definition: ChainDefinition) -> BlockRanges:
+    """Return the blocks whose events are saved for every source that has started by then."""
+    changes: list[tuple[int, int]] = []
+    start_block = min(source.start_block for source in definition.sources)
+    for source in definition.sources:
+        for first, last in state.coverage.get_blocks(RecordKind.EVENTS, source.fingerprint):
+            if last >= source.start_block:
+                changes += [(max(first, source.start_block), 1), (last + 1, -1)]
+        if source.start_block > start_block:
+            changes += [(start_block, 1), (source.start_block, -1)]
+    ranges: BlockRanges = []
+    source_count = previous_block = 0
+    for block_number, change in sorted(changes):
+        if source_count == len(definition.sources):
+            is_adjacent = bool(ranges) and ranges[-1][1] + 1 == previous_block
+            ranges.append((ranges.pop()[0] if is_adjacent else previous_block, block_number - 1))
+        source_count, previous_block = source_count + change, block_number
+    return ranges
+
+
+def _get_saved_fraction(state: ChainState, definition: ChainDefinition) -> float:
+    ends = [definition.end_block, state.head_report.head_block if state.head_report else None]
+    last_block = min((end for end in ends if end is not None), default=None)
+    if last_block is None:
+        return 0.0
+    block_count = last_block + 1 - min(source.start_block for source in definition.sources)
+    saved_count = sum(last + 1 - first for first, last in _find_saved_ranges(state, definition))
+    return min(1.0, saved_count / block_count) if block_count > 0 else 1.0
+
+
+async def describe_chain(context: Context, chain: Chain) -> models.ChainStatus:
+    reader = chain.reader
+    progress = await _get_chain_progress(context, chain)
+    await synchronize_chain(chain)
+    child_count = await chain.count_children()
+    state, snapshot = reader.replica.state, reader.get_active_snapshot()
+    newest = _get_newest_definition(chain)
+    active_version = snapshot.definition.version if snapshot else None
+    indexing_state, stall_reason = reader.get_indexing_state()
+    return models.ChainStatus(
+        chain=chain.name,
+        chain_id=newest.chain_id,
+        state=indexing_state,
+        stall_reason=stall_reason,
+        head_block=state.head_report.head_block if state.head_report else None,
+        discovery_frontier=snapshot.discovery_frontier if snapshot else None,
+        watermark=snapshot.watermark if snapshot else None,
+        watermark_hash=f"0x{snapshot.watermark_hash.hex()}" if snapshot and snapshot.watermark_hash else None,
+        finalized_block=snapshot.finalized_block if snapshot else None,
+        branch_epoch=state.branch_epoch,
+        event_count=snapshot.event_count if snapshot else 0,
+        child_count=child_count,
+        replication_factor=context.settings.replication_factor,
+        start_block=min(source.start_block for source in newest.sources),
+        end_block=newest.end_block,
+        saved_event_count=state.get_snapshot(newest).saved_event_count,
+        saved_fraction=_get_saved_fraction(state, newest),
+        events_per_second=progress.events_per_second if progress else None,
+        estimated_seconds_left=progress.estimated_seconds_left if progress else None,
+        config_version=active_version,
+        pending_config_version=None if newest.version == active_version else newest.version,
+        last_rollback=_describe_rollbacks(state)[0] if state.rollbacks else None,
+    )
+
+
+def _describe_rollbacks(state: ChainState) -> list[models.RollbackSummary]:
+    return [
+        models.RollbackSummary(entry.epoch, entry.ancestor_block, entry.depth, entry.reason, entry.unix_time)
+        for entry in reversed(state.rollbacks[-MAX_LISTED_ROLLBACKS:])
+    ]
+
+
+async def describe_activity(context: Context, chain: Chain) -> models.ChainActivity:
+    progress = await _get_chain_progress(context, chain)
+    state = chain.reader.replica.state
+    return models.ChainActivity(
+        saved_ranges=_find_saved_ranges(state, _get_newest_definition(chain)),
+        in_flight_ranges=progress.in_flight_ranges if progress else [],
+        rollbacks=_describe_rollbacks(state),
+        endpoints=progress.endpoints if progress else [],
+    )
+
+
+def _describe_arguments(parameters: Sequence[Parameter]) -> list[models.Argument]:
+    arguments = [models.Argument(item.name, item.type, item.indexed) for item in parameters]
+    for argument, parameter in zip(arguments, parameters, strict=True):
+        if parameter.components:
+            argument.components = _describe_arguments(parameter.components)
+    return arguments
+
+
+def _describe_event(definition: ChainDefinition, source: Source, event: Event) -> models.EventDeclaration:
+    return models.EventDeclaration(
+        name=event.name,
+        signature=event.signature,
+        topic0=None if event.anonymous else f"0x{event.topic0.hex()}",
+        table=f"{definition.name}.{source.name}_{event.name}",
+        arguments=_describe_arguments(event.parameters),
+    )
+
+
+def _describe_factory(definition: ChainDefinition, rule: FactoryRule) -> models.Factory:
+    names = [get_parameter(rule.event, rule.path[: depth + 1]).name for depth in range(len(rule.path))]
+    return models.Factory(definition.sources[rule.parent_index].name, rule.event.name, ".".join(names))
+
+
+def _describe_source(state: ChainState, definition: ChainDefinition, source: Source) -> models.SourceStatus:
+    def get_prefix_end(*kinds: RecordKind) -> int | None:
+        if state.tip is None:
+            return None
+        end = min(state.tip.number, *(state.coverage.get_prefix_end(kind, source) for kind in kinds))
+        return end if end >= source.start_block else None
+
+    return models.SourceStatus(
+        name=source.name,
+        pending=definition is not state.definition,
+        addresses="*" if source.matches_any_address else [f"0x{item.hex()}" for item in source.addresses],
+        factories=[_describe_factory(definition, rule) for rule in source.factories],
+        events=[_describe_event(definition, source, event) for event in source.events],
+        start_block=source.start_block,
+        watermark=get_prefix_end(*RecordKind),
+        discovery_frontier=get_prefix_end(RecordKind.CHILDREN),
+        saved_event_count=state.get_snapshot(definition).count_events([source.fingerprint]),
+    )
+
+
+def describe_sources(chain: Chain) -> models.SourceList:
+    """List the active sources, then those that a pending config adds or changes."""
+    reader, state = chain.reader, chain.reader.replica.state
+    definitions = state.definitions if reader.is_ready else [reader.configured_definition]
+    sources: dict[tuple[str, str], models.SourceStatus] = {}
+    for definition in definitions:
+        for source in definition.sources:
+            if (source.name, source.fingerprint) not in sources:
+                sources[source.name, source.fingerprint] = _describe_source(state, definition, source)
+    return models.SourceList(list(sources.values()), definitions[0].version)

@@ -1,0 +1,103 @@
+"""Status, sources, cluster health and probes."""
+
+import asyncio
+from urllib.parse import urlsplit
+
+import aiohttp
+from aiohttp import web
+
+from chainfill.api import models
+from chainfill.api.context import CONTEXT, Context
+from chainfill.api.parameters import check_no_parameters
+from chainfill.api.responses import create_json_response
+from chainfill.api.status import describe_activity, describe_chain, describe_sources, synchronize_chain
+from chainfill.metadata.replica import MAX_REPORT_AGE_SECONDS
+from chainfill.query.refusals import UnavailableError
+from chainfill.settings import EtcdLocation, S3Location
+
+PROBE_TIMEOUT_SECONDS = 1.0
+
+routes = web.RouteTableDef()
+
+
+async def describe_chains(context: Context) -> list[models.ChainStatus]:
+    return await asyncio.gather(*(describe_chain(context, chain) for chain in context.chains.values()))
+
+
+@routes.get("/v1/chains")
+async def list_chains(request: web.Request) -> web.Response:
+    check_no_parameters(request)
+    return create_json_response(models.ChainList(await describe_chains(request.app[CONTEXT])))
+
+
+@routes.get("/v1/chains/{chain}")
+async def get_chain_status(request: web.Request) -> web.Response:
+    context = request.app[CONTEXT]
+    check_no_parameters(request)
+    return create_json_response(await describe_chain(context, context.get_chain(request)))
+
+
+@routes.get("/v1/chains/{chain}/sources")
+async def list_sources(request: web.Request) -> web.Response:
+    chain = request.app[CONTEXT].get_chain(request)
+    check_no_parameters(request)
+    await synchronize_chain(chain)
+    return create_json_response(describe_sources(chain))
+
+
+@routes.get("/v1/chains/{chain}/activity")
+async def get_activity(request: web.Request) -> web.Response:
+    context = request.app[CONTEXT]
+    check_no_parameters(request)
+    return create_json_response(await describe_activity(context, context.get_chain(request)))
+
+
+async def _probe_replica(
+    session: aiohttp.ClientSession, role: str, url: str, path: str
+) -> models.ReplicaHealth:
+    try:
+        async with session.get(url.rstrip("/") + path, allow_redirects=False) as response:
+            # An S3 gateway that is up refuses the unsigned request with a 4xx status.
+            is_healthy = response.status < web.HTTPInternalServerError.status_code
+    except (aiohttp.ClientError, TimeoutError):
+        is_healthy = False
+    return models.ReplicaHealth(role, urlsplit(url).netloc.rpartition("@")[2], is_healthy)
+
+
+async def describe_cluster(context: Context) -> models.ClusterStatus:
+    settings = context.settings
+    targets: list[tuple[str, str, str]] = []
+    if isinstance(settings.metadata, EtcdLocation):
+        targets += [("metadata", url, "/health") for url in sorted(settings.metadata.urls)]
+    if isinstance(settings.objects, S3Location):
+        targets += [("storage", url, "/") for url in sorted(settings.objects.endpoints)]
+    async with aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(PROBE_TIMEOUT_SECONDS)) as session:
+        replicas = await asyncio.gather(*(_probe_replica(session, *target) for target in targets))
+    progress = await context.progress.get_progress()
+    if progress is None:
+        return models.ClusterStatus(settings.node, None, None, {}, replicas)
+    return models.ClusterStatus(
+        settings.node, progress.leader, progress.term, progress.worker_counts, replicas
+    )
+
+
+@routes.get("/v1/cluster")
+async def get_cluster_status(request: web.Request) -> web.Response:
+    check_no_parameters(request)
+    return create_json_response(await describe_cluster(request.app[CONTEXT]))
+
+
+@routes.get("/healthz")
+async def get_health(request: web.Request) -> web.Response:
+    return create_json_response({"status": "ok"})
+
+
+@routes.get("/readyz")
+async def get_readiness(request: web.Request) -> web.Response:
+    """Ready means that this server is as good as any other, which is also so during a backfill."""
+    for chain in request.app[CONTEXT].chains.values():
+        if chain.reader.replica.get_read_age() > MAX_REPORT_AGE_SECONDS:
+            raise UnavailableError("The metadata store cannot be reached.")
+        if not chain.reader.is_ready:
+            raise UnavailableError("The leader has not loaded this server's config yet.")
+    return create_json_response({"status": "ok"})

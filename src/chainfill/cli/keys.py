@@ -1,0 +1,85 @@
+"""`chainfill keys`."""
+
+from collections.abc import Awaitable, Callable
+from datetime import UTC, datetime
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated, TypeVar
+
+import typer
+
+from chainfill.cli.run import DEFAULT_DATA_DIRECTORY
+
+if TYPE_CHECKING:
+    from chainfill.metadata.store import MetadataStore
+
+ResultT = TypeVar("ResultT")
+DataDirectoryOption = Annotated[Path, typer.Option("--data-dir", help="Data directory of any node.")]
+
+app = typer.Typer(help="Create, list and revoke API keys.", no_args_is_help=True)
+
+
+def _run_on_store(data_directory: Path, action: Callable[["MetadataStore"], Awaitable[ResultT]]) -> ResultT:
+    import asyncio
+
+    from chainfill.cluster.data_directory import read_store_locations
+    from chainfill.metadata.connect import open_metadata_store
+
+    async def run_action() -> ResultT:
+        store = await open_metadata_store(read_store_locations(data_directory).metadata)
+        try:
+            return await action(store)
+        finally:
+            await store.close()
+
+    return asyncio.run(run_action())
+
+
+def _wait_for_servers() -> None:
+    """Let the servers read the change, so that it applies when the command returns."""
+    import time
+
+    from chainfill.api.keys import REFRESH_INTERVAL_SECONDS
+
+    time.sleep(3 * REFRESH_INTERVAL_SECONDS)
+
+
+@app.command("create")
+def create_key(
+    name: Annotated[str, typer.Argument(help="Who or what uses the key.")],
+    data_directory: DataDirectoryOption = DEFAULT_DATA_DIRECTORY,
+    rate: Annotated[float, typer.Option(min=0.001, max=1e6, help="Requests a second on each node.")] = 100,
+    streams: Annotated[int, typer.Option(min=0, max=10**6, help="Open streams on each API process.")] = 100,
+) -> None:
+    """Create a key and print it. It is stored hashed and cannot be shown again."""
+    from chainfill.api import keys
+
+    token = _run_on_store(data_directory, lambda store: keys.create_key(store, name, rate, streams))
+    _wait_for_servers()
+    print(token)
+
+
+@app.command("list")
+def list_keys(data_directory: DataDirectoryOption = DEFAULT_DATA_DIRECTORY) -> None:
+    """List the keys with their quotas."""
+    from rich.console import Console
+    from rich.table import Table
+
+    from chainfill.api import keys
+
+    table = Table("Name", "Requests/s", "Streams", "Created (UTC)", "State", box=None)
+    for key in _run_on_store(data_directory, keys.list_keys):
+        created = f"{datetime.fromtimestamp(key.creation_time, UTC):%Y-%m-%d %H:%M}"
+        state = "revoked" if key.revoked else "active"
+        table.add_row(key.name, f"{key.requests_per_second:g}", str(key.max_streams), created, state)
+    table.columns[0].overflow = "fold"
+    Console(markup=False, emoji=False).print(table)
+
+
+@app.command("revoke")
+def revoke_key(name: str, data_directory: DataDirectoryOption = DEFAULT_DATA_DIRECTORY) -> None:
+    """Revoke a key and close its streams."""
+    from chainfill.api import keys
+
+    _run_on_store(data_directory, lambda store: keys.revoke_key(store, name))
+    _wait_for_servers()
+    print(f"Revoked the key {name!r}.")

@@ -1,0 +1,59 @@
+"""Cursors hold all that is needed to continue a read, so any API server accepts them."""
+
+import base64
+from typing import Annotated
+
+import msgspec
+from msgspec import Meta, Struct
+
+from chainfill.metadata.coverage import MAX_BLOCK
+from chainfill.query.refusals import InvalidRequestError
+from chainfill.query.scan import Position
+
+END_OF_BLOCK = 2**32
+"""A transaction index and log index that sort after every log of a block."""
+
+_Block = Annotated[int, Meta(ge=-1, le=MAX_BLOCK + 1)]
+_Index = Annotated[int, Meta(ge=-1, le=END_OF_BLOCK)]
+
+
+class Cursor(Struct, frozen=True, array_like=True):
+    query_digest: int
+    """Of the chain, the filters and the order."""
+    config_version: str
+    source_digest: int
+    """Of the fingerprints of the sources that the query reads."""
+    branch_epoch: Annotated[int, Meta(ge=0)]
+    covered_block: _Block
+    """The highest block that the earlier pages covered."""
+    first_block: _Block
+    last_block: _Block | None
+    """The `to_block` of the earlier pages, or None for a cursor that follows the chain."""
+    after: tuple[_Block, _Index, _Index, _Index]
+
+    @property
+    def position(self) -> Position:
+        return Position(*self.after)
+
+
+_decoder = msgspec.msgpack.Decoder(Cursor)
+
+
+def get_block_end(block_number: int) -> Position:
+    return Position(block_number, END_OF_BLOCK, END_OF_BLOCK)
+
+
+def encode_cursor(cursor: Cursor) -> str:
+    return base64.urlsafe_b64encode(msgspec.msgpack.encode(cursor)).rstrip(b"=").decode()
+
+
+def decode_cursor(text: str, query_digest: int, parameter: str = "cursor") -> Cursor:
+    try:
+        cursor = _decoder.decode(base64.urlsafe_b64decode(text + "=="))
+    except (ValueError, msgspec.DecodeError):
+        raise InvalidRequestError(f"{parameter} is not a value that this API returned.") from None
+    if cursor.query_digest != query_digest:
+        raise InvalidRequestError(
+            f"{parameter} belongs to another query. Repeat the chain, filters and order that returned it."
+        )
+    return cursor

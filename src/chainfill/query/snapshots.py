@@ -1,0 +1,379 @@
+"""The snapshot layer that every interface reads through.
+
+Rules:
+
+- A range is pinned to one snapshot, and only when it lies at or below that snapshot's watermark.
+- A block is sent only if no rollback has cut it off since it was pinned, and it is finalized or a
+  provider confirmed it within the freshness bound. `confirm` checks both, and is the last await
+  before the bytes are written.
+- A cursor whose earlier pages covered an abandoned block is refused.
+"""
+
+import asyncio
+import contextlib
+import time
+from collections import deque
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection
+from dataclasses import dataclass, field
+from typing import Generic, Literal, TypeVar
+
+import xxhash
+
+from chainfill.config.model import ChainDefinition
+from chainfill.metadata.chain_state import Snapshot
+from chainfill.metadata.records import ReportHead
+from chainfill.metadata.replica import MAX_REPORT_AGE_SECONDS, ChainReplica
+from chainfill.query.cursors import Cursor
+from chainfill.query.filters import InvalidFilterError
+from chainfill.query.refusals import (
+    IncompleteRangeError,
+    InvalidRequestError,
+    RefusalError,
+    ReorgError,
+    StaleHeadError,
+    UnavailableError,
+)
+from chainfill.query.scan import Position, ScanRange
+from chainfill.segments import CorruptObjectError, MissingObjectError, ObjectStoreError
+
+DEFAULT_TIMEOUT_SECONDS = 2.0
+MAX_READ_ATTEMPTS = 3
+"""A read that a rollback overtakes starts again on the new branch."""
+STALL_SECONDS = 15.0
+"""A chain without a fresh head for this long is reported as stalled."""
+MAX_LIVE_LAG_BLOCKS = 256
+"""A chain that was live a moment ago stays live while it refetches this many blocks after a reorg."""
+
+BlockTag = Literal["latest", "watermark", "finalized"]
+IndexingState = Literal["backfilling", "live", "stalled", "complete"]
+FilterT = TypeVar("FilterT")
+ResultT = TypeVar("ResultT")
+
+
+class Selection(Generic[FilterT]):
+    """What a query names, which decides whether the active or the pending definition answers it."""
+
+    def __init__(
+        self, build_filter: Callable[[ChainDefinition], FilterT], source_names: Collection[str] = ()
+    ) -> None:
+        """`build_filter` raises `InvalidFilterError` if the definition lacks something that is named."""
+        self.source_names = source_names
+        self._build_filter = build_filter
+        self._filters: dict[str, FilterT] = {}
+
+    def get_filter(self, definition: ChainDefinition) -> FilterT:
+        if definition.version not in self._filters:
+            self._filters[definition.version] = self._build_filter(definition)
+        return self._filters[definition.version]
+
+    def get_source_digest(self, definition: ChainDefinition) -> int:
+        """Return a digest that is equal for definitions under which the query matches the same logs."""
+        fingerprints = {
+            source.fingerprint
+            for source in definition.sources
+            if not self.source_names or source.name in self.source_names
+        }
+        return xxhash.xxh32_intdigest("".join(sorted(fingerprints)).encode())
+
+    def choose_definition(self, active: ChainDefinition, pending: ChainDefinition | None) -> ChainDefinition:
+        if pending is not None:
+            unchanged = {(source.name, source.fingerprint) for source in active.sources}
+            changed = {
+                item.name for item in pending.sources if (item.name, item.fingerprint) not in unchanged
+            }
+            if changed.isdisjoint(self.source_names):
+                with contextlib.suppress(InvalidFilterError):
+                    self.get_filter(active)
+                    return active
+        definition = pending or active
+        self.get_filter(definition)
+        return definition
+
+
+@dataclass(frozen=True)
+class RangeRequest:
+    first_block: int = 0
+    to_block: int | BlockTag = "latest"
+    descending: bool = False
+    cursor: Cursor | None = None
+    timeout: float = DEFAULT_TIMEOUT_SECONDS
+    start_time: float = field(default_factory=time.monotonic)
+
+    @property
+    def deadline(self) -> float:
+        return self.start_time + self.timeout
+
+
+@dataclass(frozen=True)
+class PinnedRange:
+    snapshot: Snapshot
+    scan_range: ScanRange
+
+    @property
+    def last_block(self) -> int:
+        return self.scan_range.last_block
+
+    @property
+    def finalized_block(self) -> int:
+        """The highest block whose events are labeled finalized, or -1."""
+        return -1 if self.snapshot.finalized_block is None else self.snapshot.finalized_block
+
+    def create_cursor(
+        self,
+        query_digest: int,
+        selection: Selection[FilterT],
+        after: Position,
+        *,
+        follows_chain: bool = False,
+    ) -> Cursor:
+        definition = self.snapshot.definition
+        return Cursor(
+            query_digest=query_digest,
+            config_version=definition.version,
+            source_digest=selection.get_source_digest(definition),
+            branch_epoch=self.snapshot.branch_epoch,
+            covered_block=self.last_block if self.scan_range.descending else after.block_number,
+            first_block=self.scan_range.first_block,
+            last_block=None if follows_chain else self.last_block,
+            after=after,
+        )
+
+
+class ChainReader:
+    """Pins ranges of one chain to snapshots, and waits or refuses when it cannot."""
+
+    def __init__(self, replica: ChainReplica, configured_definition: ChainDefinition) -> None:
+        self.replica = replica
+        self.configured_definition = configured_definition
+        """From this process's config file. The stored definitions answer once they include it."""
+        self._definitions: dict[str, ChainDefinition] = {}
+        self._head_reports: deque[ReportHead] = deque(maxlen=32)
+        self._fresh_head_time = time.monotonic()
+        self._live_time = float("-inf")
+
+    @property
+    def is_ready(self) -> bool:
+        return self.replica.has_seen(self.configured_definition)
+
+    async def run(self) -> None:
+        """Follow the commit log until cancelled."""
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self.replica.run())
+            while True:
+                self._observe_state()
+                await self.replica.wait_for_change(1.0)
+
+    def _observe_state(self) -> None:
+        state = self.replica.state
+        self._definitions.update((definition.version, definition) for definition in state.definitions)
+        if state.head_report is not None and state.head_report not in self._head_reports:
+            self._head_reports.append(state.head_report)
+        if self.replica.get_fresh_head() is not None:
+            self._fresh_head_time = time.monotonic()
+        if state.definition is not None:
+            watermark = state.get_watermark(state.definition)
+            if self._find_reached_head(watermark) is not None:
+                self._live_time = time.monotonic()
+            if watermark is not None and watermark == state.definition.end_block:
+                # A complete chain needs no head reports.
+                self._fresh_head_time = time.monotonic()
+
+    def get_active_snapshot(self) -> Snapshot | None:
+        state = self.replica.state
+        return None if state.definition is None else state.get_snapshot(state.definition)
+
+    def get_indexing_state(self) -> tuple[IndexingState, str | None]:
+        """Return the state and the stall reason."""
+        self._observe_state()
+        state, now = self.replica.state, time.monotonic()
+        watermark = state.get_watermark(state.definition) if state.definition else None
+        is_settled = self.is_ready and state.pending_definition is None and watermark is not None
+        if is_settled and state.definition is not None and watermark == state.definition.end_block:
+            return "complete", None
+        if state.stall_reason is not None:
+            return "stalled", state.stall_reason
+        if now - self._fresh_head_time > STALL_SECONDS:
+            is_cut_off = self.replica.get_read_age() > MAX_REPORT_AGE_SECONDS
+            cause = "the metadata store is unreachable" if is_cut_off else "no leader or provider answers"
+            return "stalled", f"No head was reported for {now - self._fresh_head_time:.0f} seconds: {cause}."
+        if is_settled and watermark is not None and state.head_report is not None:
+            is_near_head = state.head_report.head_block - watermark <= MAX_LIVE_LAG_BLOCKS
+            if is_near_head and now - self._live_time <= STALL_SECONDS:
+                return "live", None
+        return "backfilling", None
+
+    def select_definition(self, selection: Selection[FilterT]) -> ChainDefinition:
+        """Return the definition that answers `selection` now."""
+        state = self.replica.state
+        if state.definition is not None and self.is_ready:
+            return selection.choose_definition(state.definition, state.pending_definition)
+        selection.get_filter(self.configured_definition)
+        if self.replica.get_read_age() > MAX_REPORT_AGE_SECONDS:
+            raise UnavailableError("The metadata store cannot be reached.")
+        raise IncompleteRangeError(
+            f"The leader has not loaded config version {self.configured_definition.version} yet.",
+            watermark=None,
+        )
+
+    def get_confirmed_block(self, snapshot: Snapshot) -> int | None:
+        """Return the highest block of a current snapshot that may be sent now."""
+        confirmation = self.replica.state.confirmation
+        if snapshot.watermark is not None and confirmation and confirmation.confirmed_block is not None:
+            block_number = min(snapshot.watermark, confirmation.confirmed_block)
+            if self.replica.is_confirmed(block_number):
+                return max(block_number, snapshot.finalized_block or 0)
+        return snapshot.finalized_block
+
+    def _find_reached_head(self, watermark: int | None) -> int | None:
+        """Return the newest fresh head at or below `watermark`.
+
+        The report of a new block precedes its logs. Meanwhile the report before it is still fresh,
+        so queries for `latest` do not queue up at every block.
+        """
+        for report in (self.replica.state.head_report, *reversed(self._head_reports)):
+            if report is None or self.replica.get_report_age(report) >= MAX_REPORT_AGE_SECONDS:
+                break
+            if watermark is not None and report.head_block <= watermark:
+                return report.head_block
+        return None
+
+    def _resolve_latest(self, snapshot: Snapshot) -> int:
+        watermark = snapshot.watermark
+        if watermark is not None and watermark == snapshot.definition.end_block:
+            return watermark
+        head_block = self._find_reached_head(watermark)
+        if head_block is not None:
+            return max(head_block, self.get_confirmed_block(snapshot) or 0)
+        report = self.replica.state.head_report
+        if report is not None and watermark is not None and report.head_block <= watermark:
+            raise self._create_stale_error("to_block=latest needs a head")
+        head_text = "" if report is None else f" of {report.head_block}"
+        raise IncompleteRangeError(
+            f"to_block=latest is not indexed yet: the watermark is at block {watermark or 0}{head_text}. "
+            "Ask for to_block=watermark to read what is complete so far.",
+            watermark=watermark,
+        )
+
+    def resolve_to_block(self, snapshot: Snapshot, request: RangeRequest) -> int:
+        to_block, watermark = request.to_block, snapshot.watermark
+        cursor = request.cursor
+        if cursor is not None and cursor.last_block is not None:
+            if isinstance(to_block, int):
+                to_block = min(to_block, cursor.last_block) if request.descending else to_block
+            elif not self.replica.state.is_abandoned(cursor.branch_epoch, cursor.last_block):
+                to_block = cursor.last_block
+        if to_block == "latest":
+            return self._resolve_latest(snapshot)
+        if isinstance(to_block, str):
+            block_number = watermark if to_block == "watermark" else snapshot.finalized_block
+            if block_number is None:
+                raise IncompleteRangeError("No block is indexed yet.", watermark=watermark)
+            return block_number
+        if watermark is None or to_block > watermark:
+            end_block = snapshot.definition.end_block
+            is_past_end = end_block is not None and to_block > end_block
+            end_text = f" Indexing stops at end_block {end_block}." if is_past_end else ""
+            raise IncompleteRangeError(
+                f"to_block={to_block} is above the watermark.{end_text} "
+                "Ask for to_block=watermark to read what is complete so far.",
+                watermark=watermark,
+            )
+        return to_block
+
+    def _create_stale_error(self, subject: str) -> StaleHeadError:
+        snapshot = self.get_active_snapshot()
+        return StaleHeadError(
+            f"{subject} that a provider confirmed within the last 5 seconds, and there is none. "
+            "Retry, or ask for to_block=finalized.",
+            finalized_block=snapshot.finalized_block if snapshot else None,
+        )
+
+    def check_epoch(self, branch_epoch: int) -> None:
+        if branch_epoch > self.replica.state.branch_epoch:
+            raise UnavailableError(f"This server has not reached the cursor's branch epoch {branch_epoch}.")
+
+    def _check_branch(self, branch_epoch: int, block_number: int) -> None:
+        ancestor_block = self.replica.state.get_ancestor(branch_epoch)
+        if ancestor_block is not None and ancestor_block < block_number:
+            raise ReorgError(ancestor_block)
+
+    def check_block(self, snapshot: Snapshot, block_number: int) -> None:
+        """Raise unless this block of `snapshot` may be sent now."""
+        self._check_branch(snapshot.branch_epoch, block_number)
+        if not self.replica.is_confirmed(block_number):
+            raise self._create_stale_error(f"Block {block_number} is not finalized. It needs a branch")
+
+    def _select_cursor_definition(self, cursor: Cursor, selection: Selection[FilterT]) -> ChainDefinition:
+        """Keep the pages of one range under the sources of its first page, also after a config switch."""
+        definition = self.select_definition(selection)
+        if cursor.last_block is None or cursor.source_digest == selection.get_source_digest(definition):
+            return definition
+        if cursor.config_version not in self._definitions:
+            raise InvalidRequestError(
+                f"cursor belongs to config version {cursor.config_version}, whose sources have changed. "
+                "Read again without it."
+            )
+        return self._definitions[cursor.config_version]
+
+    def _try_pin(self, request: RangeRequest, selection: Selection[FilterT]) -> PinnedRange:
+        cursor = request.cursor
+        if cursor is None:
+            definition = self.select_definition(selection)
+        else:
+            definition = self._select_cursor_definition(cursor, selection)
+            self.check_epoch(cursor.branch_epoch)
+            self._check_branch(cursor.branch_epoch, cursor.covered_block)
+        snapshot = self.replica.state.get_snapshot(definition)
+        last_block = self.resolve_to_block(snapshot, request)
+        self.check_block(snapshot, last_block)
+        first_block = request.first_block if cursor is None else max(request.first_block, cursor.first_block)
+        after = None if cursor is None else cursor.position
+        return PinnedRange(snapshot, ScanRange(first_block, last_block, request.descending, after))
+
+    async def wait_until_accepted(self, attempt: Callable[[], ResultT], deadline: float) -> ResultT:
+        """Call `attempt` after each commit until it raises no temporary refusal, or `deadline` passes."""
+        while True:
+            try:
+                return attempt()
+            except RefusalError as error:
+                remaining_seconds = deadline - time.monotonic()
+                if error.http_status != UnavailableError.http_status or remaining_seconds <= 0:
+                    raise
+            await self.replica.wait_for_change(remaining_seconds)
+
+    async def pin(self, request: RangeRequest, selection: Selection[FilterT]) -> PinnedRange:
+        """Wait until the range is complete and confirmed, and return it with its snapshot."""
+        return await self.wait_until_accepted(lambda: self._try_pin(request, selection), request.deadline)
+
+    async def confirm(self, snapshot: Snapshot, block_number: int, deadline: float) -> None:
+        """Wait until this block of `snapshot` may be sent. The caller must send it without awaiting."""
+        await self.wait_until_accepted(lambda: self.check_block(snapshot, block_number), deadline)
+
+    @contextlib.asynccontextmanager
+    async def guard_reads(self) -> AsyncIterator[None]:
+        """Turn object store failures into refusals, and report damaged objects for repair."""
+        try:
+            yield
+        except (MissingObjectError, CorruptObjectError) as error:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(1.0):
+                    await self.replica.report_damage(error.key)
+            raise UnavailableError(f"{error} Its blocks will be fetched again.") from error
+        except ObjectStoreError as error:
+            raise UnavailableError("The object store cannot be reached.") from error
+
+    async def read(
+        self,
+        request: RangeRequest,
+        selection: Selection[FilterT],
+        read_range: Callable[[PinnedRange], Awaitable[ResultT]],
+    ) -> ResultT:
+        """Pin the range, read it, and return the result only if it may be sent now."""
+        for _ in range(MAX_READ_ATTEMPTS):
+            pinned = await self.pin(request, selection)
+            async with self.guard_reads():
+                result = await read_range(pinned)
+            with contextlib.suppress(ReorgError):
+                await self.confirm(pinned.snapshot, pinned.last_block, request.deadline)
+                return result
+        raise StaleHeadError(f"The branch changed during each of {MAX_READ_ATTEMPTS} attempts to read it.")
