@@ -1,11 +1,12 @@
 """Registers the commands and turns expected failures into one message."""
 
+import os
 import sys
 from typing import Annotated
 
 import typer
 
-from chainfill.cli import status
+from chainfill.cli import backup, keys, run, status
 from chainfill.errors import ChainfillError
 
 # Typer's own tracebacks can print local variables, which hold RPC URLs with API keys.
@@ -30,10 +31,18 @@ def read_global_options(
 
 
 # Commands, in the order of `--help`.
+app.command("run")(run.run_embedded)
+app.command("cluster")(run.run_cluster)
+app.command("node")(run.run_node)
 app.command("status")(status.show_status)
+app.add_typer(keys.app, name="keys")
+app.command("backup")(backup.back_up_metadata)
+app.command("restore")(backup.restore_metadata)
 
 
 def main() -> None:
+    # Nothing here uses BLAS, whose threads would spin for seconds of CPU time when NumPy is imported.
+    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     try:
         app(prog_name="chainfill")
     except ChainfillError as error:

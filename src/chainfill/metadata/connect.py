@@ -8,6 +8,7 @@ from chainfill.metadata.store import MetadataStore
 from chainfill.settings import MetadataLocation, SqliteLocation
 
 FORMAT_VERSION_KEY = "format_version"
+RESTORING = b"restoring"
 
 
 class FormatVersionError(ChainfillError):
@@ -26,6 +27,10 @@ async def open_metadata_store(location: MetadataLocation) -> MetadataStore:
     try:
         while (found := await store.get(FORMAT_VERSION_KEY)) is None:
             await store.transact({FORMAT_VERSION_KEY: None}, {FORMAT_VERSION_KEY: expected})
+        if found == RESTORING:
+            raise FormatVersionError(
+                "A restore of the metadata is incomplete. Run `chainfill restore` again."
+            )
         if found != expected:
             raise FormatVersionError(
                 f"The metadata store has format version {found.decode(errors='replace')}, "

@@ -1,0 +1,43 @@
+"""Credentials derived from the cluster's one secret, so that nodes need no other shared state."""
+
+import hmac
+from dataclasses import dataclass
+from pathlib import Path
+
+from chainfill.errors import ChainfillError
+
+MIN_SECRET_LENGTH = 16
+
+
+@dataclass(frozen=True)
+class TlsFiles:
+    ca_file: Path
+    certificate_file: Path
+    """The node's certificate and its private key, for both ends of a connection."""
+
+
+def get_tls_files(runtime_directory: Path) -> TlsFiles:
+    return TlsFiles(runtime_directory / "ca.pem", runtime_directory / "node.pem")
+
+
+def derive_key(secret: str, purpose: str) -> bytes:
+    """Return 32 bytes that reveal neither `secret` nor the key of another `purpose`."""
+    return hmac.digest(secret.encode(), f"chainfill {purpose}".encode(), "sha256")
+
+
+def derive_s3_credentials(secret: str) -> tuple[str, str]:
+    """Return an access key id and a secret access key in the format that Garage requires."""
+    return "GK" + derive_key(secret, "s3 key id")[:12].hex(), derive_key(secret, "s3 secret key").hex()
+
+
+def read_secret(secret_file: Path | None, environment_value: str | None) -> str:
+    try:
+        secret = (secret_file.read_text("utf-8-sig") if secret_file else environment_value or "").strip()
+    except (OSError, UnicodeDecodeError) as error:
+        raise ChainfillError(f"Cannot read --secret-file {secret_file} as text: {error}") from error
+    if len(secret) < MIN_SECRET_LENGTH:
+        raise ChainfillError(
+            f"All nodes need the same secret of at least {MIN_SECRET_LENGTH} characters, in --secret-file or "
+            "CHAINFILL_SECRET. Generate one with: openssl rand -hex 32"
+        )
+    return secret

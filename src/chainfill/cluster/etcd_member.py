@@ -1,0 +1,326 @@
+"""Starts and maintains one member of the bundled etcd.
+
+While the others have a quorum, a restarted member discards its disk, joins as a learner and is promoted
+once it has caught up. Without a quorum, `etcd_recovery` decides.
+"""
+
+import asyncio
+import contextlib
+import logging
+import tempfile
+import time
+from collections.abc import Sequence
+from pathlib import Path
+
+import aiohttp
+import msgspec
+
+from chainfill.cluster.certificates import write_certificates
+from chainfill.cluster.credentials import derive_key, get_tls_files
+from chainfill.cluster.etcd_recovery import (
+    MemberReport,
+    MemberState,
+    StartMode,
+    choose_start_mode,
+    find_most_advanced,
+    may_start_laggard,
+)
+from chainfill.cluster.etcd_wal import EMPTY_POSITION, read_log_position
+from chainfill.cluster.files import clear_directory, create_directory, sync_path, write_file
+from chainfill.cluster.peer_reports import PeerReports, describe_failures
+from chainfill.cluster.processes import Process, ProcessSpec, rotate_log, start_server
+from chainfill.cluster.topology import NodePlan, Peer, Role, Service, get_quorum
+from chainfill.cluster.waiting import Waiter
+from chainfill.errors import ChainfillError
+from chainfill.metadata.etcd_client import EtcdCallError, EtcdClient
+
+logger = logging.getLogger(__name__)
+
+QUORUM_TIMEOUT_SECONDS = 1.0
+CALL_TIMEOUT_SECONDS = 3.0
+OVERDUE_SECONDS = 5.0
+MAINTENANCE_INTERVAL_SECONDS = 20.0
+QUOTA_BYTES = 4 << 30
+MIN_DEFRAGMENTED_BYTES = 128 << 20
+
+
+class _NotYetError(ChainfillError):
+    """The member cannot start now. The message says what it waits for."""
+
+
+class _Member(msgspec.Struct, frozen=True):
+    peer_urls: list[str] = msgspec.field(name="peerURLs")
+    name: str = ""
+    """Empty until the member has started."""
+    is_learner: bool = msgspec.field(name="isLearner", default=False)
+    member_id: str = msgspec.field(name="ID", default="")
+
+
+class EtcdMember:
+    def __init__(self, plan: NodePlan, program: Path, client: EtcdClient, reports: PeerReports) -> None:
+        self._plan = plan
+        self._program = program
+        self._client = client
+        self._reports = reports
+        self._others = [peer for peer in plan.metadata_peers if peer.name != plan.name]
+        self._directory = plan.directory / "metadata"
+        self._learner_marker = self._directory / "learner"
+        """Exists while the member has certainly never been a voter."""
+        self._log_path = plan.directory / "logs" / "etcd.log"
+        self._local_url = f"https://{plan.get_local_address(Service.ETCD_CLIENT)}"
+        self._state = MemberState.WAITING
+        self._allow_missing_peers = plan.allow_missing_peers
+        self.is_ready = asyncio.Event()
+        """Set once the member has been a voter in a quorum."""
+        self.spec = ProcessSpec(
+            f"{plan.name}/metadata", Role.METADATA, plan.name, self._directory,
+            self._start, self._monitor, self._log_path,
+        )  # fmt: skip
+        reports.reporters[Role.METADATA] = self._get_report
+
+    async def _get_report(self) -> MemberReport:
+        if self._learner_marker.exists():
+            return MemberReport(self._state, EMPTY_POSITION)
+        position = await asyncio.to_thread(read_log_position, self._directory)
+        return MemberReport(self._state, position)
+
+    async def _start(self) -> Process:
+        waiter = Waiter()
+        while True:
+            self._state = MemberState.WAITING
+            try:
+                if (url := await self._find_quorum()) is not None:
+                    return await self._join_as_learner(url)
+                return await self._start_without_quorum(waiter.elapsed_seconds > OVERDUE_SECONDS)
+            except (_NotYetError, EtcdCallError) as error:
+                self._state = MemberState.WAITING
+                await waiter.sleep(f"etcd on {self._plan.name} has not started: {error}")
+
+    async def _find_quorum(self) -> str | None:
+        """Return the client URL of another member that completes a linearizable read."""
+
+        async def read_from(peer: Peer) -> str:
+            url = f"https://{peer.get_address(Service.ETCD_CLIENT)}"
+            await self._client.call(url, "kv/range", {"key": b"probe"}, QUORUM_TIMEOUT_SECONDS)
+            return url
+
+        tasks = [asyncio.create_task(read_from(peer)) for peer in self._others]
+        try:
+            for read in asyncio.as_completed(tasks):
+                with contextlib.suppress(EtcdCallError):
+                    return await read
+            return None
+        finally:
+            for task in tasks:
+                task.cancel()
+            await asyncio.gather(*tasks, return_exceptions=True)
+
+    async def _join_as_learner(self, url: str) -> Process:
+        name = self._plan.name
+        joining: set[str] = set()
+        if len(self._others) > get_quorum(len(self._others) + 1):
+            # Two members can be stopped here at once. Each announces itself before it looks for the other.
+            self._state = MemberState.JOINING
+            reports, _ = await self._reports.collect(Role.METADATA, self._others, MemberReport)
+            joining = {other for other, report in reports.items() if report.state == MemberState.JOINING}
+        if joining:
+            self._state = MemberState.WAITING
+            await asyncio.sleep(0.1 * self._plan.metadata_peers.index(self._plan.peer))
+            raise _NotYetError(f"{', '.join(joining)} joins first")
+        self._state = MemberState.JOINING
+        members = await self._call_cluster(url, "list", {})
+        kept = [member for member in members if not member.is_learner and self._get_name(member) != name]
+        if get_quorum(len(kept)) < get_quorum(len(self._plan.metadata_peers)):
+            raise _NotYetError("another member has to join first, or a minority could commit writes")
+        # etcd allows one learner, so one that another node left behind is removed too.
+        for member in members:
+            if member not in kept:
+                await self._call_cluster(url, "remove", {"ID": member.member_id})
+        write_file(self._learner_marker, b"")
+        clear_directory(self._directory / "member")
+        request = {"peerURLs": [self._get_peer_url(self._plan.peer)], "isLearner": True}
+        members = await self._call_cluster(url, "add", request)
+        logger.info("etcd on %s joins as a learner", name)
+        return await self._launch(members)
+
+    async def _start_without_quorum(self, is_overdue: bool) -> Process:
+        name = self._plan.name
+        reports, failures = await self._reports.collect(Role.METADATA, self._others, MemberReport)
+        reports[name] = await self._get_report()
+        has_majority = len(reports) >= get_quorum(len(self._plan.metadata_peers))
+        if failures and not (self._allow_missing_peers and has_majority and is_overdue):
+            raise _NotYetError(
+                f"without a quorum it needs all peers, and misses {describe_failures(failures)}. "
+                "If they are lost, start the remaining majority with --allow-missing-peers."
+            )
+        mode = choose_start_mode(name, reports)
+        if mode == StartMode.LAGGARD:
+            members = await self._get_configuration(reports)
+            voters = [self._get_name(member) for member in members if not member.is_learner]
+            if not may_start_laggard(name, reports, voters, is_overdue):
+                raise _NotYetError("other members have more recent logs and have to elect a leader first")
+            logger.info("etcd on %s discards its outdated log and copies the most recent one", name)
+            clear_directory(self._directory)
+            process = await self._launch(members)
+        else:
+            if mode == StartMode.BOOTSTRAP:
+                clear_directory(self._directory)
+            process = await self._launch(None)
+        self._state = MemberState.RUNNING
+        return process
+
+    async def _get_configuration(self, reports: dict[str, MemberReport]) -> list[_Member]:
+        """Return the members according to a most advanced one. Their peer port answers without a quorum."""
+        running = [
+            peer for peer in self._others
+            if peer.name in reports and reports[peer.name].state != MemberState.WAITING
+        ]  # fmt: skip
+        # A paused member may hold votes that it has not processed, so all running members must answer.
+        configurations = {peer.name: await self._fetch_members(peer) for peer in running}
+        most_advanced = sorted(find_most_advanced(reports))
+        for name in most_advanced:
+            if name in configurations:
+                return configurations[name]
+        raise _NotYetError(f"etcd on {', '.join(most_advanced)} has the most recent log and is not running")
+
+    async def _fetch_members(self, peer: Peer) -> list[_Member]:
+        url = self._get_peer_url(peer)
+        connector: aiohttp.BaseConnector
+        with tempfile.TemporaryDirectory() as link_directory:
+            if self._plan.peer_socket_directory is None:
+                connector = aiohttp.TCPConnector(ssl=self._reports.client_context)
+            else:
+                # A socket's path is limited to about 100 bytes, and the data directory's is not.
+                link = Path(link_directory) / "socket"
+                link.symlink_to(self._plan.peer_socket_directory / url.removeprefix("unix://"))
+                connector, url = aiohttp.UnixConnector(str(link)), "http://localhost"
+            timeout = aiohttp.ClientTimeout(total=QUORUM_TIMEOUT_SECONDS)
+            try:
+                async with (
+                    aiohttp.ClientSession(connector=connector, timeout=timeout) as session,
+                    session.get(f"{url}/members") as response,
+                ):
+                    return msgspec.json.decode(await response.read(), type=list[_Member])
+            except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
+                raise _NotYetError(
+                    f"etcd on {peer.name} does not answer: {str(error) or 'timeout'}"
+                ) from error
+
+    async def _call_cluster(self, url: str, method: str, request: object) -> list[_Member]:
+        reply = await self._client.call(url, f"cluster/member/{method}", request, CALL_TIMEOUT_SECONDS)
+        return msgspec.convert(reply.get("members", []), list[_Member])
+
+    def _get_peer_url(self, peer: Peer) -> str:
+        if self._plan.peer_socket_directory is not None:
+            # etcd stores peer URLs. These name sockets in its working directory, so that --port can change.
+            return f"unix://{peer.name}:0"
+        return f"https://{peer.get_address(Service.ETCD_PEER)}"
+
+    def _get_name(self, member: _Member) -> str:
+        names = (
+            peer.name for peer in self._plan.metadata_peers if self._get_peer_url(peer) in member.peer_urls
+        )
+        return next(names, member.name)
+
+    async def _launch(self, members: Sequence[_Member] | None) -> Process:
+        """Start etcd. With an empty disk it joins `members`, or founds the cluster if that is None."""
+        plan = self._plan
+        peer_urls = {peer.name: self._get_peer_url(peer) for peer in plan.metadata_peers}
+        if members is not None:
+            peer_urls = {self._get_name(member): member.peer_urls[0] for member in members}
+        files = get_tls_files(plan.runtime_directory)
+        options: dict[str, object] = {
+            "name": plan.name,
+            "data-dir": self._directory,
+            "listen-client-urls": f"https://{plan.get_bind_address(Service.ETCD_CLIENT)}",
+            "advertise-client-urls": f"https://{plan.peer.get_address(Service.ETCD_CLIENT)}",
+            "listen-peer-urls": self._get_peer_url(plan.peer),
+            "initial-advertise-peer-urls": self._get_peer_url(plan.peer),
+            "initial-cluster": ",".join(f"{name}={url}" for name, url in peer_urls.items()),
+            "initial-cluster-state": "new" if members is None else "existing",
+            "initial-cluster-token": derive_key(plan.secret, "etcd cluster token")[:8].hex(),
+            "pre-vote": "true",
+            "heartbeat-interval": 50,
+            "election-timeout": 500,
+            # etcd's own check refuses membership changes for 5 seconds after any reconnection.
+            "strict-reconfig-check": "false",
+            "auto-compaction-mode": "periodic",
+            "auto-compaction-retention": "1m",
+            "quota-backend-bytes": QUOTA_BYTES,
+            # etcd keeps this many entries in memory, and ours can be large.
+            "snapshot-count": 5000,
+            "max-wals": 2,
+            "max-snapshots": 2,
+            "logger": "zap",
+            "log-outputs": "stderr",
+        }
+        tls_prefixes = [""]
+        if plan.peer_socket_directory is None:
+            options["listen-peer-urls"] = f"https://{plan.get_bind_address(Service.ETCD_PEER)}"
+            tls_prefixes.append("peer-")
+        for prefix in tls_prefixes:
+            options[f"{prefix}cert-file"] = options[f"{prefix}key-file"] = files.certificate_file
+            options[f"{prefix}trusted-ca-file"] = files.ca_file
+            options[f"{prefix}client-cert-auth"] = "true"
+        environment = {
+            # A certificate proves the secret. Matching it to the source address would fail behind NAT.
+            "ETCD_EXPERIMENTAL_PEER_SKIP_CLIENT_SAN_VERIFICATION": "true",
+            "GOMAXPROCS": "4",
+        }
+        write_certificates(plan)
+        working_directory = plan.peer_socket_directory or plan.runtime_directory
+        create_directory(working_directory)
+        create_directory(self._directory)
+        command = [str(self._program), *(f"--{option}={value}" for option, value in options.items())]
+        return await start_server(command, environment, self._log_path, working_directory)
+
+    async def _monitor(self) -> None:
+        try:
+            waiter = Waiter()
+            while True:
+                try:
+                    await self._become_voter()
+                    break
+                except (EtcdCallError, OSError) as error:
+                    rotate_log(self._log_path)
+                    await waiter.sleep(f"etcd on {self._plan.name} is not part of a quorum yet: {error}")
+            self._state = MemberState.RUNNING
+            self._allow_missing_peers = False
+            self.is_ready.set()
+            logger.info("etcd on %s is a voting member", self._plan.name)
+            while True:
+                await asyncio.sleep(MAINTENANCE_INTERVAL_SECONDS)
+                rotate_log(self._log_path)
+                # Defragmentation blocks a member, so the members take turns.
+                turn = int(time.time() / MAINTENANCE_INTERVAL_SECONDS) % len(self._plan.metadata_peers)
+                if self._plan.metadata_peers[turn] == self._plan.peer:
+                    with contextlib.suppress(EtcdCallError):
+                        await reclaim_space(self._client, self._local_url)
+        finally:
+            self._state = MemberState.WAITING
+
+    async def _become_voter(self) -> None:
+        # A member opens its client port only after it has applied an entry that it proposed itself.
+        status = await self._client.call(self._local_url, "maintenance/status", {}, CALL_TIMEOUT_SECONDS)
+        self._learner_marker.unlink(missing_ok=True)
+        sync_path(self._directory)
+        if status.get("isLearner"):
+            if (url := await self._find_quorum()) is None:
+                raise EtcdCallError(self._local_url, "the other members have no quorum")
+            await self._call_cluster(url, "promote", {"ID": status["header"]["member_id"]})
+
+
+async def reclaim_space(client: EtcdClient, url: str, min_bytes: int = MIN_DEFRAGMENTED_BYTES) -> None:
+    """Defragment the member at `url` if most of its file is free, and clear its alarm once it has space."""
+    status = await client.call(url, "maintenance/status", {}, CALL_TIMEOUT_SECONDS)
+    file_bytes, used_bytes = int(status["dbSize"]), int(status["dbSizeInUse"])
+    if file_bytes > max(min_bytes, 2 * used_bytes):
+        await client.call(url, "maintenance/defragment", {}, timeout=60.0)
+        logger.info("Defragmented etcd at %s, which used %d of %d bytes", url, used_bytes, file_bytes)
+    elif file_bytes < QUOTA_BYTES * 0.9:
+        reply = await client.call(url, "maintenance/alarm", {"action": "GET"}, CALL_TIMEOUT_SECONDS)
+        for alarm in reply.get("alarms", ()):
+            if alarm["alarm"] == "NOSPACE":
+                await client.call(
+                    url, "maintenance/alarm", {**alarm, "action": "DEACTIVATE"}, CALL_TIMEOUT_SECONDS
+                )

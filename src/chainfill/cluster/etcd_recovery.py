@@ -1,0 +1,72 @@
+"""Decides whether a stopped etcd member may start while the others have no quorum. No I/O.
+
+A disk cannot tell that it is an old copy, and a member that forgot entries can elect a leader that lacks
+them. So a member starts only after it has heard from all others, and by these rules:
+
+1. A member whose log is at least as advanced as every other log has forgotten nothing. It starts on its disk.
+2. The others are *laggards*. Fewer than a quorum of them may run, so each election needs the vote of a most
+   advanced member, which Raft gives only to a log as advanced as its own.
+3. If laggards are needed for a quorum, the least advanced ones start, with an empty disk. The logs of the
+   others remain, so no entry loses a copy that it had on a majority.
+
+The remaining laggards then find a quorum and join as learners.
+"""
+
+from collections.abc import Collection, Mapping
+from enum import Enum, StrEnum, auto
+
+from msgspec import Struct
+
+from chainfill.cluster.etcd_wal import LogPosition
+from chainfill.cluster.topology import get_quorum
+
+BOOTSTRAP_TERM = 1
+"""The term of the entries that etcd writes by itself before the first election."""
+
+
+class MemberState(StrEnum):
+    WAITING = "waiting"
+    JOINING = "joining"
+    """Being replaced by a learner, up to its promotion."""
+    RUNNING = "running"
+
+
+class MemberReport(Struct, frozen=True):
+    state: MemberState
+    position: LogPosition
+
+
+class StartMode(Enum):
+    BOOTSTRAP = auto()
+    OWN_DISK = auto()
+    LAGGARD = auto()
+
+
+def find_most_advanced(reports: Mapping[str, MemberReport]) -> set[str]:
+    best = max(report.position for report in reports.values())
+    return {name for name, report in reports.items() if report.position == best}
+
+
+def choose_start_mode(name: str, reports: Mapping[str, MemberReport]) -> StartMode:
+    """`reports` has all members, `name` included, and was collected after the member had stopped."""
+    if all(report.position.term <= BOOTSTRAP_TERM for report in reports.values()):
+        return StartMode.BOOTSTRAP
+    return StartMode.OWN_DISK if name in find_most_advanced(reports) else StartMode.LAGGARD
+
+
+def may_start_laggard(
+    name: str, reports: Mapping[str, MemberReport], voters: Collection[str], is_overdue: bool
+) -> bool:
+    """Tell whether the laggard `name` may start empty, under its member id in the configuration `voters`.
+
+    `is_overdue` says that the most advanced members had the time to form a quorum and did not.
+    """
+    quorum = get_quorum(len(voters))
+    most_advanced = find_most_advanced(reports) & set(voters)
+    if not most_advanced or (len(most_advanced) >= quorum and not is_overdue):
+        return False
+    laggards = [voter for voter in voters if voter in reports and voter not in most_advanced]
+    laggards.sort(
+        key=lambda voter: (reports[voter].state == MemberState.WAITING, reports[voter].position, voter)
+    )
+    return name in laggards[: quorum - 1]

@@ -1,0 +1,50 @@
+"""Private, atomic and durable file operations."""
+
+import os
+import shutil
+from pathlib import Path
+
+
+def sync_path(path: Path) -> None:
+    """Flush a file, or the entries of a directory, to the disk."""
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+def create_directory(path: Path) -> None:
+    """Create `path` and its parents durably. `path` itself is accessible only to its owner."""
+    missing = [directory for directory in (path, *path.parents) if not directory.exists()]
+    path.mkdir(mode=0o700, parents=True, exist_ok=True)
+    for directory in missing:
+        sync_path(directory.parent)
+
+
+def clear_directory(path: Path) -> None:
+    """Leave `path` as an empty directory. An existing one is kept, because it may be a mount point."""
+    create_directory(path)
+    for entry in path.iterdir():
+        if entry.is_dir() and not entry.is_symlink():
+            shutil.rmtree(entry)
+        else:
+            entry.unlink()
+
+
+def write_file(path: Path, content: bytes, is_durable: bool = True) -> None:
+    """Replace `path` atomically with a file that only its owner can read.
+
+    Unchanged content is not written again, so a restart needs no free disk space.
+    """
+    if path.is_file() and path.read_bytes() == content:
+        return
+    create_directory(path.parent)
+    temporary_path = path.with_name(path.name + ".tmp")
+    with open(os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600), "wb") as file:
+        file.write(content)
+    if is_durable:
+        sync_path(temporary_path)
+    temporary_path.replace(path)
+    if is_durable:
+        sync_path(path.parent)

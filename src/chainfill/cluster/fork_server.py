@@ -1,0 +1,189 @@
+"""The process from which coordinators, workers and API servers are forked.
+
+It imports the heavy modules and loads or compiles the Numba kernels once. Its children share that memory
+and start in milliseconds. It must stay single-threaded, or they could inherit a held lock.
+"""
+
+import asyncio
+import contextlib
+import gc
+import importlib
+import logging
+import multiprocessing
+import os
+import pickle
+import signal
+import sys
+import threading
+from collections.abc import Callable, Coroutine
+from multiprocessing.connection import Connection, wait
+from multiprocessing.process import BaseProcess
+from typing import Any
+
+import uvloop
+
+from chainfill.cluster.files import clear_directory, create_directory
+from chainfill.cluster.fork_protocol import (
+    ConfigAccepted,
+    ConfigRejected,
+    Initialize,
+    ProcessExited,
+    ProcessNotStarted,
+    ProcessStarted,
+    StartProcess,
+)
+from chainfill.cluster.log_format import configure_logging
+from chainfill.cluster.processes import exit_with_parent
+from chainfill.cluster.topology import Role
+from chainfill.config import load_config
+from chainfill.config.model import Config
+from chainfill.errors import ChainfillError
+from chainfill.settings import ProcessSettings
+
+logger = logging.getLogger("chainfill.cluster.fork_server")
+
+EntryPoint = Callable[[ProcessSettings, Config], Coroutine[Any, Any, None]]
+
+ENTRY_POINTS = {
+    Role.COORDINATOR: ("chainfill.coordinator.service", "run_coordinator"),
+    Role.WORKER: ("chainfill.worker.service", "run_worker"),
+    Role.API: ("chainfill.api.server", "run_api"),
+}
+OPTIONAL_CHECK_TIMEOUT_SECONDS = 1.0
+COMPILATION_NOTICE_SECONDS = 4.0
+
+
+class _ForkServer:
+    def __init__(self, connection: Connection, options: Initialize, config: Config) -> None:
+        self._connection = connection
+        self._options = options
+        self._config = config
+        self._children: dict[int, BaseProcess] = {}
+        self._entry_points: dict[Role, EntryPoint] = {
+            role: getattr(importlib.import_module(module), function)
+            for role, (module, function) in ENTRY_POINTS.items()
+            if role in options.roles
+        }
+
+    def serve(self) -> None:
+        """Handle requests and report exits until the supervisor closes the connection."""
+        try:
+            while True:
+                # A grandchild can hold a sentinel open, so the timeout bounds the delay of a report.
+                wait([self._connection, *(child.sentinel for child in self._children.values())], timeout=1.0)
+                for pid, child in list(self._children.items()):
+                    if child.exitcode is not None:
+                        self._connection.send(ProcessExited(pid, child.exitcode))
+                        self._children.pop(pid).close()
+                while self._connection.poll():
+                    self._connection.send(self._start_child(self._connection.recv()))
+        except (EOFError, ConnectionError):
+            for child in self._children.values():
+                child.kill()
+
+    def _start_child(self, request: StartProcess) -> ProcessStarted | ProcessNotStarted:
+        child = multiprocessing.get_context("fork").Process(
+            target=self._run_child, args=(request, os.getpid())
+        )
+        try:
+            child.start()
+        except OSError as error:
+            return ProcessNotStarted(request.settings.name, str(error))
+        assert child.pid is not None
+        self._children[child.pid] = child
+        return ProcessStarted(request.settings.name, child.pid)
+
+    def _run_child(self, request: StartProcess, parent_pid: int) -> None:
+        exit_with_parent(parent_pid)
+        self._connection.close()
+        gc.enable()
+        settings = request.settings
+        _configure_logging(self._options, settings.name, self._config)
+        try:
+            create_directory(settings.cache_directory)
+            clear_directory(settings.scratch_directory)
+            uvloop.run(_run_until_terminated(self._entry_points[request.role](settings, self._config)))
+        except (ChainfillError, OSError) as error:
+            logger.error("%s", error)
+            sys.exit(1)
+        except Exception:
+            logger.exception("Unexpected error")
+            sys.exit(1)
+
+
+async def _run_until_terminated(service: Coroutine[Any, Any, None]) -> None:
+    task = asyncio.create_task(service)
+    asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, task.cancel)
+    with contextlib.suppress(asyncio.CancelledError):
+        await task
+
+
+def _configure_logging(options: Initialize, process_name: str, config: Config) -> None:
+    labels = {
+        endpoint.url: endpoint.label for chain in config.chains.values() for endpoint in chain.endpoints
+    }
+    configure_logging(options.is_json_log, process_name, labels)
+
+
+async def _check_endpoints(config: Config, is_required: bool) -> None:
+    """Raise on a wrong chain id. An outage is an error only if `is_required`: stored data stays readable."""
+    from chainfill.rpc.errors import ChainIdMismatchError
+    from chainfill.rpc.preflight import check_endpoints
+
+    try:
+        await asyncio.wait_for(
+            check_endpoints(config), None if is_required else OPTIONAL_CHECK_TIMEOUT_SECONDS
+        )
+    except TimeoutError:
+        logger.warning("Starting before all RPC endpoints have answered")
+    except ChainfillError as error:
+        if is_required or isinstance(error, ChainIdMismatchError):
+            raise
+        logger.warning("%s", error)
+
+
+def _load_kernels() -> None:
+    from chainfill.worker.warm_up import warm_up
+
+    notice = threading.Timer(
+        COMPILATION_NOTICE_SECONDS, logger.info, ["Compiling kernels; later starts load them from the cache"]
+    )
+    notice.start()
+    try:
+        warm_up()
+    finally:
+        notice.cancel()
+        notice.join()
+
+
+def main(descriptor: int) -> None:
+    # Ctrl-C reaches the whole process group, and the supervisor decides the order of stopping.
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    # Imports create many objects and little garbage, and collections would touch pages that children share.
+    gc.disable()
+    connection = Connection(descriptor)
+    options: Initialize = connection.recv()
+    try:
+        if options.pickled_config is not None:
+            config = pickle.loads(options.pickled_config)
+        else:
+            config = load_config(options.config_path)
+        _configure_logging(options, "supervisor", config)
+        if options.pickled_config is None and not options.roles.isdisjoint({Role.COORDINATOR, Role.WORKER}):
+            asyncio.run(_check_endpoints(config, options.requires_endpoint))
+    except ChainfillError as error:
+        connection.send(ConfigRejected(str(error)))
+        return
+    connection.send(ConfigAccepted(pickle.dumps(config)))
+    server = _ForkServer(connection, options, config)
+    if not options.roles.isdisjoint(ENTRY_POINTS):
+        _load_kernels()
+    gc.collect()
+    gc.freeze()
+    server.serve()
+
+
+if __name__ == "__main__":
+    main(int(sys.argv[1]))
+    # Tearing down the imported modules would take longer than the rest of the shutdown.
+    os._exit(0)

@@ -1,0 +1,43 @@
+"""Assembles the bundled etcd member and Garage node of one chainfill node."""
+
+import asyncio
+import contextlib
+from collections.abc import Sequence
+
+import aiohttp
+
+from chainfill.cluster.binaries import find_program
+from chainfill.cluster.certificates import write_certificates
+from chainfill.cluster.etcd_member import EtcdMember
+from chainfill.cluster.garage_node import GarageNode
+from chainfill.cluster.peer_reports import PeerReports
+from chainfill.cluster.topology import NodePlan, Role
+from chainfill.metadata.etcd_client import EtcdClient
+from chainfill.settings import EtcdLocation
+
+PROGRAM_NAMES = {Role.METADATA: "etcd", Role.STORAGE: "garage"}
+
+
+async def create_store_servers(
+    plans: Sequence[NodePlan], cleanup: contextlib.AsyncExitStack
+) -> list[EtcdMember | GarageNode]:
+    """Prepare the servers without starting them. `cleanup` must outlive their processes."""
+    roles = [role for role in PROGRAM_NAMES if any(role in plan.roles for plan in plans)]
+    paths = await asyncio.gather(*(find_program(PROGRAM_NAMES[role]) for role in roles))
+    programs = dict(zip(roles, paths, strict=True))
+    servers: list[EtcdMember | GarageNode] = []
+    for plan in plans:
+        write_certificates(plan)
+        if plan.roles.isdisjoint(PROGRAM_NAMES):
+            continue
+        reports = PeerReports(plan)
+        if Role.METADATA in plan.roles:
+            assert isinstance(plan.stores.metadata, EtcdLocation)
+            client = EtcdClient(plan.stores.metadata)
+            cleanup.push_async_callback(client.close)
+            servers.append(EtcdMember(plan, programs[Role.METADATA], client, reports))
+        if Role.STORAGE in plan.roles:
+            session = await cleanup.enter_async_context(aiohttp.ClientSession())
+            servers.append(GarageNode(plan, programs[Role.STORAGE], session, reports))
+        await cleanup.enter_async_context(reports.serve())
+    return servers

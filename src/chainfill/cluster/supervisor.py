@@ -1,0 +1,233 @@
+"""Starts the processes of a deployment in order, keeps them running, and stops them on a signal."""
+
+import asyncio
+import contextlib
+import dataclasses
+import errno
+import logging
+import random
+import signal
+import socket
+import time
+from collections.abc import AsyncIterator, Callable, Coroutine, Iterable, Iterator, Sequence
+from pathlib import Path
+from typing import Any
+
+from chainfill.cluster.credentials import derive_key
+from chainfill.cluster.data_directory import (
+    DataDirectoryError,
+    check_identity,
+    lock_data_directory,
+    write_identity,
+    write_store_locations,
+)
+from chainfill.cluster.fork_client import ForkClient
+from chainfill.cluster.fork_protocol import Initialize
+from chainfill.cluster.log_format import configure_logging
+from chainfill.cluster.plans import Deployment
+from chainfill.cluster.processes import Process, ProcessRegistry, ProcessSpec, supervise
+from chainfill.cluster.topology import LOOPBACK_HOST, NodePlan, Role, Service, get_connect_host
+from chainfill.cluster.waiting import Waiter
+from chainfill.errors import ChainfillError, get_first_error
+from chainfill.metadata.store import MetadataUnavailableError
+from chainfill.settings import MetadataLocation, ProcessSettings, S3Location, SqliteLocation
+
+logger = logging.getLogger(__name__)
+
+PORT_RELEASE_SECONDS = 1.0
+"""The children of a supervisor that was just killed need a moment to exit."""
+
+ProgressDisplay = Callable[[str, str], Coroutine[Any, Any, None]]
+
+
+@dataclasses.dataclass(frozen=True)
+class SupervisorOptions:
+    config_path: Path
+    data_directory: Path
+    is_json_log: bool
+    stores_only: bool
+    show_progress: ProgressDisplay
+    """Runs beside the processes, with the URL of a local API server and a key for it."""
+
+
+def run_supervisor(options: SupervisorOptions, plan_deployment: Callable[[], Deployment]) -> None:
+    """Run until SIGINT or SIGTERM. `plan_deployment` is called once the data directory is locked."""
+    configure_logging(options.is_json_log, "supervisor")
+    with lock_data_directory(options.data_directory):
+        try:
+            asyncio.run(_run_until_signal(_run_deployment(options, plan_deployment)))
+        except* ChainfillError as errors:
+            raise get_first_error(errors) from None
+
+
+async def _run_until_signal(main: Coroutine[Any, Any, None]) -> None:
+    task = asyncio.create_task(main)
+
+    def request_stop() -> None:
+        # A second cancellation would interrupt the stop, which has its own timeouts.
+        if not task.cancelling():
+            logger.info("Stopping")
+            task.cancel()
+
+    for signal_number in (signal.SIGINT, signal.SIGTERM):
+        asyncio.get_running_loop().add_signal_handler(signal_number, request_stop)
+    with contextlib.suppress(asyncio.CancelledError):
+        await task
+
+
+async def _run_deployment(options: SupervisorOptions, plan_deployment: Callable[[], Deployment]) -> None:
+    directory = options.data_directory
+    with _explain_os_errors(directory):
+        deployment = plan_deployment()
+    plans = deployment.nodes
+    is_resumed = check_identity(directory, deployment.identity)
+    registry = ProcessRegistry(directory)
+    for plan in plans:
+        await _check_ports(plan)
+    roles = frozenset().union(*(plan.roles for plan in plans if not options.stores_only))
+    requires_endpoint = deployment.is_self_contained and not is_resumed
+    forks = ForkClient(Initialize(options.config_path, roles, options.is_json_log, requires_endpoint))
+
+    # The stack unwinds in reverse: the indexer stops while its stores still run.
+    async with contextlib.AsyncExitStack() as cleanup:
+        cleanup.push_async_callback(forks.close)
+        await forks.connect()
+        with _explain_os_errors(directory):
+            write_identity(directory, deployment.identity)
+            write_store_locations(directory, plans[0].stores)
+        if not isinstance(plans[0].stores.metadata, SqliteLocation):
+            from chainfill.cluster.store_servers import create_store_servers
+
+            with _explain_os_errors(directory):
+                servers = await create_store_servers(plans, cleanup)
+            await cleanup.enter_async_context(_run_processes((server.spec for server in servers), registry))
+            # Later, a node has to serve while the others make up for one of its stores.
+            if deployment.is_self_contained and not is_resumed:
+                for server in servers:
+                    await server.is_ready.wait()
+        if options.stores_only:
+            await asyncio.Future()
+        await _wait_for_metadata(plans[0].stores.metadata)
+        specs = [spec for plan in plans for spec in _list_indexer_processes(plan, forks)]
+        await cleanup.enter_async_context(_run_processes(specs, registry))
+        api_urls = [
+            f"http://{get_connect_host(plan.api_bind_host)}:{plan.peer.base_port}"
+            for plan in plans
+            if Role.API in plan.roles
+        ]
+        logger.info("Data directory: %s. API: %s", directory, ", ".join(api_urls) or "not on this node")
+        try:
+            if api_urls:
+                await options.show_progress(api_urls[0], _derive_process_token(plans[0]))
+        except Exception:
+            logger.exception("The progress display failed; indexing continues")
+        await asyncio.Future()
+
+
+@contextlib.contextmanager
+def _explain_os_errors(directory: Path) -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        raise DataDirectoryError(f"Cannot set up the node in {directory}: {error}") from error
+
+
+@contextlib.asynccontextmanager
+async def _run_processes(specs: Iterable[ProcessSpec], registry: ProcessRegistry) -> AsyncIterator[None]:
+    async with asyncio.TaskGroup() as group:
+        tasks = [group.create_task(supervise(spec, registry)) for spec in specs]
+        yield
+        for task in tasks:
+            task.cancel()
+
+
+def _derive_process_token(plan: NodePlan) -> str:
+    """Processes send this to each other without TLS, so it must not reveal the cluster's secret."""
+    return derive_key(plan.secret, "process token").hex()
+
+
+async def _check_ports(plan: NodePlan) -> None:
+    services_by_role = {
+        Role.API: [Service.API],
+        Role.COORDINATOR: [Service.COORDINATOR] if plan.coordinator_port else [],
+        Role.METADATA: [Service.SUPERVISOR, Service.ETCD_CLIENT]
+        + ([] if plan.peer_socket_directory else [Service.ETCD_PEER]),
+        Role.STORAGE: [Service.SUPERVISOR, Service.GARAGE_S3, Service.GARAGE_RPC, Service.GARAGE_ADMIN],
+    }
+    hosts = {Service.API: plan.api_bind_host, Service.GARAGE_ADMIN: LOOPBACK_HOST}
+    deadline = time.monotonic() + PORT_RELEASE_SECONDS
+    for service in sorted({service for role in plan.roles for service in services_by_role.get(role, ())}):
+        host, port = hosts.get(service, plan.bind_host), plan.peer.get_port(service)
+        while True:
+            try:
+                socket.create_server((host, port)).close()
+                break
+            except OSError as error:
+                purpose = f"{service.name.lower().replace('_', ' ')} port of {plan.name}"
+                if error.errno != errno.EADDRINUSE:
+                    raise ChainfillError(f"Cannot listen on {host}:{port} ({purpose}): {error}") from error
+                if time.monotonic() > deadline:
+                    raise ChainfillError(
+                        f"Port {port} on {host} is already in use ({purpose}). Choose another --port."
+                    ) from error
+                await asyncio.sleep(0.05)
+
+
+async def _wait_for_metadata(location: MetadataLocation) -> None:
+    """Wait until the store answers, and refuse another format version."""
+    from chainfill.metadata.connect import open_metadata_store
+
+    waiter = Waiter()
+    while True:
+        try:
+            await (await open_metadata_store(location)).close()
+            return
+        except MetadataUnavailableError as error:
+            if isinstance(location, SqliteLocation):
+                raise
+            await waiter.sleep(f"Waiting for the metadata store: {error}")
+
+
+def _list_indexer_processes(plan: NodePlan, forks: ForkClient) -> Iterator[ProcessSpec]:
+    names = {
+        Role.COORDINATOR: ["coordinator"],
+        Role.WORKER: [f"worker{index}" for index in range(plan.worker_count)],
+        Role.API: [f"api{index}" for index in range(plan.api_process_count)],
+    }
+    for role in names:
+        for name in names[role] if role in plan.roles else ():
+            yield _create_indexer_spec(plan, role, name, forks)
+
+
+def _create_indexer_spec(plan: NodePlan, role: Role, name: str, forks: ForkClient) -> ProcessSpec:
+    objects = plan.stores.objects
+    if isinstance(objects, S3Location):
+        # Processes spread over the gateways, but a local one stays first.
+        local_count = int(Role.STORAGE in plan.roles)
+        endpoints = objects.endpoints[:local_count] + _shuffle(objects.endpoints[local_count:])
+        objects = dataclasses.replace(objects, endpoints=endpoints)
+    settings = ProcessSettings(
+        node=plan.name,
+        name=f"{plan.name}/{name}",
+        metadata=plan.stores.metadata,
+        objects=objects,
+        replication_factor=plan.stores.replication_factor,
+        secret=_derive_process_token(plan),
+        cache_directory=plan.directory / "cache",
+        scratch_directory=plan.directory / "scratch" / name,
+        cache_bytes=plan.cache_bytes,
+        bind_host=plan.api_bind_host if role == Role.API else plan.bind_host,
+        advertised_host=plan.peer.host,
+        port={Role.API: plan.peer.base_port, Role.COORDINATOR: plan.coordinator_port}.get(role, 0),
+        api_process_count=plan.api_process_count,
+    )
+
+    async def start_process() -> Process:
+        return await forks.start_process(role, settings)
+
+    directories = {Role.WORKER: settings.scratch_directory, Role.API: settings.cache_directory}
+    return ProcessSpec(settings.name, role, plan.name, directories.get(role), start_process)
+
+
+def _shuffle(items: Sequence[str]) -> tuple[str, ...]:
+    return tuple(random.sample(items, len(items)))
