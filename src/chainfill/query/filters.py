@@ -1,0 +1,291 @@
+"""Event filters: validation, the index clauses that narrow a scan, and the exact test of rows."""
+
+import re
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import dataclass
+from typing import Literal, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from chainfill import abi
+from chainfill.abi.model import Event
+from chainfill.config.model import ChainDefinition
+from chainfill.errors import ChainfillError
+from chainfill.logs import MAX_TOPIC_COUNT, LogBatch
+from chainfill.segments import layout
+from chainfill.segments.keys import Clause, is_indexed_in_data
+
+Operator = Literal["eq", "gte", "lte"]
+ColumnValue = tuple[int, bytes]
+
+ALL_SOURCES = (1 << 64) - 1
+
+
+class InvalidFilterError(ChainfillError):
+    """A filter names something unknown, or has a malformed value."""
+
+
+class ValueSet:
+    """Byte strings of one size."""
+
+    def __init__(self, values: Iterable[bytes], size: int) -> None:
+        self.values = sorted(set(values))
+        self._array = np.array(self.values, f"S{size}")
+
+    def contains(self, column: NDArray[np.uint8]) -> NDArray[np.bool_]:
+        rows = column.view(self._array.dtype)[:, 0]
+        is_member: NDArray[np.bool_] = self._array.take(self._array.searchsorted(rows), mode="clip") == rows
+        return is_member
+
+
+class ArgumentTest(NamedTuple):
+    path: tuple[int, ...]
+    operator: Operator
+    texts: tuple[str, ...]
+
+
+class EventTest(NamedTuple):
+    """One event that a filter accepts, with a test for each argument of the filter."""
+
+    event: Event
+    arguments: tuple[ArgumentTest, ...]
+
+    def filter_rows(self, logs: LogBatch, rows: NDArray[np.int64]) -> NDArray[np.int64]:
+        for test in self.arguments:
+            if len(rows):
+                rows = rows[abi.compare_argument(logs, rows, self.event, *test)]
+        return rows
+
+
+@dataclass(frozen=True)
+class EventFilter:
+    """A conjunction of tests. It is bound to the source order of `definition`."""
+
+    definition: ChainDefinition
+    source_mask: int = ALL_SOURCES
+    event_tests: Mapping[int, Mapping[int, EventTest]] | None = None
+    """By the index of the source, then of the event in it. None accepts every event."""
+    addresses: ValueSet | None = None
+    transaction_hashes: ValueSet | None = None
+    topics: tuple[ValueSet | None, ...] = ()
+    from_time: int | None = None
+    to_time: int | None = None
+    clauses: tuple[Clause, ...] = ()
+    """Every matching row satisfies each of them. The most selective comes first."""
+
+    @property
+    def has_time_bounds(self) -> bool:
+        return self.from_time is not None or self.to_time is not None
+
+
+def parse_hex_values(name: str, texts: Sequence[str], size: int) -> ValueSet | None:
+    for text in texts:
+        if not re.fullmatch(f"0[xX][0-9a-fA-F]{{{2 * size}}}", text):
+            raise InvalidFilterError(f"{name} must be 0x and {2 * size} hex digits, not {text[:80]!r}")
+    return ValueSet((bytes.fromhex(text[2:]) for text in texts), size) if texts else None
+
+
+def find_sources(definition: ChainDefinition, names: Sequence[str]) -> list[int]:
+    """Return the indexes of the named sources, or of all sources if `names` is empty."""
+    known_names = [source.name for source in definition.sources]
+    for name in names:
+        if name not in known_names:
+            raise InvalidFilterError(
+                f"unknown source {name[:80]!r}; chain {definition.name} has {', '.join(known_names)}"
+            )
+    return [index for index, name in enumerate(known_names) if not names or name in names]
+
+
+def build_event_tests(
+    events: Iterable[Event], arguments: Mapping[str, Sequence[str]]
+) -> dict[Event, EventTest]:
+    """Return a test for each event that has all `arguments`, with types that can hold their values."""
+    tests = {event: EventTest(event, ()) for event in events}
+    for key, texts in arguments.items():
+        name, _, suffix = key.rpartition(".")
+        operator: Operator = (
+            "gte" if name and suffix == "gte" else "lte" if name and suffix == "lte" else "eq"
+        )
+        name = key if operator == "eq" else name
+        reason = f"no selected event has an argument named {name[:80]!r}"
+        for event, previous in list(tests.items()):
+            del tests[event]
+            if (path := abi.find_argument(event, name)) is not None:
+                test = ArgumentTest(path, operator, tuple(texts))
+                try:
+                    abi.check_argument(event, *test)
+                except abi.ArgumentError as error:
+                    reason = str(error)
+                else:
+                    tests[event] = EventTest(event, (*previous.arguments, test))
+        if not tests:
+            raise InvalidFilterError(f"args.{key[:80]}: {reason}")
+    return tests
+
+
+def list_argument_values(event: Event, test: ArgumentTest) -> list[ColumnValue] | None:
+    """Return indexed values of which every row that passes `test` has one, or None if there are none."""
+    position = test.path[0]
+    parameter = event.parameters[position]
+    if test.operator != "eq" or len(test.path) > 1:
+        return None
+    if (topic_index := abi.get_topic_index(event, position)) is not None:
+        # The key of a short bytesN would cover its padding, which the comparison ignores.
+        if re.fullmatch(r"bytes\d+|function", parameter.type) and parameter.type != "bytes32":
+            return None
+        return [(layout.TOPIC0 + topic_index, abi.encode_topic(parameter, text)) for text in test.texts]
+    preceding = [other.type for other in event.parameters[:position] if not other.indexed]
+    may_be_wide = any(re.search(r"^tuple$|\d\]$", type_name) for type_name in preceding)
+    if parameter.type != "address" or may_be_wide or len(preceding) >= layout.INDEXED_DATA_WORDS:
+        return None
+    words = [abi.encode_topic(parameter, text) for text in test.texts]
+    return [(layout.PACKED_DATA, word) for word in words] if all(map(is_indexed_in_data, words)) else None
+
+
+def build_clause(alternatives: Iterable[tuple[Event, list[ColumnValue] | None]]) -> list[Clause]:
+    """Return a clause for rows of any of the events, by their values or else by topic0, if one exists."""
+    values: set[ColumnValue] = set()
+    for event, event_values in alternatives:
+        if event_values is None and event.anonymous:
+            return []
+        values.update(event_values or [(layout.TOPIC0, event.topic0)])
+    return [Clause.from_values(values)]
+
+
+def build_argument_clauses(tests: Sequence[EventTest]) -> list[Clause]:
+    return [
+        clause
+        for index in range(len(tests[0].arguments))
+        for clause in build_clause(
+            (test.event, list_argument_values(test.event, test.arguments[index])) for test in tests
+        )
+    ]
+
+
+def _build_value_clauses(column: int, values: ValueSet | None) -> list[Clause]:
+    return [Clause.from_values((column, value) for value in values.values)] if values else []
+
+
+def _select_events(
+    definition: ChainDefinition, source_indexes: Sequence[int], names: Sequence[str]
+) -> list[tuple[int, int, Event]]:
+    events = [
+        (source_index, event_index, event)
+        for source_index in source_indexes
+        for event_index, event in enumerate(definition.sources[source_index].events)
+    ]
+    for name in names:
+        if not any(name in (event.name, event.signature) for *_, event in events):
+            known_names = ", ".join(sorted({event.name for *_, event in events}))
+            raise InvalidFilterError(f"unknown event {name[:80]!r}; the selected sources have {known_names}")
+    return [entry for entry in events if not names or entry[2].name in names or entry[2].signature in names]
+
+
+def build_event_filter(
+    definition: ChainDefinition,
+    *,
+    sources: Sequence[str] = (),
+    events: Sequence[str] = (),
+    addresses: Sequence[str] = (),
+    transaction_hashes: Sequence[str] = (),
+    arguments: Mapping[str, Sequence[str]] | None = None,
+    topics: Sequence[Sequence[bytes] | None] = (),
+    from_time: int | None = None,
+    to_time: int | None = None,
+) -> EventFilter:
+    """Validate a request's filters. The values of one filter are alternatives, and all filters must hold.
+
+    `events` holds names or signatures. A key of `arguments` is a name, optionally with `.gte` or `.lte`.
+    `topics` has the form of `eth_getLogs`. Raises `InvalidFilterError`.
+    """
+    if (from_time is not None or to_time is not None) and not definition.block_timestamps:
+        raise InvalidFilterError(
+            f"from_time and to_time need block_timestamps, which is false for chain {definition.name}"
+        )
+    if len(topics) > MAX_TOPIC_COUNT or any(len(topic) != 32 for values in topics for topic in values or ()):
+        raise InvalidFilterError(f"topics must have at most {MAX_TOPIC_COUNT} positions of 32-byte values")
+    hash_set = parse_hex_values("transaction_hash", transaction_hashes, 32)
+    address_set = parse_hex_values("address", addresses, 20)
+    topic_sets = tuple(ValueSet(values, 32) if values else None for values in topics)
+    clauses = _build_value_clauses(layout.TRANSACTION_HASH, hash_set)
+    clauses += _build_value_clauses(layout.ADDRESS, address_set)
+    for position in reversed(range(len(topic_sets))):
+        clauses += _build_value_clauses(layout.TOPIC0 + position, topic_sets[position])
+
+    source_indexes = find_sources(definition, sources)
+    event_tests: dict[int, dict[int, EventTest]] | None = None
+    if events or arguments:
+        selected = _select_events(definition, source_indexes, events)
+        tests = build_event_tests((event for *_, event in selected), arguments or {})
+        event_tests = {}
+        for source_index, event_index, event in selected:
+            if event in tests:
+                event_tests.setdefault(source_index, {})[event_index] = tests[event]
+        source_indexes = list(event_tests)
+        clauses += build_argument_clauses(list(tests.values()))
+        if events:
+            clauses += build_clause((event, None) for event in tests)
+    is_restricted = event_tests is not None or len(source_indexes) < len(definition.sources)
+    source_mask = sum(1 << index for index in source_indexes) if is_restricted else ALL_SOURCES
+    return EventFilter(
+        definition,
+        source_mask,
+        event_tests,
+        address_set,
+        hash_set,
+        topic_sets,
+        from_time,
+        to_time,
+        tuple(clauses),
+    )
+
+
+def _test_events(
+    logs: LogBatch, event_filter: EventFilter, is_candidate: NDArray[np.bool_]
+) -> NDArray[np.bool_]:
+    assert event_filter.event_tests is not None
+    is_match = np.zeros(len(logs), np.bool_)
+    present_mask = int(np.bitwise_or.reduce(logs.source_mask))
+    for source_index, tests in event_filter.event_tests.items():
+        if present_mask >> source_index & 1:
+            rows = (is_candidate & (logs.source_mask & np.uint64(1 << source_index) != 0)).nonzero()[0]
+            events = event_filter.definition.sources[source_index].events
+            event_indexes = abi.identify_events(logs, rows, events)
+            for event_index, test in tests.items():
+                is_match[test.filter_rows(logs, rows[event_indexes == event_index])] = True
+    return is_match
+
+
+def match_logs(logs: LogBatch, event_filter: EventFilter) -> NDArray[np.bool_]:
+    """Test rows whose `source_mask` has the bit order of the filter's definition."""
+    is_match: NDArray[np.bool_] = logs.source_mask & np.uint64(event_filter.source_mask) != 0
+    if event_filter.addresses:
+        is_match &= event_filter.addresses.contains(logs.address)
+    if event_filter.transaction_hashes:
+        is_match &= event_filter.transaction_hashes.contains(logs.transaction_hash)
+    for position, values in enumerate(event_filter.topics):
+        # As in eth_getLogs, a wildcard still needs a topic at its position.
+        is_match &= logs.topic_count > position
+        if values:
+            is_match &= values.contains(logs.topics[:, position])
+    if event_filter.has_time_bounds and not logs.block_timestamp.all():
+        raise build_timestamp_error(int(logs.block_number[logs.block_timestamp.argmin()]))
+    if event_filter.from_time is not None:
+        is_match &= logs.block_timestamp >= event_filter.from_time
+    if event_filter.to_time is not None:
+        is_match &= logs.block_timestamp <= event_filter.to_time
+    if event_filter.event_tests is not None and is_match.any():
+        return _test_events(logs, event_filter, is_match)
+    return is_match
+
+
+def filter_logs(logs: LogBatch, event_filter: EventFilter) -> LogBatch:
+    is_match = match_logs(logs, event_filter)
+    return logs if is_match.all() else logs.take(is_match)
+
+
+def build_timestamp_error(block_number: int) -> InvalidFilterError:
+    return InvalidFilterError(
+        f"from_time and to_time cannot be applied: block {block_number} was indexed without timestamps"
+    )

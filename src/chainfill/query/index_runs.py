@@ -1,0 +1,251 @@
+"""Runs: files that merge the index keys of many segments, so that one read finds a key in all of them.
+
+A run numbers the row groups of its segments from 0 and has at most 65,536. The high 16 bits of a key
+select a bucket. A bucket is an unordered list of uint32 entries: the key's low 16 bits, then the number
+of a row group that has the key. Without an order, building is one counting pass and merging is a copy.
+
+File layout: the entries, a directory with the start and the checksum of each bucket, the MessagePack
+list of segments, and that list's size and XXH3-64. Every read is verified, because a damaged run
+would otherwise hide events.
+"""
+
+import asyncio
+import os
+import struct
+import weakref
+from collections.abc import Sequence
+from itertools import accumulate
+from pathlib import Path
+from typing import IO, NamedTuple
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from chainfill.jit import kernel
+from chainfill.segments.keys import Clause, KeyLists
+from chainfill.segments.layout import compute_checksum
+from chainfill.segments.memory import subroutine
+
+RUN_SUFFIX = ".run1"
+"""Holds the version of this layout and of the keys, so that a release ignores the runs of another."""
+BUCKET_COUNT = 1 << 16
+MAX_ROW_GROUPS = 1 << 16
+MAX_ENTRIES = 1 << 31
+BUCKETS_PER_COPY = 256
+KEYS_PER_TIME_SLICE = 64
+
+_DIRECTORY_SIZE = 8 * (BUCKET_COUNT + 1)
+_DIRECTORY_ENTRY = struct.Struct("<III")
+"""A bucket's start and checksum, and the next bucket's start."""
+_TRAILER = struct.Struct("<QQ")
+
+
+class CorruptRunError(Exception):
+    """The run must be dropped. Its segments still have their own indexes."""
+
+
+class RunSegment(NamedTuple):
+    checksum: int
+    """Of the whole object, which identifies it."""
+    row_group_count: int
+
+
+@subroutine
+def _compute_bucket_checksum(entries: NDArray[np.uint32], bucket: int) -> int:
+    """An order-independent sum, which the compiler vectorizes. It is not 0 for zeroed bytes."""
+    total = np.uint32(bucket + 1) * np.uint32(0x9E3779B1) + np.uint32(len(entries))
+    for index in range(len(entries)):
+        mixed = np.uint32(entries[index] * np.uint32(0x85EBCA6B))
+        total = np.uint32(total + np.uint32((mixed ^ mixed >> np.uint32(15)) * np.uint32(0xC2B2AE35)))
+    return total & 0xFFFFFFFF  # type: ignore[return-value]
+
+
+@kernel
+def _probe_bucket(
+    entries: NDArray[np.uint32], key: int, checksum: int, is_candidate: NDArray[np.bool_]
+) -> bool:
+    if _compute_bucket_checksum(entries, key >> 16) != checksum:
+        return False
+    for index in range(len(entries)):
+        if entries[index] >> 16 == key & 0xFFFF and entries[index] & 0xFFFF < len(is_candidate):
+            is_candidate[entries[index] & 0xFFFF] = True
+    return True
+
+
+@kernel
+def _distribute_keys(
+    keys: NDArray[np.uint32],
+    offsets: NDArray[np.int64],
+    entries: NDArray[np.uint32],
+    directory: NDArray[np.uint32],
+) -> None:
+    cursors = np.zeros(BUCKET_COUNT + 1, np.uint32)
+    for key in keys:
+        cursors[(key >> 16) + 1] += 1
+    for bucket in range(BUCKET_COUNT):
+        cursors[bucket + 1] += cursors[bucket]
+        directory[bucket + 1, 0] = cursors[bucket + 1]
+    for group in range(len(offsets) - 1):
+        for key in keys[offsets[group] : offsets[group + 1]]:
+            entries[cursors[key >> 16]] = key << 16 | group
+            cursors[key >> 16] += 1
+    for bucket in range(BUCKET_COUNT):
+        bucket_entries = entries[directory[bucket, 0] : directory[bucket + 1, 0]]
+        directory[bucket, 1] = _compute_bucket_checksum(bucket_entries, bucket)
+
+
+@kernel
+def _merge_buckets(
+    inputs: NDArray[np.uint32],
+    input_starts: NDArray[np.int64],
+    input_directories: NDArray[np.uint32],
+    renumbering: NDArray[np.int32],
+    first_bucket: int,
+    output: NDArray[np.uint32],
+    directory: NDArray[np.uint32],
+) -> int:
+    """Merge `BUCKETS_PER_COPY` buckets. Returns the entry count, or -1 minus a corrupt run's index."""
+    count = 0
+    for bucket in range(first_bucket, first_bucket + BUCKETS_PER_COPY):
+        bucket_start = count
+        for run in range(len(input_starts)):
+            shift = input_starts[run] - input_directories[run, first_bucket, 0]
+            start, stop = input_directories[run, bucket, 0], input_directories[run, bucket + 1, 0]
+            entries = inputs[shift + start : shift + stop]
+            if _compute_bucket_checksum(entries, bucket) != input_directories[run, bucket, 1]:
+                return -1 - run
+            groups = renumbering[run]
+            for index in range(len(entries)):
+                group = groups[entries[index] & 0xFFFF]
+                output[np.uint64(count)] = entries[index] & 0xFFFF0000 | group
+                count += group >= 0
+        directory[bucket, 1] = _compute_bucket_checksum(output[bucket_start:count], bucket)
+        directory[bucket + 1, 0] = directory[bucket, 0] + count - bucket_start
+    return int(count)
+
+
+class Run:
+    """An open run. It stays readable after its file was deleted."""
+
+    def __init__(self, path: Path) -> None:
+        """Raises `CorruptRunError`, or `OSError` if the file cannot be opened."""
+        self.path = path
+        self.is_corrupt = False
+        self._descriptor = os.open(path, os.O_RDONLY)
+        weakref.finalize(self, os.close, self._descriptor)
+        self.size = os.fstat(self._descriptor).st_size
+        manifest_size, checksum = _TRAILER.unpack(self._read(self.size - _TRAILER.size, _TRAILER.size))
+        manifest = self._read(self.size - _TRAILER.size - manifest_size, manifest_size)
+        self._directory_offset = self.size - _TRAILER.size - manifest_size - _DIRECTORY_SIZE
+        if compute_checksum(manifest) != checksum:
+            raise self._fail()
+        self.segments = msgspec.msgpack.decode(manifest, type=list[RunSegment])
+        *self.first_groups, self.row_group_count = accumulate(
+            (segment.row_group_count for segment in self.segments), initial=0
+        )
+
+    @property
+    def entry_count(self) -> int:
+        return self._directory_offset // 4
+
+    async def find_row_groups(self, clauses: Sequence[Clause]) -> NDArray[np.bool_]:
+        """Mark the row groups that have a key of every clause. Raises `CorruptRunError`."""
+        is_candidate = np.ones(self.row_group_count, np.bool_)
+        for clause in clauses:
+            has_key = np.zeros(self.row_group_count, np.bool_)
+            for count, key in enumerate(clause.keys.tolist(), 1):
+                self.mark_row_groups(key, has_key)
+                if count % KEYS_PER_TIME_SLICE == 0:
+                    await asyncio.sleep(0)
+            is_candidate &= has_key
+            if not is_candidate.any():
+                break
+        return is_candidate
+
+    def mark_row_groups(self, key: int, has_key: NDArray[np.bool_]) -> None:
+        entry = self._read(self._directory_offset + 8 * (key >> 16), _DIRECTORY_ENTRY.size)
+        start, checksum, stop = _DIRECTORY_ENTRY.unpack(entry)
+        if not _probe_bucket(self._read_entries(start, stop), key, checksum, has_key):
+            raise self._fail()
+
+    def _read_entries(self, start: int, stop: int) -> NDArray[np.uint32]:
+        return np.frombuffer(self._read(4 * start, 4 * (stop - start)), np.uint32)
+
+    def _read_directory(self) -> NDArray[np.uint32]:
+        directory = np.frombuffer(self._read(self._directory_offset, _DIRECTORY_SIZE), np.uint32).reshape(
+            -1, 2
+        )
+        if (directory[1:, 0] < directory[:-1, 0]).any():
+            raise self._fail()
+        return directory
+
+    def _read(self, offset: int, size: int) -> bytes:
+        if not 0 <= offset <= offset + size <= self.size:
+            raise self._fail()
+        try:
+            data = os.pread(self._descriptor, size, offset)
+        except OSError as error:
+            raise self._fail() from error
+        if len(data) < size:
+            raise self._fail()
+        return data
+
+    def _fail(self) -> CorruptRunError:
+        self.is_corrupt = True
+        return CorruptRunError(f"index run {self.path} is damaged")
+
+
+def _write_trailer(file: IO[bytes], directory: NDArray[np.uint32], segments: Sequence[RunSegment]) -> None:
+    manifest = msgspec.msgpack.encode(segments)
+    file.write(directory.data)
+    file.write(manifest + _TRAILER.pack(len(manifest), compute_checksum(manifest)))
+
+
+def write_run(file: IO[bytes], segments: Sequence[tuple[int, KeyLists]]) -> None:
+    """Write a run of the segments, each given as its checksum and its keys."""
+    key_lists = KeyLists.concatenate([lists for _, lists in segments])
+    if key_lists.row_group_count > MAX_ROW_GROUPS:
+        raise ValueError(f"{key_lists.row_group_count} row groups exceed the limit of {MAX_ROW_GROUPS}")
+    entries = np.empty_like(key_lists.keys)
+    directory = np.zeros((BUCKET_COUNT + 1, 2), np.uint32)
+    _distribute_keys(key_lists.keys, key_lists.offsets, entries, directory)
+    file.write(entries.data)
+    _write_trailer(
+        file, directory, [RunSegment(checksum, lists.row_group_count) for checksum, lists in segments]
+    )
+
+
+def write_merged_run(file: IO[bytes], runs: Sequence[Run], checksums: Sequence[int]) -> None:
+    """Write a run of those segments of `runs` that are in `checksums`, in that order."""
+    locations = {
+        segment.checksum: (index, first_group, segment)
+        for index, run in enumerate(runs)
+        for segment, first_group in zip(run.segments, run.first_groups, strict=True)
+    }
+    renumbering = np.full((len(runs), MAX_ROW_GROUPS), -1, np.int32)
+    segments = []
+    group_count = 0
+    for checksum in checksums:
+        if checksum in locations:
+            index, first_group, segment = locations.pop(checksum)
+            numbers = np.arange(group_count, group_count + segment.row_group_count)
+            renumbering[index, first_group : first_group + len(numbers)] = numbers
+            segments.append(segment)
+            group_count += len(numbers)
+    if group_count > MAX_ROW_GROUPS:
+        raise ValueError(f"{group_count} row groups exceed the limit of {MAX_ROW_GROUPS}")
+
+    directories = np.stack([run._read_directory() for run in runs])
+    directory = np.zeros((BUCKET_COUNT + 1, 2), np.uint32)
+    for bucket in range(0, BUCKET_COUNT, BUCKETS_PER_COPY):
+        bounds = directories[:, [bucket, bucket + BUCKETS_PER_COPY], 0].tolist()
+        parts = [run._read_entries(*run_bounds) for run, run_bounds in zip(runs, bounds, strict=True)]
+        starts = np.cumsum([0, *map(len, parts[:-1])])
+        inputs = np.concatenate(parts)
+        output = np.empty(len(inputs) + 1, np.uint32)
+        count = _merge_buckets(inputs, starts, directories, renumbering, bucket, output, directory)
+        if count < 0:
+            raise runs[-1 - count]._fail()
+        file.write(output[:count].data)
+    _write_trailer(file, directory, segments)

@@ -1,0 +1,214 @@
+"""The runs of one chain in the node's cache, and the background work that builds and merges them.
+
+Runs only speed lookups up: a segment that is in no run is probed through its own index. Of the
+processes that share the cache, the one that holds a file lock writes, and all of them read.
+"""
+
+import asyncio
+import fcntl
+import logging
+import secrets
+import time
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from typing import IO, NamedTuple
+from urllib.parse import quote
+
+from chainfill.metadata.chain_state import Snapshot
+from chainfill.metadata.records import ObjectBlob
+from chainfill.query.index_runs import (
+    MAX_ENTRIES,
+    MAX_ROW_GROUPS,
+    RUN_SUFFIX,
+    CorruptRunError,
+    Run,
+    write_merged_run,
+    write_run,
+)
+from chainfill.segments import ObjectStoreError
+from chainfill.segments.disk_cache import measure_directory
+from chainfill.segments.keys import KeyLists
+from chainfill.segments.reader import SegmentReader, is_segment
+
+logger = logging.getLogger(__name__)
+
+NEW_RUN_BYTES = 192 << 20
+"""Segment bytes per new run. Building needs about a quarter of it in memory."""
+NEW_RUN_SEGMENTS = 256
+MAX_UNMERGED_SECONDS = 2.0
+"""How long segments wait for enough others to fill a new run."""
+MERGE_FAN_IN = 6
+MAX_CACHE_SHARE = 0.8
+RETRY_SECONDS = 10.0
+
+
+class RunLocation(NamedTuple):
+    run: Run
+    first_group: int
+    row_group_count: int
+
+
+def list_segments(snapshot: Snapshot) -> list[ObjectBlob]:
+    """Return the segments up to the watermark, by layer and block.
+
+    Runs follow this order, so a scan in block order meets each run once and can stop early.
+    """
+    watermark = -1 if snapshot.watermark is None else snapshot.watermark
+    return [
+        record.logs
+        for _, layer in sorted(snapshot.layers.items())
+        for record in layer
+        if record.first_block <= watermark and is_segment(record.logs)
+    ]
+
+
+def choose_merge(runs: Sequence[Run]) -> Sequence[Run]:
+    """Choose adjacent runs of similar size, so that each entry is copied a logarithmic number of times."""
+    for start in range(len(runs)):
+        row_group_count = entry_count = 0
+        for stop in range(start + 1, min(start + 4 * MERGE_FAN_IN, len(runs)) + 1):
+            row_group_count += runs[stop - 1].row_group_count
+            entry_count += runs[stop - 1].entry_count
+            if row_group_count > MAX_ROW_GROUPS or entry_count > MAX_ENTRIES:
+                break
+            window = runs[start:stop]
+            is_large = row_group_count > MAX_ROW_GROUPS * 3 // 4
+            is_balanced = 2 * max(run.row_group_count for run in window) <= row_group_count
+            if is_balanced and (len(window) >= MERGE_FAN_IN or is_large):
+                return window
+    return []
+
+
+class MergedIndex:
+    def __init__(self, reader: SegmentReader, chain_key: str) -> None:
+        self.locations: dict[int, RunLocation] = {}
+        """By segment checksum. The dictionary is replaced, never changed."""
+        self._reader = reader
+        self._directory = reader.blobs.cache.index_directory / quote(chain_key, safe="")
+        self._runs: dict[str, Run] = {}
+        self._unmerged_since: float | None = None
+        self._retry_times: dict[int, float] = {}
+        self._is_full = False
+
+    def refresh(self) -> None:
+        """Open the runs that appeared, and forget those that were deleted or found damaged."""
+        runs = {}
+        for path in self._directory.glob(f"*{RUN_SUFFIX}"):
+            try:
+                run = self._runs.get(path.name) or Run(path)
+                if run.is_corrupt:
+                    raise CorruptRunError(f"index run {path} is damaged")
+                runs[path.name] = run
+            except CorruptRunError as error:
+                logger.warning("%s and will be rebuilt", error)
+                with suppress(OSError):
+                    path.unlink()
+            except OSError:
+                continue  # The writer has just replaced it.
+        if runs.keys() != self._runs.keys():
+            self._runs = runs
+            # A segment is in two runs only during a merge. The larger run is the one that stays.
+            self.locations = {
+                segment.checksum: RunLocation(run, first_group, segment.row_group_count)
+                for run in sorted(runs.values(), key=lambda run: len(run.segments))
+                for segment, first_group in zip(run.segments, run.first_groups, strict=True)
+            }
+
+    async def update(self, snapshot: Snapshot, max_unmerged_seconds: float = MAX_UNMERGED_SECONDS) -> bool:
+        """Do one step of maintenance unless another process is doing one. Returns whether it did any."""
+        self._directory.mkdir(parents=True, exist_ok=True)
+        with (self._directory / "lock").open("ab") as lock:
+            try:
+                fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            except BlockingIOError:
+                return False
+            finally:
+                self.refresh()
+            segments = list_segments(snapshot)
+            checksums = [blob.checksum for blob in segments]
+            live_runs = list(
+                {self.locations[value].run: None for value in checksums if value in self.locations}
+            )
+            try:
+                return await self._merge_runs(live_runs, checksums) or await self._add_run(
+                    [blob for blob in segments if blob.checksum not in self.locations], max_unmerged_seconds
+                )
+            except CorruptRunError:
+                return True
+            finally:
+                self.refresh()
+
+    async def _merge_runs(self, live_runs: Sequence[Run], checksums: Sequence[int]) -> bool:
+        kept_names = {"lock", *(run.path.name for run in live_runs)}
+        for path in self._directory.iterdir():
+            # The delay spares a new run whose segments the snapshot of this process does not have yet.
+            with suppress(FileNotFoundError):
+                if path.name not in kept_names and abs(time.time() - path.stat().st_mtime) > 60:
+                    path.unlink()
+        runs = choose_merge(live_runs)
+        if not runs or not self._has_room(sum(run.size for run in runs), 1.0):
+            return False
+        await self._write_file(lambda file: write_merged_run(file, runs, checksums))
+        for run in runs:
+            run.path.unlink(missing_ok=True)
+        return True
+
+    async def _add_run(self, unmerged: Sequence[ObjectBlob], max_unmerged_seconds: float) -> bool:
+        now = time.monotonic()
+        self._retry_times = {checksum: due for checksum, due in self._retry_times.items() if due > now}
+        blobs: list[ObjectBlob] = []
+        size = 0
+        for blob in unmerged:
+            if (
+                blob.checksum not in self._retry_times
+                and len(blobs) < NEW_RUN_SEGMENTS
+                and size < NEW_RUN_BYTES
+            ):
+                blobs.append(blob)
+                size += blob.size
+        self._unmerged_since = (self._unmerged_since or now) if blobs else None
+        is_complete = len(blobs) == NEW_RUN_SEGMENTS or size >= NEW_RUN_BYTES
+        if self._unmerged_since is None or not (
+            is_complete or now - self._unmerged_since >= max_unmerged_seconds
+        ):
+            return False
+        if not self._has_room(size // 8, MAX_CACHE_SHARE):
+            if not self._is_full:
+                logger.warning("the cache is too small for the merged index, so lookups will be slower")
+            self._is_full = True
+            return False
+        results = await asyncio.gather(*map(self._read_keys, blobs))
+        segments = [(blob.checksum, lists) for blob, lists in zip(blobs, results, strict=True) if lists]
+        while sum(lists.row_group_count for _, lists in segments) > MAX_ROW_GROUPS:
+            segments.pop()
+        if segments:
+            await self._write_file(lambda file: write_run(file, segments))
+        self._unmerged_since = None
+        return bool(segments)
+
+    async def _read_keys(self, blob: ObjectBlob) -> KeyLists | None:
+        try:
+            return await self._reader.read_keys_once(blob)
+        except ObjectStoreError as error:
+            # A lookup that needs the segment meets the same error and reports it.
+            logger.debug("cannot add a segment to the merged index: %s", error)
+            self._retry_times[blob.checksum] = time.monotonic() + RETRY_SECONDS
+            return None
+
+    def _has_room(self, size: int, cache_share: float) -> bool:
+        cache = self._reader.blobs.cache
+        used_bytes = sum(file_size for _, file_size, _ in measure_directory(cache.index_directory))
+        return used_bytes + size <= cache.capacity * cache_share
+
+    async def _write_file(self, write: Callable[[IO[bytes]], None]) -> None:
+        def write_and_publish() -> None:
+            path = self._directory / f"{secrets.token_hex(8)}.tmp"
+            try:
+                with path.open("wb") as file:
+                    write(file)
+                path.replace(path.with_suffix(RUN_SUFFIX))
+            finally:
+                path.unlink(missing_ok=True)
+            self._reader.blobs.cache.evict()
+
+        await asyncio.to_thread(write_and_publish)

@@ -1,0 +1,134 @@
+"""Verified reads and writes of blobs, through the disk cache."""
+
+import asyncio
+from collections.abc import AsyncIterator, Awaitable, Iterable, Sequence
+from pathlib import Path
+from typing import TypeVar
+
+from chainfill.logs import LogBatch
+from chainfill.metadata.records import Blob, InlineBlob, ObjectBlob
+from chainfill.segments.decoder import RowDecoder
+from chainfill.segments.directory_store import read_file_range
+from chainfill.segments.disk_cache import DiskCache
+from chainfill.segments.errors import CorruptObjectError
+from chainfill.segments.layout import ROW_GROUP_ROWS, Footer, Part, RowGroup, compute_checksum
+from chainfill.segments.object_store import ObjectStore
+from chainfill.segments.writer import EncodedSegment
+
+Result = TypeVar("Result")
+
+MAX_COALESCED_GAP = 512 << 10
+"""Parts this close are fetched in one request, which costs the store more than the bytes between them."""
+CONCURRENT_DOWNLOADS = 64
+ROW_GROUPS_PER_BATCH = 8
+
+
+async def gather_or_cancel(awaitables: Iterable[Awaitable[Result]]) -> list[Result]:
+    """Like `asyncio.gather`, but the first failure cancels the others."""
+    tasks = [asyncio.ensure_future(awaitable) for awaitable in awaitables]
+    try:
+        return await asyncio.gather(*tasks)
+    finally:
+        for task in tasks:
+            task.cancel()
+
+
+def get_footer_part(blob: ObjectBlob) -> Part:
+    return Part(blob.size - blob.footer_size, blob.footer_size, blob.footer_checksum)
+
+
+class BlobStore:
+    """Every byte that it returns has just passed a checksum that the record vouches for."""
+
+    def __init__(self, objects: ObjectStore, cache_directory: Path, cache_bytes: int) -> None:
+        self.objects = objects
+        self.cache = DiskCache(cache_directory, cache_bytes)
+        self._download_slots = asyncio.Semaphore(CONCURRENT_DOWNLOADS)
+
+    async def put_segment(self, key: str, segment: EncodedSegment) -> ObjectBlob:
+        await self.objects.put(key, segment.data)
+        footer = segment.data[-segment.footer_size :]
+        checksum = compute_checksum(segment.data)
+        return ObjectBlob(key, len(segment.data), checksum, len(footer), compute_checksum(footer))
+
+    async def put_bytes(self, key: str, data: bytes) -> ObjectBlob:
+        await self.objects.put(key, data)
+        return ObjectBlob(key, len(data), compute_checksum(data))
+
+    async def read_bytes(self, blob: Blob) -> bytes:
+        if isinstance(blob, InlineBlob):
+            return blob.data
+        return await self.read_part(blob, Part(0, blob.size, blob.checksum))
+
+    async def read_logs(self, blob: Blob) -> AsyncIterator[LogBatch]:
+        """Yield all rows of a segment, or of a blob that holds `LogBatch.to_bytes()`."""
+        if isinstance(blob, InlineBlob) or not blob.footer_size:
+            yield LogBatch.from_bytes(await self.read_bytes(blob))
+            return
+        data = await self.read_bytes(blob)
+        footer = Footer(blob.key, data[-blob.footer_size :])
+        decoder = RowDecoder()
+        for start in range(0, footer.row_group_count, ROW_GROUPS_PER_BATCH):
+            stop = min(start + ROW_GROUPS_PER_BATCH, footer.row_group_count)
+            for index in range(start, stop):
+                entry = footer.get_row_group(index)
+                encoded = data[entry.offset : entry.offset + entry.size]
+                decoder.add_row_group(encoded, (stop - index) * ROW_GROUP_ROWS)
+            yield decoder.take_batch()
+            await asyncio.sleep(0)
+
+    async def verify(self, blob: ObjectBlob) -> None:
+        """Check the stored object itself, whatever the cache holds."""
+        await self._download(blob, [Part(0, blob.size, blob.checksum)], is_cached=False)
+
+    def read_local_part(self, blob: ObjectBlob, part: Part | RowGroup) -> bytes | None:
+        """Return the part if this machine has an intact copy.
+
+        This reads on the calling thread: a hand-over to another costs more than a read of the page cache.
+        """
+        local_path = self.objects.get_local_path(blob.key)
+        path = local_path or self.cache.get_path(blob)
+        try:
+            data = read_file_range(path, part.offset, part.size)
+        except OSError:
+            return None
+        if compute_checksum(data) != part.checksum:
+            return None
+        if local_path is None:
+            self.cache.mark_used(path)
+        return data
+
+    async def read_part(self, blob: ObjectBlob, part: Part, is_cached: bool = True) -> bytes:
+        """`is_cached` is false for a part that will not be needed again."""
+        return self.read_local_part(blob, part) or (await self._download(blob, [part], is_cached))[0]
+
+    async def read_parts(self, blob: ObjectBlob, parts: Sequence[Part | RowGroup]) -> list[bytes]:
+        """Return disjoint parts of one object. Those that are not cached are downloaded concurrently."""
+        results = {part: self.read_local_part(blob, part) for part in parts}
+        requests: list[list[Part | RowGroup]] = []
+        stop = -MAX_COALESCED_GAP - 1
+        for part in sorted(part for part, data in results.items() if data is None):
+            if part.offset - stop > MAX_COALESCED_GAP:
+                requests.append([])
+            requests[-1].append(part)
+            stop = part.offset + part.size
+        if requests:
+            downloads = await gather_or_cancel(self._download(blob, request, True) for request in requests)
+            for request, download in zip(requests, downloads, strict=True):
+                results.update(zip(request, download, strict=True))
+        return [results[part] or b"" for part in parts]
+
+    async def _download(
+        self, blob: ObjectBlob, parts: Sequence[Part | RowGroup], is_cached: bool
+    ) -> list[bytes]:
+        start, stop = parts[0].offset, parts[-1].offset + parts[-1].size
+        async with self._download_slots:
+            # A second read tells damage in transit from a damaged object.
+            for _ in range(2):
+                data = await self.objects.get_range(blob.key, start, stop)
+                results = [data[part.offset - start : part.offset - start + part.size] for part in parts]
+                if list(map(compute_checksum, results)) == [part.checksum for part in parts]:
+                    if is_cached and self.objects.get_local_path(blob.key) is None:
+                        await asyncio.to_thread(self.cache.write, blob, start, data)
+                    return results
+        raise CorruptObjectError(blob.key, f"checksum mismatch in bytes {start} to {stop} of {blob.size}")

@@ -1,0 +1,121 @@
+"""The constants and the tables of the segment format. docs/storage-format.md describes it."""
+
+import struct
+import threading
+from typing import NamedTuple
+
+import numpy as np
+import xxhash
+from numpy.typing import NDArray
+
+from chainfill.segments.errors import ObjectStoreError
+
+SEGMENT_FORMAT_VERSION = 1
+
+ROW_GROUP_ROWS = 2048
+"""A lookup reads and verifies whole row groups. journal/segment-format.md compares sizes."""
+MAX_ROW_GROUP_ROWS = ROW_GROUP_ROWS * 3 // 2
+MAX_ROW_GROUP_DATA_BYTES = 1 << 20
+"""Only a row group of one row has more log data."""
+
+# Columns, in the order of the file.
+BLOCK_NUMBER = 0
+BLOCK_TIMESTAMP = 1
+BLOCK_HASH = 2
+TRANSACTION_INDEX = 3
+TRANSACTION_HASH = 4
+LOG_INDEX = 5
+SOURCE_MASK = 6
+ADDRESS = 7
+TOPIC0 = 8
+PACKED_DATA = 12
+COLUMN_COUNT = 13
+
+# A row group ends with a directory of uint32s: four fields per column, then two totals.
+DICTIONARY_OFFSET = 0
+DICTIONARY_LENGTH = 4
+BITMAP_OFFSET = 8
+"""Of the definition levels, one bit per row. 0 for a required column."""
+VALUES_OFFSET = 12
+DIRECTORY_ENTRY_SIZE = 16
+ROW_COUNT_FIELD = COLUMN_COUNT * DIRECTORY_ENTRY_SIZE
+DATA_SIZE_FIELD = ROW_COUNT_FIELD + 4
+DIRECTORY_SIZE = DATA_SIZE_FIELD + 4
+
+INDEXED_DATA_WORDS = 12
+"""Addresses are indexed in this many leading words of a log's data."""
+MAX_KEYS_PER_ROW = 6 + INDEXED_DATA_WORDS
+MAX_KEYS_PER_ROW_GROUP = MAX_KEYS_PER_ROW * MAX_ROW_GROUP_ROWS + 64
+
+SCRATCH_SLOT_SIZE = 8 * (MAX_ROW_GROUP_ROWS + 64)
+"""Room for one int64 per row, and for the padding that the encodings add."""
+SCRATCH_SLOT_COUNT = 16
+
+
+class _Scratch(threading.local):
+    def __init__(self) -> None:
+        self.slots: NDArray[np.uint8] = np.zeros(SCRATCH_SLOT_COUNT * SCRATCH_SLOT_SIZE, np.uint8)
+
+
+scratch = _Scratch()
+"""Working memory for one kernel call. Reusing it keeps it in the CPU cache."""
+
+
+class Part(NamedTuple):
+    """A byte range of an object that can be verified alone."""
+
+    offset: int
+    size: int
+    checksum: int
+
+
+class RowGroup(NamedTuple):
+    """An entry of the footer's table."""
+
+    offset: int
+    size: int
+    checksum: int
+    first_block: int
+    last_block: int
+    first_timestamp: int
+    last_timestamp: int
+    first_transaction_index: int
+    first_log_index: int
+    last_transaction_index: int
+    last_log_index: int
+
+    @property
+    def first_position(self) -> tuple[int, int, int]:
+        return self.first_block, self.first_transaction_index, self.first_log_index
+
+    @property
+    def last_position(self) -> tuple[int, int, int]:
+        return self.last_block, self.last_transaction_index, self.last_log_index
+
+
+ROW_GROUP_ENTRY = struct.Struct("<QIQqqqqIIII")
+FOOTER_HEADER = struct.Struct("<IIQQQQ")
+"""Format version, row group count, key count, and the index's offset, size and checksum."""
+
+compute_checksum = xxhash.xxh3_64_intdigest
+
+
+class Footer:
+    """The trailing bytes of a segment: they locate, describe and verify all other parts."""
+
+    __slots__ = ("data", "index", "key_count", "row_group_count")
+
+    def __init__(self, key: str, data: bytes) -> None:
+        self.data = data
+        version, row_group_count, key_count, *index = FOOTER_HEADER.unpack_from(data)
+        if version != SEGMENT_FORMAT_VERSION:
+            raise ObjectStoreError(
+                key, f"has segment format version {version}, but this release reads {SEGMENT_FORMAT_VERSION}"
+            )
+        self.row_group_count: int = row_group_count
+        self.key_count: int = key_count
+        self.index = Part(*index)
+
+    def get_row_group(self, index: int) -> RowGroup:
+        offset = FOOTER_HEADER.size + ROW_GROUP_ENTRY.size * index
+        return RowGroup._make(ROW_GROUP_ENTRY.unpack_from(self.data, offset))

@@ -1,0 +1,147 @@
+"""Parquet's framing in Thrift's compact protocol: page headers and the file metadata.
+
+A field starts with one byte: the difference from the previous field id, then the type (5 for i32,
+6 for i64, 8 for binary, 9 for a list, C for a struct). A struct ends with 00.
+"""
+
+import struct
+from collections.abc import Sequence
+from functools import lru_cache
+from typing import NamedTuple
+
+from chainfill.segments.layout import SEGMENT_FORMAT_VERSION
+from chainfill.segments.memory import store8, store16, store32, subroutine
+
+MAGIC = b"PAR1"
+
+INT64 = 2
+BYTE_ARRAY = 6
+FIXED_LEN_BYTE_ARRAY = 7
+
+PLAIN = 0
+RLE = 3
+DELTA_BINARY_PACKED = 5
+DELTA_LENGTH_BYTE_ARRAY = 6
+RLE_DICTIONARY = 8
+
+DATA_PAGE_HEADER_SIZE = 27
+DICTIONARY_PAGE_HEADER_SIZE = 23
+
+
+class Column(NamedTuple):
+    name: str
+    physical_type: int
+    encoding: int
+    is_optional: bool
+    type_length: int = 0
+
+
+COLUMNS = (
+    Column("block_number", INT64, DELTA_BINARY_PACKED, True),
+    Column("block_timestamp", INT64, DELTA_BINARY_PACKED, True),
+    Column("block_hash", FIXED_LEN_BYTE_ARRAY, PLAIN, True, 32),
+    Column("transaction_index", INT64, DELTA_BINARY_PACKED, True),
+    Column("transaction_hash", FIXED_LEN_BYTE_ARRAY, PLAIN, True, 32),
+    Column("log_index", INT64, DELTA_BINARY_PACKED, False),
+    Column("source_mask", INT64, RLE_DICTIONARY, False),
+    Column("address", FIXED_LEN_BYTE_ARRAY, RLE_DICTIONARY, False, 20),
+    *(Column(f"topic{index}", BYTE_ARRAY, RLE_DICTIONARY, True) for index in range(4)),
+    Column("packed_data", BYTE_ARRAY, DELTA_LENGTH_BYTE_ARRAY, False),
+)
+
+
+@subroutine
+def _write_padded_field(output: int, value: int, size: int) -> int:
+    """Write the next i32 field in `size` bytes, so that a header's size is known before its page's."""
+    output = store8(output, 0x15)
+    for index in range(size - 1):
+        output = store8(output, value << 1 >> 7 * index | 0x80)
+    return store8(output, value << 1 >> 7 * (size - 1))
+
+
+@subroutine
+def write_page_header(output: int, stop: int, value_count: int, encoding: int, is_dictionary: bool) -> None:
+    """Write the header at `output` of the uncompressed page that follows it and ends at `stop`."""
+    size = stop - output - (DICTIONARY_PAGE_HEADER_SIZE if is_dictionary else DATA_PAGE_HEADER_SIZE)
+    output = _write_padded_field(output, 2 if is_dictionary else 0, 1)
+    output = _write_padded_field(_write_padded_field(output, size, 5), size, 5)
+    output = store8(output, 0x4C if is_dictionary else 0x2C)
+    output = _write_padded_field(_write_padded_field(output, value_count, 3), encoding, 1)
+    if not is_dictionary:
+        output = store32(output, 0x06150615)  # Both kinds of levels are RLE.
+    store16(output, 0)
+
+
+def _encode_varint(value: int) -> bytes:
+    output = bytearray()
+    while value > 0x7F:
+        output.append(value & 0x7F | 0x80)
+        value >>= 7
+    output.append(value)
+    return bytes(output)
+
+
+def _encode_integer(value: int) -> bytes:
+    return _encode_varint(value << 1)
+
+
+def _encode_binary(value: bytes) -> bytes:
+    return _encode_varint(len(value)) + value
+
+
+def _encode_list(element_type: int, elements: Sequence[bytes]) -> bytes:
+    header = bytes([min(len(elements), 15) << 4 | element_type])
+    return b"".join([header, _encode_varint(len(elements)) if len(elements) >= 15 else b"", *elements])
+
+
+def _encode_schema() -> bytes:
+    elements = [b"\x48%b\x15%b\0" % (_encode_binary(b"log"), _encode_integer(len(COLUMNS)))]
+    for column in COLUMNS:
+        element = b"\x15" + _encode_integer(column.physical_type)
+        element += b"\x15" + _encode_integer(column.type_length) + b"\x15" if column.type_length else b"\x25"
+        element += _encode_integer(column.is_optional) + b"\x18" + _encode_binary(column.name.encode())
+        elements.append(element + b"\0")
+    return _encode_list(0xC, elements)
+
+
+@lru_cache
+def _encode_chunk_prefix(column: Column) -> bytes:
+    """Encode a ColumnChunk up to the value of its ColumnMetaData's `num_values`."""
+    encodings = [column.encoding, RLE, *([PLAIN] if column.encoding == RLE_DICTIONARY else [])]
+    return b"\x26\0\x1c\x15%b\x19%b\x19%b\x15\0\x16" % (
+        _encode_integer(column.physical_type),
+        _encode_list(5, [_encode_integer(encoding) for encoding in encodings]),
+        _encode_list(8, [_encode_binary(column.name.encode())]),
+    )
+
+
+def encode_row_group(row_count: int, page_offsets: Sequence[int]) -> bytes:
+    """`page_offsets` holds the file offsets of each column's first and data pages, then the end."""
+    encoded_row_count = _encode_integer(row_count)
+    chunks = []
+    for index, column in enumerate(COLUMNS):
+        start, data_page, stop = page_offsets[2 * index : 2 * index + 3]
+        size = _encode_integer(stop - start)
+        dictionary_field = b"\x26" + _encode_integer(start) if start < data_page else b""
+        fields = (encoded_row_count, size, size, _encode_integer(data_page), dictionary_field)
+        chunks.append(_encode_chunk_prefix(column) + b"%b\x16%b\x16%b\x26%b%b\0\0" % fields)
+    total_size = _encode_integer(page_offsets[-1] - page_offsets[0])
+    return b"\x19%b\x16%b\x16%b\0" % (_encode_list(0xC, chunks), total_size, encoded_row_count)
+
+
+def encode_file_metadata(
+    row_count: int, row_groups: Sequence[bytes], extension: bytes
+) -> tuple[bytes, bytes]:
+    """Return the end of the file in two parts, of which the second starts with `extension`.
+
+    The extension is binary field 32767 of FileMetaData, which Parquet readers skip.
+    """
+    metadata = b"\x15\x04\x19%b\x16%b\x19%b\x28%b\x08%b%b" % (
+        _encode_schema(),
+        _encode_integer(row_count),
+        _encode_list(0xC, row_groups),
+        _encode_binary(b"chainfill version %d" % SEGMENT_FORMAT_VERSION),
+        _encode_integer(32767),
+        _encode_varint(len(extension)),
+    )
+    return metadata, extension + b"\0" + struct.pack("<I", len(metadata) + len(extension) + 1) + MAGIC

@@ -1,0 +1,120 @@
+"""Row groups and index keys of stored blobs, with memory caches of what is costly to derive."""
+
+import asyncio
+from collections import OrderedDict
+from collections.abc import Hashable, Sequence
+from typing import Generic, TypeGuard, TypeVar
+
+from chainfill.logs import LogBatch
+from chainfill.metadata.records import Blob, InlineBlob, ObjectBlob
+from chainfill.segments.blob_store import BlobStore, get_footer_part
+from chainfill.segments.keys import KeyLists, decode_keys
+from chainfill.segments.layout import Footer, Part, RowGroup
+from chainfill.segments.writer import SegmentWriter
+
+Value = TypeVar("Value")
+
+FOOTER_CACHE_BYTES = 64 << 20
+KEY_CACHE_BYTES = 64 << 20
+CONVERTED_CACHE_BYTES = 64 << 20
+_ENTRY_OVERHEAD_BYTES = 512
+
+
+class LruCache(Generic[Value]):
+    def __init__(self, capacity: int) -> None:
+        self._capacity = capacity
+        self._size = 0
+        self._entries: OrderedDict[Hashable, tuple[Value, int]] = OrderedDict()
+
+    def get(self, key: Hashable) -> Value | None:
+        if (entry := self._entries.get(key)) is None:
+            return None
+        self._entries.move_to_end(key)
+        return entry[0]
+
+    def put(self, key: Hashable, value: Value, size: int) -> Value:
+        if key not in self._entries:
+            self._entries[key] = value, size + _ENTRY_OVERHEAD_BYTES
+            self._size += size + _ENTRY_OVERHEAD_BYTES
+        while self._size > self._capacity and len(self._entries) > 1:
+            self._size -= self._entries.popitem(last=False)[1][1]
+        return value
+
+
+class Segment:
+    """An open segment. One that was converted from an inline blob is held in memory."""
+
+    __slots__ = ("blob", "content", "footer")
+
+    def __init__(self, blob: ObjectBlob, footer: Footer, content: bytes | None = None) -> None:
+        self.blob = blob
+        self.footer = footer
+        self.content = content
+
+
+def is_segment(blob: Blob | None) -> TypeGuard[ObjectBlob]:
+    return isinstance(blob, ObjectBlob) and blob.footer_size > 0
+
+
+class SegmentReader:
+    """Presents every blob of logs as a segment, so that queries have one way to read rows."""
+
+    def __init__(self, blobs: BlobStore) -> None:
+        self.blobs = blobs
+        self._segments: LruCache[Segment] = LruCache(FOOTER_CACHE_BYTES)
+        self._converted_segments: LruCache[Segment] = LruCache(CONVERTED_CACHE_BYTES)
+        self._key_lists: LruCache[KeyLists] = LruCache(KEY_CACHE_BYTES)
+
+    def open_local_segment(self, blob: Blob) -> Segment | None:
+        """Return the segment unless that needs a download."""
+        if isinstance(blob, InlineBlob):
+            return self._converted_segments.get(blob) or self._convert_logs(blob, blob.data)
+        if not blob.footer_size:
+            return self._converted_segments.get(blob)
+        segment = self._segments.get(blob)
+        if segment is None and (data := self.blobs.read_local_part(blob, get_footer_part(blob))):
+            return self._add_segment(blob, data)
+        return segment
+
+    async def open_segment(self, blob: Blob) -> Segment:
+        if segment := self.open_local_segment(blob):
+            return segment
+        if is_segment(blob):
+            return self._add_segment(blob, await self.blobs.read_part(blob, get_footer_part(blob)))
+        return self._convert_logs(blob, await self.blobs.read_bytes(blob))
+
+    def read_local_part(self, segment: Segment, part: Part | RowGroup) -> bytes | None:
+        if segment.content is not None:
+            return segment.content[part.offset : part.offset + part.size]
+        return self.blobs.read_local_part(segment.blob, part)
+
+    async def read_parts(self, segment: Segment, parts: Sequence[Part | RowGroup]) -> list[bytes]:
+        if segment.content is not None:
+            return [segment.content[part.offset : part.offset + part.size] for part in parts]
+        return await self.blobs.read_parts(segment.blob, parts)
+
+    async def read_keys_once(self, blob: ObjectBlob) -> KeyLists:
+        """Read the keys of a segment without caching them."""
+        footer = (await self.open_segment(blob)).footer
+        index = await self.blobs.read_part(blob, footer.index, is_cached=False)
+        return await asyncio.to_thread(decode_keys, index, footer.row_group_count, footer.key_count)
+
+    async def read_keys(self, blob: Blob) -> KeyLists:
+        if key_lists := self._key_lists.get(blob):
+            return key_lists
+        segment = await self.open_segment(blob)
+        footer = segment.footer
+        (index,) = await self.read_parts(segment, [footer.index])
+        key_lists = decode_keys(index, footer.row_group_count, footer.key_count)
+        return self._key_lists.put(blob, key_lists, key_lists.keys.nbytes)
+
+    def _add_segment(self, blob: ObjectBlob, footer: bytes) -> Segment:
+        return self._segments.put(blob, Segment(blob, Footer(blob.key, footer)), len(footer))
+
+    def _convert_logs(self, blob: Blob, data: bytes) -> Segment:
+        writer = SegmentWriter()
+        writer.append(LogBatch.from_bytes(data))
+        encoded = writer.finish()
+        footer = Footer("inline", encoded.data[-encoded.footer_size :])
+        segment = Segment(ObjectBlob("inline", len(encoded.data), 0), footer, encoded.data)
+        return self._converted_segments.put(blob, segment, len(data) + len(encoded.data))

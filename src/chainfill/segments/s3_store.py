@@ -1,0 +1,152 @@
+"""Objects in an S3 bucket, with failover between equivalent gateways."""
+
+import asyncio
+import time
+from collections.abc import Awaitable, Callable, Sequence
+from datetime import timedelta
+from functools import partial
+from typing import Any, TypeVar
+
+import obstore
+from obstore.exceptions import BaseError
+from obstore.store import S3Store as Gateway
+
+from chainfill.segments.errors import MissingObjectError, ObjectStoreError
+from chainfill.segments.object_store import ObjectStore
+from chainfill.settings import S3Location
+
+Result = TypeVar("Result")
+
+READ_HEDGE_DELAY = 0.5
+"""Seconds without an answer after which the next gateway is asked too."""
+WRITE_HEDGE_DELAY = 6.0
+"""Longer than the 2 s that Garage waits for a paused replica, since a second upload is costly."""
+HEDGE_BYTES_PER_SECOND = 10e6
+OPERATION_TIMEOUT = 30.0
+TIMEOUT_BYTES_PER_SECOND = 250e3
+FAILOVER_DURATION = 10.0
+"""Seconds for which a gateway that took over is asked first."""
+
+
+class _AbsentKeyError(Exception):
+    pass
+
+
+def _connect_gateway(location: S3Location, endpoint: str | None) -> Gateway:
+    options: dict[str, Any] = {
+        "region": location.region,
+        "endpoint": endpoint,
+        "access_key_id": location.access_key_id,
+        "secret_access_key": location.secret_access_key,
+    }
+    return Gateway(
+        location.bucket,
+        client_options={"allow_http": True, "connect_timeout": "3s", "timeout": "1h"},
+        # With another gateway at hand, moving on is quicker than a retry.
+        retry_config={
+            "max_retries": 0 if len(location.endpoints) > 1 else 3,
+            "retry_timeout": timedelta(seconds=OPERATION_TIMEOUT),
+        },
+        **{name: value for name, value in options.items() if value is not None},
+    )
+
+
+class S3Store(ObjectStore):
+    def __init__(self, location: S3Location) -> None:
+        self._gateways = [_connect_gateway(location, endpoint) for endpoint in location.endpoints or [None]]
+        self._failover_index = 0
+        self._failover_expiry = 0.0
+
+    async def put(self, key: str, data: bytes) -> None:
+        await self._request(
+            key,
+            lambda gateway: obstore.put_async(gateway, key, data, use_multipart=False),
+            WRITE_HEDGE_DELAY,
+            len(data),
+        )
+
+    async def get(self, key: str) -> bytes:
+        async def download(gateway: Gateway) -> bytes:
+            response = await obstore.get_async(gateway, key)
+            return bytes(await response.buffer_async())
+
+        return await self._request(key, download, READ_HEDGE_DELAY, 16 << 20)
+
+    async def get_range(self, key: str, start: int, stop: int) -> bytes:
+        async def download(gateway: Gateway) -> bytes:
+            try:
+                return bytes(await obstore.get_range_async(gateway, key, start=start, end=stop))
+            except BaseError as error:
+                # obstore has no exception class for a range that starts past the end.
+                if "416 Range Not Satisfiable" in str(error):
+                    return b""
+                raise
+
+        return await self._request(key, download, READ_HEDGE_DELAY, stop - start) if start < stop else b""
+
+    async def delete(self, keys: Sequence[str]) -> None:
+        async def delete_objects(gateway: Gateway, batch: Sequence[str]) -> None:
+            try:
+                await obstore.delete_async(gateway, batch)
+            except BaseError as error:
+                # Garage, unlike S3, reports absent keys in a bulk deletion. It still deletes the others.
+                if "NoSuchKey" not in str(error):
+                    raise
+
+        for start in range(0, len(keys), 100):
+            batch = list(keys[start : start + 100])
+            await self._request(batch[0], partial(delete_objects, batch=batch), WRITE_HEDGE_DELAY)
+
+    async def list_keys(self, prefix: str) -> list[str]:
+        async def list_objects(gateway: Gateway) -> list[str]:
+            stream = obstore.list(gateway, prefix.rstrip("/") or None, chunk_size=1000)
+            return sorted([entry["path"] async for entries in stream for entry in entries])
+
+        return await self._request(prefix, list_objects, WRITE_HEDGE_DELAY, 32 << 20)
+
+    async def _request(
+        self, key: str, operation: Callable[[Gateway], Awaitable[Result]], hedge_delay: float, size: int = 0
+    ) -> Result:
+        """Run the idempotent `operation` on one gateway after another, until one succeeds."""
+        timeout = OPERATION_TIMEOUT + size / TIMEOUT_BYTES_PER_SECOND
+        try:
+            async with asyncio.timeout(timeout):
+                return await self._hedge(operation, hedge_delay + size / HEDGE_BYTES_PER_SECOND)
+        except TimeoutError:
+            raise ObjectStoreError(key, f"no S3 gateway answered within {timeout:.0f} s") from None
+        except _AbsentKeyError:
+            raise MissingObjectError(key) from None
+        except (BaseError, OSError) as error:
+            summary = str(error).partition("\n\nDebug source")[0]
+            raise ObjectStoreError(key, f"all S3 gateways failed; the last with: {summary}") from None
+
+    async def _hedge(self, operation: Callable[[Gateway], Awaitable[Result]], hedge_delay: float) -> Result:
+        gateway_count = len(self._gateways)
+        first_index = self._failover_index if time.monotonic() < self._failover_expiry else 0
+        untried = [(first_index + offset) % gateway_count for offset in range(gateway_count)]
+        absent_count = 0
+        attempts: dict[asyncio.Future[Result], int] = {}
+        try:
+            while True:
+                if untried:
+                    index = untried.pop(0)
+                    attempts[asyncio.ensure_future(operation(self._gateways[index]))] = index
+                finished, _ = await asyncio.wait(
+                    attempts, timeout=hedge_delay if untried else None, return_when=asyncio.FIRST_COMPLETED
+                )
+                for attempt in finished:
+                    index = attempts.pop(attempt)
+                    error = attempt.exception()
+                    if error is None and index != first_index:
+                        self._failover_index = index
+                        self._failover_expiry = time.monotonic() + FAILOVER_DURATION
+                    # One gateway is not believed: a node that lost its disk knows no keys at first.
+                    absent_count += isinstance(error, FileNotFoundError) and "NoSuchKey" in str(error)
+                    if absent_count > min(gateway_count // 2, 1):
+                        raise _AbsentKeyError
+                    if error is None or not (attempts or untried):
+                        return attempt.result()
+        finally:
+            for attempt in attempts:
+                if not attempt.cancel() and not attempt.cancelled():
+                    attempt.exception()  # Marks it as retrieved.

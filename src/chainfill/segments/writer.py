@@ -1,0 +1,121 @@
+"""Builds a segment from sorted logs."""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from chainfill.logs import LogBatch
+from chainfill.segments import layout, parquet
+from chainfill.segments.encoder import encode_row_group
+from chainfill.segments.keys import encode_keys
+from chainfill.segments.layout import RowGroup, compute_checksum
+
+MIN_ROW_GROUP_ROWS = layout.ROW_GROUP_ROWS * 3 // 4
+
+
+@dataclass(frozen=True)
+class EncodedSegment:
+    data: bytes
+    row_count: int
+    footer_size: int
+
+
+class SegmentWriter:
+    """Encodes row groups as they fill, so it holds about as much memory as the segment's size."""
+
+    def __init__(self) -> None:
+        self.row_count = 0
+        self._parts = [parquet.MAGIC]
+        self._size = len(parquet.MAGIC)
+        self._row_groups: list[RowGroup] = []
+        self._parquet_row_groups: list[bytes] = []
+        self._key_lists: list[bytes] = []
+        self._key_count = 0
+        self._metadata_size = 0
+        self._pending: list[LogBatch] = []
+        self._pending_row_count = 0
+        self._pending_size = 0
+
+    @property
+    def nbytes(self) -> int:
+        return self._size + self._metadata_size + self._pending_size
+
+    def append(self, logs: LogBatch) -> None:
+        """Add rows that follow all earlier ones. Keeps no reference to `logs`."""
+        self.row_count += len(logs)
+        start = 0
+        if self._pending:
+            start = min(len(logs), layout.ROW_GROUP_ROWS - self._pending_row_count)
+            self._buffer_rows(logs, 0, start)
+        if len(logs) - start >= MIN_ROW_GROUP_ROWS:
+            self._write_rows(logs, start)
+        else:
+            self._buffer_rows(logs, start, len(logs))
+
+    def finish(self) -> EncodedSegment:
+        """Return the segment. The writer must not be used again."""
+        self._flush_pending()
+        index = b"".join([*self._key_lists, bytes(8)])
+        header = layout.FOOTER_HEADER.pack(
+            layout.SEGMENT_FORMAT_VERSION,
+            len(self._row_groups),
+            self._key_count,
+            *layout.Part(self._size, len(index), compute_checksum(index)),
+        )
+        table = b"".join([header, *(layout.ROW_GROUP_ENTRY.pack(*entry) for entry in self._row_groups)])
+        metadata, footer = parquet.encode_file_metadata(self.row_count, self._parquet_row_groups, table)
+        data = b"".join([*self._parts, index, metadata, footer])
+        del self._parts, self._key_lists
+        return EncodedSegment(data, self.row_count, len(footer))
+
+    def _buffer_rows(self, logs: LogBatch, start: int, stop: int) -> None:
+        if start < stop:
+            # A copy, since a view would keep all of `logs` in memory.
+            self._pending.append(logs.take(np.arange(start, stop)))
+            self._pending_row_count += stop - start
+            self._pending_size += self._pending[-1].nbytes
+        if (
+            self._pending_row_count >= MIN_ROW_GROUP_ROWS
+            or self._pending_size > 2 * layout.MAX_ROW_GROUP_DATA_BYTES
+        ):
+            self._flush_pending()
+
+    def _flush_pending(self) -> None:
+        if self._pending:
+            self._write_rows(LogBatch.concatenate(self._pending), 0)
+        self._pending, self._pending_row_count, self._pending_size = [], 0, 0
+
+    def _write_rows(self, logs: LogBatch, start: int) -> None:
+        """Divide the rows from `start` evenly, which leaves no remainder to copy."""
+        while start < len(logs):
+            group_count = max(1, round((len(logs) - start) / layout.ROW_GROUP_ROWS))
+            stop = start + (len(logs) - start) // group_count
+            data_limit = logs.data_offsets[start] + layout.MAX_ROW_GROUP_DATA_BYTES
+            if logs.data_offsets[stop] > data_limit:
+                stop = max(start + 1, int(logs.data_offsets.searchsorted(data_limit, "right")) - 1)
+            self._write_row_group(logs, start, stop)
+            start = stop
+
+    def _write_row_group(self, logs: LogBatch, start: int, stop: int) -> None:
+        encoded = encode_row_group(logs, start, stop)
+        entry = RowGroup(
+            *layout.Part(self._size, len(encoded.data), compute_checksum(encoded.data)),
+            first_block=logs.block_number.item(start),
+            last_block=logs.block_number.item(stop - 1),
+            first_timestamp=logs.block_timestamp.item(start),
+            last_timestamp=logs.block_timestamp.item(stop - 1),
+            first_transaction_index=logs.transaction_index.item(start),
+            first_log_index=logs.log_index.item(start),
+            last_transaction_index=logs.transaction_index.item(stop - 1),
+            last_log_index=logs.log_index.item(stop - 1),
+        )
+        if self._row_groups and self._row_groups[-1].last_position >= entry.first_position:
+            raise ValueError(f"the log at {entry.first_position} does not follow the rows already written")
+        self._row_groups.append(entry)
+        page_offsets = (encoded.page_offsets + self._size).tolist()
+        self._parquet_row_groups.append(parquet.encode_row_group(stop - start, page_offsets))
+        self._key_lists.append(encode_keys(encoded.keys))
+        self._key_count += len(encoded.keys)
+        self._metadata_size += len(self._key_lists[-1]) + len(self._parquet_row_groups[-1])
+        self._parts.append(encoded.data)
+        self._size += len(encoded.data)
