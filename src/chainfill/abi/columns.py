@@ -9,12 +9,13 @@ from numpy.typing import NDArray
 
 from chainfill.abi import program as layout
 from chainfill.abi.decoder import ERROR_MESSAGES, LOSSY, Bytes, Integers, Tokens, decode_rows, get_writable
+from chainfill.abi.memory import get_address
 from chainfill.abi.model import Event, Parameter
 from chainfill.abi.program import Program, compile_events
-from chainfill.abi.text import OUTPUT_SLACK, measure_value, write_hex, write_value
+from chainfill.abi.text import MAX_WORD_TEXT_SIZE, OUTPUT_SLACK, write_hex, write_value
 from chainfill.abi.types import WORD_SIZE, get_integer_format, is_hashed, split_array
-from chainfill.jit import kernel
 from chainfill.logs import LogBatch
+from chainfill.logs.intrinsics import nonallocating_kernel
 
 _ERROR_TEXTS = pa.array([ERROR_MESSAGES.get(status) for status in range(max(ERROR_MESSAGES) + 1)])
 
@@ -102,8 +103,12 @@ class _ColumnBuilder:
         if integer_format and integer_format[1] <= 64 and not integer_format[2]:
             values = limbs[token_indexes, 3].byteswap()
             return pa.array(values.view(np.uint64) if parameter.type == "uint64" else values)
-        offsets, text = _write_values(steps, step, token_indexes, self._tokens.words, self._data)
-        return build_text_array(offsets, text)
+        size = len(token_indexes) * MAX_WORD_TEXT_SIZE + OUTPUT_SLACK
+        if kind >= layout.BYTES:
+            size += 3 * int(limbs[token_indexes, 1].sum())
+        text, offsets = np.empty(size, np.uint8), np.zeros(len(token_indexes) + 1, np.int64)
+        _write_values(text, offsets, steps, int(step), token_indexes, self._tokens.words, self._data)
+        return build_text_array(offsets, text[: offsets[-1]])
 
 
 def build_validity(is_valid: NDArray[np.bool_]) -> pa.Buffer | None:
@@ -134,24 +139,28 @@ def build_hex_array(source: Bytes, starts: Integers, stops: Integers) -> pa.Arra
     return build_text_array(offsets, text[: offsets[-1]])
 
 
-@kernel
+@nonallocating_kernel
 def _write_hex_values(
-    output: Bytes, offsets: Integers, source: Bytes, starts: Integers, stops: Integers
+    text: Bytes, offsets: Integers, source: Bytes, starts: Integers, stops: Integers
 ) -> None:
+    output = get_address(text)
     for index in range(len(starts)):
-        offsets[index + 1] = write_hex(output, offsets[index], source, starts[index], stops[index])
+        output = write_hex(output, get_address(source) + starts[index], stops[index] - starts[index])
+        offsets[index + 1] = output - get_address(text)
 
 
-@kernel
+@nonallocating_kernel
 def _write_values(
-    steps: Integers, step: int, token_indexes: Integers, words: Bytes, data: Bytes
-) -> tuple[Integers, Bytes]:
-    size = OUTPUT_SLACK
-    for token in token_indexes:
-        size += measure_value(steps, step, words, token * WORD_SIZE)
-    output = np.empty(size, np.uint8)
-    offsets = np.zeros(len(token_indexes) + 1, np.int64)
+    text: Bytes,
+    offsets: Integers,
+    steps: Integers,
+    step: int,
+    token_indexes: Integers,
+    words: Bytes,
+    data: Bytes,
+) -> None:
+    output = get_address(text)
     for index in range(len(token_indexes)):
-        word = token_indexes[index] * WORD_SIZE
-        offsets[index + 1] = write_value(output, offsets[index], steps, step, words, word, data, False)
-    return offsets, output[: offsets[-1]]
+        word = get_address(words) + token_indexes[index] * WORD_SIZE
+        output = write_value(output, steps, step, word, get_address(data), False)
+        offsets[index + 1] = output - get_address(text)

@@ -11,10 +11,18 @@ import numpy as np
 from numpy.typing import NDArray
 
 from chainfill.abi import program as layout
-from chainfill.abi.memory import load_int64, store_int64, swap_bytes
+from chainfill.abi.memory import (
+    Address,
+    copy_32_bytes,
+    get_address,
+    load_big_endian,
+    load_byte,
+    load_int64,
+    store_int64,
+)
 from chainfill.abi.program import Program
 from chainfill.abi.types import MAX_TYPE_DEPTH, WORD_SIZE
-from chainfill.logs import LogBatch
+from chainfill.logs import MAX_TOPIC_COUNT, LogBatch
 from chainfill.logs.intrinsics import inline_subroutine, nonallocating_kernel, subroutine
 
 Bytes = NDArray[np.uint8]
@@ -71,7 +79,7 @@ def decode_rows(program: Program, logs: LogBatch, rows: Integers, groups: Intege
     )
     stack = np.empty((MAX_TYPE_DEPTH + 1, 4), np.int64)
     tables = (program.steps, program.events, program.group_offsets)
-    columns = (logs.topic_count, logs.topics.reshape(-1), logs.data_offsets, get_writable(logs.data))
+    columns = (logs.topic_count, logs.topics, logs.data_offsets, get_writable(logs.data))
     done_count = 0
     while True:
         done_count = _decode_rows(tables, columns, rows, groups, done_count, stack, tokens[:])
@@ -100,15 +108,16 @@ def _decode_rows(
 ) -> int:
     """Decode from `rows[first_index]` on. Return the index at which the token arrays were full."""
     steps, events, group_offsets = tables
-    topic_counts, topics, data_offsets, data = columns
-    event_indexes, statuses, token_offsets, token_steps, token_words = tokens
+    topic_counts, all_topics, data_offsets, data = columns
+    event_indexes, statuses, token_offsets, token_steps, word_array = tokens
+    token_words = get_address(word_array)
     for index in range(first_index, len(rows)):
         row = rows[index]
-        topics_start = row * 4 * WORD_SIZE
+        topics = get_address(all_topics) + row * MAX_TOPIC_COUNT * WORD_SIZE
         first_event, stop_event = group_offsets[groups[index]], group_offsets[groups[index] + 1]
         best_rank, best_event = 3, -1
         for event in range(first_event, stop_event):
-            rank = _rank_event(events, event, topic_counts[row], topics, topics_start)
+            rank = _rank_event(events, event, topic_counts[row], topics)
             if rank < best_rank:
                 best_rank, best_event = rank, event
         best_status = UNKNOWN_EVENT if best_rank == 3 else WRONG_TOPIC_COUNT
@@ -116,15 +125,14 @@ def _decode_rows(
         if best_rank < 2:
             is_ambiguous = False
             for event in range(best_event, stop_event):
-                if _rank_event(events, event, topic_counts[row], topics, topics_start) != best_rank:
+                if _rank_event(events, event, topic_counts[row], topics) != best_rank:
                     continue
                 # A later candidate is decoded behind the best one so far, and moved if it wins.
                 status, token_stop = _decode_event(
                     steps,
                     events[event, layout.FIRST_STEP],
                     topics,
-                    topics_start,
-                    data,
+                    get_address(data),
                     data_offsets[row],
                     data_offsets[row + 1],
                     stack,
@@ -150,39 +158,39 @@ def _decode_rows(
 
 
 @inline_subroutine
-def _rank_event(events: Integers, event: int, topic_count: int, topics: Bytes, topics_start: int) -> int:
+def _rank_event(events: Integers, event: int, topic_count: int, topics: Address) -> int:
     """Return 0 if topic0 and the topic count match, 1 if an anonymous event's count does, 2 for topic0."""
     has_topic_count = events[event, layout.TOPIC_COUNT] == topic_count
     if events[event, layout.ANONYMOUS]:
         return 1 if has_topic_count else 3
     for limb in range(4):
-        if load_int64(topics, topics_start + 8 * limb) != events[event, layout.TOPIC0 + limb]:
+        if load_int64(topics + 8 * limb) != events[event, layout.TOPIC0 + limb]:
             return 3
     return 0 if has_topic_count else 2
 
 
 @inline_subroutine
-def _move_tokens(token_steps: Integers, token_words: Bytes, start: int, stop: int, target: int) -> int:
+def _move_tokens(token_steps: Integers, token_words: Address, start: int, stop: int, target: int) -> int:
     if start != target:
         for index in range(stop - start):
             token_steps[target + index] = token_steps[start + index]
-        for offset in range((stop - start) * WORD_SIZE):
-            token_words[target * WORD_SIZE + offset] = token_words[start * WORD_SIZE + offset]
+            copy_32_bytes(
+                token_words + (target + index) * WORD_SIZE, token_words + (start + index) * WORD_SIZE
+            )
     return target + stop - start
 
 
-@subroutine
+@inline_subroutine
 def _decode_event(
     steps: Integers,
     step: int,
-    topics: Bytes,
-    topics_start: int,
-    data: Bytes,
+    topics: Address,
+    data: Address,
     start: int,
     stop: int,
     stack: Integers,
     token_steps: Integers,
-    token_words: Bytes,
+    token_words: Address,
     token: int,
 ) -> tuple[int, int]:
     """Run the steps of one event over `data[start:stop]`. Return the status and the next free token."""
@@ -203,16 +211,15 @@ def _decode_event(
         if token == len(token_steps):
             return _TOKENS_FULL, token
         token_steps[token] = step
-        word = token * WORD_SIZE
+        word = token_words + token * WORD_SIZE
         token += steps[step, layout.RECORDED]
 
         if kind <= layout.HEX:
-            if steps[step, layout.TOPIC] >= 0:
-                _copy_word(topics, topics_start + steps[step, layout.TOPIC] * WORD_SIZE, token_words, word)
-            else:
-                _copy_word(data, cursor, token_words, word)
-                cursor += WORD_SIZE
-            if _has_dirty_padding(steps, step, token_words, word):
+            topic = steps[step, layout.TOPIC]
+            source = topics + topic * WORD_SIZE if topic >= 0 else data + cursor
+            cursor += WORD_SIZE * (topic < 0)
+            copy_32_bytes(word, source)
+            if _has_dirty_padding(steps, step, source):
                 if kind != layout.HEX:
                     return OUT_OF_RANGE, token
                 is_lossy = True
@@ -225,12 +232,12 @@ def _decode_event(
         else:
             position, count = cursor, steps[step, layout.COUNT]
             if steps[step, layout.DYNAMIC]:
-                position = base + _read_size(data, cursor)
+                position = base + _read_size(data + cursor)
                 cursor += WORD_SIZE
                 if position < heads_stop or position + WORD_SIZE > stop:
                     return BAD_OFFSET, token
                 if count < 0:
-                    count = _read_size(data, position)
+                    count = _read_size(data + position)
                     position += WORD_SIZE
                 budget -= count * steps[step, layout.ELEMENT_SIZE]
             else:
@@ -241,10 +248,10 @@ def _decode_event(
             if budget < 0:
                 return OVERLAPPING_VALUES, token
             read_stop = max(read_stop, value_stop)
-            store_int64(token_words, word, position)
-            store_int64(token_words, word + 8, count)
+            store_int64(word, position)
+            store_int64(word + 8, count)
             if kind == layout.STRING:
-                is_lossy |= not _is_utf8(data, position, value_stop)
+                is_lossy |= not _is_utf8(data + position, data + value_stop)
             elif kind != layout.BYTES:
                 stack[depth, 0], stack[depth, 1] = base, cursor
                 stack[depth, 2], stack[depth, 3] = heads_stop, remaining
@@ -256,33 +263,25 @@ def _decode_event(
 
 
 @inline_subroutine
-def _copy_word(source: Bytes, position: int, target: Bytes, target_position: int) -> None:
-    for offset in range(0, WORD_SIZE, 8):
-        store_int64(target, target_position + offset, load_int64(source, position + offset))
-
-
-@inline_subroutine
-def _has_dirty_padding(steps: Integers, step: int, words: Bytes, position: int) -> bool:
-    sign = swap_bytes(load_int64(words, position)) >> 63 if steps[step, layout.KIND] == layout.SIGNED else 0
+def _has_dirty_padding(steps: Integers, step: int, word: Address) -> bool:
+    sign = load_big_endian(word) >> 63 if steps[step, layout.KIND] == layout.SIGNED else 0
     dirty_bits = 0
     for limb in range(4):
-        dirty_bits |= (load_int64(words, position + 8 * limb) ^ sign) & steps[
-            step, layout.PADDING_MASK + limb
-        ]
+        dirty_bits |= (load_int64(word + 8 * limb) ^ sign) & steps[step, layout.PADDING_MASK + limb]
     return dirty_bits != 0
 
 
 @inline_subroutine
-def _read_size(data: Bytes, position: int) -> int:
-    high_bits = load_int64(data, position) | load_int64(data, position + 8) | load_int64(data, position + 16)
-    size: int = swap_bytes(load_int64(data, position + 24))
+def _read_size(word: Address) -> int:
+    high_bits = load_int64(word) | load_int64(word + 8) | load_int64(word + 16)
+    size = load_big_endian(word + 24)
     return size if high_bits == 0 and 0 <= size < _OVERSIZE else _OVERSIZE
 
 
-@inline_subroutine
-def _is_utf8(data: Bytes, position: int, stop: int) -> bool:
+@subroutine
+def _is_utf8(position: Address, stop: Address) -> bool:
     while position < stop:
-        size = measure_character(data, position, stop)
+        size = measure_character(position, stop)
         if size < 0:
             return False
         position += size
@@ -290,9 +289,9 @@ def _is_utf8(data: Bytes, position: int, stop: int) -> bool:
 
 
 @subroutine
-def measure_character(data: Bytes, position: int, stop: int) -> int:
+def measure_character(position: Address, stop: Address) -> int:
     """Return the size of the UTF-8 character at `position`, or minus the bytes that one U+FFFD replaces."""
-    lead = data[position]
+    lead = load_byte(position)
     if lead < 0x80:
         return 1
     if not 0xC2 <= lead <= 0xF4:
@@ -302,7 +301,7 @@ def measure_character(data: Bytes, position: int, stop: int) -> int:
     low = 0xA0 if lead == 0xE0 else 0x90 if lead == 0xF0 else 0x80
     high = 0x9F if lead == 0xED else 0x8F if lead == 0xF4 else 0xBF
     for offset in range(1, size):
-        if position + offset >= stop or not low <= data[position + offset] <= high:
+        if position + offset >= stop or not low <= load_byte(position + offset) <= high:
             return -offset
         low, high = 0x80, 0xBF
     return size

@@ -6,7 +6,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from chainfill.abi.decoder import ERROR_MESSAGES, LOSSY, Bytes, Integers, Tokens, get_writable
-from chainfill.abi.program import Program
+from chainfill.abi.memory import Address, get_address, load_int64
+from chainfill.abi.program import TEXT_PADDING, Program, pad_text
 from chainfill.abi.text import (
     OUTPUT_SLACK,
     measure_value,
@@ -17,7 +18,7 @@ from chainfill.abi.text import (
 )
 from chainfill.abi.types import WORD_SIZE
 from chainfill.logs import LogBatch
-from chainfill.logs.intrinsics import inline_subroutine, nonallocating_kernel
+from chainfill.logs.intrinsics import nonallocating_kernel, subroutine
 
 _FIXED_FRAGMENTS = {
     (_BLOCK_NUMBER := 0): '{"block_number":',
@@ -29,16 +30,15 @@ _FIXED_FRAGMENTS = {
     (_LOG_INDEX := 6): '","log_index":',
     (_ADDRESS := 7): ',"address":"',
     (_TOPICS := 8): ',"topics":[',
-    (_FIRST_TOPIC := 9): '"',
+    (_QUOTE := 9): '"',
     (_NEXT_TOPIC := 10): ',"',
     (_DATA := 11): '],"data":"',
     (_UNFINALIZED := 12): ',"finalized":false}',
     (_FINALIZED := 13): ',"finalized":true}',
 }
-_QUOTE = _FIRST_TOPIC
 _FIRST_ERROR = len(_FIXED_FRAGMENTS) - min(ERROR_MESSAGES)
 _FIRST_LABEL = len(_FIXED_FRAGMENTS) + len(ERROR_MESSAGES)
-_MAX_FIXED_SIZE = 1024
+_MAX_FIXED_SIZE = 900
 """Upper bound on the text of an event without its label, arguments, data and separator."""
 
 
@@ -54,7 +54,7 @@ class JsonWriter:
         ]
         self._program = program
         self._fragment_offsets = np.cumsum([0, *map(len, fragments)], dtype=np.int64)
-        self._fragments = _pad_text("".join(fragments).encode("ascii"))
+        self._fragments = pad_text("".join(fragments).encode("ascii"))
         self._max_row_size = _MAX_FIXED_SIZE + max(map(len, fragments))
 
     def write_events(
@@ -75,11 +75,11 @@ class JsonWriter:
             (self._program.steps, self._program.text),
             (tokens.statuses, tokens.offsets, tokens.steps, tokens.words),
             (logs.block_number, logs.block_timestamp, logs.transaction_index, logs.log_index),
-            (logs.block_hash.reshape(-1), logs.transaction_hash.reshape(-1), logs.address.reshape(-1)),
-            (logs.topic_count, logs.topics.reshape(-1), logs.data_offsets, get_writable(logs.data)),
+            (logs.block_hash, logs.transaction_hash, logs.address),
+            (logs.topic_count, logs.topics, logs.data_offsets, get_writable(logs.data)),
             label_indexes,
             int(finalized_block),
-            _pad_text(separator),
+            pad_text(separator),
             bool(include_raw),
         )
         return output[:size].data
@@ -89,21 +89,9 @@ def write_argument_objects(program: Program, tokens: Tokens, data: Bytes) -> tup
     """Return the offsets and text of each row's `args` object. It is empty where the row has no tokens."""
     output = _allocate_output(program, tokens, 0)
     offsets = np.zeros(len(tokens.offsets), np.int64)
-    _write_argument_objects(
-        output,
-        offsets,
-        program.steps,
-        program.text,
-        tokens.offsets,
-        tokens.steps,
-        tokens.words,
-        get_writable(data),
-    )
+    token_arrays = (tokens.offsets, tokens.steps, tokens.words)
+    _write_argument_objects(output, offsets, program.steps, program.text, token_arrays, get_writable(data))
     return offsets, output[: offsets[-1]]
-
-
-def _pad_text(text: bytes) -> Bytes:
-    return np.frombuffer(bytearray(text + bytes(8)), np.uint8)
 
 
 def _allocate_output(program: Program, tokens: Tokens, extra_size: int) -> Bytes:
@@ -115,50 +103,40 @@ def _allocate_output(program: Program, tokens: Tokens, extra_size: int) -> Bytes
 def _measure_tokens(steps: Integers, token_steps: Integers, words: Bytes) -> int:
     size = 0
     for token in range(len(token_steps)):
-        size += measure_value(steps, token_steps[token], words, token * WORD_SIZE)
+        size += measure_value(steps, token_steps[token], get_address(words) + token * WORD_SIZE)
     return size
 
 
 @nonallocating_kernel
 def _write_argument_objects(
-    output: Bytes,
+    text: Bytes,
     offsets: Integers,
     steps: Integers,
     keys: Bytes,
-    token_offsets: Integers,
-    token_steps: Integers,
-    words: Bytes,
+    tokens: tuple[Integers, Integers, Bytes],
     data: Bytes,
 ) -> None:
+    token_offsets, token_steps, words = tokens
+    output = get_address(text)
     for row in range(len(offsets) - 1):
-        offsets[row + 1] = write_arguments(
-            output,
-            offsets[row],
-            steps,
-            keys,
-            token_steps,
-            words,
-            token_offsets[row],
-            token_offsets[row + 1],
-            data,
+        first, stop = token_offsets[row], token_offsets[row + 1]
+        output = write_arguments(
+            output, steps, get_address(keys), token_steps, get_address(words), first, stop, get_address(data)
         )
+        offsets[row + 1] = output - get_address(text)
 
 
-@inline_subroutine
-def _write_fragment(output: Bytes, position: int, fragments: tuple[Bytes, Integers], index: int) -> int:
+@subroutine
+def _write_fragment(output: Address, fragments: tuple[Address, Address], index: int) -> Address:
     text, offsets = fragments
-    return write_text(output, position, text, offsets[index], offsets[index + 1])
-
-
-@inline_subroutine
-def _write_item(output: Bytes, position: int, column: Bytes, index: int, size: int) -> int:
-    return write_hex(output, position, column, index * size, (index + 1) * size)
+    start = load_int64(offsets + 8 * index)
+    return write_text(output, text + start, load_int64(offsets + 8 * index + 8) - start)
 
 
 @nonallocating_kernel
 def _write_events(
-    output: Bytes,
-    fragments: tuple[Bytes, Integers],
+    text: Bytes,
+    fragment_arrays: tuple[Bytes, Integers],
     program: tuple[Integers, Bytes],
     tokens: tuple[Integers, Integers, Integers, Bytes],
     numbers: tuple[Integers, Integers, NDArray[np.uint32], NDArray[np.uint32]],
@@ -169,57 +147,47 @@ def _write_events(
     separator: Bytes,
     include_raw: bool,
 ) -> int:
-    steps, keys = program
-    statuses, token_offsets, token_steps, words = tokens
+    fragments = (get_address(fragment_arrays[0]), get_address(fragment_arrays[1]))
+    steps, keys = program[0], get_address(program[1])
+    statuses, token_offsets, token_steps, words = tokens[0], tokens[1], tokens[2], get_address(tokens[3])
     block_numbers, timestamps, transaction_indexes, log_indexes = numbers
     block_hashes, transaction_hashes, addresses = identifiers
-    topic_counts, topics, data_offsets, data = contents
-    position = 0
+    topic_counts, topics, data_offsets, data = contents[0], contents[1], contents[2], get_address(contents[3])
+    output = get_address(text)
     for row in range(len(block_numbers)):
-        position = _write_fragment(output, position, fragments, _BLOCK_NUMBER)
-        position = write_integer(output, position, block_numbers[row])
-        position = _write_fragment(output, position, fragments, _BLOCK_HASH)
-        position = _write_item(output, position, block_hashes, row, 32)
-        position = _write_fragment(output, position, fragments, _TIMESTAMP)
+        output = _write_fragment(output, fragments, _BLOCK_NUMBER)
+        output = write_integer(output, block_numbers[row])
+        output = _write_fragment(output, fragments, _BLOCK_HASH)
+        output = write_hex(output, get_address(block_hashes) + 32 * row, 32)
+        output = _write_fragment(output, fragments, _TIMESTAMP)
         if timestamps[row] > 0:
-            position = write_integer(output, position, timestamps[row])
+            output = write_integer(output, timestamps[row])
         else:
-            position = _write_fragment(output, position, fragments, _NULL)
-        position = _write_fragment(output, position, fragments, _TRANSACTION_INDEX)
-        position = write_integer(output, position, transaction_indexes[row])
-        position = _write_fragment(output, position, fragments, _TRANSACTION_HASH)
-        position = _write_item(output, position, transaction_hashes, row, 32)
-        position = _write_fragment(output, position, fragments, _LOG_INDEX)
-        position = write_integer(output, position, log_indexes[row])
-        position = _write_fragment(output, position, fragments, _ADDRESS)
-        position = _write_item(output, position, addresses, row, 20)
-        position = _write_fragment(output, position, fragments, _FIRST_LABEL + label_indexes[row])
+            output = _write_fragment(output, fragments, _NULL)
+        output = _write_fragment(output, fragments, _TRANSACTION_INDEX)
+        output = write_integer(output, transaction_indexes[row] & 0xFFFFFFFF)
+        output = _write_fragment(output, fragments, _TRANSACTION_HASH)
+        output = write_hex(output, get_address(transaction_hashes) + 32 * row, 32)
+        output = _write_fragment(output, fragments, _LOG_INDEX)
+        output = write_integer(output, log_indexes[row] & 0xFFFFFFFF)
+        output = _write_fragment(output, fragments, _ADDRESS)
+        output = write_hex(output, get_address(addresses) + 20 * row, 20)
+        output = _write_fragment(output, fragments, _FIRST_LABEL + label_indexes[row])
         if statuses[row] <= LOSSY:
-            position = write_arguments(
-                output,
-                position,
-                steps,
-                keys,
-                token_steps,
-                words,
-                token_offsets[row],
-                token_offsets[row + 1],
-                data,
-            )
+            first, stop = token_offsets[row], token_offsets[row + 1]
+            output = write_arguments(output, steps, keys, token_steps, words, first, stop, data)
         else:
-            position = _write_fragment(output, position, fragments, _FIRST_ERROR + statuses[row])
+            output = _write_fragment(output, fragments, _FIRST_ERROR + statuses[row])
         if include_raw or statuses[row] >= LOSSY:
-            position = _write_fragment(output, position, fragments, _TOPICS)
+            output = _write_fragment(output, fragments, _TOPICS)
             for topic in range(topic_counts[row]):
-                position = _write_fragment(
-                    output, position, fragments, _NEXT_TOPIC if topic else _FIRST_TOPIC
-                )
-                position = _write_item(output, position, topics, 4 * row + topic, 32)
-                position = _write_fragment(output, position, fragments, _QUOTE)
-            position = _write_fragment(output, position, fragments, _DATA)
-            position = write_hex(output, position, data, data_offsets[row], data_offsets[row + 1])
-            position = _write_fragment(output, position, fragments, _QUOTE)
+                output = _write_fragment(output, fragments, _NEXT_TOPIC if topic else _QUOTE)
+                output = write_hex(output, get_address(topics) + 32 * (4 * row + topic), 32)
+                output = _write_fragment(output, fragments, _QUOTE)
+            output = _write_fragment(output, fragments, _DATA)
+            output = write_hex(output, data + data_offsets[row], data_offsets[row + 1] - data_offsets[row])
+            output = _write_fragment(output, fragments, _QUOTE)
         is_finalized = block_numbers[row] <= finalized_block
-        position = _write_fragment(output, position, fragments, _FINALIZED if is_finalized else _UNFINALIZED)
-        position = write_text(output, position, separator, 0, len(separator) - 8)
-    return position
+        output = _write_fragment(output, fragments, _FINALIZED if is_finalized else _UNFINALIZED)
+        output = write_text(output, get_address(separator), len(separator) - TEXT_PADDING)
+    return output - get_address(text)

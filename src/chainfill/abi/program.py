@@ -7,6 +7,7 @@ from collections.abc import Collection, Sequence
 from functools import lru_cache
 
 import numpy as np
+from numpy.typing import NDArray
 
 from chainfill.abi.arguments import ArgumentPath, get_topic_index
 from chainfill.abi.model import Event, Parameter
@@ -36,10 +37,10 @@ COUNT = 4
 ELEMENT_SIZE = 5
 PARTNER = 6
 """The step at the other end of a tuple or array."""
-VALUE_START, VALUE_STOP = 7, 8
+VALUE_START, VALUE_SIZE = 7, 8
 """The significant bytes of a HEX word."""
 DECIMALS = 9
-KEY_START, KEY_STOP = 10, 11
+KEY_START, KEY_SIZE = 10, 11
 """Where the JSON key is in `Program.text`."""
 PADDING_MASK = 12
 """Four columns: the bits of the word that must be zero, or equal to the sign."""
@@ -49,6 +50,9 @@ STEP_COLUMN_COUNT = 16
 FIRST_STEP, TOPIC_COUNT, ANONYMOUS = 0, 1, 2
 TOPIC0 = 3
 """Four columns."""
+
+TEXT_PADDING = 32
+"""Text is copied in whole vectors, so that many bytes after it must be readable."""
 
 
 class Program:
@@ -68,7 +72,7 @@ class Program:
         self.events = np.array(rows, np.int64).reshape(-1, TOPIC0 + 4)
         self.group_offsets = np.cumsum([0, *map(len, groups)], dtype=np.int64)
         self.steps = np.array(self._steps, np.int64).reshape(-1, STEP_COLUMN_COUNT)
-        self.text = np.frombuffer(self._text + bytes(8), np.uint8)
+        self.text = pad_text(self._text)
         self.max_recorded_steps = int(
             np.add.reduceat(self.steps[:, RECORDED], self.events[:, FIRST_STEP]).max() if events else 0
         )
@@ -93,9 +97,9 @@ class Program:
         if has_key:
             step[KEY_START] = len(self._text)
             self._text += f'"{parameter.name}":'.encode()
-            step[KEY_STOP] = len(self._text)
+            step[KEY_SIZE] = len(self._text) - step[KEY_START]
         if is_hashed(parameter):
-            step[VALUE_STOP] = WORD_SIZE
+            step[VALUE_SIZE] = WORD_SIZE
             return
         step[DYNAMIC] = is_dynamic(parameter)
         if array := split_array(parameter):
@@ -135,6 +139,10 @@ def compile_events(events: tuple[Event, ...], paths: tuple[ArgumentPath, ...] | 
     return Program([events], paths)
 
 
+def pad_text(text: bytes | bytearray) -> NDArray[np.uint8]:
+    return np.frombuffer(bytearray(text) + bytes(TEXT_PADDING), np.uint8)
+
+
 def _describe_word(step: list[int], parameter: Parameter) -> None:
     if integer_format := get_integer_format(parameter.type):
         signed, bits, step[DECIMALS] = integer_format
@@ -144,7 +152,7 @@ def _describe_word(step: list[int], parameter: Parameter) -> None:
         step[KIND], value_mask = BOOLEAN, 1
     else:
         start, stop, _ = get_value_slice(parameter).indices(WORD_SIZE)
-        step[VALUE_START], step[VALUE_STOP] = start, stop
+        step[VALUE_START], step[VALUE_SIZE] = start, stop - start
         value_mask = int.from_bytes(b"\xff" * (stop - start) + bytes(WORD_SIZE - stop))
     step[PADDING_MASK:] = _split_word((~value_mask).to_bytes(WORD_SIZE + 1, signed=True)[1:])
 

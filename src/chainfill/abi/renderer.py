@@ -16,9 +16,6 @@ from chainfill.abi.model import Event
 from chainfill.abi.program import Program, compile_events
 from chainfill.logs import MAX_TOPIC_COUNT, LogBatch
 
-_JSON_CHUNK_ROWS = 2048
-"""Keeps the tokens and text of one chunk in the CPU cache."""
-
 
 class EventRenderer:
     """Decodes each log as an event of the first source that it matches. Thread-safe."""
@@ -66,13 +63,14 @@ class EventRenderer:
 
         `include_raw` adds `topics` and `data` to all. Without it they are added where `args` loses bytes.
         """
-        parts = []
-        for start in range(0, max(len(logs), 1), _JSON_CHUNK_ROWS):
-            chunk = logs.slice(start, start + _JSON_CHUNK_ROWS)
-            tokens, labels = self._decode_logs(self._program, chunk)
-            text = self._writer.write_events(chunk, tokens, labels, finalized_block, separator, include_raw)
-            parts.append(bytes(text))
-        return b"".join(parts)
+        return bytes(self.render_json_view(logs, finalized_block, separator, include_raw))
+
+    def render_json_view(
+        self, logs: LogBatch, finalized_block: int, separator: bytes, include_raw: bool = False
+    ) -> memoryview:
+        """Like `render_json`, without the copy that takes half of its time on a large batch."""
+        tokens, labels = self._decode_logs(self._program, logs)
+        return self._writer.write_events(logs, tokens, labels, finalized_block, separator, include_raw)
 
     def to_arrow(self, logs: LogBatch, finalized_block: int, include_args: bool = True) -> pa.RecordBatch:
         """Return a batch of `arrow_schema`. Without `include_args`, `args` and `decode_error` are null."""
