@@ -14,7 +14,7 @@ from chainfill.api.fair_queue import FairQueue
 from chainfill.api.live_feed import LiveFeed
 from chainfill.api.progress_cache import ProgressCache
 from chainfill.api.request_metrics import RequestMetrics
-from chainfill.config.model import ChainDefinition, Config
+from chainfill.config.model import ApiConfig, ChainDefinition
 from chainfill.metadata.replica import ChainReplica
 from chainfill.metadata.store import MetadataStore
 from chainfill.query.child_index import ChildIndex
@@ -37,8 +37,15 @@ class Chain:
         self.reader = ChainReader(ChainReplica(store, definition.key), definition)
         self.children = ChildIndex(blobs)
         self.feed = LiveFeed(self.reader, scanner)
+        self._scanner = scanner
         self._renderers: dict[str, EventRenderer] = {}
         self._child_load: asyncio.Task[int | None] | None = None
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self.reader.run())
+            tasks.create_task(self.feed.run())
+            tasks.create_task(self._scanner.maintain_index(self.reader.get_active_snapshot))
 
     def get_renderer(self, definition: ChainDefinition) -> EventRenderer:
         if definition.version not in self._renderers:
@@ -67,19 +74,17 @@ class Chain:
 
 class Context:
     def __init__(
-        self, settings: ProcessSettings, config: Config, store: MetadataStore, blobs: BlobStore
+        self, settings: ProcessSettings, config: ApiConfig, store: MetadataStore, blobs: BlobStore
     ) -> None:
         self.settings = settings
-        self.config = config
         self.store = store
         self.blobs = blobs
         self.scanner = Scanner(blobs)
         self.child_lister = ChildLister(self.scanner)
-        self.chains = {
-            name: Chain(chain.definition, store, blobs, self.scanner) for name, chain in config.chains.items()
-        }
+        self.chains: dict[str, Chain] = {}
+        """By name. Replaced when the config changes."""
         self.progress = ProgressCache(store)
-        self.access = AccessControl(settings, config.api, self.shared_directory / "quotas")
+        self.access = AccessControl(settings, config, self.shared_directory / "quotas")
         self.metrics = RequestMetrics(settings.name, self.shared_directory)
         self.lookup_queue = FairQueue(capacity=256, client_capacity=128, target_delay=0.5, max_delay=10)
         """Pages, most of whose time is spent waiting for the object store."""

@@ -12,9 +12,9 @@ from chainfill.api.export import export_events
 from chainfill.api.parameters import CHILD_PARAMETERS, EVENT_PARAMETERS, Query
 from chainfill.api.responses import create_json_response, join_json_array
 from chainfill.query.children import ChildPage
-from chainfill.query.cursors import encode_cursor, get_block_end
+from chainfill.query.cursors import encode_cursor
+from chainfill.query.positions import Position, get_block_end
 from chainfill.query.refusals import InvalidRequestError
-from chainfill.query.scan import Position
 from chainfill.query.snapshots import PinnedRange, Selection
 
 MAX_INLINE_ROWS = 1000
@@ -108,7 +108,7 @@ async def get_children(request: web.Request) -> web.Response:
         renderer = chain.get_renderer(definition)
         async with context.admit_lookup(request[CLIENT]):
             page = await context.child_lister.read_page(
-                pinned.snapshot, selection.get_filter(definition), pinned.scan_range, limit
+                pinned.snapshot, selection.get_filter(definition), pinned.scan_range, limit, chain.children
             )
             children = await render_rows(
                 len(page.logs),

@@ -17,9 +17,11 @@ from chainfill.api.context import CLIENT, CONTEXT, Chain
 from chainfill.api.parameters import Query
 from chainfill.api.responses import abort_connection, write_with_timeout
 from chainfill.logs import LogBatch
+from chainfill.metadata.object_keys import MAX_SNAPSHOT_AGE_SECONDS
 from chainfill.query.filters import EventFilter
+from chainfill.query.positions import Position, get_position
 from chainfill.query.refusals import InvalidRequestError, RefusalError, ReorgError
-from chainfill.query.scan import Position, Scanner
+from chainfill.query.scan import Scanner
 from chainfill.query.snapshots import PinnedRange, RangeRequest, Selection
 
 logger = logging.getLogger(__name__)
@@ -54,10 +56,10 @@ class _NdjsonFormat:
 class _ArrowFormat:
     content_type = "application/vnd.apache.arrow.stream"
 
-    def __init__(self, renderer: EventRenderer, decode: bool) -> None:
+    def __init__(self, decode: bool) -> None:
         self._decode = decode
         self._sink = io.BytesIO()
-        self._writer = pyarrow.ipc.new_stream(self._sink, self.render(renderer, LogBatch.empty(), -1).schema)
+        self._writer = pyarrow.ipc.new_stream(self._sink, EventRenderer.arrow_schema)
 
     def render(self, renderer: EventRenderer, logs: LogBatch, finalized_block: int) -> pyarrow.RecordBatch:
         return renderer.to_arrow(logs, finalized_block, self._decode)
@@ -107,8 +109,10 @@ class _Export:
             await self.response.prepare(self._request)
         await write_with_timeout(self.response, data)
 
-    async def _send_range(self, pinned: PinnedRange, timeout: float) -> None:
+    async def _send_range(self, pinned: PinnedRange, timeout: float) -> bool:
+        """Return False if the rest needs a newer snapshot, because this one's objects may be deleted."""
         reader, snapshot = self._chain.reader, pinned.snapshot
+        expiry_time = time.monotonic() + MAX_SNAPSHOT_AGE_SECONDS / 2
         renderer = self._chain.get_renderer(snapshot.definition)
         event_filter = self._selection.get_filter(snapshot.definition)
         slices = _scan_slices(self._request.app[CONTEXT].scanner, pinned, event_filter)
@@ -119,17 +123,20 @@ class _Export:
                 )
                 await reader.confirm(snapshot, int(logs.block_number.max()), time.monotonic() + timeout)
                 await self._write(pinned, self._format.serialize(rendered))
-                last_row = (logs.block_number[-1], logs.transaction_index[-1], logs.log_index[-1])
-                self._last_sent = pinned, Position(*map(int, last_row))
+                self._last_sent = pinned, get_position(logs, len(logs) - 1)
+                if time.monotonic() > expiry_time:
+                    return False
         # A complete response also states that the rest of the range has no events.
         await reader.confirm(snapshot, pinned.last_block, time.monotonic() + timeout)
         await self._write(pinned, self._format.finish())
+        return True
 
     async def send(self, range_request: RangeRequest, pinned: PinnedRange) -> None:
         """Send the range. After a reorg above the last sent event, continue on the new branch."""
         while True:
             with contextlib.suppress(ReorgError):
-                return await self._send_range(pinned, range_request.timeout)
+                if await self._send_range(pinned, range_request.timeout):
+                    return
             range_request = dataclasses.replace(range_request, start_time=time.monotonic())
             if self._last_sent is not None:
                 sent_range, position = self._last_sent
@@ -151,8 +158,7 @@ async def export_events(
     pinned = await chain.reader.pin(range_request, selection)
     output_format: _Format = _NdjsonFormat()
     if format_name == "arrow":
-        renderer = chain.get_renderer(pinned.snapshot.definition)
-        output_format = _ArrowFormat(renderer, query.get_choice("decode") == "true")
+        output_format = _ArrowFormat(query.get_choice("decode") == "true")
     export = _Export(request, chain, selection, output_format)
     try:
         async with request.app[CONTEXT].bulk_queue.acquire(request[CLIENT].name):

@@ -8,7 +8,8 @@ from dataclasses import dataclass, field
 from chainfill.logs import LogBatch
 from chainfill.metadata.chain_state import Snapshot
 from chainfill.query.filters import build_event_filter
-from chainfill.query.scan import Position, Scanner, ScanRange
+from chainfill.query.positions import Position, ScanRange
+from chainfill.query.scan import Scanner
 from chainfill.query.snapshots import ChainReader
 
 HEARTBEAT_SECONDS = 1.0
@@ -39,8 +40,16 @@ class LiveFeed:
         """Set and replaced when subscribers have something to send. Take it before reading the state."""
         self.heartbeat_count = 0
         self.is_stale = False
+        self.is_closed = False
 
     async def run(self) -> None:
+        try:
+            await self._announce_updates()
+        finally:
+            self.is_closed = True
+            self.update.set()
+
+    async def _announce_updates(self) -> None:
         reader = self._reader
         previous_summary: object = None
         heartbeat_time = confirmation_time = time.monotonic()

@@ -66,11 +66,14 @@ def _collect_chains(context: Context, statuses: list[models.ChainStatus]) -> Ite
     yield _create_metric("chain_state", "1 for the chain's current state.", ["chain", "state"], states)
     epochs = (([status.chain], status.branch_epoch) for status in statuses)
     yield _create_metric("rollbacks_total", "Reorgs and repairs.", ["chain"], epochs)
-    depths = (([s.chain], s.last_rollback.depth) for s in statuses if s.last_rollback)
-    yield _create_metric(
-        "last_rollback_depth_blocks", "Blocks cut off by the last rollback.", ["chain"], depths
-    )
     replicas = [([name], chain.reader.replica) for name, chain in context.chains.items()]
+    errors = (
+        (labels, sum(entry.reason != "reorg" for entry in replica.state.rollbacks))
+        for labels, replica in replicas
+    )
+    yield _create_metric(
+        "error_rollbacks", "Retained rollbacks of finalized or wrong data.", ["chain"], errors
+    )
     read_ages = ((labels, replica.get_read_age()) for labels, replica in replicas)
     yield _create_metric(
         "metadata_read_age_seconds", "Time since the last read of the log.", ["chain"], read_ages

@@ -37,7 +37,7 @@ class ChainStatus(Struct):
     estimated_seconds_left: float | None
     config_version: str | None
     pending_config_version: str | None
-    last_rollback: RollbackSummary | None
+    last_error: str | None
 
 
 class ChainList(Struct):

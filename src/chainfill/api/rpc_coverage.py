@@ -6,10 +6,9 @@ from dataclasses import dataclass
 import numpy as np
 
 from chainfill.config.model import ChainDefinition, Source
+from chainfill.logs import MAX_TOPIC_COUNT
 from chainfill.matching import ChildSet
 from chainfill.query.refusals import InvalidRequestError
-
-MAX_TOPIC_COUNT = 4
 
 
 class UncoveredFilterError(InvalidRequestError):
@@ -49,7 +48,7 @@ def _find_source_starts(
 ) -> dict[bytes, int]:
     """Return the block from which `source` matches each of `addresses` that it matches at all."""
     starts = {}
-    if source.factories:
+    if source.factories and addresses:
         column = np.frombuffer(bytearray(b"".join(addresses)), np.uint8).reshape(-1, 20)
         blocks = child_sets[source.fingerprint].get_creation_blocks(column).tolist()
         starts = {

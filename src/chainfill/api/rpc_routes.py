@@ -18,12 +18,14 @@ from chainfill.api.rpc_coverage import RpcFilter, check_coverage
 from chainfill.logs import LogBatch
 from chainfill.metadata.chain_state import Snapshot
 from chainfill.query.filters import EventFilter, build_event_filter
+from chainfill.query.positions import ScanRange
 from chainfill.query.refusals import IncompleteRangeError, InvalidRequestError, RefusalError, UnavailableError
-from chainfill.query.scan import ScanRange
 from chainfill.query.snapshots import PinnedRange, RangeRequest, Selection
 
 MAX_RESULTS = 10_000
 MAX_BATCH_SIZE = 100
+MAX_CONTAINERS = 20 * MAX_BATCH_SIZE
+"""Bounds the nesting, and so the depth of the JSON parser's stack."""
 MAX_BATCH_RESULTS = 5 * MAX_RESULTS
 
 # JSON-RPC 2.0 and EIP-1474
@@ -213,7 +215,6 @@ class _Batch:
                 check_coverage(snapshot.definition, self._chain.children.child_sets, log_filter, first_block)
                 event_filter = selection.get_filter(snapshot.definition)
                 logs = await self._scan_logs(snapshot, event_filter, ScanRange(first_block, last_block))
-                logs = logs.take(logs.topic_count >= len(log_filter.topics))
                 self._log_count += len(logs)
                 self._pinned_ranges[index] = pinned
                 return await render_rows(4 * len(logs), lambda: _format_logs(logs))
@@ -283,8 +284,12 @@ def _create_refusal_reply(call_id: object, error: RefusalError) -> dict[str, obj
 async def call_rpc(request: web.Request) -> web.Response:
     context = request.app[CONTEXT]
     chain = context.get_chain(request)
+    data = await request.read()
+    if data.count(b"[") + data.count(b"{") > MAX_CONTAINERS:
+        message = f"The body has more than {MAX_CONTAINERS} arrays and objects."
+        return create_json_response(_create_error_reply(None, INVALID_REQUEST, message))
     try:
-        body = msgspec.json.decode(await request.read())
+        body = msgspec.json.decode(data)
     except (msgspec.DecodeError, RecursionError, UnicodeDecodeError) as error:
         return create_json_response(_create_error_reply(None, PARSE_ERROR, f"Parse error: {error}"))
     items = body if isinstance(body, list) else [body]

@@ -5,8 +5,10 @@ import contextlib
 import gc
 import resource
 
+import numpy as np
 from aiohttp import web
 
+from chainfill.abi import EventRenderer
 from chainfill.api import (
     dashboard_routes,
     event_routes,
@@ -16,13 +18,17 @@ from chainfill.api import (
     status_routes,
     stream_routes,
 )
-from chainfill.api.context import CONTEXT, Context
+from chainfill.api.context import CONTEXT, Chain, Context
 from chainfill.api.middleware import add_common_headers, handle_request
 from chainfill.api.request_metrics import PUBLISH_INTERVAL_SECONDS
+from chainfill.api.status import synchronize_chain
 from chainfill.config.model import Config
 from chainfill.errors import ChainfillError
 from chainfill.logs import LogBatch
+from chainfill.matching import ChildSet
+from chainfill.metadata.active_config import ActiveConfig
 from chainfill.metadata.connect import open_metadata_store
+from chainfill.query.warm_up import warm_up
 from chainfill.segments import BlobStore, ObjectStore
 from chainfill.settings import ProcessSettings
 
@@ -56,12 +62,35 @@ def _raise_open_file_limit() -> None:
         )
 
 
-def _load_kernels(context: Context) -> None:
+def _load_kernels() -> None:
     """Compile or load the kernels before the first request, which would otherwise block the event loop."""
-    for chain in context.chains.values():
-        chain.get_renderer(chain.reader.configured_definition).render_json(LogBatch.empty(), -1, b",")
+    warm_up()
+    EventRenderer([]).render_json(LogBatch.empty(), -1, b",")
+    children, address = ChildSet(), np.zeros((1, 20), np.uint8)
+    children.add(address, np.ones(1, np.int64))
+    children.get_creation_blocks(address)
+    children.truncate(0)
     # Full collections would walk Numba's many long-lived objects and add to the slowest responses.
     gc.freeze()
+
+
+async def _follow_config(context: Context, active: ActiveConfig, is_loaded: asyncio.Event) -> None:
+    """Run the chains of the cluster's config. A chain that a change keeps is not interrupted."""
+    running: dict[str, tuple[Chain, asyncio.Task[None]]] = {}
+    async with asyncio.TaskGroup() as tasks:
+        while True:
+            definitions = {chain.definition.key: chain.definition for chain in active.config.chains.values()}
+            for key in definitions.keys() - running.keys():
+                chain = Chain(definitions[key], context.store, context.blobs, context.scanner)
+                await synchronize_chain(chain)
+                running[key] = chain, tasks.create_task(chain.run())
+            for key in running.keys() - definitions.keys():
+                running.pop(key)[1].cancel()
+            context.chains = {definition.name: running[key][0] for key, definition in definitions.items()}
+            for definition in definitions.values():
+                context.chains[definition.name].reader.configure(definition)
+            is_loaded.set()
+            await active.wait_for_change()
 
 
 async def _publish_metrics(context: Context) -> None:
@@ -85,17 +114,16 @@ async def _listen(runner: web.AppRunner, settings: ProcessSettings) -> None:
 async def run_api(settings: ProcessSettings, config: Config) -> None:
     """Serve until cancelled."""
     _raise_open_file_limit()
+    _load_kernels()
     async with contextlib.AsyncExitStack() as stack:
         store = await open_metadata_store(settings.metadata)
         stack.push_async_callback(store.close)
         objects = ObjectStore.open(settings.objects)
         stack.push_async_callback(objects.close)
-        context = Context(
-            settings, config, store, BlobStore(objects, settings.cache_directory, settings.cache_bytes)
-        )
-        _load_kernels(context)
+        blobs = BlobStore(objects, settings.cache_directory, settings.cache_bytes)
+        context = Context(settings, config.api, store, blobs)
+        active = await ActiveConfig.open(store, settings, config)
         await context.access.refresh_keys(store)
-        await asyncio.gather(*(chain.reader.replica.synchronize() for chain in context.chains.values()))
         runner = web.AppRunner(
             create_application(context),
             access_log=None,
@@ -105,11 +133,13 @@ async def run_api(settings: ProcessSettings, config: Config) -> None:
         )
         await runner.setup()
         stack.push_async_callback(runner.cleanup)
-        await _listen(runner, settings)
-        async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(context.access.run(store))
-            tasks.create_task(_publish_metrics(context))
-            for chain in context.chains.values():
-                tasks.create_task(chain.reader.run())
-                tasks.create_task(chain.feed.run())
-                tasks.create_task(context.scanner.maintain_index(chain.reader.get_active_snapshot))
+        is_loaded = asyncio.Event()
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(_follow_config(context, active, is_loaded))
+                tasks.create_task(context.access.run(store))
+                tasks.create_task(_publish_metrics(context))
+                await is_loaded.wait()
+                await _listen(runner, settings)
+        except* ChainfillError as errors:
+            raise errors.exceptions[0] from None

@@ -34,7 +34,7 @@ async def _get_chain_progress(context: Context, chain: Chain) -> ChainProgress |
 
 def _get_newest_definition(chain: Chain) -> ChainDefinition:
     reader = chain.reader
-    return reader.replica.state.definitions[-1] if reader.is_ready else reader.configured_definition
+    return reader.replica.state.definitions[-1] if reader.has_current_config else reader.configured_definition
 
 
 def _find_saved_ranges(state: ChainState, definition: ChainDefinition) -> BlockRanges:
@@ -98,7 +98,9 @@ async def describe_chain(context: Context, chain: Chain) -> models.ChainStatus:
         estimated_seconds_left=progress.estimated_seconds_left if progress else None,
         config_version=active_version,
         pending_config_version=None if newest.version == active_version else newest.version,
-        last_rollback=_describe_rollbacks(state)[0] if state.rollbacks else None,
+        last_error=next(
+            (entry.reason for entry in reversed(state.rollbacks) if entry.reason != "reorg"), None
+        ),
     )
 
 

@@ -16,10 +16,10 @@ from chainfill.api.parameters import STREAM_PARAMETERS, Query
 from chainfill.api.responses import abort_connection, join_json_array, write_with_timeout
 from chainfill.config.model import ChainDefinition
 from chainfill.metadata.chain_state import Snapshot
-from chainfill.query.cursors import END_OF_BLOCK, Cursor, decode_cursor, encode_cursor, get_block_end
+from chainfill.query.cursors import Cursor, decode_cursor, encode_cursor
 from chainfill.query.filters import EventFilter, InvalidFilterError, filter_logs
+from chainfill.query.positions import AFTER_LAST, Position, ScanRange, get_block_end
 from chainfill.query.refusals import InvalidRequestError, RefusalError
-from chainfill.query.scan import Position, ScanRange
 from chainfill.query.snapshots import ChainReader, PinnedRange, RangeRequest, Selection
 
 HISTORY_PAGE_ROWS = 1000
@@ -75,7 +75,7 @@ class _Subscription:
     def _complete_block(self) -> int:
         """The block through which the subscriber has every event."""
         block_number, transaction_index, _, _ = self._cursor.after
-        return block_number if transaction_index == END_OF_BLOCK else block_number - 1
+        return block_number if transaction_index == AFTER_LAST else block_number - 1
 
     def _move_cursor(self, position: Position, branch_epoch: int) -> None:
         self._cursor = msgspec.structs.replace(
@@ -167,7 +167,7 @@ class _Subscription:
         return reader.replica.state.get_snapshot(reader.select_definition(self._selection))
 
     async def run(self) -> None:
-        while not self._context.access.is_revoked(self._client):
+        while not (self._chain.feed.is_closed or self._context.access.is_revoked(self._client)):
             update = self._chain.feed.update
             snapshot = self._get_snapshot()
             self._follow_branch(snapshot)

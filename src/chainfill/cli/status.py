@@ -95,5 +95,7 @@ def show_status(
     }
     for status in statuses:
         print(f"{status['chain']}: {format_state(status)}")
+        if status["last_error"]:
+            print(f"  last error: {status['last_error']}")
         for label, field in fields.items():
             print(f"  {label:<10}{format_count(status[field]):>16}")

@@ -7,14 +7,11 @@ import msgspec
 from msgspec import Meta, Struct
 
 from chainfill.metadata.coverage import MAX_BLOCK
+from chainfill.query.positions import AFTER_LAST, Position
 from chainfill.query.refusals import InvalidRequestError
-from chainfill.query.scan import Position
-
-END_OF_BLOCK = 2**32
-"""A transaction index and log index that sort after every log of a block."""
 
 _Block = Annotated[int, Meta(ge=-1, le=MAX_BLOCK + 1)]
-_Index = Annotated[int, Meta(ge=-1, le=END_OF_BLOCK)]
+_Index = Annotated[int, Meta(ge=-1, le=AFTER_LAST)]
 
 
 class Cursor(Struct, frozen=True, array_like=True):
@@ -37,10 +34,6 @@ class Cursor(Struct, frozen=True, array_like=True):
 
 
 _decoder = msgspec.msgpack.Decoder(Cursor)
-
-
-def get_block_end(block_number: int) -> Position:
-    return Position(block_number, END_OF_BLOCK, END_OF_BLOCK)
 
 
 def encode_cursor(cursor: Cursor) -> str:

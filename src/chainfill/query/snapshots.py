@@ -25,6 +25,7 @@ from chainfill.metadata.records import ReportHead
 from chainfill.metadata.replica import MAX_REPORT_AGE_SECONDS, ChainReplica
 from chainfill.query.cursors import Cursor
 from chainfill.query.filters import InvalidFilterError
+from chainfill.query.positions import Position, ScanRange
 from chainfill.query.refusals import (
     IncompleteRangeError,
     InvalidRequestError,
@@ -33,14 +34,14 @@ from chainfill.query.refusals import (
     StaleHeadError,
     UnavailableError,
 )
-from chainfill.query.scan import Position, ScanRange
 from chainfill.segments import CorruptObjectError, MissingObjectError, ObjectStoreError
 
 DEFAULT_TIMEOUT_SECONDS = 2.0
 MAX_READ_ATTEMPTS = 3
 """A read that a rollback overtakes starts again on the new branch."""
-STALL_SECONDS = 15.0
-"""A chain without a fresh head for this long is reported as stalled."""
+LIVE_STALL_SECONDS = 12.0
+BACKFILL_STALL_SECONDS = 30.0
+"""A chain without a head report for this long is stalled. Reports are rarer during a backfill."""
 MAX_LIVE_LAG_BLOCKS = 256
 """A chain that was live a moment ago stays live while it refetches this many blocks after a reorg."""
 
@@ -145,15 +146,25 @@ class ChainReader:
     def __init__(self, replica: ChainReplica, configured_definition: ChainDefinition) -> None:
         self.replica = replica
         self.configured_definition = configured_definition
-        """From this process's config file. The stored definitions answer once they include it."""
+        """From the cluster's config. The leader commits it to the chain's log a moment later."""
         self._definitions: dict[str, ChainDefinition] = {}
         self._head_reports: deque[ReportHead] = deque(maxlen=32)
-        self._fresh_head_time = time.monotonic()
+        self._report_time = time.monotonic()
         self._live_time = float("-inf")
+        self._was_ready = False
+
+    @property
+    def has_current_config(self) -> bool:
+        return self.replica.has_seen(self.configured_definition)
 
     @property
     def is_ready(self) -> bool:
-        return self.replica.has_seen(self.configured_definition)
+        """False after a start with a config that the leader has not loaded: the stored one may be wrong."""
+        return self._was_ready or self.has_current_config
+
+    def configure(self, definition: ChainDefinition) -> None:
+        """Follow a live config change, during which the previous definition keeps answering."""
+        self._was_ready, self.configured_definition = self.is_ready, definition
 
     async def run(self) -> None:
         """Follow the commit log until cancelled."""
@@ -168,15 +179,9 @@ class ChainReader:
         self._definitions.update((definition.version, definition) for definition in state.definitions)
         if state.head_report is not None and state.head_report not in self._head_reports:
             self._head_reports.append(state.head_report)
-        if self.replica.get_fresh_head() is not None:
-            self._fresh_head_time = time.monotonic()
-        if state.definition is not None:
-            watermark = state.get_watermark(state.definition)
-            if self._find_reached_head(watermark) is not None:
-                self._live_time = time.monotonic()
-            if watermark is not None and watermark == state.definition.end_block:
-                # A complete chain needs no head reports.
-                self._fresh_head_time = time.monotonic()
+            self._report_time = time.monotonic()
+        if state.definition and self._find_reached_head(state.get_watermark(state.definition)) is not None:
+            self._live_time = time.monotonic()
 
     def get_active_snapshot(self) -> Snapshot | None:
         state = self.replica.state
@@ -187,26 +192,30 @@ class ChainReader:
         self._observe_state()
         state, now = self.replica.state, time.monotonic()
         watermark = state.get_watermark(state.definition) if state.definition else None
-        is_settled = self.is_ready and state.pending_definition is None and watermark is not None
+        is_settled = self.has_current_config and state.pending_definition is None and watermark is not None
         if is_settled and state.definition is not None and watermark == state.definition.end_block:
             return "complete", None
         if state.stall_reason is not None:
             return "stalled", state.stall_reason
-        if now - self._fresh_head_time > STALL_SECONDS:
+        report = state.head_report
+        is_near_head = report is not None and report.head_block - (watermark or 0) <= MAX_LIVE_LAG_BLOCKS
+        silent_seconds = now - self._report_time
+        if silent_seconds > (LIVE_STALL_SECONDS if is_near_head else BACKFILL_STALL_SECONDS):
             is_cut_off = self.replica.get_read_age() > MAX_REPORT_AGE_SECONDS
             cause = "the metadata store is unreachable" if is_cut_off else "no leader or provider answers"
-            return "stalled", f"No head was reported for {now - self._fresh_head_time:.0f} seconds: {cause}."
-        if is_settled and watermark is not None and state.head_report is not None:
-            is_near_head = state.head_report.head_block - watermark <= MAX_LIVE_LAG_BLOCKS
-            if is_near_head and now - self._live_time <= STALL_SECONDS:
-                return "live", None
-        return "backfilling", None
+            return "stalled", f"No head was reported for {silent_seconds:.0f} seconds: {cause}."
+        was_live = now - self._live_time <= LIVE_STALL_SECONDS
+        return "live" if is_settled and is_near_head and was_live else "backfilling", None
 
     def select_definition(self, selection: Selection[FilterT]) -> ChainDefinition:
         """Return the definition that answers `selection` now."""
         state = self.replica.state
         if state.definition is not None and self.is_ready:
-            return selection.choose_definition(state.definition, state.pending_definition)
+            try:
+                return selection.choose_definition(state.definition, state.pending_definition)
+            except InvalidFilterError:
+                if self.has_current_config:
+                    raise
         selection.get_filter(self.configured_definition)
         if self.replica.get_read_age() > MAX_REPORT_AGE_SECONDS:
             raise UnavailableError("The metadata store cannot be reached.")

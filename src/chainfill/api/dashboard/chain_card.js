@@ -86,7 +86,8 @@ export function updateChainCard(card, status, activity) {
   card.querySelector(".identity").textContent =
     `chain id ${status.chain_id}, replication factor ${status.replication_factor}` +
     (isChanging ? ", backfilling a config change" : "");
-  Object.assign(card.querySelector(".alert"), { textContent: status.stall_reason, hidden: !status.stall_reason });
+  const problem = status.stall_reason ?? (status.last_error && `Last error: ${status.last_error}`);
+  Object.assign(card.querySelector(".alert"), { textContent: problem, hidden: !problem });
   updateChildren(card.querySelector(".figures"), createFigures(status));
   drawChunkMap(card, status, activity);
   updateChildren(card.querySelector(".endpoints"), [createEndpointTable(activity.endpoints)]);

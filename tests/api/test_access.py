@@ -1,0 +1,120 @@
+import asyncio
+import dataclasses
+
+import aiohttp
+import pytest
+from aiohttp.test_utils import make_mocked_request
+
+from chainfill.api import keys
+from chainfill.api.access import AccessControl, QuotaTable
+from chainfill.api.responses import RateLimitedError, UnauthorizedError
+from chainfill.config.model import ApiConfig
+from chainfill.settings import ProcessSettings
+from tests.api.deployment import SECRET, wait_until
+from tests.api.scripted_leader import build_config
+
+
+def build_headers(token):
+    return {"Authorization": f"Bearer {token}"}
+
+
+async def wait_for_response(server, expected_status, token):
+    async def has_status():
+        async with server.request("", headers=build_headers(token)) as response:
+            return response.status == expected_status
+
+    await wait_until(has_status)
+
+
+async def test_first_key_makes_keys_mandatory_and_revoking_ends_streams(deployment, server):
+    token = await keys.create_key(deployment.store, "alice", 1000, max_streams=1)
+    await wait_for_response(server, 200, token)
+    for path in ("events", "stream", "/v1/chains", "/v1/cluster", "/metrics"):
+        assert (await server.get_error(path, 401))["code"] == "unauthorized"
+    await server.get_error("events", 401, headers=build_headers(token + "x"))
+    await server.get("events", headers=build_headers(SECRET))
+    await server.get("/readyz")
+    assert all(token.encode() not in value for _, value in await deployment.store.get_prefix("api_keys"))
+
+    subscriber = await server.subscribe(headers=build_headers(token))
+    await server.get_error("stream", 429, headers=build_headers(token))
+    await keys.revoke_key(deployment.store, "alice")
+    await wait_for_response(server, 401, token)
+    with pytest.raises(aiohttp.ClientError):
+        await subscriber.response.read()
+    await server.get_error("events", 401)
+
+
+async def test_key_names_are_unique_also_under_concurrency(deployment):
+    names = ["a", "a", "b", "c"]
+    results = await asyncio.gather(
+        *(keys.create_key(deployment.store, name, 1, 1) for name in names), return_exceptions=True
+    )
+    assert sum(isinstance(result, keys.ApiKeyError) for result in results) == 1
+    stored = await keys.list_keys(deployment.store)
+    assert (sorted(key.name for key in stored), [key.id for key in stored]) == (["a", "b", "c"], [1, 2, 3])
+    with pytest.raises(keys.ApiKeyError, match="'d'"):
+        await keys.revoke_key(deployment.store, "d")
+
+
+async def test_quota_is_per_key_and_shared_by_the_processes_of_a_node(deployment):
+    slow_token = await keys.create_key(deployment.store, "slow", 0.01, 1)
+    fast_token = await keys.create_key(deployment.store, "fast", 1000, 1)
+    first_server, second_server = await deployment.start_server(), await deployment.start_server()
+    await first_server.get("", headers=build_headers(slow_token))
+    async with second_server.request("", headers=build_headers(slow_token)) as response:
+        assert (response.status, (await response.json())["error"]["code"]) == (429, "rate_limited")
+        assert 1 < int(response.headers["Retry-After"]) <= 100
+    await second_server.get("", headers=build_headers(fast_token))
+
+
+def test_quota_admits_a_burst_and_then_the_rate(tmp_path):
+    table, key = QuotaTable(tmp_path / "quotas"), keys.ApiKey(1, "a", b"", 8, 1, 0)
+
+    def count_admitted(now):
+        for count in range(100):
+            try:
+                table.charge(key, now)
+            except RateLimitedError:
+                return count
+        return None
+
+    # The last time is a clock that was set back.
+    assert [count_admitted(now) for now in (1000, 1000, 1001, 1060, 500)] == [16, 0, 8, 16, 16]
+
+
+@pytest.mark.parametrize("bind_host", ["0.0.0.0", "::", "192.0.2.7", "indexer.example"])
+def test_listening_beyond_loopback_needs_keys_unless_public(tmp_path, bind_host):
+    settings = ProcessSettings("node0", "api", None, None, 1, SECRET, tmp_path, tmp_path, bind_host=bind_host)
+    request = make_mocked_request("GET", "/v1/chains", {"Host": "localhost"})
+    with pytest.raises(UnauthorizedError):
+        AccessControl(settings, ApiConfig(), tmp_path / "quotas").authenticate(request)
+    assert (
+        AccessControl(settings, ApiConfig(public=True), tmp_path / "quotas").authenticate(request).key is None
+    )
+
+
+async def get_allowed_origin(server, origin, method="GET"):
+    async with server.request("", method, headers={"Origin": origin}) as response:
+        return response.headers.get("Access-Control-Allow-Origin")
+
+
+async def test_keyless_local_api_is_closed_to_other_websites(server):
+    assert await get_allowed_origin(server, "http://localhost:5173") == "http://localhost:5173"
+    assert await get_allowed_origin(server, "https://app.example") is None
+    await server.get_error("", 401, headers={"Host": "rebound.example"})
+
+
+async def test_cors_follows_keys_and_config(deployment):
+    origin = "https://app.example"
+    listed = await deployment.start_server(
+        dataclasses.replace(build_config(), api=ApiConfig(True, (origin,)))
+    )
+    assert await get_allowed_origin(listed, origin) == origin
+    assert await get_allowed_origin(listed, "https://other.example") is None
+    await keys.create_key(deployment.store, "browser", 1, 1)
+    keyed = await deployment.start_server()
+    assert await get_allowed_origin(keyed, origin) == origin
+    async with keyed.request("events", "OPTIONS", headers={"Origin": origin}) as response:
+        assert response.status == 204
+        assert "Authorization" in response.headers["Access-Control-Allow-Headers"]

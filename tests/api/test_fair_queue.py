@@ -1,0 +1,59 @@
+import asyncio
+
+import pytest
+
+from chainfill.api.fair_queue import MIN_SHED_LENGTH, FairQueue
+from chainfill.query.refusals import UnavailableError
+
+
+async def hold_slot(queue, client, release):
+    async with queue.acquire(client):
+        await release.wait()
+
+
+async def test_light_client_overtakes_the_backlog_of_a_heavy_one():
+    queue, order = FairQueue(capacity=1, client_capacity=1, target_delay=60, max_delay=60), []
+
+    async def run_request(client):
+        async with queue.acquire(client):
+            order.append(client)
+
+    await asyncio.gather(*map(run_request, ["heavy"] * 100 + ["light"]))
+    assert order.index("light") == 1
+    assert len(order) == 101
+
+
+async def test_one_client_cannot_take_every_slot():
+    queue, release = FairQueue(capacity=4, client_capacity=2, target_delay=60, max_delay=60), asyncio.Event()
+    heavy = asyncio.gather(*(hold_slot(queue, "heavy", release) for _ in range(10)))
+    await asyncio.sleep(0.01)
+    async with queue.acquire("light"):
+        assert (queue.running_count, queue.waiting_count) == (3, 8)
+    release.set()
+    await heavy
+
+
+async def test_long_queue_is_refused_while_all_slots_are_stuck():
+    queue, release = (
+        FairQueue(capacity=1, client_capacity=1, target_delay=0.02, max_delay=60),
+        asyncio.Event(),
+    )
+    tasks = [asyncio.create_task(hold_slot(queue, "a", release)) for _ in range(100)]
+    with pytest.raises(UnavailableError, match="overloaded"):
+        await tasks[1]
+    release.set()
+    results = await asyncio.gather(*tasks, return_exceptions=True)
+    assert results.count(None) == 1 + MIN_SHED_LENGTH
+
+
+@pytest.mark.parametrize("iteration_count", range(1, 6))
+async def test_cancellation_at_any_point_frees_the_slot(iteration_count):
+    queue = FairQueue(capacity=2, client_capacity=2, target_delay=0.02, max_delay=60)
+    tasks = [asyncio.create_task(hold_slot(queue, "a", asyncio.Event())) for _ in range(5)]
+    for _ in range(iteration_count):
+        await asyncio.sleep(0)
+    for task in tasks:
+        task.cancel()
+    await asyncio.wait(tasks)
+    async with queue.acquire("a"):
+        assert (queue.running_count, queue.waiting_count) == (1, 0)

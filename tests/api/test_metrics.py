@@ -1,0 +1,46 @@
+import re
+from pathlib import Path
+
+from prometheus_client.parser import text_string_to_metric_families
+
+from tests.api.deployment import wait_until
+
+ALERT_RULES_PATH = Path(__file__).parents[2] / "deploy" / "alerts.yml"
+
+
+async def scrape_metrics(server):
+    async with server.request("/metrics") as response:
+        return list(text_string_to_metric_families(await response.text()))
+
+
+def sum_samples(families, name, **labels):
+    samples = [sample for family in families for sample in family.samples if sample.name == name]
+    return sum(sample.value for sample in samples if labels.items() <= sample.labels.items())
+
+
+async def test_any_process_reports_the_chain_and_the_requests_of_its_node(deployment, server, leader):
+    await leader.publish_progress()
+    other_server = await deployment.start_server()
+    await server.get("events")
+    await server.get_error("events", 400, limit=0)
+    await other_server.get("events")
+    route = "/v1/chains/{chain}/events"
+
+    async def scrape_all_requests():
+        families = await scrape_metrics(other_server)
+        return sum_samples(families, "chainfill_api_response_seconds_count", route=route) == 3 and families
+
+    families = await wait_until(scrape_all_requests)
+    assert sum_samples(families, "chainfill_api_responses_total", route=route, outcome="ok") == 2
+    assert sum_samples(families, "chainfill_api_responses_total", outcome="invalid_request") == 1
+    assert sum_samples(families, "chainfill_watermark_block", chain="test") == 110
+    assert sum_samples(families, "chainfill_chain_state", state="live") == 1
+    assert sum_samples(families, "chainfill_endpoint_calls_total", endpoint="rpc.example") == 1200
+    assert sum_samples(families, "chainfill_workers") == 2
+
+
+async def test_alert_rules_name_only_exported_metrics(server):
+    exported = {family.name for family in await scrape_metrics(server)}
+    named = set(re.findall(r"chainfill_\w+", ALERT_RULES_PATH.read_text()))
+    assert named
+    assert {re.sub("_(total|bucket)$", "", name) for name in named} <= exported
