@@ -1,0 +1,1 @@
+"""A simulated chain cluster with a ground truth. It imports nothing from the indexer."""

@@ -1,0 +1,132 @@
+"""One chain's content, on any of its branches."""
+
+from bisect import bisect_right
+from collections.abc import Iterator
+from dataclasses import dataclass
+from functools import lru_cache
+
+import numpy as np
+from numpy.typing import NDArray
+
+from chainfill.simulator.catalog import ALL_EVENTS_MASK, TRANSFER
+from chainfill.simulator.columns import BLOCK_SLOT, compute_address, compute_hash, pack_word
+from chainfill.simulator.generator import (
+    BLOCK,
+    COLUMN_COUNT,
+    CONTRACT,
+    EVENT,
+    FIRST_CHILD,
+    Rows,
+    generate_rows,
+)
+from chainfill.simulator.layout import NEVER, build_tables, count_max_operations, find_matching_contracts
+from chainfill.simulator.primitives import derive_key, kernel
+from chainfill.simulator.settings import SimulatedChainSettings
+from chainfill.simulator.timeline import Ancestry
+
+
+@dataclass(frozen=True)
+class Selection:
+    """The logs to generate, by emitting contract and by event."""
+
+    contract_mask: NDArray[np.bool_]
+    event_mask: int = ALL_EVENTS_MASK
+    creations_only: bool = False
+    """No selected log lies in a block without a creation."""
+
+
+class Chain:
+    def __init__(self, seed: int, settings: SimulatedChainSettings) -> None:
+        self.name = settings.name
+        self.chain_id = settings.chain_id
+        self.settings = settings.chain
+        self.tables = build_tables(seed * 1_000_003 + settings.chain_id, settings.chain)
+        self.seed = self.tables.seed
+        self.max_block_rows = 3 * count_max_operations(self.tables)
+        self.everything = Selection(np.ones(len(self.tables.kinds), np.bool_))
+        self.get_view = lru_cache(maxsize=8)(lambda ancestry: BranchView(self, ancestry))
+
+    def format_address(self, account: int) -> str:
+        return "0x" + pack_word(compute_address(self.seed, account))[12:].hex()
+
+    def format_hash(self, branch: int, block: int, transaction: int = BLOCK_SLOT) -> str:
+        return "0x" + pack_word(compute_hash(self.seed, branch, block, transaction)).hex()
+
+
+@kernel
+def _label_rows(rows: Rows, first_matching_blocks: NDArray[np.int64]) -> NDArray[np.bool_]:
+    labels = np.empty(len(rows), np.bool_)
+    for index in range(len(rows)):
+        is_declared = rows[index, EVENT] != TRANSFER
+        labels[index] = is_declared & (rows[index, BLOCK] >= first_matching_blocks[rows[index, CONTRACT]])
+    return labels
+
+
+class BranchView:
+    """The blocks from genesis along one branch, with no upper bound."""
+
+    def __init__(self, chain: Chain, ancestry: Ancestry) -> None:
+        self.chain = chain
+        self.branch = ancestry[-1].branch
+        self._ancestry = ancestry
+        self._first_blocks = [segment.first_block for segment in ancestry] + [NEVER]
+        creation_blocks = chain.tables.creation_blocks
+        self._announced = np.ones(len(creation_blocks), np.bool_)
+        for segment, next_first_block in zip(ancestry, self._first_blocks[1:], strict=True):
+            if segment.creations != "keep":
+                bounds = (segment.first_block, min(segment.last_replaced_block + 1, next_first_block))
+                for child in range(*np.searchsorted(creation_blocks, bounds)):
+                    is_kept = derive_key(chain.seed + segment.branch, child) & 1
+                    self._announced[child] = segment.creations == "random" and is_kept
+        self.matching = find_matching_contracts(chain.tables, chain.settings, self._announced)
+        self._first_matching_blocks = np.where(self.matching, creation_blocks, NEVER)
+
+    def get_branch(self, block: int) -> int:
+        """The branch on which `block` was produced."""
+        return self._ancestry[bisect_right(self._first_blocks, block) - 1].branch
+
+    def format_block_hash(self, block: int) -> str:
+        return self.chain.format_hash(self.get_branch(block), block) if block >= 0 else "0x" + "00" * 32
+
+    def find_children(self, first_block: int, last_block: int) -> NDArray[np.int64]:
+        blocks = self._first_matching_blocks[FIRST_CHILD:]
+        return FIRST_CHILD + np.flatnonzero((blocks >= first_block) & (blocks <= last_block))
+
+    def label_rows(self, rows: Rows) -> NDArray[np.bool_]:
+        """Which of `rows` an indexer with the written config must store."""
+        return _label_rows(rows, self._first_matching_blocks)
+
+    def generate(
+        self, first_block: int, last_block: int, selection: Selection, limit: int
+    ) -> tuple[Rows, int]:
+        """As many whole blocks as have at most `limit` selected logs, and the first block left out."""
+        rows = np.empty((limit, COLUMN_COUNT), np.int64)
+        row_count = 0
+        block = first_block
+        while block <= last_block:
+            index = bisect_right(self._first_blocks, block)
+            segment_end = min(last_block, self._first_blocks[index] - 1)
+            row_count, block = generate_rows(
+                self.chain.tables,
+                self._ancestry[index - 1].branch,
+                self._announced,
+                block,
+                segment_end,
+                selection.contract_mask,
+                selection.event_mask,
+                selection.creations_only,
+                rows,
+                row_count,
+            )
+            if block <= segment_end:
+                break
+        return rows[:row_count], block
+
+    def iterate_rows(self, first_block: int, last_block: int, selection: Selection) -> Iterator[Rows]:
+        limit = max(self.chain.max_block_rows, 16_384)
+        while first_block <= last_block:
+            rows, first_block = self.generate(first_block, last_block, selection, limit)
+            yield rows
+
+    def generate_block(self, block: int) -> Rows:
+        return self.generate(block, block, self.chain.everything, self.chain.max_block_rows)[0]

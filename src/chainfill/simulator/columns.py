@@ -1,0 +1,211 @@
+"""The fields of logs, computed from the generator's rows.
+
+Addresses and hashes look random, but their last bytes are an identifier under a mask that the
+first bytes determine. A node therefore resolves any of them without a table.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from chainfill.simulator.catalog import EVENT_SIZES, EVENT_TOPICS, EVENT_VALUES, Value
+from chainfill.simulator.generator import (
+    BLOCK,
+    BRANCH,
+    CHILD,
+    CONTRACT,
+    EVENT,
+    FIRST_CHILD,
+    FIRST_TOKEN,
+    KEY,
+    LOG_INDEX,
+    TOKEN_COUNT,
+    TRANSACTION,
+    Rows,
+    derive_block_key,
+    draw_rank,
+)
+from chainfill.simulator.primitives import derive_key, get_address, kernel, store_byte, store_word
+
+Word = tuple[int, int, int, int]
+"""32 bytes as signed big-endian integers, the most significant first."""
+
+GENESIS_TIMESTAMP = 1_700_000_000
+BLOCK_SLOT = 0xFFFF
+"""The transaction index that stands for the block itself in `compute_hash`."""
+
+FIRST_ROUTER = 1 << 24
+ROUTER_COUNT = 63
+FIRST_WALLET = 1 << 25
+WALLET_COUNT = (1 << 22) - 1
+LOW_32_BITS = 0xFFFFFFFF
+
+
+class LogColumns(NamedTuple):
+    block_number: NDArray[np.int64]
+    block_timestamp: NDArray[np.int64]
+    transaction_index: NDArray[np.uint32]
+    log_index: NDArray[np.uint32]
+    block_hash: NDArray[np.uint8]
+    transaction_hash: NDArray[np.uint8]
+    address: NDArray[np.uint8]
+    topic_count: NDArray[np.uint8]
+    topics: NDArray[np.uint8]
+    data_offsets: NDArray[np.int64]
+    data: NDArray[np.uint8]
+
+
+@kernel
+def compute_timestamp(branch: int, block: int) -> int:
+    """Independent of the wall clock, so that a seed always has the same digest."""
+    return GENESIS_TIMESTAMP + 2 * block + (branch & 1)
+
+
+@kernel
+def compute_hash(seed: int, branch: int, block: int, transaction: int) -> Word:
+    key = derive_key(derive_block_key(seed, branch, block), -1 - transaction)
+    identifier = (branch << 44) | (block << 16) | transaction
+    return key, derive_key(key, 1), derive_key(key, 2), derive_key(key, 3) ^ identifier
+
+
+@kernel
+def compute_address(seed: int, account: int) -> Word:
+    key = derive_key(~seed, account)
+    return 0, derive_key(key, 1) & LOW_32_BITS, key, derive_key(key, 2) ^ account
+
+
+@kernel
+def compute_sender(transaction_key: int) -> int:
+    """The account that sent the transaction whose hash starts with `transaction_key`."""
+    return FIRST_WALLET + draw_rank(transaction_key, WALLET_COUNT)
+
+
+@kernel
+def compute_router(transaction_key: int) -> int:
+    return FIRST_ROUTER + draw_rank(transaction_key >> 32, ROUTER_COUNT)
+
+
+@kernel
+def identify_addresses(seed: int, words: NDArray[np.int64]) -> NDArray[np.int64]:
+    """The account of each row of `words`, or -1 for an address that is not of this chain."""
+    accounts = np.empty(len(words), np.int64)
+    for index in range(len(words)):
+        account = words[index, 3] ^ derive_key(words[index, 2], 2)
+        _, prefix, key, _ = compute_address(seed, account)
+        accounts[index] = account if prefix == words[index, 1] and key == words[index, 2] else -1
+    return accounts
+
+
+def pack_word(word: Word) -> bytes:
+    return b"".join(part.to_bytes(8, signed=True) for part in word)
+
+
+def identify_hash(seed: int, value: bytes) -> tuple[int, int, int] | None:
+    """The (branch, block, transaction) for which `compute_hash` gives `value`, if there is one."""
+    mask = derive_key(int.from_bytes(value[:8], signed=True), 3)
+    identifier = int.from_bytes(value[24:], signed=True) ^ mask
+    position = (identifier >> 44, (identifier >> 16) & 0xFFFFFFF, identifier & 0xFFFF)
+    return position if pack_word(compute_hash(seed, *position)) == value else None
+
+
+@kernel
+def _compute_value(seed: int, value: int, key: int, slot: int, child: int, transaction_key: int) -> Word:
+    random = derive_key(key, slot + 1)
+    if value <= Value.CHILD:
+        if value == Value.WALLET:
+            account = compute_sender(transaction_key)
+        elif value == Value.ROUTER:
+            account = compute_router(transaction_key)
+        elif value == Value.TOKEN:
+            account = FIRST_TOKEN + draw_rank(random, TOKEN_COUNT)
+        else:
+            account = child
+        return compute_address(seed, account)
+    if value <= Value.PRICE:
+        if value == Value.AMOUNT_IF_BUY + (key & 1):
+            return 0, 0, 0, 0
+        # An amount has the magnitude that is typical of its pool, and is random in all lower bits.
+        bit_count = 36 + (derive_key(child, slot) & 31) + (random & 15) + 32 * (value == Value.PRICE)
+        low = derive_key(random, 1)
+        high = (random >> 4) & ((1 << max(bit_count - 64, 0)) - 1)
+        if bit_count < 64:
+            low &= ~(-1 << bit_count)
+        if value == Value.SIGNED_AMOUNT and (key ^ slot) & 1:
+            return -1, -1, ~high, ~low
+        return 0, 0, high, low
+    if value == Value.HASH:
+        return random, derive_key(random, 1), derive_key(random, 2), derive_key(random, 3)
+    if value == Value.TICK:
+        number = (derive_key(child, 9) & 0x7FFFF) - 0x40000 + (random & 0xFFF)
+    elif value == Value.FEE:
+        number = (100, 500, 3000, 10000)[key & 3] // (1 if slot < 3 else 50)
+    elif value == Value.FLAG:
+        number = random & 1
+    else:
+        number = child - FIRST_CHILD + 1
+    return number >> 63, number >> 63, number >> 63, number
+
+
+@kernel
+def _store_words(address: int, word: Word) -> int:
+    return store_word(store_word(store_word(store_word(address, word[0]), word[1]), word[2]), word[3])
+
+
+@kernel
+def _fill_columns(seed: int, rows: Rows, columns: LogColumns) -> None:
+    block_hashes, transaction_hashes = get_address(columns.block_hash), get_address(columns.transaction_hash)
+    addresses, topics, data = (
+        get_address(columns.address),
+        get_address(columns.topics),
+        get_address(columns.data),
+    )
+    for index in range(len(rows)):
+        block, branch, event = rows[index, BLOCK], rows[index, BRANCH], rows[index, EVENT]
+        columns.block_timestamp[index] = compute_timestamp(branch, block)
+        block_hashes = _store_words(block_hashes, compute_hash(seed, branch, block, BLOCK_SLOT))
+        transaction_hash = compute_hash(seed, branch, block, rows[index, TRANSACTION])
+        transaction_hashes = _store_words(transaction_hashes, transaction_hash)
+        address = compute_address(seed, rows[index, CONTRACT])
+        for shift in (24, 16, 8, 0):
+            addresses = store_byte(addresses, address[1] >> shift)
+        addresses = store_word(store_word(addresses, address[2]), address[3])
+        position = topics + 128 * index
+        for part in range(4):
+            position = store_word(position, EVENT_TOPICS[event, part])
+        indexed_count = EVENT_SIZES[event, 0]
+        for slot in range(indexed_count + EVENT_SIZES[event, 1]):
+            word = _compute_value(
+                seed,
+                EVENT_VALUES[event, slot],
+                rows[index, KEY],
+                slot,
+                rows[index, CHILD],
+                transaction_hash[0],
+            )
+            if slot < indexed_count:
+                position = _store_words(position, word)
+            else:
+                data = _store_words(data, word)
+
+
+def compute_columns(seed: int, rows: Rows) -> LogColumns:
+    row_count = len(rows)
+    events = rows[:, EVENT]
+    data_offsets = np.zeros(row_count + 1, np.int64)
+    np.cumsum((32 * EVENT_SIZES[:, 1]).take(events), out=data_offsets[1:])
+    columns = LogColumns(
+        block_number=rows[:, BLOCK].copy(),
+        block_timestamp=np.empty(row_count, np.int64),
+        transaction_index=rows[:, TRANSACTION].astype(np.uint32),
+        log_index=rows[:, LOG_INDEX].astype(np.uint32),
+        block_hash=np.empty((row_count, 32), np.uint8),
+        transaction_hash=np.empty((row_count, 32), np.uint8),
+        address=np.empty((row_count, 20), np.uint8),
+        topic_count=(EVENT_SIZES[:, 0] + 1).astype(np.uint8).take(events),
+        topics=np.zeros((row_count, 4, 32), np.uint8),
+        data_offsets=data_offsets,
+        data=np.empty(data_offsets[-1], np.uint8),
+    )
+    _fill_columns(seed, rows, columns)
+    return columns

@@ -1,0 +1,211 @@
+"""Derives the generator's tables from a seed and the chain settings."""
+
+from functools import partial
+
+import numpy as np
+from numpy.typing import NDArray
+
+from chainfill.simulator.catalog import FACTORY_RULES, TRANSFER, Kind
+from chainfill.simulator.generator import (
+    COLUMN_COUNT,
+    CONTRACT,
+    DECOY_COUNT,
+    EVENT,
+    FIRST_CHILD,
+    FIRST_DECOY,
+    RATE_UNIT,
+    SHARE_UNIT,
+    Tables,
+    generate_rows,
+)
+from chainfill.simulator.settings import ChainSettings, SimulatorError
+
+NEVER = 1 << 60
+MAX_OPERATIONS_PER_BLOCK = 30_000
+"""Keeps transaction indexes within the 16 bits that a transaction hash has for them."""
+
+WINDOW_COUNT = 1024
+LIVE_BLOCK_COUNT = 256
+"""Blocks below the initial head that already have the live density and creation interval."""
+LIVE_CHILD_COUNT = 50_000
+
+FACTORY_KINDS = (Kind.V2Factory, Kind.V3Factory, Kind.LendingRegistry, Kind.LendingProvider)
+"""Contracts 0 to 3, which the config may declare. Contracts 4 to 7 are decoy factories."""
+POOL_KINDS = {"v2": (Kind.V2Pair, 0.5), "v3": (Kind.V3Pool, 0.35), "lending": (Kind.LendingPool, 0.15)}
+
+
+def get_declared_factories(settings: ChainSettings) -> dict[Kind, int]:
+    """The contract of each source that the config declares by address."""
+    kinds = [FACTORY_RULES[POOL_KINDS[name][0]][0] for name in settings.factories]
+    if settings.nested:
+        kinds = [Kind.LendingRegistry if kind == Kind.LendingProvider else kind for kind in kinds]
+    return {kind: FACTORY_KINDS.index(kind) for kind in kinds}
+
+
+def find_matching_contracts(
+    tables: Tables, settings: ChainSettings, announced: NDArray[np.bool_]
+) -> NDArray[np.bool_]:
+    """The declared factories, and the contracts that descend from them by announcements."""
+    matching = np.zeros(len(announced), np.bool_)
+    matching[list(get_declared_factories(settings).values())] = True
+    for _generation in range(2):
+        matching[FIRST_CHILD:] = announced[FIRST_CHILD:] & matching[tables.parents[FIRST_CHILD:]]
+    return matching
+
+
+def _draw_densities(random: np.random.Generator, window_count: int, ratio: float) -> NDArray[np.float64]:
+    """Relative densities from 1 to `ratio`: growth, with long and short swings."""
+    positions = np.linspace(0, 1, window_count)
+    level = 2 * positions
+    for knot_count, amplitude in ((7, 1.0), (40, 0.6), (300, 0.3)):
+        level += amplitude * np.interp(positions, np.linspace(0, 1, knot_count), random.random(knot_count))
+    # Rounding hides differences in the last bit between the vector units of different machines.
+    densities: NDArray[np.float64] = ratio ** ((level - level.min()) / (np.ptp(level) or 1))
+    return densities.round(3)
+
+
+def _draw_creation_blocks(
+    random: np.random.Generator,
+    settings: ChainSettings,
+    boundaries: NDArray[np.int64],
+    densities: NDArray[np.float64],
+) -> NDArray[np.int64]:
+    live_start = int(boundaries[-1])
+    cumulative = np.concatenate([[0], np.cumsum(np.sqrt(densities) * np.diff(boundaries))])
+    blocks = np.interp(random.random(settings.child_count) * cumulative[-1], cumulative, boundaries)
+    history = np.maximum(blocks.astype(np.int64), 1)
+    # Pools exist from the start, so that the earliest ranges have events too.
+    history[:8] = np.minimum(np.arange(1, 9), live_start)[: len(history)]
+    parts = [history, np.array([NEVER])]
+    if settings.pinned_creation_block is not None:
+        parts.append(np.array([settings.pinned_creation_block]))
+    if settings.live_creation_interval:
+        parts.append(live_start + np.arange(LIVE_CHILD_COUNT) * settings.live_creation_interval)
+    return np.sort(np.concatenate(parts))
+
+
+def _draw_pool_kinds(random: np.random.Generator, settings: ChainSettings, count: int) -> NDArray[np.uint8]:
+    choices, weights = zip(*(POOL_KINDS[name] for name in settings.factories), strict=True)
+    kinds = random.choice(np.array(choices, np.uint8), count, p=np.array(weights) / sum(weights))
+    kinds[: len(choices)] = choices[:count]  # The busiest pools are one of each kind.
+    return kinds
+
+
+def _draw_contracts(
+    random: np.random.Generator, settings: ChainSettings, child_blocks: NDArray[np.int64]
+) -> tuple[NDArray[np.uint8], NDArray[np.int64]]:
+    """The kind and the parent of each contract."""
+    kinds = np.full(FIRST_CHILD + len(child_blocks), Kind.Token, np.uint8)
+    kinds[: 2 * len(FACTORY_KINDS)] = FACTORY_KINDS * 2
+    kinds[FIRST_DECOY:FIRST_CHILD] = _draw_pool_kinds(random, settings, DECOY_COUNT)
+    kinds[FIRST_CHILD:] = _draw_pool_kinds(random, settings, len(child_blocks))
+    is_nested = settings.nested and "lending" in settings.factories
+    if is_nested:
+        kinds[FIRST_CHILD + np.flatnonzero(kinds[FIRST_CHILD:] == Kind.LendingPool)[::5]] = (
+            Kind.LendingProvider
+        )
+    parents = np.zeros(len(kinds), np.int64)
+    for kind, (parent_kind, _, _) in FACTORY_RULES.items():
+        parents[kinds == kind] = FACTORY_KINDS.index(parent_kind)
+    if is_nested:
+        providers = FIRST_CHILD + np.flatnonzero(kinds[FIRST_CHILD:] == Kind.LendingProvider)
+        pools = FIRST_CHILD + np.flatnonzero(kinds[FIRST_CHILD:] == Kind.LendingPool)
+        newest = np.searchsorted(providers, pools) - 1
+        age = (random.random(len(pools)) ** 4 * (newest + 1)).astype(np.int64)
+        parents[pools] = providers[newest - age]
+    return kinds, parents
+
+
+def _add_decoy_children(
+    random: np.random.Generator, tables: Tables, settings: ChainSettings, live_start: int
+) -> Tables:
+    """Insert pools that decoy factories announce. They have no effect on `child_count`."""
+    history_count = int(np.searchsorted(tables.creation_blocks[FIRST_CHILD:], live_start))
+    candidates = np.arange(FIRST_CHILD + 16, FIRST_CHILD + history_count)
+    originals = candidates[random.random(len(candidates)) < 0.03 * (settings.decoy_share > 0)]
+    kinds = tables.kinds[originals]
+    factories = [FACTORY_KINDS.index(FACTORY_RULES[Kind(kind)][0]) for kind in kinds.tolist()]
+    parents = tables.parents + np.searchsorted(originals, tables.parents, side="right")
+    return tables._replace(
+        kinds=np.insert(tables.kinds, originals, kinds),
+        parents=np.insert(parents, originals, np.array(factories, np.int64) + len(FACTORY_KINDS)),
+        creation_blocks=np.insert(tables.creation_blocks, originals, tables.creation_blocks[originals]),
+    )
+
+
+def _measure_events_per_operation(tables: Tables, settings: ChainSettings, blocks: list[int]) -> float:
+    """Sample `blocks` without their creations, at a fixed number of operations each."""
+    operation_count = 1000
+    sample_tables = tables._replace(
+        window_starts=np.array([0, NEVER]),
+        window_minimums=np.array([operation_count]),
+        window_rates=np.array([0]),
+    )
+    everything = np.ones(len(tables.kinds), np.bool_)
+    matching = find_matching_contracts(tables, settings, everything)
+    rows = np.empty((2 * operation_count, COLUMN_COUNT), np.int64)
+    generate = partial(generate_rows, sample_tables, 0, ~everything)
+    event_count = 0
+    for block in blocks:
+        sample = rows[: generate(block, block, everything, -1, False, rows, 0)[0]]
+        exists = tables.creation_blocks[sample[:, CONTRACT]] <= block
+        event_count += int((matching[sample[:, CONTRACT]] & exists & (sample[:, EVENT] != TRANSFER)).sum())
+    # A chain without children has no events, but keeps its decoys.
+    return event_count / (operation_count * len(blocks)) or 1.0
+
+
+def build_tables(seed: int, settings: ChainSettings) -> Tables:
+    random = np.random.default_rng(seed)
+    live_start = settings.block_count + 1 - min(LIVE_BLOCK_COUNT, settings.block_count // 4)
+    window_count = min(WINDOW_COUNT, live_start - 1)
+    boundaries = 1 + np.arange(window_count + 1) * (live_start - 1) // window_count
+    densities = _draw_densities(random, window_count, settings.density_ratio)
+    child_blocks = _draw_creation_blocks(random, settings, boundaries, densities)
+    kinds, parents = _draw_contracts(random, settings, child_blocks)
+    noise_threshold = int(settings.noise_share * SHARE_UNIT)
+    unset = np.zeros(0, np.int64)
+    tables = Tables(
+        seed=int(random.integers(1 << 62)),
+        noise_threshold=noise_threshold,
+        decoy_threshold=noise_threshold + int(settings.decoy_share * (SHARE_UNIT - noise_threshold)),
+        log_index_form=("block", "transaction", "underflow").index(settings.log_index_form),
+        window_starts=unset,
+        window_minimums=unset,
+        window_rates=unset,
+        kinds=kinds,
+        parents=parents,
+        creation_blocks=np.concatenate([np.zeros(FIRST_CHILD, np.int64), child_blocks]),
+    )
+    tables = _add_decoy_children(random, tables, settings, live_start)
+
+    weights = densities * np.diff(boundaries)
+    sample_blocks = random.choice(boundaries[:-1], 200, p=weights / weights.sum()).tolist()
+    events_per_operation = _measure_events_per_operation(tables, settings, sample_blocks)
+    live_event_count = (settings.block_count + 1 - live_start) * settings.live_events_per_block
+    # A creation brings its own log and, on average, 1.5 logs of the child.
+    history_event_count = max(settings.event_count - 2.5 * settings.child_count - live_event_count, 0)
+    events_per_block = [0, *(densities * history_event_count / weights.sum()), settings.live_events_per_block]
+    rates = np.array(events_per_block) / events_per_operation
+
+    starts = np.concatenate([[0], boundaries])
+    large_blocks = np.array(settings.large_blocks, np.int64)
+    window_starts = np.unique(np.concatenate([starts, large_blocks, large_blocks + 1]))
+    is_large = np.isin(window_starts, large_blocks)
+    rates = rates[np.searchsorted(starts, window_starts, side="right") - 1] * ~is_large
+    tables = tables._replace(
+        window_starts=np.append(window_starts, NEVER),
+        window_minimums=is_large * int(settings.large_block_events / events_per_operation),
+        window_rates=(np.minimum(rates, MAX_OPERATIONS_PER_BLOCK) * RATE_UNIT).astype(np.int64),
+    )
+    if count_max_operations(tables) > MAX_OPERATIONS_PER_BLOCK:
+        raise SimulatorError(
+            f"A block would have more than {MAX_OPERATIONS_PER_BLOCK:,} operations. Raise chain.block_count,"
+            " or lower chain.event_count, chain.child_count, chain.decoy_share or chain.large_block_events."
+        )
+    return tables
+
+
+def count_max_operations(tables: Tables) -> int:
+    """An upper bound on the operations and creations of one block."""
+    creation_count = np.unique_counts(tables.creation_blocks[FIRST_CHILD:]).counts.max()
+    return int((tables.window_minimums + 2 * tables.window_rates // RATE_UNIT).max() + 1 + creation_count)

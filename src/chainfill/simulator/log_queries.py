@@ -1,0 +1,193 @@
+"""`eth_getLogs`: the caps that refuse a query, and the faults that corrupt its answer."""
+
+import asyncio
+import time
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from chainfill.simulator.blocks import find_block_by_hash, resolve_number
+from chainfill.simulator.chain import BranchView
+from chainfill.simulator.columns import compute_columns
+from chainfill.simulator.dialects import DIALECTS, RefusalError
+from chainfill.simulator.filters import FilterParameters, LogFilter, build_filter
+from chainfill.simulator.generator import BLOCK, BRANCH, KEY, Rows
+from chainfill.simulator.rendering import render_logs
+from chainfill.simulator.runtime import Backend
+from chainfill.simulator.timeline import ORPHAN_BRANCH
+
+MAX_UNCAPPED_RESULTS = 500_000
+STALL_POLL_SECONDS = 0.02
+MAX_INLINE_BLOCKS = 20_000
+"""A wider query runs on a thread, so that it does not delay the node's other responses."""
+
+
+@dataclass(frozen=True)
+class RenderedLogs:
+    result: memoryview
+    stream_status: str | None = None
+
+
+@dataclass(frozen=True)
+class _Query:
+    backend: Backend
+    view: BranchView
+    log_filter: LogFilter
+    first_block: int
+    last_block: int
+
+    def refuse(self, reason: str, last_valid_block: int, **values: object) -> RefusalError:
+        hint = {
+            "valid": last_valid_block,
+            "repeat": self.last_block,
+            "wide": min(self.last_block - 1, 3 * last_valid_block - 2 * self.first_block + 2),
+        }[self.backend.provider.hint]
+        return RefusalError(reason, first=self.first_block, hint=max(hint, self.first_block), **values)
+
+
+def _resolve_range(backend: Backend, parameters: FilterParameters) -> tuple[BranchView, int, int]:
+    if parameters.block_hash is not None:
+        if parameters.from_block is not None or parameters.to_block is not None:
+            raise RefusalError("invalid_params", detail="cannot specify both blockHash and fromBlock/toBlock")
+        reference = find_block_by_hash(backend, parameters.block_hash)
+        if reference is None:
+            raise RefusalError("unknown_block", hash=parameters.block_hash)
+        return reference[0], reference[1], reference[1]
+    first_block = resolve_number(backend, parameters.from_block or "latest")
+    last_block = resolve_number(backend, parameters.to_block or "latest")
+    if first_block is None or last_block is None:
+        raise RefusalError("finalized", tag="finalized")
+    if first_block > last_block:
+        raise RefusalError("reversed_range")
+    return backend.view, first_block, last_block
+
+
+def _check_request_caps(query: _Query, address_count: int) -> None:
+    provider = query.backend.provider
+    if provider.require_address and not address_count:
+        raise RefusalError("address_required")
+    if provider.max_addresses is not None and address_count > provider.max_addresses:
+        raise RefusalError("addresses", size=address_count, limit=provider.max_addresses)
+    size = query.last_block - query.first_block + 1
+    if provider.max_block_range is not None and size > provider.max_block_range:
+        limit = provider.max_block_range - DIALECTS[provider.dialect].counts_range_as_difference
+        raise query.refuse("range", query.first_block + provider.max_block_range - 1, size=size, limit=limit)
+
+
+def _find_searched_range(query: _Query, by_hash: bool) -> tuple[int, int] | None:
+    """The blocks that the backend really searches, or None if it answers `[]` without a search."""
+    backend, provider = query.backend, query.backend.provider
+    first_block, last_block = query.first_block, query.last_block
+    if last_block > backend.head and not by_hash:
+        if provider.beyond_head == "error":
+            raise RefusalError("beyond_head", first=first_block, last=last_block, head=backend.head)
+        if provider.beyond_head == "empty":
+            return None
+        last_block = backend.head
+    if first_block < provider.pruned_before:
+        if provider.pruned_answer == "error":
+            raise RefusalError("pruned", first=first_block, limit=provider.pruned_before)
+        backend.increment_counter("faults_injected")
+        if provider.pruned_answer == "empty":
+            return None
+        first_block = provider.pruned_before
+    if not by_hash and last_block <= backend.finalized_block and backend.draw_fault(provider.empty_share):
+        return None
+    return first_block, last_block
+
+
+def _search_logs(query: _Query, first_block: int, last_block: int) -> Rows:
+    provider = query.backend.provider
+    is_uncapped = query.last_block - query.first_block < provider.uncapped_block_range
+    limit = MAX_UNCAPPED_RESULTS if is_uncapped else provider.max_results
+    if provider.hidden_result_cap is not None and provider.hidden_result_cap <= limit:
+        # One whole block more than the cap, so that the truncation can fall inside a block.
+        limit = provider.hidden_result_cap + query.view.chain.max_block_rows
+        return query.log_filter.select_rows(query.view, first_block, last_block, limit)[0]
+    rows, next_block = query.log_filter.select_rows(query.view, first_block, last_block, limit)
+    if next_block <= last_block:
+        raise query.refuse("results", next_block - 1, limit=limit)
+    return rows
+
+
+def _find_stray_rows(query: _Query) -> Rows:
+    """Unfiltered logs of the blocks at and just outside both ends of the range."""
+    blocks = {query.first_block - 1, query.first_block, query.last_block, query.last_block + 1}
+    parts = [
+        query.view.generate_block(block)[:2] for block in sorted(blocks) if 0 <= block <= query.backend.head
+    ]
+    return np.concatenate([query.view.generate_block(0), *parts])
+
+
+def _add_wrong_rows(query: _Query, rows: Rows) -> tuple[Rows, NDArray[np.bool_]]:
+    """Add repeated, stray and orphaned logs, and shuffle. Returns the rows and their `removed` flags."""
+    backend, provider = query.backend, query.backend.provider
+    if provider.duplicate_share or provider.unordered:
+        backend.increment_counter("faults_injected")
+        random = np.random.default_rng(backend.runtime.random.getrandbits(64))
+        rows = rows.repeat(1 + (random.random(len(rows)) < provider.duplicate_share), axis=0)
+        if provider.unordered:
+            rows = random.permutation(rows)
+    if backend.draw_fault(provider.stray_share):
+        strays = _find_stray_rows(query)
+        strays = strays[~np.isin(strays[:, KEY], rows[:, KEY])]
+        is_before = strays[:, BLOCK] <= query.first_block
+        rows = np.concatenate([strays[is_before], rows, strays[~is_before]])
+    if len(rows) and backend.draw_fault(provider.removed_share):
+        index = backend.runtime.random.randrange(len(rows))
+        orphans = rows[rows[:, BLOCK] == rows[index, BLOCK]]
+        orphans[:, BRANCH] = ORPHAN_BRANCH
+        orphans[:, KEY] ^= ORPHAN_BRANCH
+        rows = np.concatenate([rows[:index], orphans, rows[index:]])
+    return rows, rows[:, BRANCH] == ORPHAN_BRANCH
+
+
+async def _wait_for_stalls(query: _Query) -> None:
+    backend = query.backend
+    target = "discovery" if query.log_filter.selection.creations_only else "events"
+    for stall in backend.provider.stalls:
+        overlaps = query.first_block <= stall.last_block and stall.first_block <= query.last_block
+        if overlaps and stall.target in ("all", target):
+            deadline = backend.runtime.start_stall(backend.endpoint_index, stall)
+            backend.increment_counter("stalled_requests", time.time() < deadline)
+            # Removing the stall from the settings releases its requests early.
+            while (
+                time.time() < deadline
+                and stall in backend.runtime.get_provider(backend.endpoint_index).stalls
+            ):
+                await asyncio.sleep(STALL_POLL_SECONDS)
+
+
+async def get_logs(backend: Backend, parameters: FilterParameters) -> RenderedLogs:
+    provider = backend.provider
+    view, first_block, last_block = _resolve_range(backend, parameters)
+    query = _Query(backend, view, build_filter(view.chain, parameters), first_block, last_block)
+    _check_request_caps(query, len(parameters.get_addresses()))
+    searched_range = _find_searched_range(query, by_hash=parameters.block_hash is not None)
+    if searched_range is None:
+        return RenderedLogs(memoryview(b"[]"))
+    if last_block - first_block < MAX_INLINE_BLOCKS:
+        rows = _search_logs(query, *searched_range)
+    else:
+        rows = await asyncio.to_thread(_search_logs, query, *searched_range)
+    await _wait_for_stalls(query)
+
+    if provider.dropped_share:
+        is_kept = rows[:, KEY] & 0xFFFFFF >= provider.dropped_share * 0x1000000
+        backend.increment_counter("faults_injected", int(not is_kept.all()))
+        rows = rows[is_kept]
+    is_truncated = len(rows) > (provider.hidden_result_cap or len(rows))
+    backend.increment_counter("faults_injected", is_truncated)
+    rows = rows[: provider.hidden_result_cap]
+    sent_rows, removed = _add_wrong_rows(query, rows)
+    result = render_logs(compute_columns(view.chain.seed, sent_rows), removed, provider.timestamp_form)
+    if provider.max_response_bytes is not None and len(result) > provider.max_response_bytes and len(rows):
+        fitting_count = len(rows) * provider.max_response_bytes * 9 // (10 * len(result))
+        raise query.refuse(
+            "response_size", int(rows[fitting_count, BLOCK]) - 1, limit=provider.max_response_bytes
+        )
+    backend.record_served_logs(view, rows, searched_range[1])
+    return RenderedLogs(
+        result, ("truncated" if is_truncated else "complete") if provider.stream_status else None
+    )

@@ -1,0 +1,173 @@
+"""Everything that a profile, `--set` or the control API can change."""
+
+from typing import Annotated, Literal
+
+from msgspec import Meta, Struct
+
+MAX_BLOCK_COUNT = 200_000_000
+"""Block and transaction hashes embed the block number in 28 bits."""
+
+Share = Annotated[float, Meta(ge=0, le=1)]
+Count = Annotated[int, Meta(ge=0, le=2**40)]
+PositiveCount = Annotated[int, Meta(ge=1, le=2**40)]
+Duration = Annotated[float, Meta(ge=0)]
+CreationPolicy = Literal["drop", "keep", "random"]
+
+
+class SimulatorError(Exception):
+    """Invalid settings or an invalid control request. The message names the cause."""
+
+
+class Action(Struct, frozen=True, forbid_unknown_fields=True):
+    """One change to a chain's head."""
+
+    action: Literal["mine", "pause", "resume", "reorg", "restore"]
+    time: float = 0
+    """Seconds after the genesis time."""
+    delay: Duration = 0
+    """Seconds added to `time`. The control API sets `time` to the time of the request."""
+    blocks: Annotated[int, Meta(ge=1, le=1_000_000)] = 1
+    depth: PositiveCount = 1
+    length: Annotated[int, Meta(ge=1, le=1_000_000)] | None = None
+    """Blocks on the new branch above the common ancestor; `depth + 1` by default."""
+    creations: CreationPolicy = "drop"
+    """Whether the new branch announces the children that the replaced blocks announced."""
+
+
+class ChainSettings(Struct, frozen=True, forbid_unknown_fields=True):
+    block_count: Annotated[int, Meta(ge=1, le=MAX_BLOCK_COUNT)] = 20_000
+    """The head at the genesis time."""
+    event_count: Count = 200_000
+    """Approximate number of matching logs at or below `block_count`."""
+    child_count: Annotated[int, Meta(ge=0, le=4_000_000)] = 300
+    density_ratio: Annotated[float, Meta(ge=1, le=1e9)] = 1000
+    decoy_share: Annotated[float, Meta(ge=0, le=0.99)] = 0.2
+    """Share of the logs with a declared topic that come from undeclared contracts."""
+    noise_share: Annotated[float, Meta(ge=0, le=0.99)] = 0.2
+    """Share of the operations that are token transfers, which no source declares."""
+    factories: Annotated[tuple[Literal["v2", "v3", "lending"], ...], Meta(min_length=1)] = (
+        "v2",
+        "v3",
+        "lending",
+    )
+    nested: bool = False
+    """A registry announces lending providers, which announce lending pools."""
+    pinned_creation_block: Count | None = None
+    """One pool is created in exactly this block."""
+    large_blocks: tuple[Count, ...] = ()
+    large_block_events: Annotated[int, Meta(ge=1, le=30_000)] = 12_000
+    log_index_form: Literal["block", "transaction", "underflow"] = "block"
+    live_events_per_block: Annotated[float, Meta(ge=0, le=5_000)] = 10
+    live_creation_interval: Count = 8
+    """Blocks between creations near and above the initial head; 0 for no creations."""
+    block_time: Duration = 2
+    """Wall-clock seconds per new block; 0 leaves mining to the control API."""
+    finality_depth: Count = 64
+    reorg_interval: Duration = 0
+    """Mean seconds between random reorgs; 0 disables them. They stay above finality."""
+    max_reorg_depth: PositiveCount = 8
+    script: tuple[Action, ...] = ()
+    switch_reorg_depth: Count = 0
+    """Depth of one reorg, triggered when logs within half that depth of the head are served."""
+    switch_reorg_delay: Duration = 0.25
+
+
+class Stall(Struct, frozen=True, forbid_unknown_fields=True):
+    """Holds log requests that overlap a range, until `seconds` after the first of them."""
+
+    first_block: Count
+    last_block: Count
+    seconds: Duration
+    target: Literal["all", "events", "discovery"] = "all"
+    """`discovery` is a request that can return only creation events; `events` is any other."""
+
+
+DialectName = Literal[
+    "infura",
+    "geth",
+    "reth",
+    "erigon",
+    "nethermind",
+    "alchemy",
+    "alchemy-free",
+    "quicknode",
+    "proxyd",
+    "unknown",
+]
+
+
+class ProviderSettings(Struct, frozen=True, forbid_unknown_fields=True):
+    """The behavior of one endpoint. None disables a cap."""
+
+    dialect: DialectName = "infura"
+    """Selects the error texts only. The profile of the same name also sets the caps."""
+
+    max_block_range: PositiveCount | None = None
+    """Caps `toBlock - fromBlock + 1`."""
+    max_results: Annotated[int, Meta(ge=1, le=500_000)] = 10_000
+    uncapped_block_range: Count = 0
+    """Ranges of at most this many blocks are exempt from `max_results`."""
+    max_addresses: PositiveCount | None = None
+    max_body_bytes: PositiveCount = 262_144
+    max_response_bytes: PositiveCount | None = None
+    max_batch_size: Count = 1000
+    """0 refuses all batches."""
+    requests_per_second: Annotated[float, Meta(gt=0)] | None = None
+    """Each batch member counts as a request."""
+    burst_seconds: Duration = 1
+    shared_account: bool = False
+    """Endpoints with the same index share one rate limit across chains."""
+    retry_after: bool = False
+    quota_calls: Count | None = None
+    """Calls accepted from the moment that this is set."""
+    hint: Literal["valid", "repeat", "wide"] = "valid"
+    """The range that a refusal suggests: one that works, the refused one, or one over a cap."""
+    require_address: bool = False
+    receipts: bool = True
+    serves_orphans: bool = True
+    gzip: bool = False
+
+    latency_ms: Duration = 0
+    tail_latency_ms: Duration = 0
+    tail_share: Share = 0
+    stalls: tuple[Stall, ...] = ()
+
+    outage: Literal["none", "http", "reset", "silent"] = "none"
+    html_error_share: Share = 0
+    cut_body_share: Share = 0
+    silent_share: Share = 0
+    item_error_share: Share = 0
+
+    timestamp_form: Literal["hex", "number", "zero", "absent"] = "hex"
+    finalized_tag: Literal["supported", "error", "null"] = "supported"
+    beyond_head: Literal["error", "clamp", "empty"] = "error"
+    lag_blocks: Count = 0
+    lag_share: Share = 0
+    """Share of the HTTP requests that reach a backend which is `lag_blocks` behind."""
+    split_batches: bool = False
+    """Each batch member picks its own backend."""
+    stuck_fork: bool = False
+    """Serves a private branch that forked below the initial head and never advances."""
+    empty_share: Share = 0
+    """Share of the log requests for finalized ranges that are answered with `[]`."""
+    pruned_before: Count = 0
+    pruned_answer: Literal["error", "empty", "partial"] = "error"
+    hidden_result_cap: PositiveCount | None = None
+    stream_status: bool = False
+    """Reports truncation at `hidden_result_cap` in a `_streamStatus` member."""
+    unordered: bool = False
+    duplicate_share: Share = 0
+    removed_share: Share = 0
+    """Share of the log responses that include `removed` logs of an orphaned block."""
+    stray_share: Share = 0
+    """Share of the log responses that include logs outside the requested range and filter."""
+    dropped_share: Share = 0
+    """Share of the logs that `eth_getLogs` consistently omits. Receipts still have them."""
+    zero_bloom: bool = False
+
+
+class SimulatedChainSettings(Struct, frozen=True):
+    name: str
+    chain_id: int
+    chain: ChainSettings
+    providers: tuple[ProviderSettings, ...]
