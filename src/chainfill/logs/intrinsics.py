@@ -1,14 +1,16 @@
-"""Decorators for kernels that consist of many small functions.
+"""Decorators and intrinsics for kernels that consist of many small functions.
 
 Numba optimizes a function again inside each of its callers, so compile time grows with the number of
-specializations and with inlining. These keep both small (journal/log-parser.md).
+specializations and with inlining. The decorators keep both small (journal/log-parser.md).
 """
 
 from collections.abc import Callable
 from typing import Any, TypeVar, cast
 
 import numba
+from llvmlite import ir
 from numba import types
+from numba.core import cgutils
 from numba.core.registry import CPUDispatcher
 from numba.extending import intrinsic
 
@@ -52,7 +54,7 @@ def kernel_part(function: Function) -> Function:
 
 def _type_prevent_inlining(_: Any) -> Any:
     def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
-        for attribute in ("noinline", "optsize"):
+        for attribute in ("noinline", "optsize", "cold"):
             builder.function.attributes.add(attribute)
         return context.get_dummy_value()
 
@@ -61,3 +63,24 @@ def _type_prevent_inlining(_: Any) -> Any:
 
 prevent_inlining: Callable[[], None] = intrinsic(_type_prevent_inlining)
 """Mark the calling subroutine as one that is off the hot path: never inlined, and optimized for size."""
+
+
+def emit_prefetch(builder: Any, address: Any) -> None:
+    function_type = ir.FunctionType(ir.VoidType(), [cgutils.voidptr_t, *[cgutils.int32_t] * 3])
+    function = cgutils.get_or_insert_function(builder.module, function_type, "llvm.prefetch.p0")
+    options = map(cgutils.int32_t, (0, 3, 1))  # For reading, into all cache levels, as data.
+    builder.call(function, [builder.inttoptr(address, cgutils.voidptr_t), *options])
+
+
+def _type_prefetch_row(_: Any, array: Any, row: Any) -> Any:
+    def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        fields = context.make_array(array)(context, builder, arguments[0])
+        offset = builder.mul(arguments[1], builder.extract_value(fields.strides, 0))
+        emit_prefetch(builder, builder.add(builder.ptrtoint(fields.data, offset.type), offset))
+        return context.get_dummy_value()
+
+    return types.none(array, types.int64), generate
+
+
+prefetch_row: Callable[[Any, int], None] = intrinsic(_type_prefetch_row)
+"""(array, row): start loading the beginning of `array[row]` into the cache. Safe for any `row`."""

@@ -14,11 +14,12 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from chainfill.logs.intrinsics import inline_subroutine, nonallocating_kernel
+from chainfill.logs.intrinsics import inline_subroutine, nonallocating_kernel, prefetch_row
 
 ABSENT = -1
 _WORD_COUNT = 5
 _MIN_CAPACITY = 16
+_CHUNK_SIZE = 128
 
 AddressWords = NDArray[np.uint32]
 """Addresses as rows of five 32-bit words."""
@@ -93,10 +94,20 @@ def find_values(
     values: NDArray[np.int64],
 ) -> None:
     """Set `values[i]` to the value of `addresses[rows[i]]`, or to `default`."""
-    for index in range(len(rows)):
-        row = rows[index]
-        entry = _get_entry(table, _find_slot(table, addresses, row, hash_address(table, addresses, row)))
-        values[index] = default if entry == ABSENT else table.values[entry]
+    mask = len(table.slots) - 1
+    # Each pass over a chunk prefetches what the next reads, so that the cache misses overlap.
+    for start in range(0, len(rows), _CHUNK_SIZE):
+        chunk = range(start, min(start + _CHUNK_SIZE, len(rows)))
+        for index in chunk:
+            values[index] = hash_address(table, addresses, rows[index])
+            prefetch_row(table.slots, values[index] & mask)
+        for index in chunk:
+            entry = _get_entry(table, values[index] & mask)
+            prefetch_row(table.addresses, entry)
+            prefetch_row(table.values, entry)
+        for index in chunk:
+            entry = _get_entry(table, _find_slot(table, addresses, rows[index], values[index]))
+            values[index] = default if entry == ABSENT else table.values[entry]
 
 
 @nonallocating_kernel

@@ -18,6 +18,7 @@ from chainfill import abi
 from chainfill.abi.model import Event
 from chainfill.config.model import ChainDefinition, Source
 from chainfill.logs import MAX_TOPIC_COUNT, LogBatch
+from chainfill.logs.intrinsics import nonallocating_kernel
 from chainfill.matching.address_table import (
     ABSENT,
     AddressTable,
@@ -56,13 +57,12 @@ class Matcher:
         if len(rows):
             address_masks = np.empty(len(rows), np.int64)
             find_values(self._declared_addresses, view_words(logs.address), rows, 0, address_masks)
-            matches[rows] |= candidates[rows] & address_masks.view(np.uint64)
+            _add_declared_matches(rows, candidates, address_masks.view(np.uint64), matches)
 
         for index, source in self._iterate_sources(source_mask):
             if source.factories and len(rows := _find_rows(candidates, 1 << index)):
                 creation_blocks = self.child_sets[source.fingerprint].get_creation_blocks(logs.address, rows)
-                is_child = (creation_blocks != ABSENT) & (creation_blocks <= logs.block_number[rows])
-                matches[rows] |= is_child * np.uint64(1 << index)
+                _add_child_matches(rows, logs.block_number, creation_blocks, index, matches)
         return matches
 
     def match_events(self, logs: LogBatch, source_mask: int) -> NDArray[np.uint64]:
@@ -116,6 +116,30 @@ def _build_address_table(sources: Sequence[Source]) -> AddressTable:
     addresses = np.frombuffer(b"".join(masks), np.uint8).reshape(-1, 20)
     insert_minimum(table, 0, view_words(addresses), np.array(list(masks.values()), np.uint64).view(np.int64))
     return table
+
+
+@nonallocating_kernel
+def _add_declared_matches(
+    rows: NDArray[np.int64],
+    candidates: NDArray[np.uint64],
+    address_masks: NDArray[np.uint64],
+    matches: NDArray[np.uint64],
+) -> None:
+    for index in range(len(rows)):
+        matches[rows[index]] |= candidates[rows[index]] & address_masks[index]
+
+
+@nonallocating_kernel
+def _add_child_matches(
+    rows: NDArray[np.int64],
+    block_number: NDArray[np.int64],
+    creation_blocks: NDArray[np.int64],
+    source_index: int,
+    matches: NDArray[np.uint64],
+) -> None:
+    for index in range(len(rows)):
+        is_child = (creation_blocks[index] != ABSENT) & (creation_blocks[index] <= block_number[rows[index]])
+        matches[rows[index]] |= np.uint64(is_child) << np.uint64(source_index)
 
 
 def _find_rows(masks: NDArray[np.uint64], source_mask: int) -> NDArray[np.int64]:

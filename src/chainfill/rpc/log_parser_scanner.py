@@ -25,13 +25,20 @@ from chainfill.rpc.log_parser_vectors import (
     count_equal_bytes,
     get_span,
     load_byte,
+    prefetch_byte,
 )
 
 REQUIRED_KEYS = json.ADDRESS | json.TOPICS | json.DATA | json.BLOCK_HASH | json.BLOCK_NUMBER | json.LOG_INDEX
 _INDEX_KEYS = json.TRANSACTION_INDEX | json.LOG_INDEX
 _QUANTITY_KEYS = _INDEX_KEYS | json.BLOCK_NUMBER | json.BLOCK_TIMESTAMP
 _LOG_KEYS = REQUIRED_KEYS | _QUANTITY_KEYS | json.TRANSACTION_HASH | json.REMOVED
+_SKIPPED_VALUE = 1 << len(json.KEY_NAMES)
+"""Added to a key that is unknown or whose value is null."""
 _MAX_INDEX = 0xFFFFFFFF
+
+_PREFETCH_DISTANCE = 2048
+_PREFETCHED_LINE_COUNT = 11
+"""The cache lines of a typical log."""
 
 PREDICTION_COUNT = 32
 _OFFSET, _LENGTH, _KEY = range(3)
@@ -72,14 +79,18 @@ def _find_log_member(
     text: Span, position: int, member_index: int, predictions: NDArray[np.int64]
 ) -> tuple[int, int]:
     """`find_member`, in one comparison where this log spells the member as an earlier log did."""
-    # Members beyond the table share its upper half, so that a first member is compared with first ones only.
-    index = member_index & PREDICTION_COUNT - 1 | (member_index >= PREDICTION_COUNT) * (PREDICTION_COUNT // 2)
+    index = min(member_index, PREDICTION_COUNT - 1)
     length = predictions[index, _LENGTH]
-    if count_equal_bytes(text, position, predictions[index, _OFFSET]) >= length:
-        return skip_whitespace(text, position + length), predictions[index, _KEY]
+    # One more byte shows that the value starts here, and that it is null if and only if the earlier one was.
+    if count_equal_bytes(text, position, predictions[index, _OFFSET]) > length:
+        return position + length, predictions[index, _KEY]
     end, key = find_member(text, position, member_index == 0)
+    if key != json.END_OF_OBJECT:
+        key &= _LOG_KEYS
+        if key == json.UNKNOWN_KEY or json.is_literal(text, end, json.NULL):
+            key |= _SKIPPED_VALUE
     predictions[index, _OFFSET] = position
-    predictions[index, _LENGTH] = end - position if end >= 0 else VECTOR_SIZE + 1
+    predictions[index, _LENGTH] = end - position if end >= 0 else VECTOR_SIZE
     predictions[index, _KEY] = key
     return end, key
 
@@ -122,12 +133,11 @@ def _read_log(text: Span, position: int, depth: int, output: Output) -> int:
         if key == json.END_OF_OBJECT:
             break
         member_index += 1
-        key &= _LOG_KEYS
-        if seen_keys & key:
+        if seen_keys & key & _LOG_KEYS:
             return _fail_on_keys(position, json.REPEATED_KEY, key)
         seen_keys |= key
 
-        if key == json.UNKNOWN_KEY or json.is_literal(text, position, json.NULL):
+        if key & _SKIPPED_VALUE:
             null_keys |= key
             position = skip_value(text, position, depth + 1)
         elif key & _QUANTITY_KEYS:
@@ -207,8 +217,8 @@ def _open_reply(text: Span, position: int, depth: int) -> tuple[int, int]:
         if not has_element:
             return position, _LOGS_RESULT
         if load_byte(text, first_element) == json.OPEN_OBJECT:
-            _, is_receipt = _find_value(text, first_element + 1, depth + 2, json.LOGS, True)
-            return position, _RECEIPTS_RESULT if is_receipt else _LOGS_RESULT
+            end, is_receipt = _find_value(text, first_element + 1, depth + 2, json.LOGS, True)
+            return (end if end < 0 else position), _RECEIPTS_RESULT if is_receipt else _LOGS_RESULT
     return _skip_object_end(text, skip_value(text, position, depth + 1), depth, json.RESULT), _OTHER_RESULT
 
 
@@ -248,6 +258,8 @@ def _read_result(text: Span, position: int, depth: int, is_receipts: bool, outpu
         is_first_array = False
         position, has_log = find_element(text, position + 1, True)
         while has_log:
+            for line in range(_PREFETCHED_LINE_COUNT):
+                prefetch_byte(text, position + _PREFETCH_DISTANCE + 64 * line)
             position = _read_log(text, position, depth + 1 + 2 * is_receipts, output)
             position, has_log = find_element(text, position, False)
     return position
@@ -259,7 +271,7 @@ def scan_response(body: NDArray[np.uint8], output: Output) -> int:
     text = get_span(body)
     output.counts[ROW_COUNT] = output.counts[REPLY_COUNT] = output.data_offsets[0] = 0
     for index in range(PREDICTION_COUNT):
-        output.predictions[index, _LENGTH] = VECTOR_SIZE + 1
+        output.predictions[index, _LENGTH] = VECTOR_SIZE
 
     position = skip_whitespace(text, 0)
     depth = 0

@@ -13,6 +13,8 @@ from numba import types
 from numba.core import cgutils
 from numba.extending import intrinsic
 
+from chainfill.logs.intrinsics import emit_prefetch
+
 VECTOR_SIZE = 32
 
 Span = tuple[int, int]
@@ -108,6 +110,14 @@ def _type_get_span(_: Any, array: Any) -> Any:
     return (types.UniTuple(types.int64, 2)(array), generate) if is_byte_array else None
 
 
+def _type_prefetch_byte(_: Any, text: Any, offset: Any) -> Any:
+    def emit(emitter: _Emitter, text: Any, offset: Any) -> Any:
+        emit_prefetch(emitter.builder, emitter.builder.add(emitter.builder.extract_value(text, 0), offset))
+        return cgutils.true_bit
+
+    return _define(types.boolean, [text, offset], emit)
+
+
 def _type_store_byte(_: Any, output: Any, offset: Any, value: Any) -> Any:
     def emit(emitter: _Emitter, output: Any, offset: Any, value: Any) -> Any:
         emitter.builder.store(
@@ -192,6 +202,9 @@ def _type_clear_32_bytes(_: Any, output: Any, offset: Any) -> Any:
 
 get_span: Callable[[Any], Span] = intrinsic(_type_get_span)
 """(array): the span of a contiguous uint8 array, which the kernel's caller must keep alive."""
+
+prefetch_byte: Callable[[Span, int], bool] = intrinsic(_type_prefetch_byte)
+"""(text, offset): start loading a cache line. A prefetch cannot fault, so it needs no bounds check."""
 
 store_byte: Callable[[Span, int, int], bool] = intrinsic(_type_store_byte)
 """(output, offset, value): write one byte."""
