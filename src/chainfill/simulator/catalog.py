@@ -207,6 +207,8 @@ for _kind in Kind:
         for _position, _name in enumerate(_names.split()):
             OPERATION_EVENTS[_kind, _index, _position] = _get_event_index(_kind, _name)
 
+OPERATION_SIZES = np.count_nonzero(OPERATION_EVENTS >= 0, axis=2)
+
 CREATION_EVENTS = np.zeros((len(Kind), 3), np.int8)
 """By the child's kind: its event before the creation event, that event, and its event after."""
 for _kind, (_before, _after) in _EVENTS_AROUND_CREATION.items():

@@ -19,7 +19,7 @@ from chainfill.simulator.generator import (
     Rows,
     generate_rows,
 )
-from chainfill.simulator.layout import NEVER, build_tables, count_max_operations, find_matching_contracts
+from chainfill.simulator.layout import NEVER, build_tables, find_matching_contracts
 from chainfill.simulator.primitives import derive_key, kernel
 from chainfill.simulator.settings import SimulatedChainSettings
 from chainfill.simulator.timeline import Ancestry
@@ -42,7 +42,7 @@ class Chain:
         self.settings = settings.chain
         self.tables = build_tables(seed * 1_000_003 + settings.chain_id, settings.chain)
         self.seed = self.tables.seed
-        self.max_block_rows = 3 * count_max_operations(self.tables)
+        self.max_block_rows = 3 * self.tables.max_step_count
         self.everything = Selection(np.ones(len(self.tables.kinds), np.bool_))
         self.get_view = lru_cache(maxsize=8)(lambda ancestry: BranchView(self, ancestry))
 

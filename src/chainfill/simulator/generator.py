@@ -10,7 +10,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from chainfill.simulator.catalog import CREATION_EVENTS, OPERATION_EVENTS
+from chainfill.simulator.catalog import CREATION_EVENTS, OPERATION_EVENTS, OPERATION_SIZES
 from chainfill.simulator.primitives import derive_key, get_bit_length, kernel
 
 Rows = NDArray[np.int64]
@@ -40,6 +40,8 @@ class Tables(NamedTuple):
     noise_threshold: int
     decoy_threshold: int
     log_index_form: int
+    max_step_count: int
+    """An upper bound on the operations and creations of one block."""
     window_starts: NDArray[np.int64]
     """First blocks of the runs of equal density, then a sentinel."""
     window_minimums: NDArray[np.int64]
@@ -93,6 +95,13 @@ def _find_last(values: NDArray[np.int64], limit: int) -> int:
 
 
 @kernel
+def _count_operations(block_key: int, minimum: int, rate: int) -> int:
+    """`minimum`, plus a uniform draw with the mean `rate`, rounded at random."""
+    fixed_point = (rate * (block_key & 0xFFFF)) >> 15
+    return minimum + (fixed_point + ((block_key >> 16) & (RATE_UNIT - 1))) // RATE_UNIT
+
+
+@kernel
 def generate_rows(
     tables: Tables,
     branch: int,
@@ -107,74 +116,105 @@ def generate_rows(
 ) -> tuple[int, int]:
     """Append the selected logs of whole blocks to `rows[:row_count]` while they fit.
 
-    Returns the new row count and the first block that was not generated.
+    Returns the new row count and the first block that was not generated. A block's steps are its
+    operations and creations. Drawing, selecting and numbering them are separate loops without
+    unpredictable branches, and indexes are unsigned, which spares the check for negative ones.
     """
     kinds, parents, creation_blocks = tables.kinds, tables.parents, tables.creation_blocks
+    noise_threshold, decoy_threshold = tables.noise_threshold, tables.decoy_threshold
+    restarts_log_index = tables.log_index_form == LOG_INDEX_PER_TRANSACTION
+    steps = np.empty((5, tables.max_step_count + 1), np.int64)
+    randoms, contracts, selected_steps, transactions, log_indexes = (
+        steps[0],
+        steps[1],
+        steps[2],
+        steps[3],
+        steps[4],
+    )
     window = _find_last(tables.window_starts, first_block)
     next_child = max(_find_last(creation_blocks, first_block - 1) + 1, FIRST_CHILD)
-    block = first_block
-    while block <= last_block:
-        if creation_blocks_only and creation_blocks[next_child] > block:
-            block = creation_blocks[next_child]
-            continue
+    block = first_block - 1
+    while True:
+        block = creation_blocks[next_child] if creation_blocks_only else block + 1
+        if block > last_block:
+            return row_count, last_block + 1
         while tables.window_starts[window + 1] <= block:
             window += 1
         first_created = next_child
         while creation_blocks[next_child] == block:
             next_child += 1
         block_key = derive_block_key(tables.seed, branch, block)
-        fixed_point = (tables.window_rates[window] * (block_key & 0xFFFF)) >> 15
-        operation_count = (fixed_point + ((block_key >> 16) & (RATE_UNIT - 1))) >> 24
-        operation_count += tables.window_minimums[window]
-        creation_count = next_child - first_created
-        creation_position = (((block_key >> 40) & 0xFFFF) * (operation_count + 1)) >> 16
-        step_count = operation_count + creation_count
-        underflows = tables.log_index_form == LOG_INDEX_UNDERFLOW and (block_key >> 56) & 3 == 0
-        block_start = row_count
-        transaction = 0
-        log_index = 0
+        operation_count = _count_operations(
+            block_key, tables.window_minimums[window], tables.window_rates[window]
+        )
+        first_creation = (((block_key >> 40) & 0xFFFF) * (operation_count + 1)) >> 16
+        creation_stop = first_creation + next_child - first_created
+        step_count = operation_count + next_child - first_created
+
         for step in range(step_count):
             random = derive_key(block_key, step + 1)
-            is_creation = (step >= creation_position) & (step < creation_position + creation_count)
-            starts_transaction = (step > 0) & (is_creation | (random & 255 < 140))
+            randoms[step] = random
+            contracts[step] = _pick_contract(
+                random, next_child - FIRST_CHILD, noise_threshold, decoy_threshold
+            )
+        for step in range(first_creation, creation_stop):
+            contracts[step] = first_created + step - first_creation
+
+        selected_count = 0
+        for step in range(step_count):
+            is_creation = (step >= first_creation) & (step < creation_stop)
+            selected_steps[np.uint64(selected_count)] = step
+            selected_count += contract_mask[np.uint64(contracts[step])] | is_creation
+        if selected_count == 0:
+            continue
+
+        transaction = log_index = 0
+        for step in range(selected_steps[selected_count - 1] + 1):
+            random, contract = randoms[step], np.uint64(contracts[step])
+            starts_transaction = int(random & 255 < 140)
+            log_count = OPERATION_SIZES[kinds[contract], np.uint64((random >> 55) & 15)]
+            if first_creation <= step < creation_stop:
+                starts_transaction = 1
+                log_count = (3 - (contracts[step] & 1)) * announced[contract]
+            starts_transaction &= step > 0
             # The occasional gap is a transaction without logs.
-            transaction += (1 + ((random >> 8) & 3 == 0)) * starts_transaction
-            if tables.log_index_form == LOG_INDEX_PER_TRANSACTION and starts_transaction:
-                log_index = 0
-            action = (random >> 55) & 15
-            if is_creation:
-                contract = first_created + step - creation_position
-                first_log = contract & 1  # Every second child emits before its creation log.
-                log_count = 3 if announced[contract] else first_log
-            else:
-                contract = _pick_contract(
-                    random, next_child - FIRST_CHILD, tables.noise_threshold, tables.decoy_threshold
+            transaction += starts_transaction << ((random >> 8) & 3 == 0)
+            log_index &= (starts_transaction & restarts_log_index) - 1
+            transactions[step] = transaction
+            log_indexes[step] = log_index
+            log_index += log_count
+
+        block_start = row_count
+        underflows = tables.log_index_form == LOG_INDEX_UNDERFLOW and (block_key >> 56) & 3 == 0
+        for selected in range(selected_count):
+            step = selected_steps[selected]
+            random, child = randoms[step], contracts[step]
+            kind, action = kinds[np.uint64(child)], np.uint64((random >> 55) & 15)
+            is_creation = first_creation <= step < creation_stop
+            # Every second child emits a log before its creation log.
+            first_log = child & 1 if is_creation else 0
+            log_stop = 3 * announced[child] if is_creation else OPERATION_SIZES[kind, action]
+            for position in range(first_log, log_stop):
+                emitter = parents[child] if is_creation and position == 1 else child
+                event = (
+                    CREATION_EVENTS[kind, position]
+                    if is_creation
+                    else OPERATION_EVENTS[kind, action, position]
                 )
-                first_log = 0
-                log_count = 1 + (OPERATION_EVENTS[kinds[contract], action, 1] >= 0)
-                if not contract_mask[contract]:
-                    log_index += log_count
+                if not (contract_mask[np.uint64(emitter)] and (event_mask >> event) & 1):
                     continue
-            for position in range(first_log, log_count):
-                emitter = parents[contract] if is_creation and position == 1 else contract
-                if is_creation:
-                    event = CREATION_EVENTS[kinds[contract], position]
-                else:
-                    event = OPERATION_EVENTS[kinds[contract], action, position]
-                if underflows and step == step_count - 1 and position == log_count - 1:
-                    log_index = 0xFFFFFFFC
-                if contract_mask[emitter] and (event_mask >> event) & 1:
-                    if row_count == len(rows):
-                        return block_start, block
-                    rows[row_count, BLOCK] = block
-                    rows[row_count, BRANCH] = branch
-                    rows[row_count, TRANSACTION] = transaction
-                    rows[row_count, LOG_INDEX] = log_index
-                    rows[row_count, CONTRACT] = emitter
-                    rows[row_count, EVENT] = event
-                    rows[row_count, KEY] = derive_key(random, position + 1)
-                    rows[row_count, CHILD] = contract
-                    row_count += 1
-                log_index += 1
-        block += 1
-    return row_count, last_block + 1
+                if row_count == len(rows):
+                    return block_start, block
+                is_last = step == step_count - 1 and position == log_stop - 1
+                row = np.uint64(row_count)
+                rows[row, BLOCK] = block
+                rows[row, BRANCH] = branch
+                rows[row, TRANSACTION] = transactions[step]
+                rows[row, LOG_INDEX] = (
+                    0xFFFFFFFC if underflows and is_last else log_indexes[step] + position - first_log
+                )
+                rows[row, CONTRACT] = emitter
+                rows[row, EVENT] = event
+                rows[row, KEY] = derive_key(random, position + 1)
+                rows[row, CHILD] = child
+                row_count += 1

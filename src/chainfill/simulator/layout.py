@@ -133,14 +133,28 @@ def _add_decoy_children(
     )
 
 
+def _set_windows(
+    tables: Tables, starts: NDArray[np.int64], minimums: NDArray[np.int64], rates: NDArray[np.float64]
+) -> Tables:
+    creation_count = np.unique_counts(tables.creation_blocks[FIRST_CHILD:]).counts.max()
+    max_step_count = int((minimums + 2 * rates).max() + 2 + creation_count)
+    if max_step_count > MAX_OPERATIONS_PER_BLOCK:
+        raise SimulatorError(
+            f"A block would have more than {MAX_OPERATIONS_PER_BLOCK:,} operations. Raise chain.block_count,"
+            " or lower chain.event_count, chain.child_count, chain.decoy_share or chain.large_block_events."
+        )
+    return tables._replace(
+        max_step_count=max_step_count,
+        window_starts=np.append(starts, NEVER),
+        window_minimums=minimums,
+        window_rates=(rates * RATE_UNIT).astype(np.int64),
+    )
+
+
 def _measure_events_per_operation(tables: Tables, settings: ChainSettings, blocks: list[int]) -> float:
     """Sample `blocks` without their creations, at a fixed number of operations each."""
     operation_count = 1000
-    sample_tables = tables._replace(
-        window_starts=np.array([0, NEVER]),
-        window_minimums=np.array([operation_count]),
-        window_rates=np.array([0]),
-    )
+    sample_tables = _set_windows(tables, np.array([0]), np.array([operation_count]), np.array([0]))
     everything = np.ones(len(tables.kinds), np.bool_)
     matching = find_matching_contracts(tables, settings, everything)
     rows = np.empty((2 * operation_count, COLUMN_COUNT), np.int64)
@@ -169,6 +183,7 @@ def build_tables(seed: int, settings: ChainSettings) -> Tables:
         noise_threshold=noise_threshold,
         decoy_threshold=noise_threshold + int(settings.decoy_share * (SHARE_UNIT - noise_threshold)),
         log_index_form=("block", "transaction", "underflow").index(settings.log_index_form),
+        max_step_count=0,
         window_starts=unset,
         window_minimums=unset,
         window_rates=unset,
@@ -192,20 +207,5 @@ def build_tables(seed: int, settings: ChainSettings) -> Tables:
     window_starts = np.unique(np.concatenate([starts, large_blocks, large_blocks + 1]))
     is_large = np.isin(window_starts, large_blocks)
     rates = rates[np.searchsorted(starts, window_starts, side="right") - 1] * ~is_large
-    tables = tables._replace(
-        window_starts=np.append(window_starts, NEVER),
-        window_minimums=is_large * int(settings.large_block_events / events_per_operation),
-        window_rates=(np.minimum(rates, MAX_OPERATIONS_PER_BLOCK) * RATE_UNIT).astype(np.int64),
-    )
-    if count_max_operations(tables) > MAX_OPERATIONS_PER_BLOCK:
-        raise SimulatorError(
-            f"A block would have more than {MAX_OPERATIONS_PER_BLOCK:,} operations. Raise chain.block_count,"
-            " or lower chain.event_count, chain.child_count, chain.decoy_share or chain.large_block_events."
-        )
-    return tables
-
-
-def count_max_operations(tables: Tables) -> int:
-    """An upper bound on the operations and creations of one block."""
-    creation_count = np.unique_counts(tables.creation_blocks[FIRST_CHILD:]).counts.max()
-    return int((tables.window_minimums + 2 * tables.window_rates // RATE_UNIT).max() + 1 + creation_count)
+    minimums = is_large * int(settings.large_block_events / events_per_operation)
+    return _set_windows(tables, window_starts, minimums, rates)
