@@ -1,0 +1,127 @@
+"""A small chain that is stored in records, and that is also kept as a list of logs to compare with."""
+
+import secrets
+from dataclasses import replace
+from pathlib import Path
+
+from chainfill.config import parse_config
+from chainfill.logs import LogBatch
+from chainfill.metadata.chain_state import ChainState
+from chainfill.metadata.records import (
+    AddRecord,
+    BlockId,
+    InlineBlob,
+    ProposeDefinition,
+    Record,
+    RecordKind,
+    RowCount,
+    SetBase,
+)
+from chainfill.query.scan import Scanner
+from chainfill.segments import BlobStore, ObjectStore
+from chainfill.segments.directory_store import DirectoryStore
+from chainfill.settings import DirectoryLocation
+from tests.logs.builders import build_batch
+from tests.segments.builders import encode_segment
+
+
+def parse_definition(sources, chain_options=""):
+    text = f'[chains.test]\nchain_id = 1\nrpc_urls = ["http://127.0.0.1:1"]\n{chain_options}\n{sources}'
+    return parse_config(text, Path()).chains["test"].definition
+
+
+def encode_word(value):
+    return value.rjust(32, b"\0") if isinstance(value, bytes) else value.to_bytes(32, signed=value < 0)
+
+
+def format_hex(value):
+    return "0x" + value.hex()
+
+
+class RemoteDirectoryStore(DirectoryStore):
+    """Hides that its files are local, so that reads take the path through the cache, and counts them."""
+
+    read_count = 0
+
+    def get_local_path(self, key):
+        return None
+
+    async def get_range(self, key, start, stop):
+        self.read_count += 1
+        return (await self.get(key))[start:stop]
+
+
+class StoredChain:
+    def __init__(self, directory, definition, last_block, is_remote=False, cache_bytes=1 << 30):
+        self.directory = directory
+        self.definition = definition
+        location = DirectoryLocation(directory / "store")
+        self.objects = RemoteDirectoryStore(location.path) if is_remote else ObjectStore.open(location)
+        self.blobs = BlobStore(self.objects, directory / "cache", cache_bytes)
+        self.scanner = Scanner(self.blobs)
+        self.state = ChainState()
+        self.commit(ProposeDefinition(definition), SetBase(BlockId(last_block, bytes(32))))
+
+    @property
+    def snapshot(self):
+        return self.state.get_snapshot(self.definition)
+
+    def commit(self, *mutations):
+        self.state.apply(self.state.sequence + 1, mutations)
+
+    async def add_record(self, logs, first_block, last_block, source_indexes=None, form="segment", **fields):
+        """Bit i of the stored rows is the source `source_indexes[i]`, or a void bit if that is None."""
+        source_indexes = range(len(self.definition.sources)) if source_indexes is None else source_indexes
+        rows = []
+        for log in logs:
+            bits = [index is None or log.source_mask >> index & 1 for index in source_indexes]
+            if any(bits):
+                rows.append(replace(log, source_mask=sum(bit << index for index, bit in enumerate(bits))))
+        batch = build_batch(rows)
+        key = f"{self.definition.key}/0/{secrets.token_hex(8)}"
+        if not rows:
+            blob = None
+        elif form == "segment":
+            blob = await self.blobs.put_segment(key, encode_segment(batch))
+        elif form == "inline":
+            blob = InlineBlob(batch.to_bytes())
+        else:
+            blob = await self.blobs.put_bytes(key, batch.to_bytes())
+        record = Record(
+            key,
+            fields.pop("kind", RecordKind.EVENTS),
+            first_block,
+            last_block,
+            bytes(32),
+            tuple(
+                "" if index is None else self.definition.sources[index].fingerprint
+                for index in source_indexes
+            ),
+            blob,
+            row_counts=(RowCount(last_block, 1, len(rows)),),
+            first_timestamp=min((log.block_timestamp for log in rows), default=0),
+            last_timestamp=max((log.block_timestamp for log in rows), default=0),
+            **fields,
+        )
+        self.commit(AddRecord(record))
+        return record
+
+    async def merge_indexes(self):
+        index = self.scanner.get_index(self.snapshot)
+        while await index.update(self.snapshot, max_unmerged_seconds=0):
+            pass
+        return index
+
+    async def read_pages(self, event_filter, scan_range, limit):
+        pages = []
+        while True:
+            logs, resume = await self.scanner.read_page(self.snapshot, event_filter, scan_range, limit)
+            assert len(logs) <= limit
+            pages.append(logs)
+            if resume is None:
+                return pages
+            assert resume != scan_range.after
+            scan_range = scan_range._replace(after=resume)
+
+    async def read_logs(self, event_filter, scan_range, limit=10_000):
+        return LogBatch.concatenate(await self.read_pages(event_filter, scan_range, limit))

@@ -1,0 +1,382 @@
+"""Scans of stored records, compared with a plain filter over the list of logs."""
+
+import asyncio
+from dataclasses import replace
+from itertools import pairwise
+from random import Random
+from typing import NamedTuple
+
+import pytest
+
+from chainfill.logs import LogBatch
+from chainfill.metadata.records import RecordKind, RemoveRecords
+from chainfill.query import merged_index, scan
+from chainfill.query.filters import InvalidFilterError, build_event_filter
+from chainfill.query.scan import Scanner, ScanRange
+from chainfill.segments import BlobStore, CorruptObjectError, MissingObjectError
+from tests.logs.builders import Log, build_batch
+from tests.query.stored_chain import StoredChain, encode_word, format_hex, parse_definition
+
+TRANSFER = "Transfer(address indexed from, address indexed to, uint256 amount)"
+SOURCES = f"""
+[sources.Token]
+events = ["{TRANSFER}", "Paid(int256 amount, address to)"]
+chains.test = {{ addresses = "*" }}
+[sources.Stable]
+events = ["{TRANSFER}"]
+chains.test = {{ addresses = ["0x{"11" * 20}"] }}
+[sources.Vault]
+events = ["Note(bytes4 indexed selector, address indexed to) anonymous", "Closed()"]
+chains.test = {{ addresses = ["0x{"22" * 20}"] }}
+"""
+DEFINITION = parse_definition(SOURCES)
+TOPICS = {event.name: event.topic0 for source in DEFINITION.sources for event in source.events}
+STABLE, VAULT = b"\x11" * 20, b"\x22" * 20
+LAST_BLOCK = 599
+
+
+class Entry(NamedTuple):
+    log: Log
+    event: str
+    arguments: dict
+
+
+def generate_entry(random, position, contracts, wallets):
+    def encode_address(address):
+        return (random.randbytes(12) if random.random() < 0.1 else bytes(12)) + address
+
+    sender, receiver = (wallets[int(len(wallets) * random.random() ** 3)] for _ in range(2))
+    address = contracts[int(len(contracts) * random.random() ** 3)]
+    event = random.choices(["Transfer", "Paid", "Note", "Closed"], [700, 250, 50, 1])[0]
+    amount = random.randrange(1000) - (500 if event == "Paid" else 0)
+    if event == "Transfer":
+        topics, data = (TOPICS[event], encode_address(sender), encode_address(receiver)), encode_word(amount)
+        arguments, mask = {"from": sender, "to": receiver, "amount": amount}, 3 if address == STABLE else 1
+    elif event == "Paid":
+        topics, data = (TOPICS[event],), encode_word(amount) + encode_address(receiver)
+        arguments, mask = {"to": receiver, "amount": amount}, 1
+    elif event == "Note":
+        selector = bytes([random.randrange(3)]) * 4
+        topics, data = (
+            (selector + random.choice([bytes(28), random.randbytes(28)]), encode_address(receiver)),
+            b"",
+        )
+        arguments, mask, address = {"selector": selector, "to": receiver}, 4, VAULT
+    else:
+        topics, data, arguments, mask, address = (TOPICS[event],), b"", {}, 4, VAULT
+    return Entry(
+        replace(position, address=address, topics=topics, data=data, source_mask=mask), event, arguments
+    )
+
+
+def generate_entries(seed):
+    random = Random(seed)
+    contracts = [STABLE, *(random.randbytes(20) for _ in range(400))]
+    wallets = [
+        random.randbytes(20),
+        bytes(20),
+        b"\0\0\0\0" + random.randbytes(16),
+        b"\0" + random.randbytes(19),
+    ]
+    wallets += [random.randbytes(20) for _ in range(2000)]
+    entries = []
+    for block in range(LAST_BLOCK + 1):
+        position = Log(block, block_hash=random.randbytes(32), block_timestamp=1000 + block // 2 * 10)
+        for log_index in range(5000 if block == 300 else random.choice([0, 0, 1, 10, 150])):
+            if log_index == 0 or random.random() < 0.4:
+                position = replace(
+                    position, transaction_index=log_index, transaction_hash=random.randbytes(32)
+                )
+            entries.append(generate_entry(random, replace(position, log_index=log_index), contracts, wallets))
+    return entries
+
+
+@pytest.fixture(scope="module")
+def entries():
+    return generate_entries(1)
+
+
+def select_logs(entries, first_block, last_block):
+    return [entry.log for entry in entries if first_block <= entry.log.block_number <= last_block]
+
+
+async def store_blocks(chain, random, entries, first_block, last_block, source_indexes, record_count):
+    cuts = sorted(random.sample(range(first_block + 1, last_block + 1), record_count - 1))
+    for start, stop in pairwise([first_block, *cuts, last_block + 1]):
+        logs = select_logs(entries, start, stop - 1)
+        # A rollback leaves rows of the abandoned branch after the record's last block.
+        logs += [
+            replace(log, data=bytes(32)) for log in select_logs(entries, stop, stop + random.choice([-1, 9]))
+        ]
+        form = "inline" if start > 560 else random.choices(["segment", "inline", "bytes"], [10, 1, 1])[0]
+        await chain.add_record(logs, start, stop - 1, source_indexes, form)
+
+
+async def store_chain(directory, random, entries, layout, **options):
+    chain = StoredChain(directory, DEFINITION, LAST_BLOCK, **options)
+    if layout == "one layer":
+        await store_blocks(chain, random, entries, 0, LAST_BLOCK, [0, 1, 2], 40)
+    else:
+        await store_blocks(chain, random, entries, 0, 449, [2, None, 0], 12)
+        await store_blocks(chain, random, entries, 0, 399, [1], 5)
+        await store_blocks(chain, random, entries, 400, 449, [None, 1], 2)
+        await store_blocks(chain, random, entries, 450, LAST_BLOCK, [0, 1, 2], 20)
+    assert chain.snapshot.watermark == LAST_BLOCK
+    return chain
+
+
+def generate_query(random, entries):
+    """Return the arguments of `build_event_filter`, and the tests that an entry must pass."""
+    samples = random.sample(entries, random.choice([1, 1, 3]))
+    log, event, values = samples[0]
+    options, tests = {}, []
+
+    def add_filter(name, value, test):
+        options[name] = {**options.get(name, {}), **value} if name == "arguments" else value
+        tests.append(test)
+
+    kinds = random.sample(
+        ["source", "event", "address", "hash", "equal", "range", "time", "topics"], random.randint(0, 3)
+    )
+    if "source" in kinds:
+        index = random.choice(
+            [index for index in range(3) if log.source_mask >> index & 1][-1:] + [1] * (event == "Transfer")
+        )
+        add_filter(
+            "sources", [DEFINITION.sources[index].name], lambda entry: entry.log.source_mask >> index & 1
+        )
+    if "event" in kinds:
+        add_filter("events", [event], lambda entry: entry.event == event)
+    if "address" in kinds:
+        addresses = [sample.log.address for sample in samples]
+        add_filter(
+            "addresses",
+            ["0x" + value.hex().upper() for value in addresses],
+            lambda entry: entry.log.address in addresses,
+        )
+    if "hash" in kinds:
+        hashes = [sample.log.transaction_hash for sample in samples]
+        add_filter(
+            "transaction_hashes",
+            list(map(format_hex, hashes)),
+            lambda entry: entry.log.transaction_hash in hashes,
+        )
+    if "equal" in kinds and values:
+        name = random.choice(list(values))
+        accepted = [sample.arguments[name] for sample in samples if sample.event == event]
+        texts = [format_hex(value) if isinstance(value, bytes) else str(value) for value in accepted]
+        if name != "amount" or min(accepted) >= 0:
+            add_filter("arguments", {name: texts}, lambda entry: entry.arguments.get(name) in accepted)
+    if "range" in kinds and "amount" in values:
+        bound = random.choice([0, 400, 995])
+        add_filter(
+            "arguments",
+            {"amount.gte": [str(bound)]},
+            lambda entry: entry.arguments.get("amount", -1) >= bound,
+        )
+    if "time" in kinds:
+        from_time, to_time = (
+            log.block_timestamp - random.choice([0, 5, 700]),
+            log.block_timestamp + random.choice([0, 700]),
+        )
+        add_filter("from_time", from_time, lambda entry: entry.log.block_timestamp >= from_time)
+        add_filter("to_time", to_time, lambda entry: entry.log.block_timestamp <= to_time)
+    if "topics" in kinds:
+        count = len(log.topics)
+        add_filter(
+            "topics",
+            [None] * (count - 1) + [log.topics[-1:]],
+            lambda entry: entry.log.topics[count - 1 : count] == log.topics[-1:],
+        )
+    return options, tests
+
+
+@pytest.mark.parametrize(
+    ("layout", "is_merged", "is_remote", "page_budget"),
+    [
+        ("one layer", False, False, scan.PAGE_BUDGET),
+        ("one layer", True, True, -1_000_000),
+        ("overlapping layers", False, True, -1_000_000),
+        ("overlapping layers", True, False, scan.PAGE_BUDGET),
+    ],
+)
+async def test_scans_equal_a_filter_over_all_logs(
+    tmp_path, entries, monkeypatch, layout, is_merged, is_remote, page_budget
+):
+    monkeypatch.setattr(scan, "PAGE_BUDGET", page_budget)
+    monkeypatch.setattr(merged_index, "NEW_RUN_SEGMENTS", 2)
+    random = Random(f"{layout} {is_merged}")
+    chain = await store_chain(
+        tmp_path, random, entries, layout, is_remote=is_remote, cache_bytes=1 << 30 if is_merged else 500_000
+    )
+    if is_merged:
+        index = await chain.merge_indexes()
+        assert len(index.locations) == len(merged_index.list_segments(chain.snapshot))
+        assert max(len(location.run.segments) for location in index.locations.values()) > 2
+    non_empty_count = 0
+    for _ in range(70):
+        options, tests = generate_query(random, entries)
+        first_block, last_block = random.choice(
+            [(0, LAST_BLOCK), (0, LAST_BLOCK), sorted(random.choices(range(600), k=2))]
+        )
+        scan_range = ScanRange(first_block, last_block, descending=random.random() < 0.5)
+        logs = select_logs(
+            [entry for entry in entries if all(test(entry) for test in tests)], first_block, last_block
+        )
+        expected = build_batch(logs[:: -1 if scan_range.descending else 1])
+        event_filter = build_event_filter(DEFINITION, **options)
+        limit = len(logs) // random.choice([1, 2, 13]) + random.choice([0, 1]) or 1
+        assert await chain.read_logs(event_filter, scan_range, limit) == expected, (
+            options,
+            scan_range,
+            limit,
+        )
+        batches = [batch async for batch in chain.scanner.scan(chain.snapshot, event_filter, scan_range)]
+        assert all(map(len, batches))
+        assert LogBatch.concatenate(batches) == expected, (options, scan_range)
+        non_empty_count += bool(logs)
+    assert non_empty_count > 35
+
+
+@pytest.fixture
+async def chain(tmp_path, entries):
+    """Ten segments of a store that counts its reads."""
+    chain = StoredChain(tmp_path, DEFINITION, LAST_BLOCK, is_remote=True)
+    for start in range(0, 600, 60):
+        await chain.add_record(select_logs(entries, start, start + 59), start, start + 59)
+    return chain
+
+
+async def assert_finds_transaction(chain, entries, transaction_hash):
+    event_filter = build_event_filter(DEFINITION, transaction_hashes=[format_hex(transaction_hash)])
+    expected = [entry.log for entry in entries if entry.log.transaction_hash == transaction_hash]
+    assert await chain.read_pages(event_filter, ScanRange(0, LAST_BLOCK), 100) == [build_batch(expected)]
+
+
+async def test_merged_index_answers_without_reading_other_segments(chain, entries):
+    await chain.merge_indexes()
+    chain.scanner = Scanner(chain.blobs)
+    chain.objects.read_count = 0
+    await assert_finds_transaction(chain, entries, b"\x99" * 32)
+    assert chain.objects.read_count == 0
+    await assert_finds_transaction(chain, entries, entries[777].log.transaction_hash)
+    assert chain.objects.read_count == 1
+
+
+async def test_last_full_page_has_no_resume(chain, entries):
+    pages = await chain.read_pages(build_event_filter(DEFINITION), ScanRange(300, 300), 2500)
+    assert list(map(len, pages)) == [2500, 2500]
+
+
+async def test_unindexed_filter_stops_at_the_budget(chain, monkeypatch):
+    monkeypatch.setattr(scan, "PAGE_BUDGET", 5000)
+    event_filter = build_event_filter(DEFINITION, arguments={"amount.gte": ["5000"]})
+    pages = await chain.read_pages(event_filter, ScanRange(0, LAST_BLOCK), 1)
+    assert len(pages) > 2
+    assert not any(map(len, pages))
+
+
+@pytest.mark.parametrize(
+    "damage",
+    [
+        lambda data: bytes(len(data) - 1000) + data[-1000:],
+        lambda data: bytes(byte ^ 1 for byte in data[:-530_000]) + data[-530_000:],
+        lambda data: data[: len(data) // 2],
+        lambda data: b"",
+    ],
+    ids=["zeroed", "entries", "truncated", "empty"],
+)
+@pytest.mark.parametrize("is_open", [False, True])
+async def test_damaged_run_hides_no_event_and_is_rebuilt(chain, entries, damage, is_open):
+    await chain.merge_indexes()
+    (path,) = chain.blobs.cache.index_directory.glob("*/*.run*")
+    path.write_bytes(damage(path.read_bytes()))
+    if not is_open:
+        chain.scanner = Scanner(chain.blobs)
+    for entry in entries[::3000]:
+        await assert_finds_transaction(chain, entries, entry.log.transaction_hash)
+    index = await chain.merge_indexes()
+    assert not path.exists()
+    assert len(index.locations) == 10
+    await assert_finds_transaction(chain, entries, entries[0].log.transaction_hash)
+
+
+async def test_replaced_record_is_not_answered_from_its_run(chain, entries):
+    await chain.merge_indexes()
+    removed = select_logs(entries, 120, 179)
+    await assert_finds_transaction(chain, entries, removed[0].transaction_hash)
+    chain.commit(RemoveRecords((chain.snapshot.get_records(RecordKind.EVENTS, 120, 120)[0].id,)))
+    replacement = replace(removed[0], transaction_hash=b"\x77" * 32)
+    await chain.add_record([replacement], 120, 179)
+    entries = [
+        *(entry for entry in entries if not 120 <= entry.log.block_number < 180),
+        Entry(replacement, "", {}),
+    ]
+    for _ in range(2):
+        for log in (removed[0], replacement, entries[0].log, entries[-2].log):
+            await assert_finds_transaction(chain, entries, log.transaction_hash)
+        await chain.merge_indexes()
+
+
+async def test_processes_share_one_merged_index(chain):
+    scanners = [Scanner(BlobStore(chain.objects, chain.directory / "cache", 1 << 30)) for _ in range(3)]
+    tasks = [asyncio.create_task(scanner.maintain_index(lambda: chain.snapshot)) for scanner in scanners]
+    async with asyncio.timeout(120):
+        while any(len(scanner.get_index(chain.snapshot).locations) < 10 for scanner in scanners):
+            await asyncio.sleep(0.05)
+    for task in tasks:
+        task.cancel()
+    assert len(list(chain.blobs.cache.index_directory.glob("*/*.run*"))) == 1
+
+
+async def test_lookups_work_when_the_index_exceeds_the_cache(chain, entries):
+    chain.blobs.cache.capacity = 100_000
+    assert not (await chain.merge_indexes()).locations
+    await assert_finds_transaction(chain, entries, entries[5000].log.transaction_hash)
+
+
+@pytest.mark.parametrize("error_type", [MissingObjectError, CorruptObjectError])
+@pytest.mark.parametrize("options", [{}, {"addresses": [format_hex(STABLE)]}])
+async def test_unreadable_object_is_an_error(chain, error_type, options):
+    blob = chain.snapshot.get_records(RecordKind.EVENTS)[4].logs
+    if error_type is MissingObjectError:
+        await chain.objects.delete([blob.key])
+    else:
+        await chain.objects.put(blob.key, bytes(blob.size))
+    assert len((await chain.merge_indexes()).locations) == 9
+    with pytest.raises(error_type) as raised:
+        await chain.read_logs(build_event_filter(DEFINITION, **options), ScanRange(0, LAST_BLOCK))
+    assert raised.value.key == blob.key
+
+
+async def test_time_bounds_are_refused_over_blocks_without_timestamps(tmp_path, entries):
+    chain = StoredChain(tmp_path, DEFINITION, LAST_BLOCK)
+    await chain.add_record([replace(log, block_timestamp=0) for log in select_logs(entries, 0, 49)], 0, 49)
+    await chain.add_record(select_logs(entries, 50, 99), 50, 99)
+    event_filter = build_event_filter(DEFINITION, from_time=1)
+    assert await chain.read_logs(event_filter, ScanRange(50, 99)) == build_batch(select_logs(entries, 50, 99))
+    with pytest.raises(InvalidFilterError, match="without timestamps"):
+        await chain.read_logs(event_filter, ScanRange(0, 99))
+
+
+@pytest.mark.parametrize(
+    ("options", "message"),
+    [
+        ({"sources": ["Tokens"]}, "unknown source 'Tokens'"),
+        ({"sources": ["Stable"], "events": ["Paid"]}, "unknown event 'Paid'"),
+        ({"addresses": ["0x12"]}, "address must be"),
+        ({"transaction_hashes": ["0x" + "g" * 64]}, "transaction_hash must be"),
+        ({"arguments": {"owner": ["1"]}}, "args.owner: no selected event"),
+        ({"events": ["Transfer"], "arguments": {"amount": ["-1"]}}, "args.amount"),
+        ({"arguments": {"to.gte": ["1"]}}, "args.to.gte"),
+        ({"topics": [None] * 5}, "topics must have"),
+    ],
+)
+def test_invalid_filter_is_named(options, message):
+    with pytest.raises(InvalidFilterError, match=message):
+        build_event_filter(DEFINITION, **options)
+
+
+def test_time_bounds_need_block_timestamps():
+    with pytest.raises(InvalidFilterError, match="block_timestamps"):
+        build_event_filter(parse_definition(SOURCES, "block_timestamps = false"), to_time=5)

@@ -1,0 +1,122 @@
+from pathlib import Path
+from random import Random
+
+import pytest
+
+from chainfill.logs import LogBatch
+from chainfill.metadata.records import InlineBlob
+from chainfill.segments import BlobStore, CorruptObjectError, MissingObjectError, ObjectStore
+from chainfill.segments.blob_store import get_footer_part
+from chainfill.segments.disk_cache import measure_directory
+from chainfill.segments.layout import Footer
+from tests.logs.builders import build_batch
+from tests.segments.builders import encode_segment, generate_sorted_logs, list_row_groups
+
+
+@pytest.fixture(scope="module")
+def logs():
+    return build_batch(generate_sorted_logs(Random(1), 20_000))
+
+
+@pytest.fixture
+def blobs(objects, tmp_path):
+    return BlobStore(objects, tmp_path / "cache", 1 << 30)
+
+
+@pytest.fixture
+def cached_blobs(garage, tmp_path):
+    return BlobStore(ObjectStore.open(garage), tmp_path / "cache", 1 << 30)
+
+
+async def read_all_logs(blobs, blob):
+    return LogBatch.concatenate([batch async for batch in blobs.read_logs(blob)])
+
+
+async def read_row_groups(blobs, blob, indexes):
+    footer = Footer(blob.key, await blobs.read_part(blob, get_footer_part(blob)))
+    return await blobs.read_parts(blob, [footer.get_row_group(index) for index in indexes])
+
+
+def flip_bit(data, offset):
+    return data[:offset] + bytes([data[offset] ^ 1]) + data[offset + 1 :]
+
+
+async def test_every_kind_of_blob_gives_its_logs(blobs, prefix, logs):
+    for blob in (
+        await blobs.put_segment(f"{prefix}/a", encode_segment(logs)),
+        await blobs.put_bytes(f"{prefix}/b", logs.to_bytes()),
+        InlineBlob(logs.to_bytes()),
+    ):
+        assert await read_all_logs(blobs, blob) == logs
+
+
+async def test_parts_come_in_the_requested_order(blobs, prefix, logs):
+    segment = encode_segment(logs)
+    blob = await blobs.put_segment(prefix, segment)
+    row_groups = list_row_groups(segment)
+    for indexes in ([9, 0, 1], [2, 1, 9, 5]):
+        assert await read_row_groups(blobs, blob, indexes) == [row_groups[index] for index in indexes]
+
+
+@pytest.mark.parametrize(
+    "damage",
+    [
+        lambda data: flip_bit(data, 1000),
+        lambda data: flip_bit(data, len(data) - 50),
+        lambda data: data[:1000],
+    ],
+    ids=["row group", "footer", "truncated"],
+)
+async def test_damaged_object_is_an_error_with_its_key(blobs, prefix, logs, damage):
+    segment = encode_segment(logs)
+    blob = await blobs.put_segment(prefix, segment)
+    await blobs.objects.put(prefix, damage(segment.data))
+    for read in (read_row_groups(blobs, blob, [0]), read_all_logs(blobs, blob), blobs.verify(blob)):
+        with pytest.raises(CorruptObjectError) as raised:
+            await read
+        assert raised.value.key == prefix
+
+
+async def test_deleted_object_is_an_error(blobs, prefix, logs):
+    blob = await blobs.put_segment(prefix, encode_segment(logs))
+    await blobs.objects.delete([prefix])
+    with pytest.raises(MissingObjectError):
+        await read_row_groups(blobs, blob, [0])
+
+
+async def test_cached_parts_are_shared_and_need_no_store(cached_blobs, prefix, logs, tmp_path):
+    blob = await cached_blobs.put_segment(prefix, encode_segment(logs))
+    expected = await read_row_groups(cached_blobs, blob, [3])
+    await cached_blobs.objects.delete([prefix])
+    other = BlobStore(cached_blobs.objects, tmp_path / "cache", 1 << 30)
+    assert await read_row_groups(other, blob, [3]) == expected
+    for read in (read_row_groups(other, blob, [0]), other.verify(blob)):
+        with pytest.raises(MissingObjectError):
+            await read
+
+
+@pytest.mark.parametrize("damage", [lambda data: flip_bit(data, 1000), lambda data: data[:1000]])
+async def test_damaged_cache_file_is_read_again(cached_blobs, prefix, logs, damage):
+    blob = await cached_blobs.put_segment(prefix, encode_segment(logs))
+    expected = await read_row_groups(cached_blobs, blob, [0])
+    path = Path(cached_blobs.cache.get_path(blob))
+    path.write_bytes(damage(path.read_bytes()))
+    assert await read_row_groups(cached_blobs, blob, [0]) == expected
+    await cached_blobs.objects.delete([prefix])
+    assert await read_row_groups(cached_blobs, blob, [0]) == expected
+
+
+async def test_cache_stays_within_its_capacity(garage, prefix, tmp_path):
+    blobs = BlobStore(ObjectStore.open(garage), tmp_path, 1_000_000)
+    for index in range(12):
+        data = Random(index).randbytes(200_000)
+        blob = await blobs.put_bytes(f"{prefix}/{index}", data)
+        assert await blobs.read_bytes(blob) == data
+        assert 0 < sum(size for _, size, _ in measure_directory(tmp_path)) <= 1_000_000
+    assert Path(blobs.cache.get_path(blob)).exists()
+
+
+async def test_reads_work_when_the_cache_cannot_be_written(garage, prefix, tmp_path):
+    (tmp_path / "file").touch()
+    blobs = BlobStore(ObjectStore.open(garage), tmp_path / "file", 1 << 30)
+    assert await blobs.read_bytes(await blobs.put_bytes(prefix, b"value")) == b"value"

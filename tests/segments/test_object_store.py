@@ -1,0 +1,92 @@
+"""One suite for both object stores, then the failover between S3 gateways."""
+
+import socket
+from dataclasses import replace
+from random import Random
+
+import pytest
+
+from chainfill.segments import MissingObjectError, ObjectStore, ObjectStoreError, s3_store
+
+
+async def test_put_then_get(objects, prefix):
+    data = Random(1).randbytes(5_000_000)
+    await objects.put(f"{prefix}/1/a", b"replaced")
+    await objects.put(f"{prefix}/1/a", data)
+    assert await objects.get(f"{prefix}/1/a") == data
+    for start, stop in [
+        (0, 1),
+        (4_000_000, 4_500_000),
+        (7, 7),
+        (4_999_990, 6_000_000),
+        (5_000_000, 5_000_009),
+    ]:
+        assert await objects.get_range(f"{prefix}/1/a", start, stop) == data[start:stop]
+
+
+async def test_missing_object_carries_its_key(objects, prefix):
+    for read in (objects.get(f"{prefix}/a"), objects.get_range(f"{prefix}/a", 0, 10)):
+        with pytest.raises(MissingObjectError) as raised:
+            await read
+        assert raised.value.key == f"{prefix}/a"
+
+
+async def test_list_and_delete(objects, prefix):
+    assert await objects.list_keys(f"{prefix}/chain/") == []
+    keys = [f"{prefix}/chain/1/a", f"{prefix}/chain/1/b", f"{prefix}/chain/2/c"]
+    for key in [*keys, f"{prefix}/chain-2/1/d"]:
+        await objects.put(key, b"x")
+    assert await objects.list_keys(f"{prefix}/chain/") == keys
+    await objects.delete([keys[0], f"{prefix}/absent", keys[2]])
+    await objects.delete([f"{prefix}/absent"])
+    await objects.delete([])
+    assert await objects.list_keys(f"{prefix}/chain") == [keys[1]]
+
+
+@pytest.fixture
+def refusing_endpoint():
+    with socket.socket() as bound:
+        bound.bind(("127.0.0.1", 0))
+        yield f"http://127.0.0.1:{bound.getsockname()[1]}"
+
+
+@pytest.fixture
+def silent_endpoint():
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        yield f"http://127.0.0.1:{listener.getsockname()[1]}"
+
+
+async def test_failover_passes_dead_and_silent_gateways(
+    garage, prefix, refusing_endpoint, silent_endpoint, monkeypatch
+):
+    monkeypatch.setattr(s3_store, "WRITE_HEDGE_DELAY", 0.1)
+    location = replace(garage, endpoints=(silent_endpoint, refusing_endpoint, *garage.endpoints))
+    await ObjectStore.open(location).put(prefix, b"value")
+    assert await ObjectStore.open(location).get_range(prefix, 1, 3) == b"al"
+
+
+async def test_object_is_missing_only_if_two_gateways_agree(garage, prefix, refusing_endpoint):
+    with pytest.raises(MissingObjectError):
+        await ObjectStore.open(replace(garage, endpoints=(refusing_endpoint, *garage.endpoints * 2))).get(
+            prefix
+        )
+    with pytest.raises(ObjectStoreError) as raised:
+        await ObjectStore.open(replace(garage, endpoints=(refusing_endpoint,) * 2 + garage.endpoints)).get(
+            prefix
+        )
+    assert not isinstance(raised.value, MissingObjectError)
+
+
+@pytest.mark.parametrize("fields", [{"bucket": "other"}, {"secret_access_key": "9" * 64}])
+async def test_wrong_bucket_or_secret_is_not_a_missing_object(garage, prefix, fields):
+    location = replace(garage, **fields)
+    with pytest.raises(ObjectStoreError) as raised:
+        await ObjectStore.open(location).get(prefix)
+    assert not isinstance(raised.value, MissingObjectError)
+    assert location.secret_access_key not in str(raised.value)
+
+
+async def test_silent_store_times_out(garage, silent_endpoint, monkeypatch):
+    monkeypatch.setattr(s3_store, "OPERATION_TIMEOUT", 0.2)
+    with pytest.raises(ObjectStoreError, match="no S3 gateway answered"):
+        await ObjectStore.open(replace(garage, endpoints=(silent_endpoint,))).get_range("a", 0, 1)
