@@ -148,6 +148,7 @@ class _Checkpoint(Struct):
     confirmation: ReportHead | None
     stall_reason: str | None
     object_generation: int
+    unverified_records: dict[str, int]
 
 
 class ChainState:
@@ -168,6 +169,11 @@ class ChainState:
         """The last report that confirmed blocks."""
         self.stall_reason: str | None = None
         self.object_generation = 0
+        self.unverified_records: dict[str, int] = {}
+        """Commit sequence numbers of the records that no later poll has found the tip unchanged for.
+
+        After a reorg below the base they may hold blocks of either branch, or of both.
+        """
 
         self.records: dict[str, Record] = {}
         self.coverage = Coverage()
@@ -252,6 +258,7 @@ class ChainState:
         match mutation:
             case AddRecord(record):
                 self._add_record(record)
+                self.unverified_records[record.id] = self.sequence
             case RemoveRecords(ids):
                 for record_id in ids:
                     self._remove_record(self.records[record_id])
@@ -266,6 +273,11 @@ class ChainState:
                 self._roll_back(mutation)
             case ReportHead():
                 self.head_report = mutation
+                self.unverified_records = {
+                    record_id: sequence
+                    for record_id, sequence in self.unverified_records.items()
+                    if sequence > mutation.after_sequence
+                }
                 if mutation.confirmed_block is not None:
                     self.confirmation = mutation
             case ProposeDefinition(definition):

@@ -105,13 +105,25 @@ def select_sources(definition: ChainDefinition, source_mask: int) -> list[Source
     return [source for index, source in enumerate(definition.sources) if source_mask >> index & 1]
 
 
+def get_parent_mask(definition: ChainDefinition, source_mask: int) -> int:
+    sources = select_sources(definition, source_mask)
+    return sum({1 << rule.parent_index for source in sources for rule in source.factories})
+
+
 def get_gate_mask(definition: ChainDefinition, kind: RecordKind, source_mask: int) -> int:
     """Return the sources whose child sets filter the rows of a record of `kind` and `source_mask`."""
     if kind is RecordKind.CHILDREN:
-        sources = select_sources(definition, source_mask)
-        source_mask = sum({1 << rule.parent_index for source in sources for rule in source.factories})
+        source_mask = get_parent_mask(definition, source_mask)
     return source_mask & get_child_source_mask(definition)
 
 
 def get_child_source_mask(definition: ChainDefinition) -> int:
     return sum(1 << index for index, source in enumerate(definition.sources) if source.factories)
+
+
+def split_by_depth(definition: ChainDefinition, source_mask: int) -> list[int]:
+    """Return the sources of `source_mask` as one mask per factory depth, parents first."""
+    masks: defaultdict[int, int] = defaultdict(int)
+    for index, source in enumerate(definition.sources):
+        masks[source.depth] |= source_mask & 1 << index
+    return [masks[depth] for depth in sorted(masks) if masks[depth]]

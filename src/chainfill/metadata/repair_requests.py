@@ -1,9 +1,11 @@
 """Requests to fetch stored blocks again. Any process submits one; the leader deletes it when it is done."""
 
+import contextlib
+
 import msgspec
 from msgspec import Struct
 
-from chainfill.metadata.store import MetadataStore
+from chainfill.metadata.store import MetadataStore, MetadataUnavailableError
 
 _PREFIX = "repairs/"
 
@@ -23,6 +25,12 @@ class RepairRequest(Struct, frozen=True):
 
 async def submit_repair_request(store: MetadataStore, request: RepairRequest) -> None:
     await store.transact({}, {request.key: msgspec.msgpack.encode(request)})
+
+
+async def report_damage(store: MetadataStore, chain_key: str, object_key: str) -> None:
+    """Request the repair of a missing or corrupt object. If that fails, its next reader does it again."""
+    with contextlib.suppress(MetadataUnavailableError):
+        await submit_repair_request(store, RepairRequest(chain_key, object_key=object_key))
 
 
 async def list_repair_requests(store: MetadataStore) -> list[RepairRequest]:

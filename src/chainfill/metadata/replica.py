@@ -17,7 +17,7 @@ from chainfill.config.model import ChainDefinition
 from chainfill.metadata.chain_state import ChainState
 from chainfill.metadata.commit_log import CommitLog
 from chainfill.metadata.records import Mutation, ReportHead
-from chainfill.metadata.repair_requests import RepairRequest, submit_repair_request
+from chainfill.metadata.repair_requests import report_damage
 from chainfill.metadata.store import MetadataStore, MetadataUnavailableError
 
 logger = logging.getLogger(__name__)
@@ -114,6 +114,4 @@ class ChainReplica:
 
     async def report_damage(self, object_key: str) -> None:
         """Ask the leader to fetch the blocks of a missing or corrupt object again."""
-        # The next read of the object reports it again.
-        with contextlib.suppress(MetadataUnavailableError):
-            await submit_repair_request(self._store, RepairRequest(self._chain_key, object_key=object_key))
+        await report_damage(self._store, self._chain_key, object_key)

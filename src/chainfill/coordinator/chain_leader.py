@@ -1,0 +1,249 @@
+"""Everything that the leader runs for one chain."""
+
+import asyncio
+import logging
+import time
+from collections import deque
+from collections.abc import Callable
+
+import msgspec
+
+from chainfill.config.model import ChainConfig
+from chainfill.coordinator.committer import Committer
+from chainfill.coordinator.compaction import plan_merge
+from chainfill.coordinator.follower import REORG_REASON
+from chainfill.coordinator.garbage import GarbageCollector
+from chainfill.coordinator.head_driver import HeadDriver
+from chainfill.coordinator.scheduler import ProviderLimits, Scheduler
+from chainfill.metadata.election import Leadership
+from chainfill.metadata.progress import ChainProgress
+from chainfill.metadata.records import (
+    ActivateDefinition,
+    AddRecord,
+    Mutation,
+    ObjectBlob,
+    ProposeDefinition,
+    RecordKind,
+    Rollback,
+    SetStallReason,
+)
+from chainfill.metadata.repair_requests import RepairRequest
+from chainfill.metadata.replica import ChainReplica
+from chainfill.protocol import LateChild, Task
+from chainfill.query.child_index import ChildIndex
+from chainfill.rpc.client import RpcTransport
+from chainfill.rpc.local_permits import LocalPermitSource
+from chainfill.segments import BlobStore, ObjectStore
+from chainfill.segments.record_builder import create_id
+
+logger = logging.getLogger(__name__)
+
+MAINTENANCE_SECONDS = 0.25
+MERGE_INTERVAL_SECONDS = 5.0
+MERGE_DELAY_SECONDS = 15.0
+"""Objects are merged only this long after the last backfill task."""
+MAX_CONCURRENT_MERGES = 4
+THROUGHPUT_WINDOW_SECONDS = 10.0
+
+
+class ChainLeader:
+    def __init__(
+        self,
+        chain: ChainConfig,
+        replica: ChainReplica,
+        children: ChildIndex,
+        leadership: Leadership,
+        objects: ObjectStore,
+        blobs: BlobStore,
+        transport: RpcTransport,
+        permits: LocalPermitSource,
+    ) -> None:
+        self.name = chain.definition.name
+        self.key = chain.definition.key
+        self.state = replica.state
+        self.scheduler = Scheduler(self.state, create_id)
+        self.committer = Committer(self.state, replica.log, leadership, self._handle_commit)
+        self.on_change: Callable[[], None] = lambda: None
+        self.worker_error: str | None = None
+        self.cancels_tasks = False
+        """A commit may have made tasks obsolete."""
+        self.update_count = 0
+        """Rises when a commit changes what workers need to know."""
+        self._chain = chain
+        self._permits = permits
+        self._head = HeadDriver(
+            chain, replica, self.committer, children, blobs, transport, permits, self._has_backlog
+        )
+        self._collector = GarbageCollector(chain.definition.key, self.state, self.committer, objects)
+        self._late_child: LateChild | None = None
+        self._repairs: dict[RepairRequest, set[str]] = {}
+        self._backfill_time = self._merge_time = time.monotonic()
+        self._totals = (0, 0)
+        self._samples: deque[tuple[float, int, int]] = deque()
+
+    async def run(self) -> None:
+        definition = self._chain.definition
+        # Also the first entry of this term, after which polls can be proven fresh.
+        await self.committer.commit(lambda: [ProposeDefinition(definition)])
+        async with asyncio.TaskGroup() as group:
+            group.create_task(self.committer.run())
+            group.create_task(self._head.run())
+            group.create_task(self._collector.run())
+            while True:
+                await self.committer.commit(self._decide_maintenance)
+                await asyncio.sleep(MAINTENANCE_SECONDS)
+
+    def lease_task(self, max_waiting_bytes: int) -> Task | None:
+        if not self.state.definitions:
+            return None
+        limits = ProviderLimits(
+            self._permits.get_range_cap(self.name), self._permits.allows_topic_scans(self.name)
+        )
+        return self.scheduler.lease_task(limits, max_waiting_bytes)
+
+    def lease_merge(self) -> Task | None:
+        now = time.monotonic()
+        merge_count = sum(len(lease.task.replaces) > 1 for lease in self.scheduler.leases.values())
+        if merge_count < len(self.scheduler.leases):
+            self._backfill_time = now
+        if now - self._merge_time < MERGE_INTERVAL_SECONDS or merge_count >= MAX_CONCURRENT_MERGES:
+            return None
+        records = plan_merge(
+            self.state, self.scheduler.is_busy, now - self._backfill_time < MERGE_DELAY_SECONDS
+        )
+        if records is None:
+            self._merge_time = now
+            return None
+        return self.scheduler.lease_merge(records)
+
+    def list_awaited_blocks(self) -> list[tuple[RecordKind, int]]:
+        sources = [source for definition in self.state.definitions for source in definition.sources]
+        coverage = self.state.coverage
+        return list(
+            {(kind, coverage.get_prefix_end(kind, source) + 1) for kind in RecordKind for source in sources}
+        )
+
+    def postpone_merges(self) -> None:
+        self._merge_time = time.monotonic()
+
+    def report_late_child(self, late_child: LateChild) -> None:
+        if self._late_child is None or late_child.block_number < self._late_child.block_number:
+            self._late_child = late_child
+
+    async def update_repair(self, request: RepairRequest) -> bool:
+        """Start the repair if it is new. Return whether it is complete."""
+        state = self.state
+        if request not in self._repairs:
+            if request.object_key is None:
+                records = state.get_records(RecordKind.EVENTS, request.first_block, request.last_block)
+            else:
+                records = [
+                    record
+                    for record in state.records.values()
+                    if any(
+                        isinstance(blob, ObjectBlob) and blob.key == request.object_key
+                        for blob in record.blobs
+                    )
+                ]
+            subject = request.object_key or f"blocks {request.first_block} to {request.last_block}"
+            logger.warning("Repairing %s of chain %s: %d records", subject, self.name, len(records))
+            assert state.finalized_block is not None or not records
+            unfinalized = [record for record in records if record.last_block > (state.finalized_block or 0)]
+            self._repairs[request] = {record.id for record in records}
+            self.scheduler.repair_ids.update(self._repairs[request] - {record.id for record in unfinalized})
+            if unfinalized:
+                # Only the follower may fetch unfinalized blocks, and it fetches what is missing.
+                ancestor = min(record.first_block for record in unfinalized) - 1
+                await self.committer.commit(
+                    lambda: [Rollback(ancestor, None, f"repair of {subject}", time.time())]
+                )
+        self.scheduler.repair_ids.intersection_update(state.records)
+        if any(record_id in self.scheduler.repair_ids for record_id in self._repairs[request]):
+            return False
+        del self._repairs[request]
+        return True
+
+    def get_progress(self) -> ChainProgress:
+        now = time.monotonic()
+        self._samples.append((now, *self._totals))
+        while now - self._samples[0][0] > THROUGHPUT_WINDOW_SECONDS:
+            self._samples.popleft()
+        start_time, event_count, block_count = self._samples[0]
+        seconds = max(now - start_time, 1e-3)
+        block_rate = (self._totals[1] - block_count) / seconds
+        missing_count = self._count_missing_blocks()
+        return ChainProgress(
+            in_flight_ranges=sorted(
+                (lease.task.first_block, lease.task.last_block)
+                for lease in self.scheduler.leases.values()
+                if lease.task.event_mask
+            ),
+            task_count=len(self.scheduler.leases),
+            events_per_second=(self._totals[0] - event_count) / seconds,
+            estimated_seconds_left=missing_count / block_rate if block_rate and missing_count else None,
+            endpoints=msgspec.to_builtins(self._permits.describe_endpoints(self.name)),
+        )
+
+    def _count_missing_blocks(self) -> int:
+        state = self.state
+        if state.base_block is None:
+            return 0
+        counts = []
+        for source in state.definitions[-1].sources:
+            blocks = state.coverage.get_blocks(RecordKind.EVENTS, source.fingerprint)
+            clipped = (
+                (max(first, source.start_block), min(last, state.base_block)) for first, last in blocks
+            )
+            covered_count = sum(last - first + 1 for first, last in clipped if first <= last)
+            counts.append(state.base_block - source.start_block + 1 - covered_count)
+        return max(0, *counts)
+
+    def _has_backlog(self) -> bool:
+        return self.state.definition is None or self.scheduler.has_unleased_blocks(self.state.definition)
+
+    def _decide_maintenance(self) -> list[Mutation]:
+        state = self.state
+        late_child, self._late_child = self._late_child, None
+        if late_child is not None and not state.is_abandoned(
+            late_child.branch_epoch, late_child.block_number
+        ):
+            self.scheduler.suspect_block = late_child.block_number
+            reason = (
+                f"discovery missed child 0x{late_child.address.hex()}, created at block"
+                f" {late_child.block_number}; the blocks from there on are fetched again"
+            )
+            return [Rollback(late_child.block_number - 1, None, reason, time.time())]
+        if self._can_activate():
+            return [ActivateDefinition()]
+        stall_reason = (
+            self._permits.get_stall_reason(self.name) or self._head.get_stall_reason() or self.worker_error
+        )
+        return [SetStallReason(stall_reason)] if stall_reason != state.stall_reason else []
+
+    def _can_activate(self) -> bool:
+        """The switch must not lower the watermark, except to a new `end_block`."""
+        active, pending = self.state.definition, self.state.pending_definition
+        if active is None or pending is None:
+            return False
+        required, reached = self.state.get_watermark(active), self.state.get_watermark(pending)
+        return required is None or (
+            reached is not None and (reached >= required or reached == pending.end_block)
+        )
+
+    def _handle_commit(self, mutations: list[Mutation]) -> None:
+        for mutation in mutations:
+            match mutation:
+                case AddRecord(record) if record.kind is RecordKind.EVENTS:
+                    block_count = record.last_block - record.first_block + 1
+                    self._totals = (self._totals[0] + record.row_count, self._totals[1] + block_count)
+                case AddRecord():
+                    self.update_count += 1
+                case Rollback(ancestor_block=ancestor, reason=reason):
+                    level = logging.INFO if reason == REORG_REASON else logging.ERROR
+                    logger.log(level, "Chain %s rolled back to block %d: %s", self.name, ancestor, reason)
+                    self.cancels_tasks = True
+                case ProposeDefinition() | ActivateDefinition():
+                    self.cancels_tasks = True
+                case SetStallReason(reason) if reason is not None:
+                    logger.warning("Chain %s is stalled: %s", self.name, reason)
+        self.on_change()

@@ -1,0 +1,105 @@
+"""The only writer of a chain's commit log. The state changes only after an entry is durable."""
+
+import asyncio
+import logging
+from collections.abc import Callable
+
+import msgspec
+
+from chainfill.coordinator.commit_rules import review_offers
+from chainfill.metadata.chain_state import ChainState, count_inline_bytes
+from chainfill.metadata.commit_log import MAX_PAYLOAD_BYTES, CommitLog
+from chainfill.metadata.election import Leadership
+from chainfill.metadata.records import Mutation
+from chainfill.metadata.store import MetadataUnavailableError
+from chainfill.protocol import Offer
+
+logger = logging.getLogger(__name__)
+
+MIN_CHECKPOINT_INTERVAL_BYTES = 1 << 20
+ENTRY_OVERHEAD_BYTES = 512
+"""What an entry costs a starting reader beyond its payload, in equivalent bytes."""
+
+OfferCallback = Callable[[str | None], None]
+
+
+class Committer:
+    def __init__(
+        self,
+        state: ChainState,
+        log: CommitLog,
+        leadership: Leadership,
+        on_commit: Callable[[list[Mutation]], None],
+    ) -> None:
+        self._state = state
+        self._log = log
+        self._leadership = leadership
+        self._on_commit = on_commit
+        self._lock = asyncio.Lock()
+        self._offers: list[tuple[Offer, OfferCallback]] = []
+        self._has_offers = asyncio.Event()
+        self._log_bytes = 0
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as group:
+            group.create_task(self._commit_offers())
+            group.create_task(self._write_checkpoints())
+
+    async def commit(self, decide: Callable[[], list[Mutation]]) -> bool:
+        """Commit what `decide` returns, if anything. It runs when no other commit can intervene."""
+        async with self._lock:
+            mutations = decide()
+            await self._append(mutations)
+        return bool(mutations)
+
+    def submit_offer(self, offer: Offer, callback: OfferCallback) -> None:
+        """Call `callback` with None once the record is committed, or with the reason of its refusal."""
+        self._offers.append((offer, callback))
+        self._has_offers.set()
+
+    async def _append(self, mutations: list[Mutation]) -> None:
+        if mutations:
+            payload = msgspec.msgpack.encode(mutations)
+            sequence = self._state.sequence + 1
+            await self._log.append(self._leadership, sequence, payload)
+            self._state.apply(sequence, mutations)
+            self._log_bytes += len(payload) + ENTRY_OVERHEAD_BYTES
+            self._on_commit(mutations)
+
+    async def _commit_offers(self) -> None:
+        """Offers that arrive during one commit share the next."""
+        while await self._has_offers.wait():
+            async with self._lock:
+                batch = self._take_batch()
+                mutations, refusals = review_offers(self._state, [offer for offer, _ in batch])
+                await self._append(mutations)
+            for (_, callback), refusal in zip(batch, refusals, strict=True):
+                callback(refusal)
+
+    def _take_batch(self) -> list[tuple[Offer, OfferCallback]]:
+        size = count = 0
+        for offer, _ in self._offers:
+            record = offer.record
+            size += count_inline_bytes(record) + 32 * (
+                16 + len(record.sources) + len(record.row_counts) + len(offer.replaces)
+            )
+            if count and size > MAX_PAYLOAD_BYTES:
+                break
+            count += 1
+        batch, self._offers = self._offers[:count], self._offers[count:]
+        if not self._offers:
+            self._has_offers.clear()
+        return batch
+
+    async def _write_checkpoints(self) -> None:
+        """A checkpoint is due when the log has outgrown the last one, which at most doubles the writes."""
+        interval_bytes = MIN_CHECKPOINT_INTERVAL_BYTES
+        while True:
+            await asyncio.sleep(1)
+            if self._log_bytes >= interval_bytes:
+                payload = self._state.encode_checkpoint()
+                self._log_bytes, interval_bytes = 0, max(MIN_CHECKPOINT_INTERVAL_BYTES, len(payload))
+                try:
+                    await self._log.write_checkpoint(self._leadership, self._state.sequence, payload)
+                except MetadataUnavailableError as error:
+                    logger.warning("Cannot write a checkpoint: %s", error)

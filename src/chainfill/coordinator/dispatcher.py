@@ -1,0 +1,275 @@
+"""Connects the chains' schedulers and the permit source with the workers."""
+
+import asyncio
+import contextlib
+import heapq
+import logging
+import time
+from collections import Counter
+from functools import partial
+
+from chainfill.coordinator.chain_leader import ChainLeader
+from chainfill.coordinator.sessions import WorkerSession
+from chainfill.protocol import (
+    HEARTBEAT_INTERVAL_SECONDS,
+    AcquirePermit,
+    AssignTask,
+    CancelPermit,
+    CancelTask,
+    Channel,
+    GrantPermit,
+    Heartbeat,
+    Hello,
+    LateChild,
+    LeaderHeartbeat,
+    Offer,
+    OfferResult,
+    ReportCall,
+    SplitTask,
+    Task,
+    TaskFinished,
+    TaskStatus,
+    WorkerMessage,
+)
+from chainfill.rpc.local_permits import LocalPermitSource
+
+logger = logging.getLogger(__name__)
+
+LEASE_SECONDS = 3.0
+"""A worker that is silent for this long loses its tasks."""
+ADOPTION_SECONDS = 1.0
+"""A new leader gives workers this long to report the tasks that they kept running."""
+MIN_TICK_SECONDS = 0.02
+SPLIT_INTERVAL_SECONDS = 0.1
+MAX_WAITING_PERMITS = 3
+"""With more requests than this in the permit queue, the rate is the limit and more tasks gain nothing."""
+WAITING_BYTES_PER_WORKER = 256 << 20
+
+
+class Dispatcher:
+    def __init__(self, chains: dict[str, ChainLeader], permits: LocalPermitSource) -> None:
+        self._chains = {chain.key: chain for chain in chains.values()}
+        self._chains_by_name = chains
+        self._permits = permits
+        self._sessions: dict[str, WorkerSession] = {}
+        self._owners: dict[str, WorkerSession] = {}
+        self._has_changes = asyncio.Event()
+        self._sent_update_counts: dict[str, int] = {}
+        self._split_times = dict.fromkeys(self._chains, 0.0)
+        self._connections: set[asyncio.Task[object]] = set()
+        for chain in chains.values():
+            chain.on_change = self._has_changes.set
+
+    def count_workers(self) -> dict[str, int]:
+        return dict(Counter(session.node for session in self._sessions.values()))
+
+    async def run(self) -> None:
+        has_history = any(chain.state.tip is not None for chain in self._chains.values())
+        start_time = time.monotonic() + (ADOPTION_SECONDS if has_history else 0)
+        heartbeat_time = 0.0
+        try:
+            while True:
+                now = time.monotonic()
+                is_heartbeat_due = now - heartbeat_time >= HEARTBEAT_INTERVAL_SECONDS
+                if is_heartbeat_due:
+                    heartbeat_time = now
+                    self._check_sessions(now)
+                self._has_changes.clear()
+                is_throttled = False
+                for chain in self._chains.values():
+                    self._update_workers(chain, is_heartbeat_due)
+                    is_throttled |= now < start_time or self._assign_tasks(chain, now, is_heartbeat_due)
+                await asyncio.sleep(MIN_TICK_SECONDS)
+                if not is_throttled:
+                    with contextlib.suppress(TimeoutError):
+                        async with asyncio.timeout(SPLIT_INTERVAL_SECONDS):
+                            await self._has_changes.wait()
+        finally:
+            for connection in self._connections:
+                connection.cancel()
+
+    async def serve_worker(self, channel: Channel[WorkerMessage]) -> None:
+        """Handle one connection until it ends, falls silent or the leadership ends."""
+        connection = asyncio.current_task()
+        assert connection is not None
+        self._connections.add(connection)
+        permit_tasks: dict[int, asyncio.Task[None]] = {}
+        session = None
+        try:
+            while session is None or self._sessions.get(session.name) is session:
+                for message in await channel.receive(LEASE_SECONDS):
+                    if isinstance(message, Hello):
+                        session = self._open_session(message, channel)
+                    elif session is not None:
+                        self._handle_message(session, message, permit_tasks)
+        except (TimeoutError, ConnectionError) as error:
+            if session is not None and session.task_chains:
+                cause = "is silent" if isinstance(error, TimeoutError) else "disconnected"
+                logger.warning(
+                    "Worker %s %s; releasing %d tasks", session.name, cause, len(session.task_chains)
+                )
+        finally:
+            self._connections.discard(connection)
+            for permit_task in permit_tasks.values():
+                permit_task.cancel()
+            if session is not None:
+                self._close_session(session)
+
+    def _open_session(self, hello: Hello, channel: Channel[WorkerMessage]) -> WorkerSession:
+        if hello.name in self._sessions:
+            self._close_session(self._sessions[hello.name])
+        session = self._sessions[hello.name] = WorkerSession(hello, channel)
+        for task in hello.tasks:
+            chain = self._chains.get(task.chain)
+            if chain is not None and chain.scheduler.adopt_task(task):
+                self._bind_task(session, chain, task)
+            else:
+                channel.send(CancelTask(task.id))
+        return session
+
+    def _close_session(self, session: WorkerSession) -> None:
+        for task_id in list(session.task_chains):
+            self._release_task(task_id)
+        if self._sessions.get(session.name) is session:
+            del self._sessions[session.name]
+
+    def _handle_message(
+        self, session: WorkerSession, message: WorkerMessage, permit_tasks: dict[int, asyncio.Task[None]]
+    ) -> None:
+        match message:
+            case AcquirePermit(request_id, request) if request.chain in self._chains_by_name:
+                permit_tasks[request_id] = asyncio.create_task(
+                    self._grant_permit(session, message, permit_tasks)
+                )
+            case CancelPermit(request_id) if request_id in permit_tasks:
+                permit_tasks.pop(request_id).cancel()
+            case ReportCall(report) if report.chain in self._chains_by_name:
+                self._chains_by_name[report.chain].scheduler.call_count += report.call_count
+                self._permits.report(report)
+            case TaskStatus(task_id) if task_id in session.task_chains:
+                chain = self._chains[session.task_chains[task_id]]
+                chain.scheduler.update_task(message)
+                if not chain.scheduler.leases[task_id].is_fetching:
+                    session.fetching_tasks[chain.key].discard(task_id)
+                self._has_changes.set()
+            case Heartbeat(capacity, error):
+                if capacity > session.capacity:
+                    self._has_changes.set()
+                session.capacity = capacity
+                session.set_error(error)
+            case Offer() if message.chain in self._chains:
+                callback = partial(_send_offer_result, session, message.record.id)
+                self._chains[message.chain].committer.submit_offer(message, callback)
+            case TaskFinished(task_id, error) if task_id in session.task_chains:
+                if error is not None:
+                    logger.warning("A task of worker %s failed: %s", session.name, error)
+                    self._chains[session.task_chains[task_id]].postpone_merges()
+                self._release_task(task_id, is_finished=error is None)
+            case LateChild() if message.chain in self._chains:
+                self._chains[message.chain].report_late_child(message)
+
+    async def _grant_permit(
+        self, session: WorkerSession, message: AcquirePermit, permit_tasks: dict[int, asyncio.Task[None]]
+    ) -> None:
+        permit = await self._permits.acquire(message.request)
+        permit_tasks.pop(message.request_id, None)
+        session.channel.send(GrantPermit(message.request_id, permit))
+
+    def _check_sessions(self, now: float) -> None:
+        """Send heartbeats, and move tasks away from workers that can't save while others can."""
+        failing = [
+            session
+            for session in self._sessions.values()
+            if session.error and now - session.error_time > LEASE_SECONDS
+        ]
+        is_outage = len(failing) == len(self._sessions)
+        heartbeat = LeaderHeartbeat(
+            {name: chain.list_awaited_blocks() for name, chain in self._chains.items()}
+        )
+        for session in self._sessions.values():
+            session.channel.send(heartbeat)
+        if not is_outage:
+            for task_id in [task_id for session in failing for task_id in session.task_chains]:
+                self._cancel_task(task_id)
+        for chain in self._chains.values():
+            is_blocked = is_outage and failing and chain.scheduler.leases
+            chain.worker_error = f"no worker can save segments: {failing[0].error}" if is_blocked else None
+
+    def _update_workers(self, chain: ChainLeader, is_heartbeat_due: bool) -> None:
+        """Cancel obsolete tasks, and send new children to the tasks that wait for them."""
+        if chain.cancels_tasks:
+            chain.cancels_tasks = False
+            for task_id in chain.scheduler.find_obsolete_tasks():
+                self._cancel_task(task_id)
+        if is_heartbeat_due or self._sent_update_counts.get(chain.key) != chain.update_count:
+            self._sent_update_counts[chain.key] = chain.update_count
+            last_blocks: dict[WorkerSession, int] = {}
+            for task_id, lease in chain.scheduler.leases.items():
+                if lease.task.ungated_mask or is_heartbeat_due:
+                    session = self._owners[task_id]
+                    last_blocks[session] = max(lease.task.last_block, last_blocks.get(session, 0))
+            for session, last_block in last_blocks.items():
+                session.send_update(chain.key, chain.state, last_block)
+
+    def _assign_tasks(self, chain: ChainLeader, now: float, considers_merges: bool) -> bool:
+        """Return whether only the pace of assignments held a task back."""
+        if not chain.state.definitions or not (
+            considers_merges
+            or chain.scheduler.leases
+            or chain.scheduler.repair_ids
+            or any(map(chain.scheduler.has_unleased_blocks, chain.state.definitions))
+        ):
+            return False
+        # Least loaded first.
+        idle = [
+            (len(session.task_chains), name)
+            for name, session in self._sessions.items()
+            if session.count_idle_slots(chain.key) > 0
+        ]
+        heapq.heapify(idle)
+        if idle and considers_merges and (task := chain.lease_merge()) is not None:
+            self._assign_task(self._sessions[heapq.heappop(idle)[1]], chain, task)
+        waiting_count = self._permits.get_waiting_count(chain.name)
+        # Growth by a quarter per tick finds the concurrency that fills the rate without far exceeding it.
+        budget = max(2, len(chain.scheduler.leases) // 4) if waiting_count == 0 else 1
+        if waiting_count >= MAX_WAITING_PERMITS and chain.scheduler.leases:
+            return True
+        while idle and budget:
+            task = chain.lease_task(WAITING_BYTES_PER_WORKER * len(self._sessions))
+            if task is None:
+                if waiting_count == 0 and now - self._split_times[chain.key] >= SPLIT_INTERVAL_SECONDS:
+                    self._split_times[chain.key] = now
+                    for task_id in chain.scheduler.choose_splits(len(idle)):
+                        self._owners[task_id].channel.send(SplitTask(task_id))
+                return False
+            budget -= 1
+            session = self._sessions[heapq.heappop(idle)[1]]
+            self._assign_task(session, chain, task)
+            if session.count_idle_slots(chain.key) > 0:
+                heapq.heappush(idle, (len(session.task_chains), session.name))
+        return bool(idle)
+
+    def _assign_task(self, session: WorkerSession, chain: ChainLeader, task: Task) -> None:
+        self._bind_task(session, chain, task)
+        session.channel.send(AssignTask(task))
+
+    def _bind_task(self, session: WorkerSession, chain: ChainLeader, task: Task) -> None:
+        self._owners[task.id] = session
+        session.task_chains[task.id] = chain.key
+        session.fetching_tasks[chain.key].add(task.id)
+        session.send_update(chain.key, chain.state, task.last_block)
+
+    def _cancel_task(self, task_id: str) -> None:
+        self._owners[task_id].channel.send(CancelTask(task_id))
+        self._release_task(task_id)
+
+    def _release_task(self, task_id: str, is_finished: bool = False) -> None:
+        session = self._owners.pop(task_id)
+        chain = self._chains[session.task_chains.pop(task_id)]
+        session.fetching_tasks[chain.key].discard(task_id)
+        chain.scheduler.release_task(task_id, is_finished)
+        self._has_changes.set()
+
+
+def _send_offer_result(session: WorkerSession, record_id: str, refusal: str | None) -> None:
+    session.channel.send(OfferResult(record_id, refusal))

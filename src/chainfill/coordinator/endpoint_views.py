@@ -1,0 +1,45 @@
+"""Decides which endpoint to believe when their heads differ. No I/O and no clock.
+
+An endpoint that has stopped advancing can neither confirm a branch nor force a rollback against one
+that advances. Among those that advance, the higher head wins.
+"""
+
+from collections import deque
+from dataclasses import dataclass, field
+
+from chainfill.rpc.client import BlockHeader
+
+ADVANCE_TOLERANCE_SECONDS = 2.0
+"""Healthy endpoints show a block at slightly different times."""
+
+
+@dataclass
+class EndpointView:
+    head: BlockHeader | None = None
+    has_been_polled: bool = False
+    advance_time: float = float("-inf")
+    conflict_time: float | None = None
+    """Since when the endpoint has shown another hash at a stored height in every poll."""
+    seen_hashes: deque[bytes] = field(default_factory=lambda: deque(maxlen=64))
+
+    def observe(self, head: BlockHeader | None, now: float) -> None:
+        self.has_been_polled = True
+        if head is None:
+            return
+        # A load balancer that alternates between two stuck backends does not advance.
+        if head.hash not in self.seen_hashes:
+            self.seen_hashes.append(head.hash)
+            if self.head is not None:
+                self.advance_time = now
+        self.head = head
+
+    def is_outranked_by(self, other: "EndpointView") -> bool:
+        if self.head is None or other.head is None or other.head.hash == self.head.hash:
+            return False
+        if other.head.number < self.head.number and other.conflict_time is None:
+            return False  # It lags or syncs, however fast it advances.
+        if other.advance_time > self.advance_time + ADVANCE_TOLERANCE_SECONDS:
+            return True
+        if self.advance_time > other.advance_time + ADVANCE_TOLERANCE_SECONDS:
+            return False
+        return (other.head.number, other.advance_time) > (self.head.number, self.advance_time)

@@ -1,0 +1,394 @@
+"""The head follower. It turns polls of `latest` into commits, with no I/O and no clock.
+
+`handle_observation` is a generator: it yields commands and is sent their results.
+
+Rules:
+
+- Only a different hash at a known height proves a reorg. A lower head proves and confirms nothing.
+- A rollback is committed as soon as the ancestor is known, before any log of the new branch is fetched.
+- A block is appended only if its parent hash is the tip's hash, and its logs are requested by hash.
+- Finalized blocks that the follower has not reached go to the workers: it raises the base above them.
+- While the workers have a backlog nobody can read the head, so the follower only tracks finality.
+"""
+
+from collections import deque
+from collections.abc import Generator, Sequence
+from dataclasses import dataclass
+from typing import Any, Literal, TypeVar
+
+from chainfill.config.model import ChainDefinition
+from chainfill.coordinator.endpoint_views import EndpointView
+from chainfill.coordinator.gaps import Gap, find_gap, list_timelines
+from chainfill.metadata.chain_state import ChainState
+from chainfill.metadata.coverage import MAX_BLOCK
+from chainfill.metadata.records import (
+    AddRecord,
+    AppendBlocks,
+    BlockId,
+    Mutation,
+    Record,
+    RecordKind,
+    ReportHead,
+    Rollback,
+    SetBase,
+    SetFinalized,
+)
+from chainfill.rpc.client import BlockHeader
+from chainfill.rpc.errors import RpcError
+
+DEFAULT_FINALITY_DEPTH = 256
+FINALITY_INTERVAL_SECONDS = 2.0
+BACKFILL_FINALITY_INTERVAL_SECONDS = 30.0
+FINALITY_TAG_GRACE_SECONDS = 600.0
+"""A tag that has worked may fail for this long before the depth, which may be too shallow, replaces it."""
+MAX_BLOCKS_PER_STEP = 256
+PENDING_BLOCKS_PER_STEP = 16
+"""Keeps the active definition's confirmations fresh while a pending one catches up."""
+HANDBACK_BLOCKS = 32
+PENDING_HANDBACK_BLOCKS = 512
+"""The base rises in such steps under a pending definition, so that its discovery can reach it."""
+CONFLICT_SECONDS = 1.5
+"""How long an endpoint must insist on a branch that was abandoned, or on a change below finality."""
+SEARCH_FANOUT = 8
+REORG_REASON = "reorg"
+
+Result = TypeVar("Result")
+
+
+@dataclass(frozen=True)
+class Observation:
+    endpoint_index: int
+    head: BlockHeader | None
+    """None when the poll failed."""
+    after_sequence: int
+    branch_epoch: int
+    """Both as committed when the poll started."""
+    monotonic_time: float
+    unix_time: float
+
+
+@dataclass(frozen=True)
+class FetchHeaders:
+    """Result: a header or None for each block."""
+
+    blocks: Sequence[int] | Literal["finalized"]
+
+
+@dataclass(frozen=True)
+class IndexBlocks:
+    """Result: the records of the gap."""
+
+    definition: ChainDefinition
+    gap: Gap
+    headers: list[BlockHeader]
+
+
+@dataclass(frozen=True)
+class Commit:
+    """Refused if the branch epoch has changed since the observation."""
+
+    mutations: list[Mutation]
+
+
+Command = FetchHeaders | IndexBlocks | Commit
+Steps = Generator[Command, Any, Result]
+
+
+class InconsistentEndpointError(RpcError):
+    """The answers of one poll come from different branches or backends. The next poll starts over."""
+
+
+class HeadFollower:
+    def __init__(self, state: ChainState, endpoint_count: int) -> None:
+        self.views = [EndpointView() for _ in range(endpoint_count)]
+        self.is_behind = False
+        """More blocks can be fetched at once, with no wait for the next poll."""
+        self._state = state
+        self._step_size = MAX_BLOCKS_PER_STEP
+        self._finality_time = float("-inf")
+        self._finality_tag_time = float("-inf")
+        self._finality_error_count = 0
+        self._abandoned_hashes: deque[bytes] = deque(maxlen=2048)
+
+    def can_index(self, definition: ChainDefinition) -> bool:
+        """Blocks above the base can be filtered only when all children through the base are known."""
+        base_block = self._state.base_block
+        if base_block is None or (definition.end_block is not None and definition.end_block <= base_block):
+            return False
+        return self._state.coverage.get_frontier(definition, -1) >= base_block
+
+    def handle_observation(self, observation: Observation, is_following: bool) -> Steps[None]:
+        state, head = self._state, observation.head
+        view = self.views[observation.endpoint_index]
+        view.observe(head, observation.monotonic_time)
+        self.is_behind = False
+        if head is None or observation.branch_epoch != state.branch_epoch:
+            return
+        if not all(other.has_been_polled for other in self.views):
+            self.is_behind = state.tip is None
+            return
+        is_outranked = any(view.is_outranked_by(other) for other in self.views)
+        finalized = None if is_outranked else (yield from self._fetch_finalized(observation, is_following))
+        report = ReportHead(head.number, None, observation.after_sequence)
+        tip = state.tip
+        if tip is None:
+            if finalized is not None:
+                yield Commit([*(yield from self._jump_to_finalized(finalized)), report])
+            return
+
+        height = min(head.number, tip.number)
+        stored_hash = state.get_block_hash(height)
+        if stored_hash is None:
+            return
+        is_far_behind = (
+            finalized is not None and min(finalized[0], self._get_end_block()) > tip.number + HANDBACK_BLOCKS
+        )
+        headers: list[BlockHeader] = []
+        if is_following and not is_far_behind and not is_outranked:
+            headers = yield from self._fetch_new_headers(head)
+        current_hash = headers[0].parent_hash if headers else (yield from _fetch_hash(head, height))
+        if current_hash != stored_hash:
+            if view.conflict_time is None:
+                view.conflict_time = observation.monotonic_time
+            if not is_outranked:
+                yield from self._handle_conflict(observation, BlockId(height, current_hash))
+            return
+        view.conflict_time = None
+        if is_outranked or head.number < tip.number:
+            return
+
+        if is_far_behind:
+            assert finalized is not None
+            jump = yield from self._jump_to_finalized(finalized)
+            yield Commit([*jump, report])
+        elif is_following:
+            yield from self._extend(observation, headers, finalized)
+        else:
+            yield Commit([*self._advance_finality(finalized, []), report])
+
+    def _fetch_finalized(
+        self, observation: Observation, is_following: bool
+    ) -> Steps[tuple[int, bytes | None] | None]:
+        """Return the finalized block and, if it comes from the tag, its hash. None when it is not due."""
+        assert observation.head is not None
+        now = observation.monotonic_time
+        depth = self._state.definitions[-1].finality_depth
+        interval = FINALITY_INTERVAL_SECONDS if is_following else BACKFILL_FINALITY_INTERVAL_SECONDS
+        if self._state.tip is not None and now - self._finality_time < interval:
+            return None
+        self._finality_time = now
+        if depth is None:
+            try:
+                (header,) = yield FetchHeaders("finalized")
+                self._finality_error_count = 0
+            except RpcError:
+                header = None
+                self._finality_error_count += 1
+            if header is not None:
+                self._finality_tag_time = now
+                return header.number, header.hash
+            if (
+                0 < self._finality_error_count < 3
+                or now - self._finality_tag_time < FINALITY_TAG_GRACE_SECONDS
+            ):
+                return None
+            depth = DEFAULT_FINALITY_DEPTH
+        return max(0, observation.head.number - depth), None
+
+    def _jump_to_finalized(self, finalized: tuple[int, bytes | None]) -> Steps[list[Mutation]]:
+        number, block_hash = finalized
+        if block_hash is None or number > self._get_end_block():
+            number = min(number, self._get_end_block())
+            block_hash = (yield from _fetch_headers([number]))[0].hash
+        return [SetBase(BlockId(number, block_hash)), SetFinalized(number)]
+
+    def _fetch_new_headers(self, head: BlockHeader) -> Steps[list[BlockHeader]]:
+        first_block = self._state.blocks[-1].number + 1
+        last_block = min(head.number, self._get_end_block(), first_block + self._step_size - 1)
+        if last_block < first_block:
+            return []
+        try:
+            headers = yield from _fetch_headers(range(first_block, min(last_block + 1, head.number)))
+        except RpcError:
+            self._step_size = max(1, self._step_size // 2)
+            raise
+        if last_block == head.number:
+            headers.append(head)
+        for index in range(1, len(headers)):
+            if headers[index].parent_hash != headers[index - 1].hash:
+                raise InconsistentEndpointError(f"block {headers[index].number} does not follow its parent")
+        return headers
+
+    def _extend(
+        self, observation: Observation, headers: list[BlockHeader], finalized: tuple[int, bytes | None] | None
+    ) -> Steps[None]:
+        assert observation.head is not None
+        state = self._state
+        tip_number = state.blocks[-1].number + len(headers)
+        mutations: list[Mutation] = (
+            [AppendBlocks(tuple(header.hash for header in headers))] if headers else []
+        )
+        mutations.append(ReportHead(observation.head.number, tip_number, observation.after_sequence))
+        failure = None
+        work = self._find_gap(tip_number)
+        if work is not None:
+            try:
+                records = yield from self._index_gap(*work, headers)
+                mutations += [AddRecord(record) for record in records]
+                self._step_size = min(MAX_BLOCKS_PER_STEP, 2 * self._step_size)
+            except RpcError as error:
+                failure = error
+                self._step_size = max(1, self._step_size // 2)
+        yield Commit(mutations + self._advance_finality(finalized, headers))
+        if failure is not None:
+            raise failure
+        has_more_headers = tip_number < min(observation.head.number, self._get_end_block())
+        self.is_behind = has_more_headers or self._find_gap(tip_number) is not None
+
+    def _find_gap(self, tip_number: int) -> tuple[ChainDefinition, Gap] | None:
+        state = self._state
+        assert state.base_block is not None
+        for definition in filter(self.can_index, state.definitions):
+            timelines = list_timelines(definition, RecordKind, [state.coverage])
+            first_block = self._find_first_missing(definition)
+            step_size = self._step_size
+            if definition is state.pending_definition:
+                step_size = min(step_size, PENDING_BLOCKS_PER_STEP)
+            last_block = min(tip_number, first_block + step_size - 1, _get_end_block(definition))
+            if first_block <= last_block:
+                timelines = [timeline._replace(start_block=0) for timeline in timelines]
+                return definition, find_gap(timelines, first_block, last_block)
+        return None
+
+    def _find_first_missing(self, definition: ChainDefinition) -> int:
+        state = self._state
+        assert state.base_block is not None
+        timelines = list_timelines(definition, RecordKind, [state.coverage])
+        return min(timeline.find_unclaimed(state.base_block + 1) for timeline in timelines)
+
+    def _index_gap(
+        self, definition: ChainDefinition, gap: Gap, new_headers: list[BlockHeader]
+    ) -> Steps[list[Record]]:
+        state = self._state
+        stored = yield from _fetch_headers(
+            range(gap.first_block, min(gap.last_block, state.blocks[-1].number) + 1)
+        )
+        if any(header.hash != state.get_block_hash(header.number) for header in stored):
+            raise InconsistentEndpointError(f"blocks from {gap.first_block} changed during the poll")
+        headers = stored + [
+            header for header in new_headers if gap.first_block <= header.number <= gap.last_block
+        ]
+        records: list[Record] = yield IndexBlocks(definition, gap, headers)
+        return records
+
+    def _advance_finality(
+        self, finalized: tuple[int, bytes | None] | None, new_headers: list[BlockHeader]
+    ) -> list[Mutation]:
+        state = self._state
+        assert state.base_block is not None and state.finalized_block is not None
+        new_hashes = {header.number: header.hash for header in new_headers}
+
+        def get_hash(number: int) -> bytes | None:
+            return new_hashes.get(number) or state.get_block_hash(number)
+
+        mutations: list[Mutation] = []
+        finalized_block = state.finalized_block
+        if finalized is not None:
+            number, block_hash = finalized
+            if block_hash is None or get_hash(number) in (None, block_hash):
+                finalized_block = max(
+                    finalized_block, min(number, state.blocks[-1].number + len(new_headers))
+                )
+            if finalized_block > state.finalized_block:
+                mutations.append(SetFinalized(finalized_block))
+        covered = min(self._find_first_missing(definition) for definition in state.definitions) - 1
+        lag_limit = PENDING_HANDBACK_BLOCKS if state.pending_definition else HANDBACK_BLOCKS
+        if finalized_block - covered > lag_limit:
+            covered = finalized_block
+        base_block = min(finalized_block, covered)
+        base_hash = get_hash(base_block)
+        if base_block > state.base_block and base_hash is not None:
+            mutations.append(SetBase(BlockId(base_block, base_hash)))
+        return mutations
+
+    def _handle_conflict(self, observation: Observation, conflict: BlockId) -> Steps[None]:
+        assert observation.head is not None
+        state = self._state
+        assert state.finalized_block is not None
+        conflict_time = self.views[observation.endpoint_index].conflict_time
+        assert conflict_time is not None
+        is_persistent = observation.monotonic_time - conflict_time >= CONFLICT_SECONDS
+        tip_number = state.blocks[-1].number
+        # A lagging backend still shows the abandoned branch for a while, at a lower height.
+        if (
+            conflict.hash in self._abandoned_hashes
+            and observation.head.number < tip_number
+            and not is_persistent
+        ):
+            return
+        ancestor = yield from self._find_ancestor(observation.head, conflict.number)
+        reason = REORG_REASON
+        if ancestor.number < state.finalized_block:
+            if not is_persistent:
+                return
+            reason = f"a reorg replaced finalized blocks {ancestor.number + 1} to {state.finalized_block}"
+        self._abandoned_hashes.extend(block.hash for block in state.blocks if block.number > ancestor.number)
+        yield Commit([Rollback(ancestor.number, ancestor.hash, reason, observation.unix_time)])
+        for view in self.views:
+            view.conflict_time = None
+        self.is_behind = True
+
+    def _find_ancestor(self, head: BlockHeader, conflict_block: int) -> Steps[BlockId]:
+        state = self._state
+        if head.number == conflict_block and state.get_block_hash(head.number - 1) == head.parent_hash:
+            return BlockId(head.number - 1, head.parent_hash)
+        ancestor = yield from _search_ancestor(
+            [block for block in state.blocks if block.number < conflict_block]
+        )
+        if ancestor is None:
+            limit = min(conflict_block, state.blocks[0].number)
+            hashes = {
+                record.last_block: record.last_block_hash
+                for record in state.records.values()
+                if record.last_block < limit and record.id not in state.unverified_records
+            }
+            ancestor = yield from _search_ancestor([BlockId(*entry) for entry in sorted(hashes.items())])
+        return ancestor or BlockId(0, (yield from _fetch_headers([0]))[0].hash)
+
+    def _get_end_block(self) -> int:
+        return max(map(_get_end_block, self._state.definitions))
+
+
+def _get_end_block(definition: ChainDefinition) -> int:
+    return MAX_BLOCK if definition.end_block is None else definition.end_block
+
+
+def _fetch_headers(numbers: Sequence[int]) -> Steps[list[BlockHeader]]:
+    headers: list[BlockHeader | None] = (yield FetchHeaders(numbers)) if numbers else []
+    if None in headers:
+        raise InconsistentEndpointError(f"block {numbers[headers.index(None)]} is not available")
+    return [header for header in headers if header is not None]
+
+
+def _fetch_hash(head: BlockHeader, number: int) -> Steps[bytes]:
+    if number == head.number:
+        return head.hash
+    if number == head.number - 1:
+        return head.parent_hash
+    return (yield from _fetch_headers([number]))[0].hash
+
+
+def _search_ancestor(candidates: list[BlockId]) -> Steps[BlockId | None]:
+    """Return the highest of the ascending `candidates` that the endpoint still has by number."""
+    low, high = -1, len(candidates)
+    # Most reorgs are shallow, so the first round probes at doubling depths.
+    probes = sorted({max(0, high - 2**power) for power in range(high.bit_length() + 1)}) if candidates else []
+    while probes:
+        headers = yield from _fetch_headers([candidates[index].number for index in probes])
+        for index, header in zip(probes, headers, strict=True):
+            if header.hash != candidates[index].hash:
+                high = index
+                break
+            low = index
+        probes = list(range(low + 1, high, max(1, (high - low) // SEARCH_FANOUT)))
+    return candidates[low] if low >= 0 else None

@@ -1,0 +1,77 @@
+"""The work that is left: the complement of the records and the leases."""
+
+from collections.abc import Iterable, Sequence
+from typing import NamedTuple
+
+from chainfill.config.model import ChainDefinition
+from chainfill.metadata.coverage import MAX_BLOCK, BlockSet, Coverage
+from chainfill.metadata.records import RecordKind
+
+
+class Timeline(NamedTuple):
+    """The events or the children of one source."""
+
+    kind: RecordKind
+    source_bit: int
+    start_block: int
+    claimed: tuple[BlockSet, ...]
+
+    def find_unclaimed(self, block_number: int) -> int:
+        while True:
+            candidate = block_number
+            for blocks in self.claimed:
+                candidate = blocks.find_first_missing(candidate)
+            if candidate == block_number:
+                return candidate
+            block_number = candidate
+
+    def find_claimed(self, block_number: int) -> int:
+        return min(blocks.find_first_present(block_number) for blocks in self.claimed)
+
+
+class Gap(NamedTuple):
+    first_block: int
+    last_block: int
+    event_mask: int
+    child_mask: int
+
+
+def list_timelines(
+    definition: ChainDefinition, kinds: Iterable[RecordKind], coverages: Sequence[Coverage]
+) -> list[Timeline]:
+    return [
+        Timeline(
+            kind,
+            1 << index,
+            source.start_block,
+            tuple(coverage.get_blocks(kind, source.fingerprint) for coverage in coverages),
+        )
+        for kind in kinds
+        for index, source in enumerate(definition.sources)
+        if kind is RecordKind.EVENTS or source.factories
+    ]
+
+
+def find_lowest_unclaimed(timelines: Iterable[Timeline]) -> int:
+    return min((timeline.find_unclaimed(timeline.start_block) for timeline in timelines), default=MAX_BLOCK)
+
+
+def find_gap(timelines: Sequence[Timeline], first_block: int, last_block: int) -> Gap:
+    """Return the longest range from `first_block` in which the same timelines are unclaimed.
+
+    The range ends where another timeline becomes unclaimed, so that the next one fetches both with one
+    filter. A timeline that starts inside the range is included from the range's first block.
+    """
+    unclaimed = []
+    for timeline in timelines:
+        next_claimed = timeline.find_claimed(first_block)
+        start_block = max(first_block, timeline.start_block)
+        if next_claimed > start_block:
+            unclaimed.append(timeline)
+            last_block = min(last_block, next_claimed - 1)
+        else:
+            last_block = min(last_block, timeline.find_unclaimed(start_block) - 1)
+    masks = dict.fromkeys(RecordKind, 0)
+    for timeline in unclaimed:
+        masks[timeline.kind] |= timeline.source_bit
+    return Gap(first_block, last_block, masks[RecordKind.EVENTS], masks[RecordKind.CHILDREN])

@@ -1,0 +1,47 @@
+"""Turns the logs of unfinalized blocks into records."""
+
+from chainfill.config.model import ChainDefinition
+from chainfill.coordinator.gaps import Gap
+from chainfill.logs import LogBatch
+from chainfill.matching import Children
+from chainfill.metadata.coverage import split_by_depth
+from chainfill.metadata.records import RecordKind
+from chainfill.query.child_index import ChildIndex
+from chainfill.segments.record_builder import RecordBuilder, list_fingerprints
+
+
+def build_head_records(
+    index: ChildIndex,
+    definition: ChainDefinition,
+    gap: Gap,
+    logs: LogBatch,
+    last_block_hash: bytes,
+    max_inline_bytes: int,
+) -> list[RecordBuilder]:
+    """Return finished builders. `index` must hold all children below the gap, and is left without the new."""
+    matcher = index.create_matcher(definition)
+    child_sources = list_fingerprints(definition, gap.child_mask)
+    builders = []
+
+    def add_builder(kind: RecordKind, source_mask: int, rows: LogBatch, children: Children | None) -> None:
+        sources = list_fingerprints(definition, source_mask)
+        builder = RecordBuilder(kind, sources, gap.first_block, max_inline_bytes, has_block_counts=True)
+        builder.append(rows, gap.last_block, last_block_hash, children)
+        builder.finish()
+        builders.append(builder)
+
+    try:
+        if gap.child_mask:
+            # Parents come before their children, so one pass per depth reaches the fixpoint.
+            for depth_mask in split_by_depth(definition, gap.child_mask):
+                index.add_children(child_sources, matcher.find_children(logs, depth_mask)[1], gap.last_block)
+            row_masks, children = matcher.find_children(logs, gap.child_mask)
+            add_builder(RecordKind.CHILDREN, gap.child_mask, logs.select(row_masks), children)
+        if gap.event_mask:
+            add_builder(
+                RecordKind.EVENTS, gap.event_mask, logs.select(matcher.match(logs, gap.event_mask)), None
+            )
+    finally:
+        # The commit may be refused, so the index learns these children from the committed record.
+        index.truncate(gap.first_block - 1)
+    return builders

@@ -1,0 +1,353 @@
+"""Cuts one chain's missing finalized blocks into leased tasks. No I/O and no clock.
+
+Rules:
+
+- Tasks go out lowest block first, sized from the call density measured nearby.
+- Discovery is a pass of its own where that is nearly free. Under a block range cap that would make it
+  cost as much as the data, one task scans for both, and only its commit waits for the frontier.
+- Leases only prevent duplicate work. `commit_rules` keeps the records right without them.
+"""
+
+from bisect import bisect_left, insort
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+from heapq import nlargest
+
+import msgspec
+
+from chainfill.config.model import ChainDefinition
+from chainfill.coordinator.gaps import Gap, Timeline, find_gap, find_lowest_unclaimed, list_timelines
+from chainfill.metadata.chain_state import ChainState
+from chainfill.metadata.coverage import MAX_BLOCK, BlockSet, Coverage, get_gate_mask, select_sources
+from chainfill.metadata.records import Record, RecordKind
+from chainfill.protocol import Task, TaskStatus
+
+TASK_CALLS = 48
+"""A task's last response is partly empty and its last block needs a header: about 4% at this size."""
+TASK_OVERHEAD_RATIO = 16
+SPAN_GROWTH = 8
+"""A task spans at most this many times the longest finished one, since density and caps can surprise."""
+MAX_DISCOVERY_SHARE = 0.08
+"""Discovery is a separate pass where it adds at most this share to the calls."""
+MIN_SPLIT_CALLS = 4
+CALLS_PER_SPLIT = 32
+FREE_SPLIT_COUNT = 8
+"""A split costs two or three calls. Beyond the free ones, each must be earned by `CALLS_PER_SPLIT` calls."""
+UNMEASURED_TASK_LIMIT = 4
+HINT_BUCKET_BITS = 10
+
+
+@dataclass(frozen=True)
+class ProviderLimits:
+    range_cap: int | None = None
+    allows_topic_scans: bool = True
+
+
+@dataclass
+class Lease:
+    task: Task
+    definition: ChainDefinition
+    status: TaskStatus
+    is_splitting: bool = False
+
+    @property
+    def is_fetching(self) -> bool:
+        return self.status.next_block <= self.status.last_block
+
+
+class _Measurements:
+    """What the tasks of one kind have reported."""
+
+    def __init__(self) -> None:
+        self.longest_span = 0
+        self.finished_count = 0
+        self._buckets: list[int] = []
+        self._statuses: dict[int, TaskStatus] = {}
+
+    def add(self, status: TaskStatus) -> None:
+        bucket = status.next_block >> HINT_BUCKET_BITS
+        if bucket not in self._statuses:
+            insort(self._buckets, bucket)
+        self._statuses[bucket] = status
+
+    def find_nearest(self, block_number: int) -> TaskStatus | None:
+        bucket = block_number >> HINT_BUCKET_BITS
+        index = bisect_left(self._buckets, bucket)
+        neighbours = self._buckets[max(0, index - 1) : index + 1]
+        return self._statuses[min(neighbours, key=lambda entry: abs(entry - bucket))] if neighbours else None
+
+
+class Scheduler:
+    def __init__(self, state: ChainState, create_id: Callable[[], str]) -> None:
+        self.leases: dict[str, Lease] = {}
+        self.repair_ids: set[str] = set()
+        """Records to fetch again."""
+        self.suspect_block = -1
+        """Discovery alone once missed a child here, so the block is scanned for both."""
+        self.waiting_bytes = 0
+        self.call_count = 0
+        self._split_count = 0
+        self._state = state
+        self._create_id = create_id
+        self._leased = Coverage()
+        self._replaced_ids: set[str] = set()
+        self._discovery = _Measurements()
+        self._data = _Measurements()
+
+    def has_unleased_blocks(self, definition: ChainDefinition) -> bool:
+        timelines = self._list_timelines(definition, *RecordKind)
+        return find_lowest_unclaimed(timelines) <= self._get_last_block(definition)
+
+    def is_busy(self, record: Record) -> bool:
+        return record.id in self._replaced_ids or record.id in self.repair_ids
+
+    def lease_task(self, limits: ProviderLimits, max_waiting_bytes: int) -> Task | None:
+        """Lease the most urgent range that can be fetched now."""
+        definitions = self._state.definitions
+        # An active definition that has never been live is not worth finishing beside its successor.
+        for definition in definitions if self._state.confirmation else definitions[-1:]:
+            gap = self._choose_gap(definition, limits, max_waiting_bytes)
+            if gap is not None:
+                return self._lease(definition, gap)
+        return self._lease_repair()
+
+    def lease_merge(self, records: list[Record]) -> Task:
+        gap = Gap(records[0].first_block, records[-1].last_block, 0, 0)
+        return self._lease(self._state.definitions[-1], gap, tuple(records))
+
+    def adopt_task(self, task: Task) -> bool:
+        """Lease a task that a worker kept running while it had no leader, if nobody else has it."""
+        state = self._state
+        definition = next(
+            (entry for entry in state.definitions if entry.version == task.definition_version), None
+        )
+        if (
+            definition is None
+            or task.id in self.leases
+            or state.is_abandoned(task.branch_epoch, task.last_block)
+        ):
+            return False
+        if any(record.id in self._replaced_ids for record in task.replaces):
+            return False
+        if any(
+            blocks.overlaps(task.first_block, task.last_block) for blocks in self._get_sets(task, definition)
+        ):
+            return False
+        self._add_lease(task, definition)
+        return True
+
+    def update_task(self, status: TaskStatus) -> None:
+        lease = self.leases[status.task_id]
+        if status.last_block < lease.task.last_block:
+            self._split_count += lease.is_splitting
+            for blocks in self._get_sets(lease.task, lease.definition):
+                blocks.remove(status.last_block + 1, lease.task.last_block)
+            lease.task = msgspec.structs.replace(lease.task, last_block=status.last_block)
+        self.waiting_bytes += status.waiting_bytes - lease.status.waiting_bytes
+        # A refused split is not requested again until the task has moved.
+        lease.is_splitting &= (status.next_block, status.last_block) == (
+            lease.status.next_block,
+            lease.status.last_block,
+        )
+        lease.status = status
+        if status.hint is not None:
+            self._get_measurements(lease.task.event_mask).add(status)
+
+    def release_task(self, task_id: str, is_finished: bool = False) -> None:
+        lease = self.leases.pop(task_id)
+        task = lease.task
+        self.waiting_bytes -= lease.status.waiting_bytes
+        self._replaced_ids.difference_update(record.id for record in task.replaces)
+        for blocks in self._get_sets(task, lease.definition):
+            blocks.remove(task.first_block, task.last_block)
+        if is_finished and not task.replaces:
+            measurements = self._get_measurements(task.event_mask)
+            measurements.longest_span = max(measurements.longest_span, task.last_block - task.first_block + 1)
+            measurements.finished_count += 1
+
+    def find_obsolete_tasks(self) -> list[str]:
+        """Return the tasks that a rollback or a config change has made useless."""
+        versions = {definition.version for definition in self._state.definitions}
+        return [
+            task.id
+            for task in (lease.task for lease in self.leases.values())
+            if task.definition_version not in versions
+            or self._state.is_abandoned(task.branch_epoch, task.last_block)
+        ]
+
+    def choose_splits(self, idle_slot_count: int) -> list[str]:
+        """Return the longest tasks, whose upper halves idle workers should take."""
+        candidates = [
+            lease
+            for lease in self.leases.values()
+            if not lease.is_splitting
+            and not lease.task.replaces
+            and lease.status.remaining_calls >= MIN_SPLIT_CALLS
+        ]
+        call_count = self.call_count + sum(lease.status.remaining_calls for lease in self.leases.values())
+        allowance = FREE_SPLIT_COUNT + int(call_count / CALLS_PER_SPLIT) - self._split_count
+        chosen = nlargest(
+            min(idle_slot_count, allowance), candidates, key=lambda lease: lease.status.remaining_calls
+        )
+        for lease in chosen:
+            lease.is_splitting = True
+        return [lease.task.id for lease in chosen]
+
+    def _choose_gap(
+        self, definition: ChainDefinition, limits: ProviderLimits, max_waiting_bytes: int
+    ) -> Gap | None:
+        last_block = self._get_last_block(definition)
+        data = self._find_data_gap(definition, last_block)
+        timelines = self._list_timelines(definition, RecordKind.CHILDREN)
+        if not limits.allows_topic_scans:
+            # Without topic scans a nested factory can only be asked for by address, so its level waits.
+            timelines = [timeline for timeline in timelines if self._is_gate_open(definition, timeline)]
+        first_block = find_lowest_unclaimed(timelines)
+        if first_block > last_block:
+            return data
+        if limits.allows_topic_scans and self._should_combine(first_block, limits.range_cap):
+            if (
+                data is not None
+                or not self._can_start(self._data)
+                or self._is_window_full(first_block, max_waiting_bytes)
+            ):
+                return data
+            timelines = self._list_timelines(definition, *RecordKind)
+            return find_gap(timelines, first_block, self._choose_end(self._data, definition, first_block))
+        if (data is not None and limits.range_cap is not None) or not self._can_start(self._discovery):
+            return data
+        end = self._choose_end(self._discovery, definition, first_block)
+        if first_block < self.suspect_block:
+            end = min(end, self.suspect_block - 1)
+        return find_gap(timelines, first_block, end)
+
+    def _find_data_gap(self, definition: ChainDefinition, last_block: int) -> Gap | None:
+        timelines = self._list_timelines(definition, RecordKind.EVENTS)
+        first_block = find_lowest_unclaimed(timelines)
+        if first_block > last_block or not self._can_start(self._data):
+            return None
+        gap = find_gap(timelines, first_block, self._choose_end(self._data, definition, first_block))
+        frontier = self._state.coverage.get_frontier(definition, gap.event_mask)
+        return gap._replace(last_block=min(gap.last_block, frontier)) if frontier >= first_block else None
+
+    def _get_gate_frontier(self, definition: ChainDefinition, kind: RecordKind, source_mask: int) -> int:
+        return self._state.coverage.get_frontier(definition, get_gate_mask(definition, kind, source_mask))
+
+    def _is_gate_open(self, definition: ChainDefinition, timeline: Timeline) -> bool:
+        frontier = self._get_gate_frontier(definition, RecordKind.CHILDREN, timeline.source_bit)
+        return frontier >= self._get_last_block(definition)
+
+    def _should_combine(self, first_block: int, range_cap: int | None) -> bool:
+        if first_block == self.suspect_block:
+            return True
+        if range_cap is None:
+            return False
+        nearest = self._data.find_nearest(first_block)
+        return nearest is None or 1 / range_cap > MAX_DISCOVERY_SHARE * nearest.calls_per_block
+
+    def _is_window_full(self, first_block: int, max_waiting_bytes: int) -> bool:
+        """The lowest range is always allowed, since it is the one that the others wait for."""
+        if self.waiting_bytes < max_waiting_bytes:
+            return False
+        return any(
+            lease.task.ungated_mask and lease.task.first_block < first_block for lease in self.leases.values()
+        )
+
+    def _can_start(self, measurements: _Measurements) -> bool:
+        """Hold back until the first answers show the density and the caps."""
+        if measurements is self._data:
+            if measurements.find_nearest(0) is not None:
+                return True
+            return sum(1 for lease in self.leases.values() if lease.task.event_mask) < UNMEASURED_TASK_LIMIT
+        if measurements.finished_count >= 8:
+            return True
+        running_count = sum(
+            1 for lease in self.leases.values() if lease.task.child_mask and not lease.task.event_mask
+        )
+        return running_count < 1 << measurements.finished_count
+
+    def _choose_end(self, measurements: _Measurements, definition: ChainDefinition, first_block: int) -> int:
+        span = max(definition.chunk_size, SPAN_GROWTH * measurements.longest_span)
+        nearest = measurements.find_nearest(first_block)
+        if nearest is not None and nearest.calls_per_block > 0:
+            span = min(span, max(1, int(_get_task_calls(nearest) / nearest.calls_per_block)))
+        last_block = self._get_last_block(definition)
+        # A short remainder would cost a task of its own.
+        return last_block if last_block - first_block < span * 1.25 else first_block + span - 1
+
+    def _lease_repair(self) -> Task | None:
+        self.repair_ids.intersection_update(self._state.records)
+        for record_id in self.repair_ids - self._replaced_ids:
+            record = self._state.records[record_id]
+            definition, mask = max(
+                (
+                    (definition, _get_record_mask(definition, record))
+                    for definition in self._state.definitions
+                ),
+                key=lambda entry: entry[1].bit_count(),
+            )
+            if not mask:
+                self.repair_ids.remove(record_id)  # No query reads it.
+            elif self._get_gate_frontier(definition, record.kind, mask) >= record.last_block:
+                masks = (mask, 0) if record.kind is RecordKind.EVENTS else (0, mask)
+                return self._lease(definition, Gap(record.first_block, record.last_block, *masks), (record,))
+        return None
+
+    def _lease(self, definition: ChainDefinition, gap: Gap, replaces: tuple[Record, ...] = ()) -> Task:
+        state = self._state
+        gate_mask = get_gate_mask(definition, RecordKind.EVENTS, gap.event_mask)
+        gate_mask |= get_gate_mask(definition, RecordKind.CHILDREN, gap.child_mask)
+        bits = (1 << index for index in range(len(definition.sources)) if gate_mask >> index & 1)
+        nearest = self._get_measurements(gap.event_mask).find_nearest(gap.first_block)
+        task = Task(
+            id=self._create_id(),
+            chain=definition.key,
+            definition_version=definition.version,
+            branch_epoch=state.branch_epoch,
+            first_block=gap.first_block,
+            last_block=gap.last_block,
+            event_mask=gap.event_mask,
+            child_mask=gap.child_mask,
+            ungated_mask=sum(
+                bit for bit in bits if state.coverage.get_frontier(definition, bit) < gap.last_block
+            ),
+            head_block=state.head_report.head_block if state.head_report else gap.last_block,
+            max_calls=2.5 * _get_task_calls(nearest),
+            hint=nearest.hint if nearest else None,
+            replaces=replaces,
+            keeps_block_counts=gap.last_block > (state.finalized_block or 0),
+        )
+        self._add_lease(task, definition)
+        return task
+
+    def _add_lease(self, task: Task, definition: ChainDefinition) -> None:
+        self.leases[task.id] = Lease(task, definition, TaskStatus(task.id, task.first_block, task.last_block))
+        self._replaced_ids.update(record.id for record in task.replaces)
+        for blocks in self._get_sets(task, definition):
+            blocks.add(task.first_block, task.last_block)
+
+    def _get_sets(self, task: Task, definition: ChainDefinition) -> Iterator[BlockSet]:
+        if not task.replaces:
+            for kind, mask in (RecordKind.EVENTS, task.event_mask), (RecordKind.CHILDREN, task.child_mask):
+                for source in select_sources(definition, mask):
+                    yield self._leased.get_blocks(kind, source.fingerprint)
+
+    def _list_timelines(self, definition: ChainDefinition, *kinds: RecordKind) -> list[Timeline]:
+        return list_timelines(definition, kinds, (self._state.coverage, self._leased))
+
+    def _get_measurements(self, event_mask: int) -> _Measurements:
+        return self._data if event_mask else self._discovery
+
+    def _get_last_block(self, definition: ChainDefinition) -> int:
+        base_block = -1 if self._state.base_block is None else self._state.base_block
+        return min(base_block, MAX_BLOCK if definition.end_block is None else definition.end_block)
+
+
+def _get_task_calls(nearest: TaskStatus | None) -> float:
+    return max(TASK_CALLS, TASK_OVERHEAD_RATIO * nearest.calls_per_task if nearest else 0)
+
+
+def _get_record_mask(definition: ChainDefinition, record: Record) -> int:
+    return sum(
+        1 << index for index, source in enumerate(definition.sources) if source.fingerprint in record.sources
+    )

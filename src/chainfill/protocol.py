@@ -1,0 +1,215 @@
+"""The messages between workers and the leader, and the WebSocket channel that carries them.
+
+`chain` is a `ChainDefinition.key`, except in permits and call reports, which use the name.
+"""
+
+import asyncio
+from typing import Generic, TypeVar
+
+import aiohttp
+import msgspec
+from aiohttp import web
+from msgspec import Struct
+
+from chainfill.config.model import ChainDefinition
+from chainfill.metadata.records import Record, RecordKind
+from chainfill.rpc.permits import CallReport, Permit, PermitRequest
+
+WORKER_PATH = "/v1/worker"
+HEARTBEAT_INTERVAL_SECONDS = 0.5
+MAX_MESSAGE_BYTES = 256 << 20
+
+
+class Task(Struct, frozen=True):
+    """A lease on a range of finalized blocks. Bit i of each mask is source i of the definition."""
+
+    id: str
+    chain: str
+    definition_version: str
+    branch_epoch: int
+    first_block: int
+    last_block: int
+    event_mask: int = 0
+    """Sources whose events the task saves."""
+    child_mask: int = 0
+    """Sources whose children the task discovers."""
+    ungated_mask: int = 0
+    """Sources whose children are not known yet: their logs wait for the frontier after the fetch."""
+    head_block: int = 0
+    max_calls: float = 0.0
+    """The worker gives back what exceeds this estimate."""
+    hint: bytes | None = None
+    replaces: tuple[Record, ...] = ()
+    """The task yields one record in place of these: it fetches one again, or merges several."""
+    keeps_block_counts: bool = False
+    """The merged record has unfinalized blocks, so a rollback must be able to clip it."""
+
+
+class TaskStatus(Struct, frozen=True, tag=0):
+    task_id: str
+    next_block: int
+    last_block: int
+    """Falls when the task is split."""
+    remaining_calls: float = 0.0
+    waiting_bytes: int = 0
+    """Fetched logs that wait for a frontier."""
+    calls_per_block: float = 0.0
+    calls_per_task: float = 1.0
+    hint: bytes | None = None
+
+
+class LoadedChildren(Struct, frozen=True):
+    branch_epoch: int
+    frontiers: dict[str, int]
+    """By source fingerprint."""
+
+
+class Hello(Struct, frozen=True, tag=1):
+    name: str
+    node: str
+    tasks: list[Task]
+    """Still running under an earlier connection or leader."""
+    loaded_children: dict[str, LoadedChildren]
+
+
+class Heartbeat(Struct, frozen=True, tag=2):
+    capacity: int
+    """How many tasks the worker can fetch at once."""
+    error: str | None
+    """Why the worker can't save segments."""
+
+
+class Offer(Struct, frozen=True, tag=3):
+    """A record whose objects are durable, with the evidence that the leader checks."""
+
+    chain: str
+    definition_version: str
+    branch_epoch: int
+    frontier: int
+    """The child sets that filtered the rows were complete through this block."""
+    record: Record
+    replaces: tuple[str, ...] = ()
+
+
+class TaskFinished(Struct, frozen=True, tag=4):
+    task_id: str
+    error: str | None = None
+
+
+class LateChild(Struct, frozen=True, tag=5):
+    """A data fetch saw a creation event that discovery had missed."""
+
+    chain: str
+    branch_epoch: int
+    block_number: int
+    address: bytes
+
+
+class AcquirePermit(Struct, frozen=True, tag=6):
+    request_id: int
+    request: PermitRequest
+
+
+class CancelPermit(Struct, frozen=True, tag=7):
+    request_id: int
+
+
+class ReportCall(Struct, frozen=True, tag=8):
+    report: CallReport
+
+
+class ChainUpdate(Struct, frozen=True, tag=9):
+    chain: str
+    definitions: list[ChainDefinition]
+    """Only those that this connection has not carried yet."""
+    branch_epoch: int
+    ancestor_block: int | None
+    """The lowest ancestor since the epoch that the worker last knew."""
+    object_generation: int
+    child_records: list[Record]
+
+
+class AssignTask(Struct, frozen=True, tag=10):
+    task: Task
+
+
+class CancelTask(Struct, frozen=True, tag=11):
+    task_id: str
+
+
+class SplitTask(Struct, frozen=True, tag=12):
+    task_id: str
+
+
+class OfferResult(Struct, frozen=True, tag=13):
+    record_id: str
+    refusal: str | None
+
+
+class GrantPermit(Struct, frozen=True, tag=14):
+    request_id: int
+    permit: Permit
+
+
+class LeaderHeartbeat(Struct, frozen=True, tag=15):
+    awaited_blocks: dict[str, list[tuple[RecordKind, int]]]
+    """By chain, the first missing block of each timeline. A record that starts there is saved early."""
+
+
+WorkerMessage = (
+    Hello
+    | Heartbeat
+    | TaskStatus
+    | Offer
+    | TaskFinished
+    | LateChild
+    | AcquirePermit
+    | CancelPermit
+    | ReportCall
+)
+LeaderMessage = (
+    LeaderHeartbeat | ChainUpdate | AssignTask | CancelTask | SplitTask | OfferResult | GrantPermit
+)
+
+WORKER_DECODER = msgspec.msgpack.Decoder(list[WorkerMessage])
+LEADER_DECODER = msgspec.msgpack.Decoder(list[LeaderMessage])
+
+Incoming = TypeVar("Incoming")
+
+
+class Channel(Generic[Incoming]):
+    """Ordered messages over a WebSocket. `send` never blocks, and adjacent messages share a frame."""
+
+    def __init__(
+        self,
+        socket: web.WebSocketResponse | aiohttp.ClientWebSocketResponse,
+        decoder: msgspec.msgpack.Decoder[list[Incoming]],
+    ) -> None:
+        self._socket = socket
+        self._decoder = decoder
+        self._outbox: list[Struct] = []
+        self._has_output = asyncio.Event()
+        self._writer = asyncio.create_task(self._write_messages())
+
+    def send(self, message: Struct) -> None:
+        self._outbox.append(message)
+        self._has_output.set()
+
+    async def receive(self, timeout: float) -> list[Incoming]:
+        """Raise TimeoutError after `timeout` seconds of silence, and ConnectionError at the end."""
+        frame = await self._socket.receive(timeout)
+        if frame.type is not aiohttp.WSMsgType.BINARY:
+            raise ConnectionResetError("the connection was closed")
+        return self._decoder.decode(frame.data)
+
+    def close(self) -> None:
+        self._writer.cancel()
+
+    async def _write_messages(self) -> None:
+        try:
+            while await self._has_output.wait():
+                self._has_output.clear()
+                messages, self._outbox = self._outbox, []
+                await self._socket.send_bytes(msgspec.msgpack.encode(messages))
+        except ConnectionError:
+            pass  # `receive` reports it.

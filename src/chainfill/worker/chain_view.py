@@ -1,0 +1,74 @@
+"""What a worker knows about one chain: definitions, branch epoch and children, as the leader sent them."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+
+import msgspec
+
+from chainfill.config.model import ChainDefinition
+from chainfill.metadata.records import Record, RecordKind
+from chainfill.protocol import ChainUpdate, LoadedChildren
+from chainfill.query.child_index import ChildIndex
+from chainfill.segments import BlobStore, ObjectStoreError
+
+RETRY_SECONDS = 0.5
+
+
+class ChainView:
+    def __init__(self, blobs: BlobStore) -> None:
+        self.definitions: dict[str, ChainDefinition] = {}
+        self.object_generation = 0
+        self.children = ChildIndex(blobs)
+        self._unloaded: list[Record] = []
+        self._has_unloaded = asyncio.Event()
+        self._progress = asyncio.Condition()
+
+    def apply_update(self, update: ChainUpdate) -> None:
+        self.definitions.update((definition.version, definition) for definition in update.definitions)
+        self.object_generation = update.object_generation
+        if (ancestor := update.ancestor_block) is not None:
+            self.children.roll_back(update.branch_epoch, ancestor)
+            self._unloaded = [
+                msgspec.structs.replace(record, last_block=min(record.last_block, ancestor))
+                for record in self._unloaded
+                if record.first_block <= ancestor
+            ]
+        self._unloaded += update.child_records
+        if self._unloaded:
+            self._has_unloaded.set()
+
+    def start_session(self) -> LoadedChildren:
+        """Forget the unloaded records, which the leader sends again or has replaced."""
+        self._unloaded = []
+        frontiers = {
+            source.fingerprint: self.children.coverage.get_prefix_end(RecordKind.CHILDREN, source)
+            for definition in self.definitions.values()
+            for source in definition.sources
+            if source.factories
+        }
+        return LoadedChildren(
+            self.children.branch_epoch, {key: end for key, end in frontiers.items() if end >= 0}
+        )
+
+    def get_frontier(self, definition: ChainDefinition, gate_mask: int) -> int:
+        return self.children.coverage.get_frontier(definition, gate_mask)
+
+    async def wait_for_frontier(self, definition: ChainDefinition, gate_mask: int, block_number: int) -> None:
+        async with self._progress:
+            await self._progress.wait_for(lambda: self.get_frontier(definition, gate_mask) >= block_number)
+
+    async def load_children(self, handle_error: Callable[[ObjectStoreError], Awaitable[None]]) -> None:
+        """Load the records that the leader sends, until cancelled."""
+        while await self._has_unloaded.wait():
+            try:
+                await self.children.load(self._unloaded)
+            except ObjectStoreError as error:
+                await handle_error(error)
+                await asyncio.sleep(RETRY_SECONDS)
+            self._unloaded = [
+                record for record in self._unloaded if not self.children.coverage.contains(record)
+            ]
+            if not self._unloaded:
+                self._has_unloaded.clear()
+            async with self._progress:
+                self._progress.notify_all()

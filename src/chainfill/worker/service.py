@@ -1,0 +1,178 @@
+"""The worker process: takes leased tasks from the leader and runs several at once."""
+
+import asyncio
+import contextlib
+import time
+from functools import partial
+
+from chainfill.config.model import Config
+from chainfill.errors import ChainfillError, get_first_error
+from chainfill.metadata.active_config import ActiveConfig
+from chainfill.metadata.connect import open_metadata_store
+from chainfill.metadata.repair_requests import report_damage
+from chainfill.metadata.store import MetadataStore
+from chainfill.protocol import (
+    AssignTask,
+    CancelTask,
+    ChainUpdate,
+    Heartbeat,
+    Hello,
+    LeaderHeartbeat,
+    LeaderMessage,
+    SplitTask,
+    Task,
+    TaskFinished,
+    WorkerMessage,
+)
+from chainfill.rpc.client import RpcTransport
+from chainfill.segments import (
+    BlobStore,
+    CorruptObjectError,
+    MissingObjectError,
+    ObjectStore,
+    ObjectStoreError,
+)
+from chainfill.settings import ProcessSettings
+from chainfill.worker.chain_view import ChainView
+from chainfill.worker.leader_link import LeaderLink
+from chainfill.worker.sinks import SinkPool
+from chainfill.worker.spool import SpoolSpace
+from chainfill.worker.task_runner import TaskRunner, WorkerResources
+from chainfill.worker.warm_up import warm_up
+
+__all__ = ["run_worker", "warm_up"]
+
+TICK_SECONDS = 0.25
+HEARTBEAT_SECONDS = 0.75
+MIN_CAPACITY = 3
+MAX_CAPACITY = 32
+BUSY_CPU_SHARE = 0.9
+IDLE_CPU_SHARE = 0.7
+
+
+class Worker:
+    def __init__(
+        self,
+        settings: ProcessSettings,
+        active: ActiveConfig,
+        store: MetadataStore,
+        blobs: BlobStore,
+        transport: RpcTransport,
+        group: asyncio.TaskGroup,
+    ) -> None:
+        self._settings = settings
+        self._active = active
+        self._store = store
+        self._group = group
+        self._link = LeaderLink(store, settings.secret, self._start_session, self._handle_message)
+        self._sinks = SinkPool()
+        self._resources = WorkerResources(
+            self._link, transport, blobs, self._sinks, SpoolSpace(settings.scratch_directory)
+        )
+        self._views: dict[str, ChainView] = {}
+        self._runners: dict[str, tuple[TaskRunner, asyncio.Task[None]]] = {}
+        self._capacity = MIN_CAPACITY
+
+    async def run(self) -> None:
+        self._group.create_task(self._link.run())
+        self._group.create_task(self._follow_config())
+        wall_time, cpu_time, heartbeat_time = time.monotonic(), time.process_time(), 0.0
+        sent = None
+        while True:
+            await asyncio.sleep(TICK_SECONDS)
+            now, cpu_now = time.monotonic(), time.process_time()
+            self._adjust_capacity((cpu_now - cpu_time) / (now - wall_time))
+            wall_time, cpu_time = now, cpu_now
+            self._sinks.flush_due({})
+            heartbeat = self._build_heartbeat()
+            if heartbeat != sent or now - heartbeat_time >= HEARTBEAT_SECONDS:
+                self._link.send(heartbeat)
+                sent, heartbeat_time = heartbeat, now
+
+    async def _follow_config(self) -> None:
+        while True:
+            await self._active.wait_for_change()
+
+    def _get_view(self, chain_key: str) -> ChainView:
+        if chain_key not in self._views:
+            view = self._views[chain_key] = ChainView(self._resources.blobs)
+            self._group.create_task(view.load_children(partial(self._handle_load_error, chain_key)))
+        return self._views[chain_key]
+
+    def _adjust_capacity(self, cpu_share: float) -> None:
+        """Take more tasks while provider latency leaves the CPU idle; fewer tasks give larger segments."""
+        if cpu_share > BUSY_CPU_SHARE or self._sinks.is_full:
+            self._capacity = max(MIN_CAPACITY, self._capacity - 1)
+        elif cpu_share < IDLE_CPU_SHARE:
+            fetching_count = sum(runner.is_fetching for runner, _ in self._runners.values())
+            if fetching_count >= self._capacity:
+                self._capacity = min(MAX_CAPACITY, self._capacity + self._capacity // 2)
+
+    def _build_heartbeat(self) -> Heartbeat:
+        return Heartbeat(0 if self._sinks.is_full else self._capacity, self._sinks.get_error())
+
+    def _start_session(self) -> list[WorkerMessage]:
+        runners = [runner for runner, _ in self._runners.values()]
+        loaded = {name: view.start_session() for name, view in self._views.items()}
+        hello = Hello(self._settings.name, self._settings.node, [runner.task for runner in runners], loaded)
+        return [hello, self._build_heartbeat(), *(runner.get_status() for runner in runners)]
+
+    def _handle_message(self, message: LeaderMessage) -> None:
+        match message:
+            case LeaderHeartbeat(awaited_blocks):
+                self._sinks.flush_due(awaited_blocks)
+            case ChainUpdate(chain_key):
+                self._get_view(chain_key).apply_update(message)
+            case AssignTask(task):
+                self._start_task(task)
+            case CancelTask(task_id) if task_id in self._runners:
+                self._runners.pop(task_id)[1].cancel()
+            case SplitTask(task_id) if task_id in self._runners:
+                runner = self._runners[task_id][0]
+                runner.split()
+                self._link.send(runner.get_status())
+
+    def _start_task(self, task: Task) -> None:
+        chains = (
+            chain for chain in self._active.config.chains.values() if chain.definition.key == task.chain
+        )
+        if (chain := next(chains, None)) is None:
+            self._link.send(TaskFinished(task.id, f"the config of chain {task.chain} has not arrived yet"))
+            return
+        runner = TaskRunner(task, self._views[task.chain], chain.endpoints, self._resources)
+        self._runners[task.id] = (runner, self._group.create_task(self._run_task(runner)))
+
+    async def _run_task(self, runner: TaskRunner) -> None:
+        failure = None
+        try:
+            await runner.run()
+        except* (ChainfillError, OSError) as errors:
+            failure = get_first_error(errors)
+        if isinstance(failure, OSError | ObjectStoreError):
+            await self._handle_store_error(runner.task.chain, failure)
+        self._runners.pop(runner.task.id, None)
+        self._link.send(TaskFinished(runner.task.id, None if failure is None else str(failure)))
+
+    async def _handle_store_error(self, chain: str, error: Exception) -> None:
+        if isinstance(error, MissingObjectError | CorruptObjectError):
+            await report_damage(self._store, chain, error.key)
+        else:
+            self._sinks.set_error(error)
+
+    async def _handle_load_error(self, chain: str, error: ObjectStoreError) -> None:
+        await self._handle_store_error(chain, error)
+        if isinstance(error, MissingObjectError | CorruptObjectError):
+            self._link.reconnect()
+
+
+async def run_worker(settings: ProcessSettings, config: Config) -> None:
+    async with contextlib.AsyncExitStack() as stack:
+        store = await open_metadata_store(settings.metadata)
+        stack.push_async_callback(store.close)
+        objects = ObjectStore.open(settings.objects)
+        stack.push_async_callback(objects.close)
+        blobs = BlobStore(objects, settings.cache_directory, settings.cache_bytes)
+        active = await ActiveConfig.open(store, settings, config)
+        transport = await stack.enter_async_context(RpcTransport())
+        async with asyncio.TaskGroup() as group:
+            await Worker(settings, active, store, blobs, transport, group).run()

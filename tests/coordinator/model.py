@@ -1,0 +1,428 @@
+"""A model of a chain, of workers and of the leader's I/O, which drives the coordinator's state machines."""
+
+import itertools
+import random
+from collections import Counter
+from dataclasses import dataclass
+from pathlib import Path
+
+import msgspec
+
+from chainfill.config import parse_config
+from chainfill.coordinator import commit_rules
+from chainfill.coordinator.compaction import plan_merge
+from chainfill.coordinator.follower import Commit, FetchHeaders, HeadFollower, IndexBlocks, Observation
+from chainfill.coordinator.scheduler import ProviderLimits, Scheduler
+from chainfill.metadata.chain_state import ChainState
+from chainfill.metadata.coverage import get_gate_mask, split_by_depth
+from chainfill.metadata.records import (
+    InlineBlob,
+    Mutation,
+    ProposeDefinition,
+    Record,
+    RecordKind,
+    RowCount,
+)
+from chainfill.protocol import Offer, TaskStatus
+from chainfill.rpc.client import BlockHeader
+from chainfill.rpc.errors import RpcError
+from chainfill.segments.record_builder import list_fingerprints
+
+FINALITY_DEPTH = 8
+CONFIG = f"""
+[chains.test]
+chain_id = 1
+rpc_urls = ["http://127.0.0.1"]
+chunk_size = 12
+finality_depth = {FINALITY_DEPTH}
+[sources.Root]
+events = ["Created(address child)"]
+chains.test = {{ addresses = ["0x{"11" * 20}"] }}
+[sources.Child]
+events = ["Created(address child)"]
+factories = [{{ source = "Root", event = "Created", parameter = "child" }}]
+[sources.Grandchild]
+events = ["Swap(address sender)"]
+factories = [{{ source = "Child", event = "Created", parameter = "child" }}]
+"""
+DEFINITION = parse_config(CONFIG, Path()).chains["test"].definition
+ADDRESS_COUNT = 25
+
+
+@dataclass(frozen=True)
+class Log:
+    """Emitted by contract `address` of source `level`; below the last level it announces `child`."""
+
+    block_number: int
+    block_hash: bytes
+    level: int
+    address: int
+    child: int
+
+
+@dataclass(frozen=True)
+class Block:
+    header: BlockHeader
+    logs: tuple[Log, ...]
+
+
+def is_match(log, children):
+    return log.level == 0 or children.get((log.level, log.address), 1 << 62) <= log.block_number
+
+
+def add_children(children, logs):
+    for log in logs:
+        key = (log.level + 1, log.child)
+        children[key] = min(children.get(key, 1 << 62), log.block_number)
+
+
+def select_logs(logs, kind, source_mask, children):
+    shift = int(kind is RecordKind.CHILDREN)
+    return [log for log in logs if source_mask >> (log.level + shift) & 1 and is_match(log, children)]
+
+
+def compute_truth(blocks):
+    logs, children = [log for block in blocks for log in block.logs], {}
+    for level in (0, 1):
+        add_children(children, select_logs(logs, RecordKind.CHILDREN, 2 << level, children))
+    return select_logs(logs, RecordKind.EVENTS, 0b111, children)
+
+
+class Chain:
+    def __init__(self, rng):
+        self.rng = rng
+        self.by_hash = {}
+        self.blocks = []
+        self.abandoned = None
+        self.highest_finalized = 0
+
+    def mine(self, count):
+        for _ in range(count):
+            number, block_hash = len(self.blocks), self.rng.randbytes(32)
+            parent_hash = self.blocks[-1].header.hash if self.blocks else bytes(32)
+            levels = [level for level, share in enumerate((0.1, 0.4, 0.8)) if self.rng.random() < share]
+            logs = tuple(
+                Log(
+                    number,
+                    block_hash,
+                    level,
+                    self.rng.randrange(ADDRESS_COUNT),
+                    self.rng.randrange(ADDRESS_COUNT),
+                )
+                for level in (levels if number else ())
+            )
+            self.blocks.append(Block(BlockHeader(number, block_hash, parent_hash, number + 1), logs))
+            self.by_hash[block_hash] = self.blocks[-1]
+        self.highest_finalized = max(self.highest_finalized, len(self.blocks) - 1 - FINALITY_DEPTH)
+
+    def reorganize(self, crosses_finality):
+        lowest = 0 if crosses_finality else self.highest_finalized
+        if (
+            self.abandoned
+            and not crosses_finality
+            and self.abandoned[0] >= lowest
+            and self.rng.random() < 0.3
+        ):
+            self.blocks, self.abandoned = self.abandoned[1], None
+            return
+        head = len(self.blocks) - 1
+        if lowest < head:
+            ancestor = self.rng.randint(max(lowest, head - 40), head - 1)
+            self.abandoned = (ancestor, self.blocks)
+            self.blocks = self.blocks[: ancestor + 1]
+            self.mine(max(1, head - ancestor + self.rng.randint(-2, 2)))
+
+    def get_branch(self, tip_hash):
+        blocks = []
+        while tip_hash in self.by_hash:
+            blocks.append(self.by_hash[tip_hash])
+            tip_hash = blocks[-1].header.parent_hash
+        return blocks[::-1]
+
+    def get_header(self, number):
+        return self.blocks[number].header if number < len(self.blocks) else None
+
+
+@dataclass
+class RunningTask:
+    task: object
+    next_blocks: dict
+    """The next block of each stage."""
+
+
+class World:
+    def __init__(self, seed, crosses_finality=False):
+        self.rng = random.Random(seed)
+        self.crosses_finality = crosses_finality
+        self.chain = Chain(self.rng)
+        self.chain.mine(self.rng.randint(5, 120))
+        self.limits = ProviderLimits(self.rng.choice([None, 4]), self.rng.random() < 0.85)
+        self.ids = map(str, itertools.count())
+        self.rows = {}
+        self.entries, self.checkpoint = [], (0, ChainState().encode_checkpoint())
+        self.tasks, self.offers = {}, []
+        self.counts = Counter()
+        self.time = 0.0
+        self.fail_over()
+
+    def commit(self, mutations):
+        if mutations:
+            self.entries.append(msgspec.msgpack.encode(mutations))
+            self.state.apply(len(self.entries), mutations)
+            self.counts.update(type(mutation).__name__ for mutation in mutations)
+            for task_id in self.scheduler.find_obsolete_tasks():
+                self.scheduler.release_task(task_id)  # Its worker may never hear of it.
+
+    def fail_over(self):
+        self.state = ChainState.decode_checkpoint(*self.checkpoint)
+        for payload in self.entries[self.state.sequence :]:
+            self.state.apply(self.state.sequence + 1, msgspec.msgpack.decode(payload, type=list[Mutation]))
+        self.scheduler = Scheduler(self.state, self.ids.__next__)
+        self.follower = HeadFollower(self.state, 1)
+        self.poll = None
+        self.commit([ProposeDefinition(DEFINITION)])
+        for running in self.tasks.values():
+            if self.rng.random() < 0.7:
+                self.scheduler.adopt_task(running.task)
+
+    def write_checkpoint(self):
+        self.checkpoint = (self.state.sequence, self.state.encode_checkpoint())
+
+    def read_rows(self, record):
+        return [
+            log for log in self.rows[record.id] if record.first_block <= log.block_number <= record.last_block
+        ]
+
+    def read_children(self):
+        children = {}
+        for record in self.state.get_records(RecordKind.CHILDREN):
+            add_children(children, self.read_rows(record))
+        return children
+
+    def build_record(self, kind, sources, first_block, header, logs, has_block_counts):
+        shift = int(kind is RecordKind.CHILDREN)
+        counts = Counter((log.block_number if has_block_counts else header.number, log.level) for log in logs)
+        record = Record(
+            id=next(self.ids),
+            kind=kind,
+            first_block=first_block,
+            last_block=header.number,
+            last_block_hash=header.hash,
+            sources=sources,
+            logs=InlineBlob(b"rows"),
+            row_counts=tuple(
+                RowCount(block, 1 << level + shift, count) for (block, level), count in counts.items()
+            ),
+            has_block_counts=has_block_counts,
+        )
+        self.rows[record.id] = logs
+        return record
+
+    def lease_task(self):
+        task = self.scheduler.lease_task(self.limits, 1 << 30)
+        if task is not None:
+            assert self.limits.allows_topic_scans or not task.ungated_mask
+            stages = [(RecordKind.CHILDREN, mask) for mask in split_by_depth(DEFINITION, task.child_mask)]
+            stages += [(RecordKind.EVENTS, task.event_mask)] * bool(task.event_mask)
+            self.counts["combined"] += bool(task.event_mask and task.child_mask)
+            self.tasks[task.id] = RunningTask(task, dict.fromkeys(stages, task.first_block))
+
+    def advance_task(self, is_faulty=False):
+        """Offer the next record of one stage. A faulty worker doesn't wait for the frontier."""
+        if not self.tasks:
+            return
+        running = self.rng.choice(list(self.tasks.values()))
+        task = running.task
+        (kind, mask), first_block = self.rng.choice(list(running.next_blocks.items()))
+        last_block = task.last_block if task.replaces else self.rng.randint(first_block, task.last_block)
+        frontier = self.state.coverage.get_frontier(DEFINITION, get_gate_mask(DEFINITION, kind, mask))
+        if last_block >= len(self.chain.blocks) or (frontier < last_block and not is_faulty):
+            return
+        # A record is fetched in several requests, so a reorg below finality can fall between them.
+        middle = self.rng.randint(first_block, last_block)
+        blocks = self.chain.blocks[first_block:middle]
+        if self.crosses_finality and is_faulty and self.rng.random() < 0.3:
+            self.chain.reorganize(True)
+            if last_block >= len(self.chain.blocks):
+                return
+        blocks += self.chain.blocks[middle : last_block + 1]
+        logs = select_logs([log for block in blocks for log in block.logs], kind, mask, self.read_children())
+        sources = list_fingerprints(DEFINITION, mask)
+        record = self.build_record(kind, sources, first_block, blocks[-1].header, logs, False)
+        replaces = tuple(replaced.id for replaced in task.replaces)
+        offer = Offer("test", task.definition_version, task.branch_epoch, frontier, record, replaces)
+        self.offers.append(offer)
+        running.next_blocks[kind, mask] = last_block + 1
+        if task.id in self.scheduler.leases:
+            status = TaskStatus(
+                task.id, last_block + 1, task.last_block, 5, 0, self.rng.uniform(0.2, 6), 1, b"hint"
+            )
+            self.scheduler.update_task(status)
+        if last_block == task.last_block:
+            del running.next_blocks[kind, mask]
+        if not running.next_blocks:
+            del self.tasks[task.id]
+            if task.id in self.scheduler.leases:
+                self.scheduler.release_task(task.id, is_finished=True)
+
+    def split_task(self):
+        for task_id in self.scheduler.choose_splits(1):
+            running = self.tasks[task_id]
+            next_block = max(running.next_blocks.values())
+            if len(running.next_blocks) == 1 and next_block < running.task.last_block:
+                last_block = (next_block + running.task.last_block) // 2
+                running.task = msgspec.structs.replace(running.task, last_block=last_block)
+                self.scheduler.update_task(TaskStatus(task_id, next_block, last_block))
+
+    def expire_lease(self):
+        """The worker is dead, or only paused and goes on offering."""
+        if self.tasks:
+            task_id = self.rng.choice(list(self.tasks))
+            if task_id in self.scheduler.leases:
+                self.scheduler.release_task(task_id)
+            if self.rng.random() < 0.5:
+                del self.tasks[task_id]
+
+    def deliver_offers(self, duplicate_share=0.2):
+        self.rng.shuffle(self.offers)
+        batch = self.offers[: self.rng.randint(1, 4)]
+        self.offers = self.offers[len(batch) :] + [
+            offer for offer in batch if self.rng.random() < duplicate_share
+        ]
+        mutations, refusals = commit_rules.review_offers(self.state, batch)
+        self.counts["refusals"] += sum(refusal is not None for refusal in refusals)
+        self.commit(mutations)
+
+    def merge_records(self):
+        records = plan_merge(self.state, self.scheduler.is_busy, False)
+        if records is not None:
+            task = self.scheduler.lease_merge(records)
+            logs = [log for record in records for log in self.read_rows(record)]
+            header = self.chain.by_hash[records[-1].last_block_hash].header
+            first = records[0]
+            record = self.build_record(
+                first.kind, first.sources, first.first_block, header, logs, task.keeps_block_counts
+            )
+            ids = tuple(record.id for record in records)
+            self.offers.append(Offer("test", task.definition_version, task.branch_epoch, 0, record, ids))
+            self.scheduler.release_task(task.id)
+
+    def request_repair(self):
+        finalized_block = self.state.finalized_block or 0
+        ids = [record.id for record in self.state.records.values() if record.last_block <= finalized_block]
+        if ids:
+            self.scheduler.repair_ids.add(self.rng.choice(ids))
+
+    def step_follower(self, is_faulty=False):
+        """Run one command, so that reorgs and commits fall between the calls of one poll."""
+        self.time += 0.4
+        try:
+            if self.poll is None:
+                lag = self.rng.randint(1, 4) if is_faulty else 0
+                head = self.chain.blocks[max(0, len(self.chain.blocks) - 1 - lag)].header
+                observation = Observation(
+                    0, head, self.state.sequence, self.state.branch_epoch, self.time, 0.0
+                )
+                is_following = self.follower.can_index(DEFINITION) and not self.scheduler.has_unleased_blocks(
+                    DEFINITION
+                )
+                steps = self.follower.handle_observation(observation, is_following)
+                self.poll = (steps, next(steps))
+                return
+            steps, command = self.poll
+            if is_faulty and not isinstance(command, Commit):
+                self.poll = (steps, steps.throw(RpcError("injected")))
+            else:
+                self.poll = (steps, steps.send(self.execute(command)))
+        except (StopIteration, RpcError):
+            self.poll = None
+
+    def execute(self, command):
+        match command:
+            case FetchHeaders(numbers):
+                return [self.chain.get_header(number) for number in numbers]
+            case IndexBlocks(_, gap, headers):
+                assert [header.number for header in headers] == list(
+                    range(gap.first_block, gap.last_block + 1)
+                )
+                logs = [log for header in headers for log in self.chain.by_hash[header.hash].logs]
+                children = self.read_children()
+                for mask in split_by_depth(DEFINITION, gap.child_mask):
+                    add_children(children, select_logs(logs, RecordKind.CHILDREN, mask, children))
+                return [
+                    self.build_record(
+                        kind,
+                        list_fingerprints(DEFINITION, mask),
+                        gap.first_block,
+                        headers[-1],
+                        select_logs(logs, kind, mask, children),
+                        True,
+                    )
+                    for kind, mask in (
+                        (RecordKind.CHILDREN, gap.child_mask),
+                        (RecordKind.EVENTS, gap.event_mask),
+                    )
+                    if mask
+                ]
+            case Commit(mutations):
+                self.commit(mutations)
+                return None
+
+    def run_random_step(self):
+        actions = [
+            (self.lease_task, 8),
+            (self.advance_task, 22),
+            (lambda: self.advance_task(is_faulty=True), 3),
+            (self.split_task, 2),
+            (self.expire_lease, 1),
+            (self.deliver_offers, 12),
+            (self.merge_records, 2),
+            (self.request_repair, 0.5),
+            (self.step_follower, 30),
+            (lambda: self.step_follower(is_faulty=True), 2),
+            (lambda: self.chain.mine(self.rng.choice([1, 1, 1, 2, 3])), 5),
+            (lambda: self.chain.mine(45), 0.2),
+            (lambda: self.chain.reorganize(self.crosses_finality and self.rng.random() < 0.3), 2),
+            (self.write_checkpoint, 1),
+            (self.fail_over, 0.7),
+        ]
+        functions, weights = zip(*actions, strict=True)
+        self.rng.choices(functions, weights)[0]()
+
+    def run_until_live(self):
+        """Stop the faults. A shorter branch is accepted only once it grows, so the chain goes on."""
+        self.chain.mine(45)
+        head = self.chain.blocks[-1].header
+        for _ in range(5000):
+            snapshot = self.state.get_snapshot(DEFINITION)
+            if (snapshot.watermark, snapshot.watermark_hash) == (head.number, head.hash):
+                return
+            for task_id in self.tasks.keys() - self.scheduler.leases.keys():
+                del self.tasks[task_id]
+            if self.rng.random() < 0.02:
+                self.expire_lease()  # A worker ends a task when one of its offers is refused.
+            self.lease_task()
+            self.advance_task()
+            self.deliver_offers(duplicate_share=0)
+            self.step_follower()
+        raise AssertionError(f"the watermark stays at {snapshot.watermark}, below the head {head.number}")
+
+    def check_no_overlap(self):
+        for kind, source in itertools.product(RecordKind, DEFINITION.sources):
+            records = [
+                record for record in self.state.get_records(kind) if source.fingerprint in record.sources
+            ]
+            assert all(left.last_block < right.first_block for left, right in itertools.pairwise(records))
+
+    def check_events(self):
+        """The events through the watermark are exactly those of the stored branch."""
+        snapshot = self.state.get_snapshot(DEFINITION)
+        if snapshot.watermark is None:
+            return
+        expected = compute_truth(self.chain.get_branch(self.state.tip.hash)[: snapshot.watermark + 1])
+        records = snapshot.get_records(RecordKind.EVENTS, 0, snapshot.watermark)
+        stored = [log for record in records for log in self.read_rows(record)]
+        assert Counter(log for log in stored if log.block_number <= snapshot.watermark) == Counter(expected)
+        assert snapshot.saved_event_count == sum(
+            map(len, map(self.read_rows, snapshot.get_records(RecordKind.EVENTS)))
+        )

@@ -1,0 +1,54 @@
+"""Seeded interleavings of late, duplicate and out-of-order commits, failovers and reorgs."""
+
+from collections import Counter
+
+import pytest
+
+from chainfill.coordinator import commit_rules, compaction
+from tests.coordinator.model import World
+
+STEP_COUNT = 300
+SEEDS_PER_TEST = 125
+
+
+@pytest.fixture(autouse=True)
+def merge_short_runs(monkeypatch):
+    monkeypatch.setattr(compaction, "MIN_INLINE_COUNT", 3)
+    monkeypatch.setattr(compaction, "UNFINALIZED_RECORD_COUNT", 6)
+
+
+def run_seed(seed, crosses_finality=False):
+    world = World(seed, crosses_finality)
+    checked_sequence = 0
+    for _ in range(STEP_COUNT):
+        world.run_random_step()
+        if world.state.sequence != checked_sequence:
+            checked_sequence = world.state.sequence
+            world.check_no_overlap()
+            # Until a reorg below finality is detected, finalized records can't be right.
+            if not crosses_finality:
+                world.check_events()
+    world.run_until_live()
+    world.check_events()
+    return world.counts
+
+
+@pytest.mark.parametrize("crosses_finality", [False, True])
+@pytest.mark.parametrize("first_seed", range(0, 1000, SEEDS_PER_TEST))
+def test_invariants_hold_in_every_interleaving(first_seed, crosses_finality):
+    counts = Counter()
+    for seed in range(first_seed, first_seed + SEEDS_PER_TEST):
+        try:
+            counts += run_seed(seed, crosses_finality)
+        except AssertionError as error:
+            error.add_note(f"seed {seed}")
+            raise
+    assert all(counts[name] > 10 for name in ("Rollback", "RemoveRecords", "refusals", "combined"))
+
+
+@pytest.mark.parametrize("rule", ["check_gate", "check_overlap", "check_branch"])
+def test_simulation_detects_a_removed_commit_rule(monkeypatch, rule):
+    monkeypatch.setattr(commit_rules, rule, lambda state, offer: None)
+    with pytest.raises((AssertionError, KeyError)):
+        for seed in range(500):
+            run_seed(seed, crosses_finality=rule == "check_branch")
