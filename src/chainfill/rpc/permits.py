@@ -6,6 +6,8 @@ from typing import Protocol
 from msgspec import Struct
 
 HEAD_PRIORITY = -1
+STALL_SECONDS = 5.0
+"""A range that makes no progress for this long is named in the chain's stall reason."""
 
 
 class Outcome(IntEnum):
@@ -59,6 +61,7 @@ class EndpointLimits(Struct, frozen=True, omit_defaults=True):
     size_error_signatures: tuple[int, ...] = ()
     """Unrecognized errors that are known to ask for a smaller query."""
     accepted_address_count: int = 0
+    accepted_batch_size: int = 1
     has_accepted_topic_scan: bool = False
     hedge_delay: float = 3.0
 
@@ -108,6 +111,8 @@ class CallReport(Struct, omit_defaults=True):
     permit_id: int = 0
     outcome: Outcome = Outcome.SUCCESS
     call_count: int = 0
+    batch_size: int = 0
+    """Calls per HTTP request."""
     refused_count: int = 0
     """Calls refused for their rate."""
     latency: float = 0.0
@@ -116,8 +121,9 @@ class CallReport(Struct, omit_defaults=True):
     retry_after: float = 0.0
     stated_limit: int | None = None
     query: QueryShape | None = None
-    stalled_seconds: float = 0.0
-    """How long the caller has made no progress on `query`."""
+    stalled_block: int | None = None
+    stall_reason: str | None = None
+    """Why the caller makes no progress at `stalled_block`. None when it does again."""
 
     log_count: int = 0
     lowest_log_block: int | None = None
@@ -126,10 +132,23 @@ class CallReport(Struct, omit_defaults=True):
     omission_count: int = 0
     """Earlier answers of the endpoint that proved to lack logs."""
     truncation_count: int | None = None
+    is_truncation_disruptive: bool = False
+    """The truncated response was no prefix, so queries must stay below `truncation_count`."""
+    lacks_receipts: bool = False
+    requires_address: bool = False
     head_block: int | None = None
     finalized_block: int | None = None
+    missing_block: int | None = None
+    """A block below the head that a backend did not have."""
+
+    is_probe: bool = False
     history_start: int | None = None
-    """Concludes a probe."""
+
+
+def build_release_report(chain: str, permit: Permit) -> CallReport:
+    """Build the report that returns a permit unused."""
+    is_probe = permit.probe_from_block is not None
+    return CallReport(chain, permit.endpoint_index, permit.permit_id, Outcome.CANCELLED, is_probe=is_probe)
 
 
 class PermitSource(Protocol):

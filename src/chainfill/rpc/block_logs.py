@@ -1,0 +1,160 @@
+"""The complete logs of single blocks, requested by hash: an unknown hash is an error, never `[]`."""
+
+import asyncio
+from collections.abc import Sequence
+from dataclasses import replace
+
+import numpy as np
+
+from chainfill.logs import LogBatch
+from chainfill.rpc.endpoint_client import EndpointClient
+from chainfill.rpc.errors import RpcError
+from chainfill.rpc.exchange import Call, CallResult
+from chainfill.rpc.headers import BlockHeader
+from chainfill.rpc.log_filter import LogFilter
+from chainfill.rpc.permits import Outcome
+from chainfill.rpc.validation import drop_stray_logs, is_possibly_truncated, is_suspicious_count, sort_logs
+
+MAX_ANSWERS_WITHOUT_OMISSIONS = 3
+CONCURRENT_BLOCK_COUNT = 8
+
+_ENDPOINT_FAILURES = frozenset(
+    {
+        Outcome.RATE_LIMITED,
+        Outcome.QUOTA_EXCEEDED,
+        Outcome.UNAVAILABLE,
+        Outcome.TIMEOUT,
+        Outcome.UNKNOWN_BLOCK,
+        Outcome.PRUNED,
+    }
+)
+"""Failures that another way of asking would not cure."""
+
+
+async def fetch_block_logs(
+    client: EndpointClient, headers: Sequence[BlockHeader], log_filter: LogFilter
+) -> LogBatch:
+    """Return the sorted logs of `headers`, with timestamps. Raises `RpcError`."""
+    batches: list[LogBatch] = []
+    for start in range(0, len(headers), CONCURRENT_BLOCK_COUNT):
+        group = headers[start : start + CONCURRENT_BLOCK_COUNT]
+        results = await asyncio.gather(
+            *(_fetch_confirmed(client, header, log_filter) for header in group), return_exceptions=True
+        )
+        for result in results:
+            if isinstance(result, BaseException):
+                raise result
+            batches.append(result)
+    return LogBatch.concatenate(batches)
+
+
+async def fetch_receipt_logs(client: EndpointClient, header: BlockHeader) -> LogBatch | None:
+    """Return all logs of a block, or None if the endpoint has no receipts for it. Raises `RpcError`."""
+    if not client.limits.supports_receipts:
+        return None
+    [result] = await client.call([Call("eth_getBlockReceipts", (f"0x{header.hash.hex()}",))], _is_unsupported)
+    if _is_unsupported(result):
+        client.report(lacks_receipts=True)
+    _check_endpoint_failure(client, result)
+    return None if result.logs is None else _validate(client, result.logs, header, LogFilter(None, None))
+
+
+async def _fetch_confirmed(client: EndpointClient, header: BlockHeader, log_filter: LogFilter) -> LogBatch:
+    """Ask again after an empty answer, unless the header agrees with it."""
+    empty_count = 0
+    while not len(logs := await _fetch_untruncated(client, header, log_filter)):
+        empty_count += 1
+        limits = client.limits
+        if header.logs_bloom is None:
+            may_have_logs = header.has_transactions or limits.has_omitted_logs
+        else:
+            may_have_logs = log_filter.may_match_bloom(header.logs_bloom)
+        required_count = limits.required_answers
+        if not limits.has_omitted_logs:
+            required_count = min(required_count, MAX_ANSWERS_WITHOUT_OMISSIONS)
+        if not may_have_logs or empty_count >= required_count:
+            return logs
+    if empty_count:
+        client.report(omission_count=empty_count)
+    return replace(logs, block_timestamp=np.full(len(logs), header.timestamp, np.int64))
+
+
+async def _fetch_untruncated(client: EndpointClient, header: BlockHeader, log_filter: LogFilter) -> LogBatch:
+    result = None
+    partial = LogBatch.empty()
+    if _is_filter_allowed(client, log_filter):
+        result = await _query_block(client, header, log_filter)
+        if result.logs is not None:
+            partial = _validate(client, result.logs, header, log_filter)
+            if not any(is_possibly_truncated(len(logs), client.limits) for logs in (partial, result.logs)):
+                client.report(log_count=len(partial))
+                return partial
+
+    receipt_logs = await fetch_receipt_logs(client, header)
+    if receipt_logs is not None and (len(receipt_logs) or not len(partial)):
+        parts = [drop_stray_logs(receipt_logs, log_filter, header.number, header.number)]
+    elif halves := log_filter.split():
+        parts = [await _fetch_confirmed(client, header, half) for half in halves]
+    elif len(partial) and await _is_below_cap(client, header, log_filter, len(partial)):
+        parts = []
+    else:
+        cause = (
+            result.failure.message
+            if result and result.failure
+            else "eth_getLogs may be truncated or is refused"
+        )
+        raise client.build_error(f"block {header.number} has no receipts, and {cause}")
+
+    # Receipts lack the logs that some chains add outside of transactions, so keep those of both.
+    logs = _validate(client, LogBatch.concatenate([partial, *parts]), header, log_filter)
+    if len(partial):
+        client.report(
+            log_count=len(partial), truncation_count=len(partial) if len(logs) > len(partial) else None
+        )
+    return logs
+
+
+async def _is_below_cap(
+    client: EndpointClient, header: BlockHeader, log_filter: LogFilter, log_count: int
+) -> bool:
+    """Decide whether a response that can't be split or compared with receipts is whole."""
+    wider = await _query_block(client, header, LogFilter(None, log_filter.addresses))
+    if wider.logs is not None and len(wider.logs) > log_count:
+        return True
+    # Being the largest response so far is no evidence of a cap by itself; a round or known count is.
+    return not is_suspicious_count(log_count, client.limits)
+
+
+async def _query_block(client: EndpointClient, header: BlockHeader, log_filter: LogFilter) -> CallResult:
+    [result] = await client.call([Call("eth_getLogs", (log_filter.build_block_query(header.hash),))])
+    _check_endpoint_failure(client, result)
+    if result.failure is None and result.logs is None:
+        raise client.build_error(f"eth_getLogs returned no array for block {header.number}")
+    if result.failure is not None and result.failure.outcome is Outcome.ADDRESS_REQUIRED:
+        client.report(requires_address=True)
+    return result
+
+
+def _is_filter_allowed(client: EndpointClient, log_filter: LogFilter) -> bool:
+    if log_filter.addresses is None:
+        return not client.limits.requires_address
+    return log_filter.address_count <= client.limits.max_addresses
+
+
+def _is_unsupported(result: CallResult) -> bool:
+    return result.failure is not None and result.failure.outcome is Outcome.UNSUPPORTED_METHOD
+
+
+def _check_endpoint_failure(client: EndpointClient, result: CallResult) -> None:
+    if result.failure is not None and result.failure.outcome in _ENDPOINT_FAILURES:
+        raise client.build_error(result.failure.message)
+
+
+def _validate(client: EndpointClient, logs: LogBatch, header: BlockHeader, log_filter: LogFilter) -> LogBatch:
+    try:
+        logs = sort_logs(drop_stray_logs(logs, log_filter, header.number, header.number))
+    except RpcError as error:
+        raise client.build_error(str(error)) from None
+    if len(logs) and logs.block_hash[0].tobytes() != header.hash:
+        raise client.build_error(f"the logs of block {header.number} have another block hash than its header")
+    return logs

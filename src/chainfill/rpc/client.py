@@ -1,0 +1,157 @@
+"""`ChainClient`: the calls that the head follower and the workers make to the endpoints of one chain."""
+
+import logging
+from collections.abc import Sequence
+from typing import Any, Literal
+
+from chainfill.config.model import ChainConfig
+from chainfill.logs import LogBatch
+from chainfill.rpc.block_logs import fetch_block_logs
+from chainfill.rpc.endpoint_client import EndpointClient
+from chainfill.rpc.errors import InvalidResponseError, RpcError
+from chainfill.rpc.exchange import Exchange, wait_before_retry
+from chainfill.rpc.failures import Failure
+from chainfill.rpc.headers import BlockHeader, build_header_call, is_block_missing, parse_header
+from chainfill.rpc.history_probe import find_history_start
+from chainfill.rpc.log_filter import LogFilter
+from chainfill.rpc.permits import (
+    HEAD_PRIORITY,
+    CallReport,
+    EndpointLimits,
+    Outcome,
+    Permit,
+    PermitRequest,
+    PermitSource,
+    build_release_report,
+)
+from chainfill.rpc.stall_tracker import StallTracker
+from chainfill.rpc.transport import RpcTransport
+
+__all__ = ["BlockHeader", "ChainClient", "RpcTransport"]
+
+logger = logging.getLogger(__name__)
+
+MAX_HEADER_TIMEOUT = 60.0
+
+
+class ChainClient:
+    """A method with `endpoint_index` has head priority and raises `RpcError`. The others never give up."""
+
+    def __init__(self, chain: ChainConfig, transport: RpcTransport, permits: PermitSource) -> None:
+        self.chain = chain
+        self.transport = transport
+        self.limits: dict[int, EndpointLimits] = {}
+        """By endpoint index, as of its last backfill permit."""
+        self._permits = permits
+        self._head_clients = [
+            self.select_endpoint(index, HEAD_PRIORITY) for index in range(len(chain.endpoints))
+        ]
+
+    async def check_chain_id(self, endpoint_index: int) -> None:
+        """After `ChainIdMismatchError` the pool never uses the endpoint for a backfill."""
+        await self._head_clients[endpoint_index].check_chain_id()
+
+    async def get_header(
+        self, block: int | Literal["latest", "finalized"], endpoint_index: int
+    ) -> BlockHeader | None:
+        """Return None if the endpoint has no such block or does not support the tag."""
+        client = self._head_clients[endpoint_index]
+        if isinstance(block, int):
+            return (await client.get_headers([block]))[0]
+        return await client.get_tagged_header(block)
+
+    async def get_headers(self, numbers: Sequence[int], endpoint_index: int) -> list[BlockHeader | None]:
+        return await self._head_clients[endpoint_index].get_headers(numbers)
+
+    async def get_block_logs(
+        self, headers: Sequence[BlockHeader], log_filter: LogFilter, endpoint_index: int
+    ) -> LogBatch:
+        """Return the complete, sorted logs of consecutive blocks, with timestamps."""
+        return await fetch_block_logs(self._head_clients[endpoint_index], headers, log_filter)
+
+    async def get_finalized_header(self, number: int) -> BlockHeader:
+        return (await self.get_finalized_headers([number]))[0]
+
+    async def get_finalized_headers(self, numbers: Sequence[int]) -> list[BlockHeader]:
+        """`numbers` must be ascending."""
+        headers: dict[int, BlockHeader] = {}
+        pending = list(numbers)
+        avoided_endpoints = 0
+        with StallTracker(self.report) as stall:
+            while pending:
+                request = self.build_request(pending[0], pending[-1], len(pending), avoided_endpoints)
+                with await self.open_exchange(request) as exchange:
+                    batch = pending[: exchange.permit.call_count]
+                    timeout = min(
+                        2 * exchange.limits.hedge_delay * (1 + stall.failure_count), MAX_HEADER_TIMEOUT
+                    )
+                    received = await _request_headers(exchange, batch, timeout)
+                headers |= received
+                pending[: len(batch)] = [number for number in batch if number not in received]
+                if received:
+                    stall.reset()
+                    avoided_endpoints = 0
+                else:
+                    avoided_endpoints = 1 << exchange.permit.endpoint_index
+                    stall.record_failure(exchange.endpoint, batch[0], batch[-1], exchange.report.error)
+                    await wait_before_retry(stall.failure_count)
+        return [headers[number] for number in numbers]
+
+    def select_endpoint(self, endpoint_index: int, priority: int) -> EndpointClient:
+        return EndpointClient(self.chain, self.transport, self._permits, endpoint_index, priority)
+
+    def build_request(
+        self, first_block: int, last_block: int, call_count: int = 1, avoided_endpoints: int = 0
+    ) -> PermitRequest:
+        name = self.chain.definition.name
+        return PermitRequest(name, first_block, call_count, None, avoided_endpoints, last_block)
+
+    async def open_exchange(self, request: PermitRequest) -> Exchange:
+        """Wait for a backfill permit, and run any probe that the pool hands out meanwhile."""
+        while (permit := await self._permits.acquire(request)).probe_from_block is not None:
+            self.transport.start_background_task(self._probe_endpoint(permit, permit.probe_from_block))
+        self.limits[permit.endpoint_index] = permit.limits
+        endpoint = self.chain.endpoints[permit.endpoint_index]
+        return Exchange(request.chain, endpoint, permit, self.transport, self._permits)
+
+    def report(self, endpoint_index: int = 0, **findings: Any) -> None:
+        self._permits.report(CallReport(self.chain.definition.name, endpoint_index, **findings))
+
+    async def _probe_endpoint(self, permit: Permit, start_block: int) -> None:
+        client = self.select_endpoint(permit.endpoint_index, 0)
+        report = build_release_report(self.chain.definition.name, permit)
+        try:
+            if not permit.checks_head_only:
+                await client.check_chain_id()
+            head = await client.get_tagged_header("latest")
+            if head is None:
+                raise client.build_error("it has no latest block")
+            if len(self.chain.endpoints) > 1:
+                await client.get_tagged_header("finalized")
+            if not permit.checks_head_only:
+                report.history_start = await find_history_start(client, start_block, head.number)
+                if report.history_start != permit.limits.history_start:
+                    logger.warning(
+                        "%s serves logs from about block %d", client.endpoint.label, report.history_start
+                    )
+            report.outcome = Outcome.SUCCESS
+        except RpcError as error:
+            report.outcome = Outcome.UNAVAILABLE
+            report.error = str(error).removeprefix(f"{client.endpoint.label}: ")
+        finally:
+            self._permits.report(report)
+
+
+async def _request_headers(exchange: Exchange, numbers: list[int], timeout: float) -> dict[int, BlockHeader]:
+    headers = {}
+    results = await exchange.send([build_header_call(number) for number in numbers], timeout)
+    for number, result in zip(numbers, results, strict=True):
+        if is_block_missing(result):
+            exchange.report.missing_block = exchange.report.missing_block or number
+            exchange.report.error = f"it does not have block {number}"
+        elif result.failure is None:
+            try:
+                headers[number] = parse_header(result.value, number)
+            except InvalidResponseError as error:
+                exchange.record_failure(Failure(Outcome.UNAVAILABLE, str(error)))
+    return headers

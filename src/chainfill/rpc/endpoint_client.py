@@ -1,0 +1,150 @@
+"""Calls to one given endpoint, with a few quick retries."""
+
+from collections.abc import Callable, Sequence
+from typing import Any, Literal
+
+from chainfill.config.model import ChainConfig
+from chainfill.rpc.errors import ChainIdMismatchError, RpcError
+from chainfill.rpc.exchange import Call, CallResult, Exchange, wait_before_retry
+from chainfill.rpc.headers import (
+    BlockHeader,
+    build_header_call,
+    is_block_missing,
+    parse_header,
+    parse_quantity,
+)
+from chainfill.rpc.permits import (
+    HEAD_PRIORITY,
+    CallReport,
+    EndpointLimits,
+    Outcome,
+    PermitRequest,
+    PermitSource,
+)
+from chainfill.rpc.transport import RpcTransport
+
+MAX_ATTEMPTS = 4
+MAX_TIMEOUTS = 2
+FIRST_TIMEOUT = 1.5
+TIMEOUT_GROWTH = 6
+
+_RETRIED_OUTCOMES = frozenset(
+    {
+        Outcome.RATE_LIMITED,
+        Outcome.UNAVAILABLE,
+        Outcome.TIMEOUT,
+        Outcome.BATCH_TOO_LARGE,
+        Outcome.UNKNOWN_ERROR,
+    }
+)
+
+
+class EndpointClient:
+    def __init__(
+        self,
+        chain: ChainConfig,
+        transport: RpcTransport,
+        permits: PermitSource,
+        endpoint_index: int,
+        priority: int = HEAD_PRIORITY,
+    ) -> None:
+        self.endpoint = chain.endpoints[endpoint_index]
+        self.limits = EndpointLimits()
+        """As of the last permit."""
+        self._definition = chain.definition
+        self._transport = transport
+        self._permits = permits
+        self._endpoint_index = endpoint_index
+        self._priority = priority
+
+    def report(self, **findings: Any) -> None:
+        self._permits.report(CallReport(self._definition.name, self._endpoint_index, **findings))
+
+    def build_error(self, cause: str) -> RpcError:
+        return RpcError(f"{self.endpoint.label}: {cause}")
+
+    async def call(
+        self, calls: Sequence[Call], is_final: Callable[[CallResult], bool] = lambda result: False
+    ) -> list[CallResult]:
+        """Send `calls` in batches. A failure remains if retries did not cure it or `is_final` accepts it."""
+        results = [CallResult()] * len(calls)
+        pending = list(range(len(calls)))
+        failure_count = timeout_count = 0
+        while pending:
+            name = self._definition.name
+            permit = await self._permits.acquire(
+                PermitRequest(name, self._priority, len(pending), self._endpoint_index)
+            )
+            self.limits = permit.limits
+            indexes, pending = pending[: permit.call_count], pending[permit.call_count :]
+            with Exchange(name, self.endpoint, permit, self._transport, self._permits) as exchange:
+                timeout = max(FIRST_TIMEOUT, permit.limits.hedge_delay) * TIMEOUT_GROWTH**timeout_count
+                batch_results = await exchange.send([calls[index] for index in indexes], timeout)
+                if all(result.failure is None or is_final(result) for result in batch_results):
+                    exchange.report.outcome = Outcome.SUCCESS
+            retried = []
+            for index, result in zip(indexes, batch_results, strict=True):
+                results[index] = result
+                if result.failure and result.failure.outcome in _RETRIED_OUTCOMES and not is_final(result):
+                    retried.append(index)
+            pending = retried + pending
+            if len(retried) < len(indexes):
+                failure_count = 0
+                continue
+            failure_count += exchange.report.outcome is not Outcome.BATCH_TOO_LARGE or len(indexes) == 1
+            timeout_count += exchange.report.outcome is Outcome.TIMEOUT
+            if failure_count >= MAX_ATTEMPTS or timeout_count >= MAX_TIMEOUTS:
+                for index in pending:
+                    results[index] = batch_results[0]
+                break
+            await wait_before_retry(failure_count)
+        return results
+
+    async def check_chain_id(self) -> None:
+        [result] = await self.call([Call("eth_chainId", ())])
+        if result.failure is not None:
+            raise self.build_error(result.failure.message)
+        try:
+            chain_id = parse_quantity(result.value)
+        except (TypeError, ValueError):
+            raise self.build_error("eth_chainId returned no number") from None
+        if chain_id != self._definition.chain_id:
+            expected = f"chains.{self._definition.name}.chain_id is {self._definition.chain_id}"
+            cause = f"it serves chain id {chain_id}, but {expected}"
+            self.report(outcome=Outcome.WRONG_CHAIN, error=cause)
+            raise ChainIdMismatchError(f"{self.endpoint.label}: {cause}")
+
+    async def get_tagged_header(self, tag: Literal["latest", "finalized"]) -> BlockHeader | None:
+        is_absent = _is_tag_unsupported if tag == "finalized" else is_block_missing
+        [result] = await self.call([build_header_call(tag)], is_absent)
+        header = None if is_absent(result) else self._parse_header(result, tag)
+        if header is not None:
+            self.report(**{"head_block" if tag == "latest" else "finalized_block": header.number})
+        return header
+
+    async def get_headers(self, numbers: Sequence[int]) -> list[BlockHeader | None]:
+        results = await self.call([build_header_call(number) for number in numbers], is_block_missing)
+        return [
+            None if is_block_missing(result) else self._parse_header(result, number)
+            for number, result in zip(numbers, results, strict=True)
+        ]
+
+    def _parse_header(self, result: CallResult, block: int | str) -> BlockHeader:
+        if result.failure is not None:
+            raise self.build_error(result.failure.message)
+        try:
+            return parse_header(result.value, block)
+        except RpcError as error:
+            raise self.build_error(str(error)) from None
+
+
+def _is_tag_unsupported(result: CallResult) -> bool:
+    """Nodes that predate the tag refuse it as an invalid parameter, in many different words."""
+    if result.failure is None:
+        return result.value is None
+    return result.failure.outcome not in (
+        Outcome.RATE_LIMITED,
+        Outcome.QUOTA_EXCEEDED,
+        Outcome.UNAVAILABLE,
+        Outcome.TIMEOUT,
+    )

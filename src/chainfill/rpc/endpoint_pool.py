@@ -1,0 +1,374 @@
+"""Grants permits for the endpoints of all chains. No I/O and no clock.
+
+Waiting requests are queued by the set of endpoints that may serve them, so that one that only a busy
+endpoint can serve does not block the others. Head requests go first, chains that share an account take
+turns, and within a chain the lowest block goes first.
+"""
+
+import heapq
+import math
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+import msgspec
+
+from chainfill.config.model import ChainConfig
+from chainfill.rpc.endpoint_caps import CapValues
+from chainfill.rpc.endpoint_state import EndpointState
+from chainfill.rpc.permits import (
+    HEAD_PRIORITY,
+    STALL_SECONDS,
+    CallReport,
+    EndpointStatus,
+    Outcome,
+    Permit,
+    PermitRequest,
+)
+from chainfill.rpc.rate_limiter import Grant, RateLimiter
+
+REQUEUE_INTERVAL = 0.5
+PERMIT_LIFETIME = 150.0
+PROBE_TIMEOUT = 5.0
+HISTORY_PROBE_INTERVAL = 15.0
+HEAD_PROBE_INTERVAL = 30.0
+STALL_MEMORY_SECONDS = 30.0
+DEFAULT_FINALITY_DEPTH = 256
+STALE_HEAD_BLOCKS = 64
+
+
+class _Lease(NamedTuple):
+    state: EndpointState
+    grant: Grant
+    call_count: int
+
+
+class _QueueKey(NamedTuple):
+    endpoint_mask: int
+    is_head: bool
+    is_pinned: bool
+
+
+class _SavedEndpoint(msgspec.Struct):
+    caps: CapValues
+    estimated_limit: float | None
+    omission_count: int
+    truncation_count: int | None
+
+
+@dataclass
+class _Chain:
+    config: ChainConfig
+    endpoints: list[EndpointState]
+    start_block: int
+    requests: dict[int, tuple[PermitRequest, float]] = field(default_factory=dict)
+    """By ticket, with the time of arrival."""
+    queues: dict[_QueueKey, list[tuple[int, int]]] = field(default_factory=dict)
+    """Heaps of (priority, ticket). Cancelled tickets are dropped when they surface."""
+    backfill_count: int = 0
+    grant_time: float = -math.inf
+    stalls: dict[int, tuple[str, float]] = field(default_factory=dict)
+    """By first block: the reason and when it was reported."""
+
+
+class EndpointPool:
+    def __init__(self, chains: Mapping[str, ChainConfig]) -> None:
+        self._chains: dict[str, _Chain] = {}
+        self._limiters: dict[str, RateLimiter] = {}
+        self._leases: dict[int, _Lease] = {}
+        self._requeue_time = -math.inf
+        self.update_chains(chains)
+
+    def update_chains(self, chains: Mapping[str, ChainConfig]) -> None:
+        """Keep what is known about unchanged endpoints. Requests of removed chains wait until cancelled."""
+        previous, self._chains = self._chains, {}
+        for name, config in chains.items():
+            chain = previous.get(name) or _Chain(config, [], 0)
+            is_same_chain = chain.config.definition.chain_id == config.definition.chain_id
+            known = {state.endpoint: state for state in chain.endpoints if is_same_chain}
+            chain.config = config
+            chain.start_block = min((source.start_block for source in config.definition.sources), default=0)
+            chain.endpoints = []
+            for endpoint in config.endpoints:
+                account = f"account {endpoint.account}" if endpoint.account else f"{name} {endpoint.url}"
+                limiter = self._limiters.setdefault(account, RateLimiter(endpoint.max_requests_per_second))
+                limiter.limit_rate(endpoint.max_requests_per_second)
+                state = known.get(endpoint) or EndpointState(endpoint, limiter)
+                state.has_alternative = len(config.endpoints) > 1
+                chain.endpoints.append(state)
+            self._chains[name] = chain
+        self._requeue_time = -math.inf
+
+    def enqueue(self, ticket: int, request: PermitRequest, now: float) -> None:
+        """`ticket` is positive and unique, and becomes the `permit_id`."""
+        chain = self._chains.get(request.chain)
+        if chain is not None:
+            chain.requests[ticket] = (request, now)
+            chain.backfill_count += request.priority != HEAD_PRIORITY
+            self._push(chain, ticket, request)
+
+    def cancel(self, chain_name: str, ticket: int) -> None:
+        chain = self._chains.get(chain_name)
+        if chain is not None and ticket in chain.requests:
+            self._remove(chain, ticket)
+
+    def dispatch(self, now: float) -> tuple[list[Permit], float]:
+        """Return the permits that are due, and the time of the next dispatch (infinite when idle)."""
+        if now >= self._requeue_time:
+            self._requeue(now)
+        chains = [chain for chain in self._chains.values() if chain.requests]
+        permits = [permit for chain in chains for permit in self._start_probes(chain, now)]
+        while True:
+            next_time = self._requeue_time if chains else math.inf
+            best: tuple[tuple[bool, float, int], _Chain, _QueueKey, int] | None = None
+            for chain in chains:
+                for key, queue in chain.queues.items():
+                    while queue and queue[0][1] not in chain.requests:
+                        heapq.heappop(queue)
+                    if not queue:
+                        continue
+                    ready_time, endpoint_index = self._choose_endpoint(chain, key, now)
+                    rank = (not key.is_head, chain.grant_time, queue[0][0])
+                    if ready_time > now:
+                        next_time = min(next_time, ready_time)
+                    elif best is None or rank < best[0]:
+                        best = (rank, chain, key, endpoint_index)
+            if best is None:
+                return permits, next_time
+            permits.append(self._grant(*best[1:], now))
+
+    def record_report(self, report: CallReport, now: float) -> None:
+        chain = self._chains.get(report.chain)
+        if chain is None or not 0 <= report.endpoint_index < len(chain.endpoints):
+            return
+        state = chain.endpoints[report.endpoint_index]
+        was_healthy = state.is_healthy
+        state.record_findings(report, now)
+        if report.is_probe:
+            self._finish_probe(chain, state, report, now)
+        elif (lease := self._leases.get(report.permit_id)) is not None and lease.state is state:
+            del self._leases[report.permit_id]
+            state.in_flight_count -= 1
+            state.limiter.adjust(report.call_count - lease.call_count)
+            state.record_exchange(report, lease.grant, now)
+        if state.is_healthy != was_healthy:
+            self._requeue_time = now
+        if report.stalled_block is not None:
+            chain.stalls.pop(report.stalled_block, None)
+            if report.stall_reason is not None:
+                chain.stalls[report.stalled_block] = (report.stall_reason, now)
+
+    def set_endpoint_excluded(self, chain_name: str, endpoint_index: int, reason: str | None) -> None:
+        state = self._chains[chain_name].endpoints[endpoint_index]
+        if state.exclusion_reason != reason:
+            state.exclusion_reason = reason
+            self._requeue_time = -math.inf
+
+    def get_waiting_count(self, chain_name: str) -> int:
+        return self._chains[chain_name].backfill_count
+
+    def get_range_cap(self, chain_name: str) -> int | None:
+        caps = [state.caps.get_range_cap() for state in self._get_usable_endpoints(chain_name)]
+        return None if None in caps else max(cap or 0 for cap in caps)
+
+    def allows_topic_scans(self, chain_name: str) -> bool:
+        return not all(state.caps.values.requires_address for state in self._get_usable_endpoints(chain_name))
+
+    def describe_endpoints(self, chain_name: str) -> list[EndpointStatus]:
+        return [state.describe() for state in self._chains[chain_name].endpoints]
+
+    def get_stall_reason(self, chain_name: str, now: float) -> str | None:
+        chain = self._chains[chain_name]
+        chain.stalls = {
+            block: stall for block, stall in chain.stalls.items() if now - stall[1] < STALL_MEMORY_SECONDS
+        }
+        for key, queue in chain.queues.items():
+            if key.is_pinned or not queue or queue[0][1] not in chain.requests:
+                continue
+            request, arrival_time = chain.requests[queue[0][1]]
+            causes = [self._get_obstacle(chain, state, request) for state in chain.endpoints]
+            is_lasting = now - arrival_time > STALL_SECONDS or all(
+                now - state.last_success_time > STALL_SECONDS for state in chain.endpoints
+            )
+            if all(causes) and is_lasting:
+                labels = (state.endpoint.label for state in chain.endpoints)
+                details = "; ".join(f"{label}: {cause}" for label, cause in zip(labels, causes, strict=True))
+                blocks = f"{request.priority}-{max(request.priority, request.last_block)}"
+                return f"no endpoint can serve blocks {blocks} ({details})"
+        return chain.stalls[min(chain.stalls)][0] if chain.stalls else None
+
+    def export_state(self) -> bytes:
+        return msgspec.msgpack.encode(
+            {
+                key: _SavedEndpoint(
+                    state.caps.values,
+                    state.limiter.estimated_limit,
+                    state.trust.omission_count,
+                    state.trust.truncation_count,
+                )
+                for key, state in self._get_endpoints_by_key().items()
+            }
+        )
+
+    def import_state(self, data: bytes, now: float) -> None:
+        saved_endpoints = msgspec.msgpack.decode(data, type=dict[str, _SavedEndpoint])
+        for key, state in self._get_endpoints_by_key().items():
+            if (saved := saved_endpoints.get(key)) is not None:
+                state.caps.restore(saved.caps, now)
+                # The share of omissions is measured anew, from a cautious start.
+                state.trust.omission_count = min(saved.omission_count, 1)
+                state.trust.truncation_count = saved.truncation_count
+                if saved.estimated_limit is not None:
+                    state.limiter.restore(saved.estimated_limit)
+
+    def _get_endpoints_by_key(self) -> dict[str, EndpointState]:
+        return {
+            f"{chain.config.definition.key} {state.endpoint.label}": state
+            for chain in self._chains.values()
+            for state in chain.endpoints
+        }
+
+    def _get_usable_endpoints(self, chain_name: str) -> list[EndpointState]:
+        endpoints = self._chains[chain_name].endpoints
+        return [state for state in endpoints if state.is_healthy and not state.exclusion_reason] or endpoints
+
+    def _remove(self, chain: _Chain, ticket: int) -> PermitRequest:
+        request, _ = chain.requests.pop(ticket)
+        chain.backfill_count -= request.priority != HEAD_PRIORITY
+        return request
+
+    def _push(self, chain: _Chain, ticket: int, request: PermitRequest) -> None:
+        if request.endpoint_index is None:
+            mask = self._select_endpoints(chain, request)
+        else:
+            mask = 1 << request.endpoint_index
+        key = _QueueKey(mask, request.priority == HEAD_PRIORITY, request.endpoint_index is not None)
+        heapq.heappush(chain.queues.setdefault(key, []), (request.priority, ticket))
+
+    def _requeue(self, now: float) -> None:
+        """Select the endpoints of each request anew, and drop the leases whose report is lost."""
+        self._requeue_time = now + REQUEUE_INTERVAL
+        for chain in self._chains.values():
+            chain.queues = {}
+            for ticket, (request, _) in chain.requests.items():
+                self._push(chain, ticket, request)
+        for ticket in [
+            key for key, lease in self._leases.items() if now - lease.grant.time > PERMIT_LIFETIME
+        ]:
+            self._leases.pop(ticket).state.in_flight_count -= 1
+
+    def _select_endpoints(self, chain: _Chain, request: PermitRequest) -> int:
+        eligible = healthy = unsuitable = 0
+        for index, state in enumerate(chain.endpoints):
+            if self._get_ineligibility(chain, state, request) is None:
+                eligible |= 1 << index
+                healthy |= state.is_healthy << index
+                unsuitable |= (request.is_topic_scan and state.caps.values.requires_address) << index
+        for disfavoured in (unsuitable, request.avoided_endpoints):
+            if eligible & healthy & ~disfavoured:
+                eligible &= ~disfavoured
+        return eligible
+
+    def _get_ineligibility(self, chain: _Chain, state: EndpointState, request: PermitRequest) -> str | None:
+        if reason := state.wrong_chain_reason or state.exclusion_reason:
+            return reason
+        if request.priority < state.history_start:
+            return f"its log history starts at about block {state.history_start}"
+        head = state.trust.head_block
+        if head is None or not state.has_alternative:
+            return None
+        # An endpoint that trails the others may be stuck on a fork.
+        others = [
+            other for other in chain.endpoints if not (other.wrong_chain_reason or other.exclusion_reason)
+        ]
+        best_head = max(other.trust.head_block or 0 for other in others)
+        if head >= best_head:
+            return None
+        depth = chain.config.definition.finality_depth or DEFAULT_FINALITY_DEPTH
+        finalized_block = state.trust.finalized_block
+        is_stale = head < best_head - STALE_HEAD_BLOCKS
+        safe_block = head - depth if finalized_block is None else finalized_block
+        if is_stale:
+            safe_block = min(safe_block, head - 4 * depth)
+        if request.last_block > safe_block:
+            return f"its head {head} trails that of another endpoint, {best_head}"
+        return None
+
+    def _get_obstacle(self, chain: _Chain, state: EndpointState, request: PermitRequest) -> str | None:
+        return self._get_ineligibility(chain, state, request) or (
+            None if state.is_healthy else state.last_error
+        )
+
+    def _choose_endpoint(self, chain: _Chain, key: _QueueKey, now: float) -> tuple[float, int]:
+        """Return the earliest time at which an endpoint is ready, and the least busy one at that time."""
+        best = (math.inf, 0, 0)
+        for index, state in enumerate(chain.endpoints):
+            if key.endpoint_mask >> index & 1 and (key.is_pinned or self._is_probed(chain, state)):
+                ready_time = max(now, state.get_ready_time(key.is_head, key.is_pinned))
+                best = min(best, (ready_time, state.in_flight_count, index))
+        return best[0], best[2]
+
+    def _grant(self, chain: _Chain, key: _QueueKey, endpoint_index: int, now: float) -> Permit:
+        _, ticket = heapq.heappop(chain.queues[key])
+        request = self._remove(chain, ticket)
+        state = chain.endpoints[endpoint_index]
+        # A batch must fit the provider's burst allowance.
+        call_count = min(
+            request.call_count, state.caps.values.max_batch_size, max(2, int(state.limiter.rate / 4))
+        )
+        self._leases[ticket] = _Lease(
+            state, state.grant(call_count, key.is_head, key.is_pinned, now), call_count
+        )
+        if not key.is_head:
+            chain.grant_time = now
+            if key.is_pinned and state.probe_id:
+                state.next_probe_time = now + PROBE_TIMEOUT
+        query_caps = None if key.is_pinned else state.caps.draw_query_caps(now)
+        return Permit(ticket, endpoint_index, call_count, state.get_limits(query_caps))
+
+    @staticmethod
+    def _is_probed(chain: _Chain, state: EndpointState) -> bool:
+        return state.history_checked_from is not None and state.history_checked_from <= chain.start_block
+
+    def _start_probes(self, chain: _Chain, now: float) -> list[Permit]:
+        """Answer waiting backfill requests with the probes that are due. Their callers then ask again."""
+        permits = []
+        for index, state in enumerate(chain.endpoints):
+            if now < state.next_probe_time or state.wrong_chain_reason:
+                continue
+            age = now - state.probe_time
+            is_blocked = state.history_start > 0 and any(
+                queue and not key.endpoint_mask for key, queue in chain.queues.items()
+            )
+            checks_history = not self._is_probed(chain, state) or (
+                age > HISTORY_PROBE_INTERVAL and (state.is_history_doubted or is_blocked)
+            )
+            checks_head = (
+                state.has_alternative and min(age, now - state.trust.head_time) > HEAD_PROBE_INTERVAL
+            )
+            if not (checks_history or checks_head):
+                continue
+            waiting = (
+                ticket for ticket, (request, _) in chain.requests.items() if request.endpoint_index is None
+            )
+            if (ticket := next(waiting, None)) is None:
+                break
+            self._remove(chain, ticket)
+            state.probe_id, state.next_probe_time = ticket, now + PROBE_TIMEOUT
+            permits.append(
+                Permit(ticket, index, 0, state.get_limits(), chain.start_block, not checks_history)
+            )
+        return permits
+
+    def _finish_probe(self, chain: _Chain, state: EndpointState, report: CallReport, now: float) -> None:
+        state.probe_id = 0
+        state.next_probe_time = now + (0 if report.outcome is Outcome.CANCELLED else state.get_backoff())
+        if report.outcome is Outcome.SUCCESS:
+            state.probe_time = now
+        elif report.error:
+            state.record_probe_failure(report.error)
+        if report.history_start is not None:
+            state.history_start = report.history_start
+            state.history_checked_from = chain.start_block
+            state.is_history_doubted = False
+        self._requeue_time = now

@@ -1,0 +1,77 @@
+"""How far the answers of one endpoint can be believed: its omissions, its lag and its history."""
+
+import math
+
+from chainfill.rpc.permits import CallReport
+
+ACCEPTED_RISK = 1e-9
+"""The chance that all answers about one range omit its logs, once the endpoint is known to omit."""
+MIN_ANSWERS_AFTER_OMISSION = 6
+MAX_ANSWERS = 64
+ANSWERS_BY_EVIDENCE = ((4, 8), (16, 4), (64, 3))
+"""(evidence below, answers required) for an endpoint with no known omission. Beyond them, 2."""
+RECENT_WEIGHT = 1 / 32
+LAG_MEMORY_SECONDS = 600.0
+
+
+class EndpointTrust:
+    def __init__(self) -> None:
+        self.omission_count = 0
+        self.max_anchored_log_count = 0
+        self.truncation_count: int | None = None
+        self.lowest_log_block: int | None = None
+        self.head_block: int | None = None
+        """The highest head seen."""
+        self.finalized_block: int | None = None
+        self.head_time = -math.inf
+        self.head_sample_count = 0
+        self._nonempty_count = 0
+        self._empty_count = 0
+        self._recent_omission_share = 0.0
+        self._lag = 0
+        self._lag_time = -math.inf
+
+    @property
+    def lowest_head(self) -> int:
+        return (self.head_block or 0) - self._lag
+
+    def get_required_answers(self) -> int:
+        if not self.omission_count:
+            # Only an answer that should have logs can expose an omission, so empty ones count for less.
+            evidence = self._nonempty_count + self._empty_count // 4
+            return next((answers for limit, answers in ANSWERS_BY_EVIDENCE if evidence < limit), 2)
+        overall_share = (self.omission_count + 2) / (self.omission_count + self._nonempty_count + 4)
+        share = min(0.9, max(overall_share, self._recent_omission_share))
+        answers = math.ceil(math.log(ACCEPTED_RISK) / math.log(share))
+        return min(max(answers, MIN_ANSWERS_AFTER_OMISSION), MAX_ANSWERS)
+
+    def record_report(self, report: CallReport, now: float) -> None:
+        if report.log_count:
+            self._nonempty_count += 1
+            self._recent_omission_share *= 1 - RECENT_WEIGHT
+        self._empty_count += report.is_empty
+        if report.is_anchored:
+            self.max_anchored_log_count = max(self.max_anchored_log_count, report.log_count)
+        if report.lowest_log_block is not None and (
+            self.lowest_log_block is None or report.lowest_log_block < self.lowest_log_block
+        ):
+            self.lowest_log_block = report.lowest_log_block
+        if report.omission_count:
+            self.omission_count += report.omission_count
+            retained = (1 - RECENT_WEIGHT) ** report.omission_count
+            self._recent_omission_share = 1 - (1 - self._recent_omission_share) * retained
+        if report.truncation_count is not None:
+            self.truncation_count = report.truncation_count
+        if report.finalized_block is not None:
+            self.finalized_block = max(self.finalized_block or 0, report.finalized_block)
+        if report.head_block is not None:
+            self.head_block = max(self.head_block or 0, report.head_block)
+            self.head_time = now
+            self.head_sample_count += 1
+            self._record_lag(self.head_block - report.head_block, now)
+        if report.missing_block is not None and self.head_block is not None:
+            self._record_lag(max(0, self.head_block - report.missing_block + 1), now)
+
+    def _record_lag(self, lag: int, now: float) -> None:
+        if lag >= self._lag or now - self._lag_time > LAG_MEMORY_SECONDS:
+            self._lag, self._lag_time = lag, now

@@ -1,0 +1,19 @@
+"""Failures of provider calls."""
+
+from chainfill.errors import ChainfillError
+
+
+class RpcError(ChainfillError):
+    """An endpoint gave no usable answer."""
+
+
+class ChainIdMismatchError(RpcError):
+    """An endpoint serves another chain than the configured one."""
+
+
+class InvalidResponseError(RpcError):
+    """A response contradicts itself or an earlier one."""
+
+
+class AddressFilterRequiredError(RpcError):
+    """Every endpoint refuses `eth_getLogs` without addresses, and the addresses are not known yet."""

@@ -1,0 +1,110 @@
+"""Drives an `EndpointPool` on the event loop."""
+
+import asyncio
+import math
+import secrets
+from collections.abc import Mapping
+from itertools import count
+
+from chainfill.config.model import ChainConfig
+from chainfill.rpc.endpoint_pool import EndpointPool
+from chainfill.rpc.permits import CallReport, EndpointStatus, Permit, PermitRequest, build_release_report
+
+MIN_TIMER_DELAY = 0.002
+"""uvloop's clock has a resolution of 1 ms, so a shorter timer would spin."""
+
+
+class LocalPermitSource:
+    """The `PermitSource` of the process that owns the pool."""
+
+    def __init__(self, chains: Mapping[str, ChainConfig]) -> None:
+        self._pool = EndpointPool(chains)
+        self._loop = asyncio.get_running_loop()
+        self._waiters: dict[int, asyncio.Future[Permit]] = {}
+        self._unclaimed: dict[int, Permit] = {}
+        # A random start keeps reports about a former leader's permits from matching ours.
+        self._tickets = count(1 + secrets.randbits(48))
+        self._dispatch_handle: asyncio.Handle | None = None
+        self._is_dispatch_imminent = False
+        self._is_closed = False
+
+    async def acquire(self, request: PermitRequest) -> Permit:
+        ticket = next(self._tickets)
+        future: asyncio.Future[Permit] = self._loop.create_future()
+        self._waiters[ticket] = future
+        self._pool.enqueue(ticket, request, self._loop.time())
+        self._request_dispatch()
+        try:
+            return await future
+        except asyncio.CancelledError:
+            self._pool.cancel(request.chain, ticket)
+            if (permit := self._unclaimed.get(ticket)) is not None:
+                self.report(build_release_report(request.chain, permit))
+            raise
+        finally:
+            del self._waiters[ticket]
+            self._unclaimed.pop(ticket, None)
+
+    def report(self, report: CallReport) -> None:
+        self._pool.record_report(report, self._loop.time())
+        self._request_dispatch()
+
+    def update_chains(self, chains: Mapping[str, ChainConfig]) -> None:
+        self._pool.update_chains(chains)
+        self._request_dispatch()
+
+    def set_endpoint_excluded(self, chain: str, endpoint_index: int, reason: str | None) -> None:
+        """Keep the backfill off an endpoint, or with `reason` None allow it again."""
+        self._pool.set_endpoint_excluded(chain, endpoint_index, reason)
+        self._request_dispatch()
+
+    def get_waiting_count(self, chain: str) -> int:
+        """Count the backfill requests that wait for a permit."""
+        return self._pool.get_waiting_count(chain)
+
+    def get_range_cap(self, chain: str) -> int | None:
+        """Return the widest block range that a healthy endpoint accepts, or None if no cap is known."""
+        return self._pool.get_range_cap(chain)
+
+    def allows_topic_scans(self, chain: str) -> bool:
+        return self._pool.allows_topic_scans(chain)
+
+    def get_stall_reason(self, chain: str) -> str | None:
+        return self._pool.get_stall_reason(chain, self._loop.time())
+
+    def describe_endpoints(self, chain: str) -> list[EndpointStatus]:
+        return self._pool.describe_endpoints(chain)
+
+    def export_state(self) -> bytes:
+        return self._pool.export_state()
+
+    def import_state(self, data: bytes) -> None:
+        self._pool.import_state(data, self._loop.time())
+
+    def close(self) -> None:
+        """Stop granting permits. Callers that still wait must be cancelled by their owners."""
+        self._is_closed = True
+        if self._dispatch_handle is not None:
+            self._dispatch_handle.cancel()
+
+    def _request_dispatch(self) -> None:
+        """Dispatch once for all the requests and reports of this loop iteration."""
+        if self._waiters and not self._is_dispatch_imminent and not self._is_closed:
+            if self._dispatch_handle is not None:
+                self._dispatch_handle.cancel()
+            self._dispatch_handle = self._loop.call_soon(self._dispatch)
+            self._is_dispatch_imminent = True
+
+    def _dispatch(self) -> None:
+        self._is_dispatch_imminent = False
+        now = self._loop.time()
+        permits, next_time = self._pool.dispatch(now)
+        for permit in permits:
+            self._unclaimed[permit.permit_id] = permit
+            future = self._waiters[permit.permit_id]
+            if not future.cancelled():
+                future.set_result(permit)
+        if next_time < math.inf:
+            self._dispatch_handle = self._loop.call_later(
+                max(next_time - now, MIN_TIMER_DELAY), self._dispatch
+            )

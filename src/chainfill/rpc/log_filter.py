@@ -1,0 +1,109 @@
+"""The address and topic conditions of `eth_getLogs`."""
+
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
+from functools import cached_property
+from typing import Any
+
+import msgspec
+import numpy as np
+from eth_hash.auto import keccak
+from numpy.typing import NDArray
+
+from chainfill.abi.model import Event
+from chainfill.config.model import Source
+from chainfill.logs import LogBatch
+from chainfill.matching import ChildSet
+
+MAX_BLOOM_CHECKED_ADDRESSES = 64
+
+
+@dataclass(frozen=True, eq=False)
+class LogFilter:
+    """None matches anything. Neither field may be empty: clients disagree on what `[]` means."""
+
+    topics: tuple[bytes, ...] | None
+    """Alternatives for the first topic."""
+    addresses: NDArray[np.uint8] | None
+
+    @property
+    def address_count(self) -> int:
+        return 0 if self.addresses is None else len(self.addresses)
+
+    def build_range_query(self, first_block: int, last_block: int) -> dict[str, Any]:
+        return {"fromBlock": hex(first_block), "toBlock": hex(last_block), **self._conditions}
+
+    def build_block_query(self, block_hash: bytes) -> dict[str, Any]:
+        return {"blockHash": f"0x{block_hash.hex()}", **self._conditions}
+
+    def match(self, logs: LogBatch) -> NDArray[np.bool_]:
+        """Return which rows satisfy the filter. Providers also send logs that don't."""
+        is_match = np.ones(len(logs), np.bool_) if self.topics is None else match_topics(logs, self.topics)
+        if self.addresses is not None:
+            is_match &= self._address_set.get_creation_blocks(logs.address) >= 0
+        return is_match
+
+    def may_match_bloom(self, bloom: bytes) -> bool:
+        if self.topics is not None and not any(_is_in_bloom(topic, bloom) for topic in self.topics):
+            return False
+        if self.addresses is None or len(self.addresses) > MAX_BLOOM_CHECKED_ADDRESSES:
+            return True
+        return any(_is_in_bloom(address.tobytes(), bloom) for address in self.addresses)
+
+    def split(self) -> list["LogFilter"]:
+        """Return two filters that together equal this one, or none if there are no such filters."""
+        if self.addresses is not None and len(self.addresses) > 1:
+            return [LogFilter(self.topics, half) for half in np.array_split(self.addresses, 2)]
+        if self.topics is not None and len(self.topics) > 1:
+            return [LogFilter(self.topics[start::2], self.addresses) for start in (0, 1)]
+        return []
+
+    @cached_property
+    def _conditions(self) -> dict[str, Any]:
+        conditions: dict[str, Any] = {}
+        if self.addresses is not None:
+            digits = self.addresses.tobytes().hex(",", 20).replace(",", '","0x')
+            conditions["address"] = msgspec.Raw(f'["0x{digits}"]'.encode())
+        if self.topics is not None:
+            conditions["topics"] = [[f"0x{topic.hex()}" for topic in self.topics]]
+        return conditions
+
+    @cached_property
+    def _address_set(self) -> ChildSet:
+        address_set = ChildSet()
+        if self.addresses is not None:
+            address_set.add(self.addresses, np.zeros(len(self.addresses), np.int64))
+        return address_set
+
+
+def build_head_filter(sources: Sequence[Source]) -> LogFilter:
+    """Build a filter for a superset of what `sources` can match, whatever their children are."""
+    topics = collect_topics(event for source in sources for event in source.events)
+    if any(source.factories or source.matches_any_address for source in sources):
+        return LogFilter(topics, None)
+    return LogFilter(topics, pack_addresses({address for source in sources for address in source.addresses}))
+
+
+def collect_topics(events: Iterable[Event]) -> tuple[bytes, ...] | None:
+    """Return the first topics of `events`, or None if one of them is anonymous."""
+    events = list(events)
+    if any(event.anonymous for event in events):
+        return None
+    return tuple(sorted({event.topic0 for event in events}))
+
+
+def pack_addresses(addresses: Iterable[bytes]) -> NDArray[np.uint8]:
+    return np.frombuffer(bytearray().join(sorted(addresses)), np.uint8).reshape(-1, 20)
+
+
+def match_topics(logs: LogBatch, topics: Sequence[bytes]) -> NDArray[np.bool_]:
+    """Compare the first 8 bytes, which tell hashes apart. The matcher has the last word on what is stored."""
+    prefixes = np.frombuffer(b"".join(topic[:8] for topic in topics), np.uint64)
+    first_topics = np.ascontiguousarray(logs.topics.reshape(len(logs), 128).view(np.uint64)[:, 0])
+    return np.isin(first_topics, prefixes, kind="sort")
+
+
+def _is_in_bloom(value: bytes, bloom: bytes) -> bool:
+    digest = keccak(value)
+    bits = (int.from_bytes(digest[offset : offset + 2]) & 2047 for offset in (0, 2, 4))
+    return all(bloom[255 - bit // 8] >> bit % 8 & 1 for bit in bits)

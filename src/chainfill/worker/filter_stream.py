@@ -1,0 +1,321 @@
+"""Fetches the logs of one filter in block order, with retries and hedges, until they are proven complete."""
+
+import asyncio
+import math
+from collections.abc import Callable
+
+from chainfill.logs import LogBatch
+from chainfill.rpc.block_logs import fetch_block_logs
+from chainfill.rpc.client import ChainClient
+from chainfill.rpc.errors import InvalidResponseError, RpcError
+from chainfill.rpc.exchange import Call, CallResult, Exchange, wait_before_retry
+from chainfill.rpc.failures import Failure
+from chainfill.rpc.headers import build_header_call, is_block_missing
+from chainfill.rpc.log_filter import LogFilter
+from chainfill.rpc.permits import EndpointLimits, Outcome, QueryShape
+from chainfill.rpc.stall_tracker import StallTracker
+from chainfill.rpc.validation import drop_stray_logs, is_possibly_truncated, sort_logs
+from chainfill.worker.range_proof import SPARSE_LOG_COUNT, Answer, RangeProof, is_near_head
+from chainfill.worker.range_sizer import RangeSizer
+
+REQUEST_TIMEOUT = 120.0
+MAX_CONCURRENT_ATTEMPTS = 3
+MAX_HEDGE_GROWTH = 8
+MAX_OVERLAP_SHARE = 1 / 16
+
+
+class FilterRefusedError(Exception):
+    """An endpoint's limits do not allow the filter, so the task needs another plan."""
+
+    def __init__(self, limits: EndpointLimits) -> None:
+        self.limits = limits
+
+
+class FilterStream:
+    def __init__(
+        self,
+        client: ChainClient,
+        log_filter: LogFilter,
+        sizer: RangeSizer,
+        first_block: int,
+        get_last_block: Callable[[], int],
+        head_block: int,
+        is_scan_avoidable: bool,
+    ) -> None:
+        self.log_filter = log_filter
+        self.sizer = sizer
+        self.next_block = first_block
+        """The first block that `fetch_next` has not returned."""
+        self.call_count = 0
+        self._client = client
+        # A split may move the task's end below a stream that is ahead of the others.
+        self._get_last_block: Callable[[], int] = lambda: max(get_last_block(), self.next_block)
+        self._head_block = head_block
+        self._is_scan_avoidable = is_scan_avoidable
+        self._stall = StallTracker(client.report)
+        self._failed_endpoints = 0
+        self._hedge_time = math.inf
+        self._hedge_count = 0
+        self._answer_count = 0
+        self._wakeup = asyncio.Event()
+        self._in_flight: tuple[Exchange, QueryShape] | None = None
+        self._proof = RangeProof(first_block, len(client.chain.endpoints))
+        self._pending = LogBatch.empty()
+
+    async def fetch_next(self) -> LogBatch:
+        """Return the logs of the next blocks, and advance `next_block`. Raises `FilterRefusedError`."""
+        with self._stall:
+            await self._run_attempts()
+        self._failed_endpoints = self._hedge_count = self._answer_count = 0
+        last_block = min(self._proof.next_block - 1, self._get_last_block())
+        logs = self._pending.slice_blocks(self.next_block, last_block)
+        # A copy, so that these few rows don't keep the whole response in memory.
+        self._pending = self._pending.take(self._pending.block_number > last_block)
+        self.next_block = last_block + 1
+        return logs
+
+    def _restart(self) -> None:
+        self._proof = RangeProof(self.next_block, len(self._client.chain.endpoints))
+        self._pending = LogBatch.empty()
+
+    async def _run_attempts(self) -> None:
+        """Start an attempt whenever one ends without progress, or the newest is overdue."""
+        loop = asyncio.get_running_loop()
+        attempts: list[asyncio.Task[None]] = []
+        try:
+            while self._proof.next_block <= self.next_block:
+                if not attempts or attempts[-1].done() or loop.time() >= self._hedge_time:
+                    if attempts and not attempts[-1].done():
+                        self._record_overdue_request()
+                    attempts = [attempt for attempt in attempts if not attempt.done()]
+                    if len(attempts) >= MAX_CONCURRENT_ATTEMPTS:
+                        attempts.pop(1).cancel()  # The oldest may be a slow query that is about to finish.
+                    self._hedge_time = math.inf
+                    attempts.append(asyncio.create_task(self._make_attempt()))
+                    attempts[-1].add_done_callback(lambda _: self._wakeup.set())
+                timer = (
+                    None
+                    if self._hedge_time == math.inf
+                    else loop.call_at(self._hedge_time + 0.01, self._wakeup.set)
+                )
+                await self._wakeup.wait()
+                self._wakeup.clear()
+                if timer is not None:
+                    timer.cancel()
+                for attempt in attempts:
+                    if attempt.done():
+                        attempt.result()
+        finally:
+            for attempt in attempts:
+                attempt.cancel()
+
+    def _record_overdue_request(self) -> None:
+        self._hedge_count += 1
+        if self._in_flight is not None:
+            exchange, query = self._in_flight
+            self._record_failure(exchange, query, "no response")
+            if self._hedge_count > 1:
+                self.sizer.limit_block_count(query.block_count // 2)
+
+    async def _make_attempt(self) -> None:
+        avoided_endpoints = self._failed_endpoints | self._proof.voter_mask
+        next_block = self._proof.next_block
+        request = self._client.build_request(next_block, self._get_last_block(), 1, avoided_endpoints)
+        request.is_topic_scan = self.log_filter.addresses is None
+        failure = None
+        with await self._client.open_exchange(request) as exchange:
+            needs_single_block = self._check_filter(exchange.limits)
+            query = QueryShape(next_block, next_block, self.log_filter.address_count)
+            if not needs_single_block:
+                query = self._choose_range(exchange.limits)
+                outcome = await self._request_range(exchange, query)
+                if isinstance(outcome, Failure):
+                    failure = outcome
+                    needs_single_block = self._handle_failure(exchange, query, failure)
+                else:
+                    needs_single_block = outcome
+        if needs_single_block:
+            self._hedge_time = math.inf
+            await self._fetch_single_block(exchange)
+        elif failure is not None and failure.outcome not in (
+            Outcome.TOO_MANY_RESULTS,
+            Outcome.RANGE_TOO_WIDE,
+        ):
+            self._hedge_time = math.inf
+            await wait_before_retry(self._stall.failure_count, failure.retry_after)
+
+    def _check_filter(self, limits: EndpointLimits) -> bool:
+        """Return whether the endpoint can serve the filter only from receipts."""
+        is_scan_refused = self.log_filter.addresses is None and limits.requires_address
+        if self.log_filter.address_count > limits.max_addresses or (
+            is_scan_refused and self._is_scan_avoidable
+        ):
+            raise FilterRefusedError(limits)
+        return is_scan_refused
+
+    def _choose_range(self, limits: EndpointLimits) -> QueryShape:
+        """Where it is cheap, start and end at blocks with logs: they prove what lies between them."""
+        proof, sizer = self._proof, self.sizer
+        first_block, task_end = proof.next_block, self._get_last_block()
+        block_count = sizer.get_block_count(limits)
+        margin = sizer.get_witness_margin()
+        overlap = margin if proof.anchor_block is None else first_block - proof.anchor_block
+        has_spare_blocks = first_block - overlap + block_count > task_end + margin
+        if overlap <= block_count * MAX_OVERLAP_SHARE or (
+            has_spare_blocks and overlap <= task_end - first_block + 64
+        ):
+            first_block = min(first_block, max(first_block - overlap, limits.history_start))
+
+        last_block = first_block + block_count - 1
+        if proof.next_log_block is not None:
+            last_block = min(last_block, proof.next_log_block)
+        if last_block > task_end:
+            margin = min(margin, max(64, 2 * (task_end - first_block))) * (8 if proof.voter_mask else 1)
+            ceiling = task_end if self._stall.failure_count else min(self._head_block, limits.lowest_head)
+            last_block = max(task_end, min(last_block, task_end + margin, ceiling))
+        return QueryShape(first_block, last_block, self.log_filter.address_count)
+
+    async def _request_range(self, exchange: Exchange, query: QueryShape) -> Failure | bool:
+        """Return the failure, or whether the block at the frontier has more logs than a response holds."""
+        limits = exchange.limits
+        calls = [
+            Call("eth_getLogs", (self.log_filter.build_range_query(query.first_block, query.last_block),))
+        ]
+        last_block = min(query.last_block, self._get_last_block())
+        is_sparse = (
+            self.sizer.density is not None and self.sizer.density * query.block_count < SPARSE_LOG_COUNT / 4
+        )
+        is_confirmation = is_sparse or self._answer_count > 0 or self._proof.next_block >= last_block
+        if (is_confirmation and self._proof.needs_header(last_block, limits)) or (
+            is_sparse and is_near_head(last_block, limits)
+        ):
+            calls.append(build_header_call(last_block))
+
+        exchange.report.query = query
+        self._in_flight = exchange, query
+        hedge_delay = limits.hedge_delay * min(2**self._hedge_count, MAX_HEDGE_GROWTH)
+        self._hedge_time = asyncio.get_running_loop().time() + hedge_delay
+        self._wakeup.set()
+        self.call_count += len(calls)
+        result, *headers = await exchange.send(calls, REQUEST_TIMEOUT)
+
+        if result.failure is not None:
+            return result.failure
+        try:
+            return self._record_answer(exchange, query, last_block, result, headers[0] if headers else None)
+        except InvalidResponseError as error:
+            failure = Failure(Outcome.UNAVAILABLE, str(error))
+            exchange.record_failure(failure)
+            return failure
+
+    def _record_answer(
+        self,
+        exchange: Exchange,
+        query: QueryShape,
+        last_block: int,
+        result: CallResult,
+        header: CallResult | None,
+    ) -> bool:
+        if result.logs is None:
+            raise InvalidResponseError("eth_getLogs returned no array")
+        requested = drop_stray_logs(result.logs, self.log_filter, query.first_block, query.last_block)
+        logs = sort_logs(requested)
+        self._merge_pending(logs)
+        blocks, log_count = logs.block_number, len(logs)
+        proof, report, endpoint_index = self._proof, exchange.report, exchange.permit.endpoint_index
+
+        start_block = proof.next_block
+        self._answer_count += 1
+        report.log_count, report.is_empty = log_count, log_count == 0
+        if log_count:
+            report.lowest_log_block = int(blocks[0])
+            report.is_anchored = report.lowest_log_block == proof.anchor_block == query.first_block
+        is_missing = header is not None and is_block_missing(header)
+        if is_missing:
+            report.missing_block = last_block
+            self._record_failure(exchange, query, f"it does not have block {last_block}")
+        answer = Answer(
+            logs,
+            query.first_block,
+            last_block,
+            endpoint_index,
+            len(result.logs),
+            is_ordered=logs is requested
+            or bool((requested.block_number[1:] >= requested.block_number[:-1]).all()),
+            has_header=header is not None and header.failure is None and not is_missing,
+            is_last_resort=bool(proof.voter_mask >> endpoint_index & 1),
+            lacks_header=is_missing,
+        )
+        for refutation in proof.add_answer(answer, self._client.limits):
+            is_truncation = refutation.truncation_count is not None
+            self._client.report(
+                refutation.endpoint_index,
+                omission_count=int(not is_truncation),
+                truncation_count=refutation.truncation_count,
+                is_truncation_disruptive=is_truncation and not refutation.is_prefix,
+            )
+            if not is_truncation and refutation.endpoint_index == endpoint_index:
+                self._record_failure(exchange, query, "its responses omit logs")
+
+        has_progressed = proof.next_block > start_block
+        is_full = is_possibly_truncated(log_count, exchange.limits)
+        measured_count = query.block_count
+        if is_full and log_count * (query.last_block - blocks[-1]) > 8 * (blocks[-1] - blocks[0] + 1):
+            measured_count = int(blocks[-1] - blocks[0]) + 1
+        self.sizer.record_response(measured_count, log_count, has_progressed)
+        if has_progressed or not is_full:
+            return False
+        if blocks[-1] <= start_block:
+            return True
+        if blocks[0] == blocks[-1] or not answer.is_ordered:
+            self.sizer.limit_block_count(query.block_count // 2)
+        return False
+
+    def _merge_pending(self, logs: LogBatch) -> None:
+        """Add `logs` to those received earlier. The usual overlap costs no copy of the response."""
+        logs = logs.slice_blocks(self.next_block, self._get_last_block())
+        pending = self._pending
+        if len(pending):
+            overlap = logs.slice_blocks(0, int(pending.block_number[-1]))
+            try:
+                merged = sort_logs(LogBatch.concatenate([pending, overlap]))
+            except InvalidResponseError:
+                self._restart()  # Either response may be the wrong one.
+                raise
+            if len(merged) > len(overlap):
+                logs = LogBatch.concatenate([merged, logs.slice(len(overlap), len(logs))])
+        self._pending = logs
+
+    def _handle_failure(self, exchange: Exchange, query: QueryShape, failure: Failure) -> bool:
+        """Return whether the block at the frontier is too large for `eth_getLogs`."""
+        is_too_large = self.sizer.record_failure(failure, query, exchange.limits, self._stall.failure_count)
+        if failure.outcome is Outcome.UNKNOWN_BLOCK:
+            exchange.report.missing_block = query.last_block
+        if not is_too_large or failure.outcome is Outcome.UNKNOWN_ERROR:
+            self._record_failure(exchange, query, failure.message)
+        return is_too_large and query.block_count == 1
+
+    def _record_failure(self, exchange: Exchange, query: QueryShape, cause: str) -> None:
+        self._failed_endpoints = 1 << exchange.permit.endpoint_index
+        self._stall.record_failure(exchange.endpoint, query.first_block, query.last_block, cause)
+
+    async def _fetch_single_block(self, exchange: Exchange) -> None:
+        block_number = self._proof.next_block
+        client = self._client.select_endpoint(exchange.permit.endpoint_index, block_number)
+        client.limits = exchange.limits
+        self.call_count += 3
+        try:
+            [header] = await client.get_headers([block_number])
+            if header is None:
+                raise client.build_error(f"it does not have block {block_number}")
+            logs = await fetch_block_logs(client, [header], self.log_filter)
+            if len(logs) < len(self._pending.slice_blocks(block_number, block_number)):
+                raise client.build_error("its responses omit logs")
+            self._merge_pending(logs)
+        except RpcError as error:
+            cause = str(error).removeprefix(f"{exchange.endpoint.label}: ")
+            self._record_failure(exchange, QueryShape(block_number, block_number, 0), cause)
+            await wait_before_retry(self._stall.failure_count)
+        else:
+            self._proof.accept_block(block_number, self._client.limits)
+            self.sizer.limit_block_count(2)
