@@ -88,7 +88,7 @@ class Context:
         self.metrics = RequestMetrics(settings.name, self.shared_directory)
         self.lookup_queue = FairQueue(capacity=256, client_capacity=128, target_delay=0.5, max_delay=10)
         """Pages, most of whose time is spent waiting for the object store."""
-        self.bulk_queue = FairQueue(capacity=8, client_capacity=4, target_delay=2, max_delay=30)
+        self.bulk_queue = FairQueue(capacity=16, client_capacity=8, target_delay=2, max_delay=30)
         """Exports and other work that holds much memory."""
 
     @functools.cached_property

@@ -1,0 +1,270 @@
+"""Measure lookups, streams and exports while the head is live, and check the answers.
+
+It backfills a fresh simulated chain first, and a second chain keeps backfilling during the measurements.
+With --api-url and --simulator-url it measures a running deployment instead.
+
+    python benchmarks/serving.py --scale 0.1 --mode cluster --api-processes 5 --rate 5000 --faults
+"""
+
+import argparse
+import contextlib
+import multiprocessing
+import random
+import re
+import secrets
+import signal
+import sys
+import tempfile
+import time
+from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
+
+import numpy as np
+import psutil
+import pyarrow
+from serving_lookups import KINDS, check_sample, collect_keys, generate_lookups
+from serving_streams import run_subscribers
+
+from chainfill.errors import ChainfillError
+from chainfill.testbed.api_client import ApiClient
+from chainfill.testbed.http import open_response
+from chainfill.testbed.indexer import Indexer
+from chainfill.testbed.simulator import Simulator, SimulatorClient
+from chainfill.testbed.waiting import wait_until
+
+PARTS = ("lookups", "streams", "exports")
+MAX_CHECKED_SAMPLES = 300
+BLOCK_SECONDS = 2.0
+UNFILTERED_SHARE = 0.05
+CONNECT_SECONDS = 8.0
+
+
+def parse_options():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    add = parser.add_argument
+    add("--parts", nargs="+", choices=PARTS, default=PARTS)
+    add("--mode", choices=["run", "cluster"], default="cluster")
+    add("--scale", type=float, default=0.1, help="of the full chain; 0.1 is 200 million events")
+    add("--seed", type=int, default=secrets.randbelow(2**31), help="default: a fresh one")
+    add("--workers", type=int, default=4)
+    add("--api-processes", type=int, default=5, help="per node")
+    add("--cache-gib", type=float, default=4, help="per node")
+    add("--rate", type=float, nargs="+", default=[5000], help="lookups a second, one measurement each")
+    add("--seconds", type=float, default=30, help="of each measurement")
+    add("--warmup-seconds", type=float, default=10, help="of lookups, reported separately")
+    add("--faults", action="store_true", help="repeat the lookups, killing an API server and a storage node")
+    add("--subscribers", type=int, default=4000)
+    add("--export-events", type=int, default=5_000_000)
+    add("--client-processes", type=int, default=4)
+    add("--api-url", action="append", help="a running API server (repeatable)")
+    add("--simulator-url", help="its simulator")
+    options = parser.parse_args()
+    if bool(options.api_url) != bool(options.simulator_url):
+        parser.error("--api-url and --simulator-url go together")
+    if options.faults and (options.api_url or options.mode != "cluster"):
+        parser.error("--faults needs --mode cluster and no --api-url")
+    return options
+
+
+def start_deployment(options, stack):
+    """Return the indexer at the head of the main chain, and that chain's simulator."""
+    directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="chainfill-benchmark-")))
+    main = stack.enter_context(
+        Simulator(directory, "full", seed=options.seed, scale=options.scale, node_count=4)
+    )
+    (directory / "second").mkdir()
+    settings = {"provider.requests_per_second": 10, "provider.max_results": 2000}
+    second = stack.enter_context(Simulator(directory / "second", "full", settings, seed=options.seed + 1))
+    second_text = second.config_path.read_text().replace("chains.sim", "chains.second")
+    second_text = re.sub(r'(\[sources\.|source = ")', r"\1Second", second_text)
+    main.config_path.write_text(f"{main.config_path.read_text()}\n{second_text}")
+    arguments = [f"--api-processes={options.api_processes}", f"--cache-gib={options.cache_gib}"]
+    indexer = Indexer(main.config_path, directory, options.mode, options.workers, arguments=arguments)
+    stack.enter_context(indexer).start().wait_for_head(timeout=7200)
+    return indexer, main.chain
+
+
+def format_latencies(latencies):
+    p50, p99, p999, maximum = np.percentile(latencies, [50, 99, 99.9, 100]) * 1000
+    return f"p50 {p50:7.1f}  p99 {p99:7.1f}  p99.9 {p999:7.1f}  max {maximum:7.1f} ms"
+
+
+def print_lookups(results):
+    for kind in (*KINDS, "all"):
+        selected = [result for result in results if kind in (result.kind, "all")]
+        outcomes = Counter(result.outcome for result in selected)
+        # A poll whose branch was abandoned must get 409, so that is an answer and not a failure.
+        failures = {name: count for name, count in outcomes.items() if name not in ("ok", "reorg")}
+        latencies = format_latencies([result.latency for result in selected])
+        print(f"  {kind:<12}{len(selected):>8}  {latencies}  failures: {failures or 0}")
+
+
+class Benchmark:
+    def __init__(self, options, indexer, chain, executor):
+        self._options = options
+        self._indexer = indexer
+        self._chain = chain
+        self._executor = executor
+        self._clients = [ApiClient(url, chain.chain) for url in options.api_url or indexer.api_urls]
+        self._chain_urls = [client.chain_url for client in self._clients]
+        self._random = random.Random(options.seed)
+        self._keys = collect_keys(chain, self._random)
+        status = self._clients[0].get_status()
+        print(f"{status['event_count']} events, {status['child_count']} children, state {status['state']}")
+
+    def _get_api_cpu_seconds(self):
+        entries = self._indexer.list_processes("api") if self._indexer else []
+        return sum(sum(psutil.Process(entry["pid"]).cpu_times()[:2]) for entry in entries)
+
+    def measure_lookups(self, title, rate, seconds, with_faults=False):
+        count, start_time = self._options.client_processes, time.time() + 3
+        cpu_seconds = self._get_api_cpu_seconds()
+        futures = [
+            self._executor.submit(
+                generate_lookups,
+                self._chain_urls,
+                self._keys,
+                self._random.random(),
+                rate / count,
+                seconds,
+                start_time,
+            )
+            for _ in range(count)
+        ]
+        time.sleep(start_time + seconds / 3 - time.time())
+        if with_faults:
+            self._indexer.signal_processes("api", "node2")
+            self._indexer.signal_processes("storage", "node1")
+        self._chain.run_action("reorg", depth=3)
+        results = [result for future in futures for result in future.result()[0]]
+        samples = [sample for future in futures for sample in future.result()[1]]
+        print(f"\n{title}: {rate:g} a second for {seconds:g} s")
+        if with_faults:
+            results = [
+                item for item in results if item.server_index != 2 and item.start_seconds > seconds / 3
+            ]
+        elif self._indexer:
+            cpu_seconds = self._get_api_cpu_seconds() - cpu_seconds
+            print(f"  API CPU: {1000 * cpu_seconds / len(results):.2f} ms a lookup")
+        print_lookups(results)
+        samples = self._random.sample(samples, min(len(samples), MAX_CHECKED_SAMPLES))
+        differences = [text for item in samples if (text := check_sample(self._chain, *item, self._random))]
+        if differences:
+            raise ChainfillError(f"{len(differences)} wrong answers, the first: {differences[0]}")
+        print(f"  {len(samples)} sampled answers match the ground truth")
+
+    def _mine_blocks(self, first_block, block_count):
+        """Return the time just before each block exists. The phase varies against the indexer's polls."""
+        times = {}
+        for block_number in range(first_block, first_block + block_count):
+            times[block_number] = time.time()
+            self._chain.run_action("mine")
+            time.sleep(BLOCK_SECONDS * self._random.uniform(0.9, 1.1))
+        return times
+
+    def measure_streams(self):
+        options, chain = self._options, self._chain
+        head = chain.run_action("pause")
+        wait_until(lambda: self._clients[0].get_status()["watermark_hash"] == head["head_hash"], "the head")
+        first_block, block_count = head["head_block"] + 1, round(options.seconds / BLOCK_SECONDS)
+        recent_events = chain.list_events(from_block=max(0, first_block - 500))
+        addresses = [
+            None
+            if self._random.random() < UNFILTERED_SHARE
+            else self._random.choice(recent_events)["address"]
+            for _ in range(options.subscribers)
+        ]
+        end_time = time.time() + CONNECT_SECONDS + 1.1 * block_count * BLOCK_SECONDS + 2
+        shares = [addresses[index :: options.client_processes] for index in range(options.client_processes)]
+        futures = [
+            self._executor.submit(run_subscribers, self._chain_urls, share, first_block, end_time)
+            for share in shares
+        ]
+        time.sleep(CONNECT_SECONDS)
+        cpu_seconds = self._get_api_cpu_seconds()
+        mining_times = self._mine_blocks(first_block, block_count)
+        cpu_seconds = self._get_api_cpu_seconds() - cpu_seconds
+        truth = chain.list_events(from_block=first_block)
+        latencies, first_receipts = [], {}
+        for share, future in zip(shares, futures, strict=True):
+            for address, receipts in zip(share, future.result(), strict=True):
+                expected = [
+                    (e["block_number"], e["log_index"]) for e in truth if address in (None, e["address"])
+                ]
+                if [receipt[:2] for receipt in receipts] != expected:
+                    raise ChainfillError(f"the subscriber of address {address} received the wrong events")
+                for block, receive_time in {
+                    block: receive_time for block, _, receive_time in receipts
+                }.items():
+                    latencies.append(receive_time - mining_times[block])
+                    first_receipts[block] = min(latencies[-1], first_receipts.get(block, latencies[-1]))
+        chain.run_action("resume")
+        print(f"\n{len(addresses)} subscribers, {len(set(addresses))} filters, {block_count} blocks, exact")
+        print(f"  block to client        {format_latencies(latencies)} ({len(latencies)} deliveries)")
+        print(f"  block to first client  {format_latencies(list(first_receipts.values()))}")
+        if self._indexer:
+            print(f"  API CPU: {cpu_seconds / block_count / BLOCK_SECONDS:.2f} cores")
+
+    def _count_exported_events(self, **parameters):
+        with open_response(f"{self._chain_urls[0]}/events", parameters) as response:
+            if parameters["format"] == "arrow":
+                return sum(batch.num_rows for batch in pyarrow.ipc.open_stream(response))
+            buffer, line_count = np.empty(1 << 20, np.uint8), 0
+            while size := response.readinto(buffer):
+                line_count += np.count_nonzero(buffer[:size] == ord("\n"))
+            return line_count
+
+    def measure_exports(self):
+        last_block = self._keys.last_block
+        share = min(1, self._options.export_events / self._clients[0].get_status()["event_count"])
+        bounds = {"from_block": round(last_block * (1 - share)), "to_block": last_block}
+        expected_count = self._chain.get("truth", **bounds)["event_count"]
+        print(f"\nExport of {expected_count} events on one connection, events a second in three runs")
+        for parameters in ({"format": "ndjson"}, {"format": "arrow"}, {"format": "arrow", "decode": "false"}):
+            rates = []
+            for _ in range(3):
+                start_time = time.monotonic()
+                if (count := self._count_exported_events(**bounds, **parameters)) != expected_count:
+                    raise ChainfillError(f"the export with {parameters} has {count} events")
+                rates.append(f"{count / (time.monotonic() - start_time):>10.0f}")
+            print(
+                f"  {' '.join(f'{name}={value}' for name, value in parameters.items()):<28}{''.join(rates)}"
+            )
+
+
+def run_benchmark(options, stack):
+    indexer, chain = (None, SimulatorClient(options.simulator_url))
+    if not options.api_url:
+        indexer, chain = start_deployment(options, stack)
+    executor = ProcessPoolExecutor(options.client_processes, multiprocessing.get_context("spawn"))
+    benchmark = Benchmark(options, indexer, chain, stack.enter_context(executor))
+    if "lookups" in options.parts:
+        if options.warmup_seconds:
+            benchmark.measure_lookups("Cold caches", options.rate[0], options.warmup_seconds)
+        for rate in options.rate:
+            benchmark.measure_lookups("Mixed lookups", rate, options.seconds)
+    if "streams" in options.parts:
+        benchmark.measure_streams()
+    if "exports" in options.parts:
+        benchmark.measure_exports()
+    if options.faults:
+        benchmark.measure_lookups(
+            "Survivors, after the kills", options.rate[0], options.seconds, with_faults=True
+        )
+
+
+def main():
+    options = parse_options()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    sys.stdout.reconfigure(line_buffering=True)
+    print(f"seed {options.seed}")
+    try:
+        with contextlib.ExitStack() as stack:
+            run_benchmark(options, stack)
+    except ChainfillError as error:
+        sys.exit(f"error: {error}")
+
+
+if __name__ == "__main__":
+    main()
