@@ -25,6 +25,11 @@ def derive_key(secret: str, purpose: str) -> bytes:
     return hmac.digest(secret.encode(), f"chainfill {purpose}".encode(), "sha256")
 
 
+def derive_process_token(secret: str) -> str:
+    """Return `ProcessSettings.secret`. It is sent without TLS, so it must not reveal `secret`."""
+    return derive_key(secret, "process token").hex()
+
+
 def derive_s3_credentials(secret: str) -> tuple[str, str]:
     """Return an access key id and a secret access key in the format that Garage requires."""
     return "GK" + derive_key(secret, "s3 key id")[:12].hex(), derive_key(secret, "s3 secret key").hex()

@@ -11,8 +11,9 @@ from typing import Any
 
 import msgspec
 
+from chainfill.cluster.credentials import derive_process_token
 from chainfill.cluster.files import create_directory, write_file
-from chainfill.cluster.topology import StoreLocations
+from chainfill.cluster.topology import NodePlan, StoreLocations
 from chainfill.errors import ChainfillError
 from chainfill.settings import DirectoryLocation, EtcdLocation, S3Location, SqliteLocation
 
@@ -72,19 +73,20 @@ def load_local_secret(directory: Path) -> str:
     return path.read_text().strip()
 
 
-def write_store_locations(directory: Path, locations: StoreLocations) -> None:
-    content = msgspec.json.encode(dataclasses.asdict(locations), enc_hook=str)
-    write_file(directory / STORES_FILE, msgspec.json.format(content))
+def write_store_access(directory: Path, plan: NodePlan) -> None:
+    """Save what other commands need to use the stores of `plan`."""
+    fields = {**dataclasses.asdict(plan.stores), "process_token": derive_process_token(plan.secret)}
+    write_file(directory / STORES_FILE, msgspec.json.format(msgspec.json.encode(fields, enc_hook=str)))
+
+
+def read_process_token(data_directory: Path) -> str:
+    """Return the `ProcessSettings.secret` of the deployment in `data_directory`."""
+    return str(_read_store_access(data_directory)["process_token"])
 
 
 def read_store_locations(data_directory: Path) -> StoreLocations:
     """Return the stores that `run`, `cluster` or `node` last used with `data_directory`."""
-    stored = _read_json(data_directory / STORES_FILE)
-    if stored is None:
-        raise DataDirectoryError(
-            f"{data_directory} is not a chainfill data directory: it has no {STORES_FILE}. "
-            "Pass the --data-dir of `chainfill run`, `cluster` or `node`."
-        )
+    stored = _read_store_access(data_directory)
     if "path" in stored["metadata"]:
         # The directory may have been moved or copied since the paths were written.
         return get_embedded_locations(data_directory)
@@ -101,6 +103,16 @@ def get_embedded_locations(directory: Path) -> StoreLocations:
         DirectoryLocation(directory / "objects"),
         1,
     )
+
+
+def _read_store_access(data_directory: Path) -> dict[str, Any]:
+    stored = _read_json(data_directory / STORES_FILE)
+    if stored is None:
+        raise DataDirectoryError(
+            f"{data_directory} is not a chainfill data directory: it has no {STORES_FILE}. "
+            "Pass the --data-dir of `chainfill run`, `cluster` or `node`."
+        )
+    return stored
 
 
 def _read_json(path: Path) -> dict[str, Any] | None:

@@ -23,6 +23,7 @@ from chainfill.cluster.etcd_recovery import (
     StartMode,
     choose_start_mode,
     find_most_advanced,
+    is_laggard_disk_needed,
     may_start_laggard,
 )
 from chainfill.cluster.etcd_wal import EMPTY_POSITION, read_log_position
@@ -70,6 +71,7 @@ class EtcdMember:
         self._local_url = f"https://{plan.get_local_address(Service.ETCD_CLIENT)}"
         self._state = MemberState.WAITING
         self._allow_missing_peers = plan.allow_missing_peers
+        self._has_tried_disk = False
         self.is_ready = asyncio.Event()
         """Set once the member has been a voter in a quorum."""
         self.spec = ProcessSpec(
@@ -154,18 +156,20 @@ class EtcdMember:
                 "If they are lost, start the remaining majority with --allow-missing-peers."
             )
         mode = choose_start_mode(name, reports)
+        members = None
         if mode == StartMode.LAGGARD:
             members = await self._get_configuration(reports)
             voters = [self._get_name(member) for member in members if not member.is_learner]
-            if not may_start_laggard(name, reports, voters, is_overdue):
+            if self._learner_marker.exists() or not may_start_laggard(name, reports, voters, is_overdue):
                 raise _NotYetError("other members have more recent logs and have to elect a leader first")
-            logger.info("etcd on %s discards its outdated log and copies the most recent one", name)
-            clear_directory(self._directory)
-            process = await self._launch(members)
-        else:
-            if mode == StartMode.BOOTSTRAP:
+            # etcd exits if the disk is damaged or belongs to a removed member.
+            if self._has_tried_disk or not is_laggard_disk_needed(voters):
+                logger.info("etcd on %s discards its outdated log and copies the most recent one", name)
                 clear_directory(self._directory)
-            process = await self._launch(None)
+            self._has_tried_disk = True
+        elif mode == StartMode.BOOTSTRAP:
+            clear_directory(self._directory)
+        process = await self._launch(members)
         self._state = MemberState.RUNNING
         return process
 
@@ -285,7 +289,7 @@ class EtcdMember:
                     rotate_log(self._log_path)
                     await waiter.sleep(f"etcd on {self._plan.name} is not part of a quorum yet: {error}")
             self._state = MemberState.RUNNING
-            self._allow_missing_peers = False
+            self._allow_missing_peers = self._has_tried_disk = False
             self.is_ready.set()
             logger.info("etcd on %s is a voting member", self._plan.name)
             while True:

@@ -7,7 +7,8 @@ them. So a member starts only after it has heard from all others, and by these r
 2. The others are *laggards*. Fewer than a quorum of them may run, so each election needs the vote of a most
    advanced member, which Raft gives only to a log as advanced as its own.
 3. If laggards are needed for a quorum, the least advanced ones start, with an empty disk. The logs of the
-   others remain, so no entry loses a copy that it had on a majority.
+   others remain, so an entry that was on a majority stays on one. With an even number of voters that does
+   not hold, so they first try their own disks, which rule 2 makes safe.
 
 The remaining laggards then find a quorum and join as learners.
 """
@@ -57,7 +58,7 @@ def choose_start_mode(name: str, reports: Mapping[str, MemberReport]) -> StartMo
 def may_start_laggard(
     name: str, reports: Mapping[str, MemberReport], voters: Collection[str], is_overdue: bool
 ) -> bool:
-    """Tell whether the laggard `name` may start empty, under its member id in the configuration `voters`.
+    """Tell whether the laggard `name` may start, under its member id in the configuration `voters`.
 
     `is_overdue` says that the most advanced members had the time to form a quorum and did not.
     """
@@ -70,3 +71,8 @@ def may_start_laggard(
         key=lambda voter: (reports[voter].state == MemberState.WAITING, reports[voter].position, voter)
     )
     return name in laggards[: quorum - 1]
+
+
+def is_laggard_disk_needed(voters: Collection[str]) -> bool:
+    """Tell whether discarding the disks of the starting laggards could leave an entry on a minority."""
+    return len(voters) % 2 == 0

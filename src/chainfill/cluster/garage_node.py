@@ -61,6 +61,7 @@ class GarageNode:
         self._is_layout_writer = plan.name == plan.storage_peers[0].name
         """Garage cannot merge two layouts with one version number, so only one node changes the layout."""
         self._unassigned_ids: set[str] = set()
+        self._compared_ids: set[str] = set()
         self._failed_start_count = 0
         self.is_ready = asyncio.Event()
         """Set once this node has served the bucket."""
@@ -186,14 +187,10 @@ class GarageNode:
             for peer in self._others:
                 group.create_task(self._keep_connected(peer))
             waiter = Waiter()
-            is_repair_started = False
+            self._compared_ids.clear()
             while True:
                 try:
-                    version = await self._maintain_layout()
-                    if version > 0 and not is_repair_started:
-                        await self._start_repair()
-                        is_repair_started = True
-                    await self._check_bucket(version)
+                    await self._check_bucket(await self._maintain())
                     break
                 except (GarageError, OSError) as error:
                     rotate_log(self._log_path)
@@ -204,7 +201,7 @@ class GarageNode:
                 await asyncio.sleep(MAINTENANCE_INTERVAL_SECONDS)
                 rotate_log(self._log_path)
                 with contextlib.suppress(GarageError, OSError):
-                    await self._maintain_layout()
+                    await self._maintain()
 
     async def _keep_connected(self, peer: Peer) -> None:
         """Garage retries a lost peer only every 30 seconds. For a connected peer this call does nothing."""
@@ -215,19 +212,24 @@ class GarageNode:
                 await self._call("ConnectClusterNodes", [locator])
             await asyncio.sleep(min(0.1 + waiter.elapsed_seconds / 4, 2 * MAINTENANCE_INTERVAL_SECONDS))
 
-    async def _maintain_layout(self) -> int:
-        """Add new nodes to the layout, make it durable, and return its version."""
+    async def _maintain(self) -> int:
+        """Return the layout version."""
         status = await self._call("GetClusterStatus")
         self._failed_start_count = 0
-        version: int = status["layoutVersion"]
-        nodes = status["nodes"]
+        await asyncio.to_thread(self._sync_small_files)
+        await self._start_repairs({node["id"] for node in status["nodes"] if node["isUp"] and node["role"]})
+        if self._is_layout_writer:
+            await self._extend_layout(status["layoutVersion"], status["nodes"])
+        return int(status["layoutVersion"])
+
+    async def _extend_layout(self, version: int, nodes: list[Any]) -> None:
         unassigned_ids = {
             node["id"] for node in nodes if node["isUp"] and not (node["role"] or node["draining"])
         }
         # Each layout version moves data, so nodes that start together are added together.
         is_settled = version == 0 or unassigned_ids == self._unassigned_ids
         self._unassigned_ids = unassigned_ids
-        if self._is_layout_writer and unassigned_ids and is_settled:
+        if unassigned_ids and is_settled:
             if any(report.layout_version > version for report in await self._collect_all_reports()):
                 raise GarageError("it has not received the current layout")
             if version == 0 and not unassigned_ids.issuperset(
@@ -242,8 +244,6 @@ class GarageNode:
             await self._call("UpdateClusterLayout", {"roles": roles})
             await self._call("ApplyClusterLayout", {"version": version})
             logger.info("Added %d storage nodes in Garage layout version %d", len(roles), version)
-        await asyncio.to_thread(self._sync_small_files)
-        return version
 
     def _sync_small_files(self) -> None:
         for path in (
@@ -259,12 +259,21 @@ class GarageNode:
             raise GarageError(f"it needs all storage peers, and misses {describe_failures(failures)}")
         return list(reports.values())
 
-    async def _start_repair(self) -> None:
-        """Compare this node with its replicas now, since its disk may be empty or old."""
-        for variable, value in (("resync-worker-count", "4"), ("resync-tranquility", "0")):
-            await self._call("SetWorkerVariable", {"variable": variable, "value": value}, node="self")
-        for repair_type in ("tables", "blocks"):
-            await self._call("LaunchRepairOperation", {"repairType": repair_type}, node="self")
+    async def _start_repairs(self, connected_ids: set[str]) -> None:
+        """Have each newly connected node compare its tables with its replicas, since ours may lag.
+
+        Garage only pushes table entries, and by itself only every 10 minutes, so the nodes that have the
+        entries must start it. The blocks that new entries name are then fetched.
+        """
+        own_id = self._get_node_id(self._plan.peer)
+        self._compared_ids &= connected_ids
+        if own_id in connected_ids - self._compared_ids:
+            for variable, value in (("resync-worker-count", "4"), ("resync-tranquility", "0")):
+                await self._call("SetWorkerVariable", {"variable": variable, "value": value}, node=own_id)
+            await self._call("LaunchRepairOperation", {"repairType": "blocks"}, node=own_id)
+        for node_id in connected_ids - self._compared_ids:
+            reply = await self._call("LaunchRepairOperation", {"repairType": "tables"}, node=node_id)
+            self._compared_ids.update(reply["success"])
 
     async def _check_bucket(self, layout_version: int) -> None:
         """Raise unless this node knows the bucket and its key. The layout writer creates them."""

@@ -13,13 +13,13 @@ from collections.abc import AsyncIterator, Callable, Coroutine, Iterable, Iterat
 from pathlib import Path
 from typing import Any
 
-from chainfill.cluster.credentials import derive_key
+from chainfill.cluster.credentials import derive_process_token
 from chainfill.cluster.data_directory import (
     DataDirectoryError,
     check_identity,
     lock_data_directory,
     write_identity,
-    write_store_locations,
+    write_store_access,
 )
 from chainfill.cluster.fork_client import ForkClient
 from chainfill.cluster.fork_protocol import Initialize
@@ -94,7 +94,7 @@ async def _run_deployment(options: SupervisorOptions, plan_deployment: Callable[
         await forks.connect()
         with _explain_os_errors(directory):
             write_identity(directory, deployment.identity)
-            write_store_locations(directory, plans[0].stores)
+            write_store_access(directory, plans[0])
         if not isinstance(plans[0].stores.metadata, SqliteLocation):
             from chainfill.cluster.store_servers import create_store_servers
 
@@ -118,7 +118,7 @@ async def _run_deployment(options: SupervisorOptions, plan_deployment: Callable[
         logger.info("Data directory: %s. API: %s", directory, ", ".join(api_urls) or "not on this node")
         try:
             if api_urls:
-                await options.show_progress(api_urls[0], _derive_process_token(plans[0]))
+                await options.show_progress(api_urls[0], derive_process_token(plans[0].secret))
         except Exception:
             logger.exception("The progress display failed; indexing continues")
         await asyncio.Future()
@@ -139,11 +139,6 @@ async def _run_processes(specs: Iterable[ProcessSpec], registry: ProcessRegistry
         yield
         for task in tasks:
             task.cancel()
-
-
-def _derive_process_token(plan: NodePlan) -> str:
-    """Processes send this to each other without TLS, so it must not reveal the cluster's secret."""
-    return derive_key(plan.secret, "process token").hex()
 
 
 async def _check_ports(plan: NodePlan) -> None:
@@ -212,7 +207,7 @@ def _create_indexer_spec(plan: NodePlan, role: Role, name: str, forks: ForkClien
         metadata=plan.stores.metadata,
         objects=objects,
         replication_factor=plan.stores.replication_factor,
-        secret=_derive_process_token(plan),
+        secret=derive_process_token(plan.secret),
         cache_directory=plan.directory / "cache",
         scratch_directory=plan.directory / "scratch" / name,
         cache_bytes=plan.cache_bytes,

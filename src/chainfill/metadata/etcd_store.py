@@ -23,6 +23,10 @@ ATTEMPTS_PER_MEMBER = 3
 """A leader change fails the reads in flight on every member, so one attempt each is too few."""
 
 
+class _ReplyTooLargeError(MetadataUnavailableError):
+    """The JSON gateway of etcd 3.4 relays no reply above 4 MiB."""
+
+
 def _discard_task(task: asyncio.Future[Any]) -> None:
     if task.done() and not task.cancelled():
         task.exception()
@@ -41,11 +45,26 @@ class EtcdStore(MetadataStore):
         self._raft_term = 0
 
     async def get_range(self, start: str, end: str, limit: int = 0) -> list[tuple[str, bytes]]:
-        reply = await self._read({**self._encode_range(start, end), "limit": limit})
-        return [
-            (b64decode(item["key"])[len(self._prefix) :].decode(), b64decode(item.get("value", "")))
-            for item in reply.get("kvs", ())
-        ]
+        items: list[tuple[str, bytes]] = []
+        page_limit, revision = limit, 0
+        while True:
+            try:
+                reply = await self._read(
+                    {**self._encode_range(start, end), "limit": page_limit, "revision": revision}
+                )
+            except _ReplyTooLargeError:
+                if page_limit == 1:
+                    raise
+                page_limit = (min(page_limit or 1024, 1024) + 3) // 4
+                continue
+            items += [
+                (b64decode(item["key"])[len(self._prefix) :].decode(), b64decode(item.get("value", "")))
+                for item in reply.get("kvs", ())
+            ]
+            if not reply.get("more") or 0 < limit <= len(items):
+                return items[: limit or None]
+            # All pages come from the revision of the first one.
+            start, revision = items[-1][0] + "\0", revision or int(reply["header"]["revision"])
 
     async def transact(
         self,
@@ -111,6 +130,8 @@ class EtcdStore(MetadataStore):
                     try:
                         return self._accept_reply(url, task.result())
                     except EtcdCallError as error:
+                        if "received message larger than max" in str(error):
+                            raise _ReplyTooLargeError(str(error)) from error
                         errors[url] = str(error)
         finally:
             for task in pending:
