@@ -7,6 +7,7 @@ checked against the generated values. Exits with status 1 if a step misses its t
 """
 
 import argparse
+import asyncio
 import json
 import resource
 import secrets
@@ -25,6 +26,7 @@ from chainfill.config.model import ChainDefinition, FactoryRule, Source
 from chainfill.logs import LogBatch
 from chainfill.matching import ChildSet, Matcher
 from chainfill.rpc.log_parser import parse_response
+from chainfill.rpc.transport import RpcTransport
 
 PARSE_TARGET_NS = 150
 MATCH_AND_SELECT_TARGET_NS = 40
@@ -166,6 +168,12 @@ def parse_logs(body: bytes) -> LogBatch:
     return logs
 
 
+async def configure_allocator() -> None:
+    """Opening a transport gives this process the malloc thresholds of a worker."""
+    async with RpcTransport():
+        pass
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--logs", type=int, default=10_000, help="logs per response")
@@ -173,7 +181,10 @@ def main() -> int:
     parser.add_argument("--decoy-share", type=float, default=0.1, help="share of logs that do not match")
     parser.add_argument("--seed", type=int, default=secrets.randbits(32))
     parser.add_argument("--libraries", action="store_true", help="also time json and msgspec")
+    parser.add_argument("--default-allocator", action="store_true", help="keep glibc's malloc thresholds")
     arguments = parser.parse_args()
+    if not arguments.default_allocator:
+        asyncio.run(configure_allocator())
 
     random = np.random.default_rng(arguments.seed)
     children = random.integers(0, 256, (arguments.children, 20), np.uint8)

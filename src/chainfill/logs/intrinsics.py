@@ -2,6 +2,9 @@
 
 Numba optimizes a function again inside each of its callers, so compile time grows with the number of
 specializations and with inlining. The decorators keep both small (journal/log-parser.md).
+
+Numba invalidates a cached kernel only when the kernel's own file changes. After editing a subroutine in
+another file, touch that of the kernel.
 """
 
 from collections.abc import Callable

@@ -20,6 +20,7 @@ ABSENT = -1
 _WORD_COUNT = 5
 _MIN_CAPACITY = 16
 _CHUNK_SIZE = 128
+_HUGE_PAGE_SIZE = 2 << 20
 
 AddressWords = NDArray[np.uint32]
 """Addresses as rows of five 32-bit words."""
@@ -34,11 +35,15 @@ class AddressTable(NamedTuple):
 
 def create_table(min_capacity: int) -> AddressTable:
     capacity = 1 << (max(min_capacity, _MIN_CAPACITY) - 1).bit_length()
+    # One aligned allocation lets a large table use huge pages, which saves a TLB miss per probe.
+    alignment = _HUGE_PAGE_SIZE if 36 * capacity > _HUGE_PAGE_SIZE else 8
+    memory = np.zeros(36 * capacity + alignment, np.uint8)
+    memory = memory[-memory.ctypes.data % alignment :]
     return AddressTable(
         hash_key=np.array([secrets.randbits(64) | 1 for _ in range(_WORD_COUNT)], np.uint64),
-        slots=np.zeros(2 * capacity, np.uint32),
-        addresses=np.empty((capacity, _WORD_COUNT), np.uint32),
-        values=np.empty(capacity, np.int64),
+        slots=memory[: 8 * capacity].view(np.uint32),
+        addresses=memory[16 * capacity : 36 * capacity].view(np.uint32).reshape(capacity, _WORD_COUNT),
+        values=memory[8 * capacity : 16 * capacity].view(np.int64),
     )
 
 

@@ -4,7 +4,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 
 import numpy as np
-from numpy.typing import ArrayLike, NDArray
+from numpy.typing import NDArray
 
 from chainfill.logs.serialization import ColumnType, deserialize_columns, serialize_columns
 from chainfill.matching.address_table import (
@@ -45,9 +45,9 @@ class Children:
             np.concatenate([part.source_index for part in parts]),
         )
 
-    def take(self, indexes: ArrayLike) -> "Children":
+    def take(self, indexes: NDArray[np.int64] | NDArray[np.bool_]) -> "Children":
         """Copy the rows at `indexes`, or those where a boolean `indexes` is true."""
-        rows = np.asarray(indexes)
+        rows = np.arange(len(self))[indexes]
         return Children(self.address[rows], self.block_number[rows], self.source_index[rows])
 
     def to_bytes(self) -> bytes:

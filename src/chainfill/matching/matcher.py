@@ -98,7 +98,7 @@ class Matcher:
                 rows, addresses = abi.extract_addresses(logs, rows, rule.event, rule.path)
                 announced = Children(addresses, logs.block_number[rows], np.full(len(rows), index, np.uint8))
                 # Factories emit the zero address to say that they created nothing.
-                parts.append(announced.take(addresses.any(axis=1)))
+                parts.append(announced.take(np.flatnonzero(addresses.any(axis=1))))
         return creation_masks, Children.concatenate(parts)
 
     def _iterate_sources(self, source_mask: int) -> Iterator[tuple[int, Source]]:
