@@ -17,7 +17,10 @@ from tests.query.stored_chain import StoredChain, encode_word, format_hex, parse
 FACTORIES = [b"\x11" * 20, b"\x22" * 20]
 DEFINITION = parse_definition(f"""
 [sources.Factory]
-events = ["Created(address indexed token, address pool)", "CreatedMany(address indexed token, address[] pools)"]
+events = [
+    "Created(address indexed token, address pool)",
+    "CreatedMany(address indexed token, address[] pools)",
+]
 chains.test = {{ addresses = {list(map(format_hex, FACTORIES))} }}
 [sources.Pool]
 events = ["Sync()"]
