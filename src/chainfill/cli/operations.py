@@ -1,4 +1,4 @@
-"""`chainfill apply` and `chainfill repair`, which instruct a running deployment through its metadata store."""
+"""`chainfill apply` and `chainfill repair`, which instruct a running deployment through its store."""
 
 from functools import partial
 from pathlib import Path
