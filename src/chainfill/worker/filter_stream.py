@@ -157,7 +157,7 @@ class FilterStream:
         """Where it is cheap, start and end at blocks with logs: they prove what lies between them."""
         proof, sizer = self._proof, self.sizer
         first_block, task_end = proof.next_block, self._get_last_block()
-        block_count = sizer.get_block_count(limits)
+        block_count = sizer.get_block_count(first_block, limits)
         margin = sizer.get_witness_margin()
         overlap = margin if proof.anchor_block is None else first_block - proof.anchor_block
         has_spare_blocks = first_block - overlap + block_count > task_end + margin
@@ -182,9 +182,8 @@ class FilterStream:
             Call("eth_getLogs", (self.log_filter.build_range_query(query.first_block, query.last_block),))
         ]
         last_block = min(query.last_block, self._get_last_block())
-        is_sparse = (
-            self.sizer.density is not None and self.sizer.density * query.block_count < SPARSE_LOG_COUNT / 4
-        )
+        density = self.sizer.forecast.density
+        is_sparse = density is not None and density * query.block_count < SPARSE_LOG_COUNT / 4
         is_confirmation = is_sparse or self._answer_count > 0 or self._proof.next_block >= last_block
         if (is_confirmation and self._proof.needs_header(last_block, limits)) or (
             is_sparse and is_near_head(last_block, limits)
@@ -259,10 +258,15 @@ class FilterStream:
 
         has_progressed = proof.next_block > start_block
         is_full = is_possibly_truncated(log_count, exchange.limits)
-        measured_count = query.block_count
-        if is_full and log_count * (query.last_block - blocks[-1]) > 8 * (blocks[-1] - blocks[0] + 1):
-            measured_count = int(blocks[-1] - blocks[0]) + 1
-        self.sizer.record_response(measured_count, log_count, has_progressed)
+        first_block, last_block = query.first_block, query.last_block
+        if is_full and log_count * (last_block - blocks[-1] + blocks[0] - first_block) > 20 * (
+            blocks[-1] - blocks[0] + 1
+        ):
+            first_block, last_block = int(blocks[0]), int(blocks[-1])  # The rest was probably cut off.
+        if log_count or has_progressed:
+            self.sizer.forecast.record_logs(blocks, first_block, last_block)
+        if has_progressed:
+            self.sizer.record_progress(query.block_count)
         if has_progressed or not is_full:
             return False
         if blocks[-1] <= start_block:

@@ -7,30 +7,31 @@ from contextlib import aclosing
 from dataclasses import dataclass, field, replace
 
 import msgspec
-import numpy as np
 
 from chainfill.logs import LogBatch
 from chainfill.matching import Matcher
 from chainfill.rpc.client import ChainClient
 from chainfill.rpc.errors import AddressFilterRequiredError, InvalidResponseError
 from chainfill.rpc.exchange import wait_before_retry
+from chainfill.rpc.log_filter import LogFilter
 from chainfill.rpc.permits import EndpointLimits
 from chainfill.rpc.stall_tracker import StallTracker
 from chainfill.rpc.validation import sort_logs
+from chainfill.worker.density_forecast import MAX_PLANNED_ERROR, DensityForecast, ForecastErrors, PilotProfile
 from chainfill.worker.filter_stream import FilterRefusedError, FilterStream
 from chainfill.worker.planner import FetchHint, Group, Plan, Planner
-from chainfill.worker.range_sizer import INITIAL_FILL, RangeSizer
+from chainfill.worker.range_sizer import RangeSizer
+from chainfill.worker.timestamps import add_timestamps
 
 __all__ = ["FetchHint", "FetchedRange", "RangeFetcher"]
 
 logger = logging.getLogger(__name__)
 
-REPLAN_GAIN = 0.85
+REPLAN_GAIN = 0.9
 """A task changes its plan when the other one costs at most this share of the calls."""
 MIN_SPLIT_CALLS_PER_FILTER = 6
 UNBUDGETED_FILTER_COUNT = 2
-CONCURRENT_HEADER_COUNT = 400
-HEADER_BATCH_SIZE = 100
+PILOT_LEAD_RESPONSES = 2.5
 
 
 @dataclass(frozen=True, slots=True)
@@ -42,12 +43,14 @@ class FetchedRange:
     call_count: int
 
 
-@dataclass
+@dataclass(eq=False)
 class _Lane:
     """One filter of the plan, and its complete logs that wait for the other filters."""
 
     group: Group
     stream: FilterStream
+    profile: PilotProfile | None = None
+    """Set for a pilot."""
     batches: list[LogBatch] = field(default_factory=list)
     task: asyncio.Task[None] | None = None
 
@@ -80,7 +83,6 @@ class RangeFetcher:
         self._ungated_mask = ungated_mask & source_mask
         self._next_block = first_block
         self._head_block = head_block
-        self._fill = hint.fill if hint else INITIAL_FILL
         self._planner = Planner(matcher, source_mask, ungated_mask, last_block, hint, creation_only)
         self._lanes: list[_Lane] = []
         self._unreported_call_count = 0
@@ -95,18 +97,7 @@ class RangeFetcher:
 
     @property
     def hint(self) -> FetchHint:
-        planner = self._planner
-        block_count = 1 << 40
-        calls_per_block = planner.estimate_calls(self._plan, block_count, self._get_limits()) / block_count
-        return FetchHint(
-            calls_per_block=calls_per_block,
-            logs_per_block=planner.total_density,
-            calls_per_task=float(max(1, self._plan.filter_count)),
-            fill=self._get_fill(),
-            densities=dict(planner.densities),
-            decoy_ratios=dict(planner.decoy_ratios),
-            calls_since_scan=planner.calls_since_scan,
-        )
+        return self._planner.build_hint(self._plan, self._get_limits())
 
     def split(self) -> tuple[int, int] | None:
         """Give up the upper half of the unfetched blocks, if that is worth the extra calls."""
@@ -153,7 +144,6 @@ class RangeFetcher:
                     return
         finally:
             budget.release(reservation)
-            self._fill = self._get_fill()
             lanes, self._lanes = self._lanes, []
             tasks = [lane.task for lane in lanes if lane.task is not None]
             for task in tasks:
@@ -162,38 +152,43 @@ class RangeFetcher:
 
     def _build_lanes(self, group: Group) -> list[_Lane]:
         density = self._planner.estimate_density(group)
-        is_scan_avoidable = self._ungated_mask != 0 or any(demand.address_count for demand in group.demands)
-        return [
-            _Lane(
-                group,
-                FilterStream(
-                    self._client,
-                    log_filter,
-                    RangeSizer(
-                        None if density is None else density / group.filter_count,
-                        self._fill,
-                        self._plan.max_results,
-                    ),
-                    self._next_block,
-                    lambda: self.last_block,
-                    self._head_block,
-                    is_scan_avoidable,
-                ),
+        filters, pilot_filter = self._planner.build_filters(group)
+        profile = None if pilot_filter is None else PilotProfile(self._next_block)
+        is_scan_avoidable = self._ungated_mask != 0 or group.address_count > 0
+
+        def build_stream(log_filter: LogFilter, forecast: DensityForecast) -> FilterStream:
+            sizer = RangeSizer(forecast, self._plan.max_results)
+            return FilterStream(
+                self._client,
+                log_filter,
+                sizer,
+                self._next_block,
+                lambda: self.last_block,
+                self._head_block,
+                is_scan_avoidable,
             )
-            for log_filter in self._planner.build_filters(group)
-        ]
+
+        share = (1 - group.pilot_share) / group.filter_count
+        pilot_ratio = share / (group.pilot_share or 1)
+        lanes = []
+        for log_filter in filters:
+            forecast = DensityForecast(
+                density and density * share, self._planner.errors, profile, pilot_ratio
+            )
+            lanes.append(_Lane(group, build_stream(log_filter, forecast)))
+        if pilot_filter is not None:
+            forecast = DensityForecast(
+                density and density * group.pilot_share, ForecastErrors(MAX_PLANNED_ERROR)
+            )
+            lanes.append(_Lane(group, build_stream(pilot_filter, forecast), profile))
+        return lanes
 
     async def _advance_lanes(self) -> int:
         """Return the block through which all filters are complete, once it has risen or reached the end."""
         start_block = self._get_complete_block()
         while (complete_block := self._get_complete_block()) == start_block < self.last_block:
-            # A filter fetches ahead shortly before it would hold up the others.
-            limits = self._get_limits()
-            for lane in self._lanes:
-                lookahead = lane.stream.sizer.get_block_count(limits) // 4
-                next_block = lane.stream.next_block
-                if lane.task is None and next_block <= min(complete_block + 1 + lookahead, self.last_block):
-                    lane.task = asyncio.create_task(self._fetch_lane(lane))
+            for lane in self._select_due_lanes(complete_block):
+                lane.task = asyncio.create_task(self._fetch_lane(lane))
             await asyncio.wait(
                 [lane.task for lane in self._lanes if lane.task], return_when=asyncio.FIRST_COMPLETED
             )
@@ -203,6 +198,26 @@ class RangeFetcher:
                     lane.task = None
         return complete_block
 
+    def _select_due_lanes(self, complete_block: int) -> list[_Lane]:
+        """A filter fetches shortly before it would hold up the others, but not ahead of its pilot."""
+        limits = self._get_limits()
+        unfinished = [lane for lane in self._lanes if lane.stream.next_block <= self.last_block]
+        pilot = next((lane for lane in unfinished if lane.profile is not None), None)
+        is_pilot_due = False
+        due_lanes = []
+        for lane in unfinished:
+            sizer, next_block = lane.stream.sizer, lane.stream.next_block
+            if (
+                lane.task is None
+                and next_block - complete_block - 1 <= sizer.get_block_count(next_block, limits) // 4
+            ):
+                is_pilot_due |= sizer.needs_pilot(next_block, limits, PILOT_LEAD_RESPONSES)
+                if pilot is None or not sizer.needs_pilot(next_block, limits, 1):
+                    due_lanes.append(lane)
+        if is_pilot_due and pilot is not None and pilot.task is None and pilot not in due_lanes:
+            due_lanes.append(pilot)
+        return due_lanes
+
     async def _fetch_lane(self, lane: _Lane) -> None:
         stream = lane.stream
         first_block, call_count = stream.next_block, stream.call_count
@@ -211,7 +226,10 @@ class RangeFetcher:
         masks = kept_masks = self._matcher.match(logs, self._source_mask)
         if self._ungated_mask:
             kept_masks = masks | self._matcher.match_events(logs, self._ungated_mask)
-        self._planner.record_logs(lane.group, logs, kept_masks, max(1, stream.next_block - first_block))
+        if lane.profile is not None:
+            lane.profile.extend(logs.block_number, stream.next_block, self._next_block - 1)
+        elif lane.group.is_scan:
+            self._planner.record_decoys(lane.group, logs, kept_masks, max(1, stream.next_block - first_block))
         logs = replace(logs, source_mask=masks)
         if not kept_masks.all():
             logs = logs.take(kept_masks != 0)
@@ -231,45 +249,16 @@ class RangeFetcher:
             last_block = int(logs.block_number[-1])
         for lane in self._lanes:
             lane.batches = [batch for batch in lane.batches if batch.block_number[-1] > last_block]
-        # From here on a split must leave these blocks to this task.
+        self._planner.record_range(logs, last_block - first_block + 1)
+        if self._matcher.definition.block_timestamps:
+            logs, header_count = await add_timestamps(self._client, logs)
+            self._unreported_call_count += header_count
         self._next_block = last_block + 1
-        try:
-            if self._matcher.definition.block_timestamps and not logs.block_timestamp.all():
-                logs = await self._add_timestamps(logs)
-        except InvalidResponseError:
-            self._next_block = first_block
-            raise
         has_hash = len(logs) and logs.block_number[-1] == last_block
         call_count, self._unreported_call_count = self._unreported_call_count, 0
         return FetchedRange(
             logs, first_block, last_block, logs.block_hash[-1].tobytes() if has_hash else None, call_count
         )
-
-    async def _add_timestamps(self, logs: LogBatch) -> LogBatch:
-        """Fetch the headers of the blocks in which no log has a timestamp."""
-        blocks, first_rows, row_counts = np.unique(logs.block_number, return_index=True, return_counts=True)
-        timestamps = np.maximum.reduceat(logs.block_timestamp, first_rows)
-        missing = np.flatnonzero(timestamps == 0)
-        self._unreported_call_count += len(missing)
-
-        async def fetch_timestamps(indexes: list[int]) -> None:
-            headers = await self._client.get_finalized_headers(blocks[indexes].tolist())
-            for index, header in zip(indexes, headers, strict=True):
-                timestamps[index] = header.timestamp
-                if header.hash != logs.block_hash[first_rows[index]].tobytes():
-                    conflicts.append(header.number)
-
-        conflicts: list[int] = []
-        for start in range(0, len(missing), CONCURRENT_HEADER_COUNT):
-            indexes = missing[start : start + CONCURRENT_HEADER_COUNT].tolist()
-            async with asyncio.TaskGroup() as group:
-                for offset in range(0, len(indexes), HEADER_BATCH_SIZE):
-                    group.create_task(fetch_timestamps(indexes[offset : offset + HEADER_BATCH_SIZE]))
-            if conflicts:
-                raise InvalidResponseError(
-                    f"the logs of block {conflicts[0]} have another hash than its header"
-                )
-        return replace(logs, block_timestamp=np.repeat(timestamps, row_counts))
 
     def _get_limits(self) -> EndpointLimits:
         """Combine the endpoints' limits: the filters must fit every endpoint, the ranges only one."""
@@ -280,13 +269,6 @@ class RangeFetcher:
             max(known, key=lambda limits: limits.max_range or 1 << 62),
             max_addresses=min(limits.max_addresses for limits in known),
             requires_address=any(limits.requires_address for limits in known),
-        )
-
-    def _get_fill(self) -> float:
-        return (
-            sum(lane.stream.sizer.fill for lane in self._lanes) / len(self._lanes)
-            if self._lanes
-            else self._fill
         )
 
     def _choose_plan(self) -> Plan:

@@ -1,59 +1,58 @@
-"""Chooses how many blocks to ask for, so that a response comes back nearly full. No I/O and no clock."""
+"""Chooses how many blocks to ask for, from the forecast and from refusals. No I/O and no clock."""
 
 import math
 
 from chainfill.rpc.endpoint_caps import is_filter_accepted
 from chainfill.rpc.failures import Failure
 from chainfill.rpc.permits import EndpointLimits, Outcome, QueryShape
+from chainfill.worker.density_forecast import DensityForecast
 
 INITIAL_BLOCK_COUNT = 1_000
-INITIAL_FILL = 0.9
-MIN_FILL = 0.1
-MAX_FILL = 0.97
-FILL_INCREASE = 0.003
-FILL_DECREASE = 0.93
-"""With `FILL_INCREASE`, settles where about one request in twenty is refused."""
 MAX_GROWTH = 64
-SMOOTHING_LOG_COUNT = 100
 WITNESS_LOG_COUNT = 12
 FAILURES_BEFORE_SHRINKING = 4
+MISSES_BEFORE_LOWERING_CAP = 3
+CAP_SHARE_DECREASE = 0.85
+CAP_SHARE_INCREASE = 1.01
 
 
 class RangeSizer:
-    def __init__(self, density: float | None, fill: float, max_results: int) -> None:
-        self.density = density
-        """Logs per block."""
-        self.fill = fill
-        """The share of the result cap to aim at."""
+    def __init__(self, forecast: DensityForecast, max_results: int) -> None:
+        self.forecast = forecast
         self._max_results = max_results
-        self._log_sum = 0.0
-        self._block_sum = 0.0
+        self._cap_share = 1.0
+        """Below 1 where responses are refused under the endpoint's result cap: they hit a cap on bytes."""
+        self._miss_count = 0
         self._block_limit = math.inf
         self._limit_growth = math.inf
         self._refusal_count = 0
         self._last_signature: int | None = None
 
-    def get_block_count(self, limits: EndpointLimits) -> int:
+    def get_block_count(self, first_block: int, limits: EndpointLimits) -> int:
+        block_count = self.forecast.get_block_count(first_block, self._get_result_cap(limits))
         # A range that repeats a known block needs a second one to make progress.
-        block_count = max(2.0, self._get_density_limit(limits))
+        block_count = INITIAL_BLOCK_COUNT if block_count is None else max(2.0, block_count)
         return max(1, int(min(block_count, self._block_limit, limits.max_range or math.inf)))
+
+    def needs_pilot(self, first_block: int, limits: EndpointLimits, response_count: float) -> bool:
+        max_block_count = response_count * (limits.max_range or math.inf)
+        return self.forecast.needs_pilot(
+            first_block, response_count * self._get_result_cap(limits), max_block_count
+        )
 
     def get_witness_margin(self) -> int:
         """Return how many blocks very probably hold a log."""
-        return math.ceil(WITNESS_LOG_COUNT / self.density) + 1 if self.density else INITIAL_BLOCK_COUNT
+        density = self.forecast.density
+        return math.ceil(WITNESS_LOG_COUNT / density) if density else INITIAL_BLOCK_COUNT
 
-    def record_response(self, block_count: int, log_count: int, has_progressed: bool) -> None:
-        decay = (
-            SMOOTHING_LOG_COUNT / (SMOOTHING_LOG_COUNT + 4 * log_count) if self._log_sum > log_count else 0.0
-        )
-        self._log_sum = 0.5 * decay * self._log_sum + log_count
-        self._block_sum = 0.5 * decay * self._block_sum + block_count
-        self.density = (self._log_sum + 0.1) / self._block_sum
-        if has_progressed:
-            self.fill = min(MAX_FILL, self.fill + FILL_INCREASE)
-            self._block_limit = min(self._block_limit * self._limit_growth + 1, MAX_GROWTH * self._block_sum)
-            self._refusal_count = 0
-            self._last_signature = None
+    def record_progress(self, block_count: int) -> None:
+        if self._refusal_count == 0:
+            self._miss_count = 0
+            self._cap_share = min(1.0, self._cap_share * CAP_SHARE_INCREASE)
+        growth_limit = MAX_GROWTH * max(block_count, INITIAL_BLOCK_COUNT)
+        self._block_limit = min(self._block_limit * self._limit_growth + 1, growth_limit)
+        self._refusal_count = 0
+        self._last_signature = None
 
     def record_failure(
         self, failure: Failure, query: QueryShape, limits: EndpointLimits, failure_count: int
@@ -80,23 +79,7 @@ class RangeSizer:
             if outcome is not Outcome.RATE_LIMITED and failure_count >= FAILURES_BEFORE_SHRINKING:
                 self.limit_block_count(block_count // 2, growth=2.0)
             return False
-
-        is_first_miss = self._refusal_count == 0 and self._block_sum > 0
-        if (
-            is_first_miss
-            and outcome is not Outcome.RANGE_TOO_WIDE
-            and self._is_sized_by_density(query, limits)
-        ):
-            self.fill = max(MIN_FILL, self.fill * FILL_DECREASE)
-        self._refusal_count += 1
-        hint = failure.suggested_range
-        # Hints may repeat the refused range, or shrink it by one block at a time.
-        if hint and hint[0] == query.first_block <= hint[1] < query.last_block and self._refusal_count <= 2:
-            self.limit_block_count(hint[1] - hint[0] + 1)
-        elif outcome is Outcome.RANGE_TOO_WIDE and 0 < (failure.stated_limit or 0) < block_count:
-            self.limit_block_count(failure.stated_limit or 1)
-        else:
-            self.limit_block_count(int(block_count * (0.7 if is_first_miss else 0.3)))
+        self._shrink_after_refusal(failure, query)
         return True
 
     def limit_block_count(self, block_count: int, growth: float = math.inf) -> None:
@@ -104,10 +87,29 @@ class RangeSizer:
         self._block_limit = max(1, block_count)
         self._limit_growth = growth
 
-    def _get_density_limit(self, limits: EndpointLimits) -> float:
-        if self.density is None:
-            return INITIAL_BLOCK_COUNT
-        return self.fill * min(limits.max_results, self._max_results) / max(self.density, 1e-9)
+    def _shrink_after_refusal(self, failure: Failure, query: QueryShape) -> None:
+        is_near_miss = self._refusal_count == 0 and self.forecast.has_measured
+        if is_near_miss and failure.outcome is not Outcome.RANGE_TOO_WIDE and failure.stated_limit is None:
+            self._miss_count += 1
+            if self._miss_count >= MISSES_BEFORE_LOWERING_CAP:
+                self._cap_share *= CAP_SHARE_DECREASE
+        self._refusal_count += 1
+        hint = failure.suggested_range
+        # A hint may repeat the refused range, or break another cap, so one that has failed is the last.
+        if hint and hint[0] == query.first_block <= hint[1] < query.last_block and self._refusal_count == 1:
+            self.limit_block_count(hint[1] - hint[0] + 1)
+        elif (
+            failure.outcome is Outcome.RANGE_TOO_WIDE and 0 < (failure.stated_limit or 0) < query.block_count
+        ):
+            self.limit_block_count(failure.stated_limit or 1)
+            self._refusal_count = 0
+        else:
+            self.limit_block_count(
+                int(
+                    query.block_count
+                    * (0.7 if self._refusal_count <= 2 and self.forecast.has_measured else 0.3)
+                )
+            )
 
-    def _is_sized_by_density(self, query: QueryShape, limits: EndpointLimits) -> bool:
-        return query.block_count >= 0.9 * self._get_density_limit(limits)
+    def _get_result_cap(self, limits: EndpointLimits) -> float:
+        return self._cap_share * min(limits.max_results, self._max_results)
