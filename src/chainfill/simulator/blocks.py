@@ -8,7 +8,6 @@ import numpy as np
 from chainfill.simulator.chain import BranchView
 from chainfill.simulator.columns import (
     BLOCK_SLOT,
-    compute_columns,
     compute_hash,
     compute_router,
     compute_sender,
@@ -18,7 +17,7 @@ from chainfill.simulator.columns import (
 from chainfill.simulator.dialects import RefusalError
 from chainfill.simulator.filters import parse_hex_values, parse_quantity
 from chainfill.simulator.generator import TRANSACTION, Rows
-from chainfill.simulator.rendering import render_logs
+from chainfill.simulator.rendering import render_logs, render_transaction_hashes
 from chainfill.simulator.runtime import Backend
 
 ZERO_HASH = "0x" + "00" * 32
@@ -110,6 +109,11 @@ def describe_block(backend: Backend, reference: BlockReference | None, full: boo
     branch = view.get_branch(block)
     rows = view.generate_block(block)
     transaction_count = _count_transactions(rows)
+    transactions = (
+        [_describe_transaction(view, block, index) for index in range(transaction_count)]
+        if full
+        else msgspec.Raw(render_transaction_hashes(view.chain.seed, branch, block, transaction_count).data)
+    )
     return {
         "number": hex(block),
         "hash": view.format_block_hash(block),
@@ -131,12 +135,7 @@ def describe_block(backend: Backend, reference: BlockReference | None, full: boo
         "gasUsed": hex(GAS_PER_TRANSACTION * transaction_count),
         "baseFeePerGas": GAS_PRICE,
         "uncles": [],
-        "transactions": [
-            _describe_transaction(view, block, index)
-            if full
-            else view.chain.format_hash(branch, block, index)
-            for index in range(transaction_count)
-        ],
+        "transactions": transactions,
     }
 
 
@@ -150,8 +149,7 @@ def _describe_receipts(
     receipts = []
     for index, start, stop in zip(indexes, offsets, offsets[1:], strict=False):
         transaction_hash, fields = _describe_common_fields(view, block, index)
-        logs = compute_columns(view.chain.seed, rows[start:stop])
-        rendered = render_logs(logs, np.zeros(stop - start, np.bool_), backend.provider.timestamp_form)
+        rendered = render_logs(view.chain.seed, rows[start:stop], backend.provider.timestamp_form)
         fields |= {
             "transactionHash": transaction_hash,
             "status": "0x1",

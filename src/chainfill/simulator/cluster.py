@@ -72,7 +72,8 @@ def _load_kernels(chain: Chain) -> None:
     settings = SimulatedChainSettings(chain.name, chain.chain_id, chain.settings, (ProviderSettings(),))
     backend = _create_runtimes([chain], [settings], 1, time.time())[chain.name].select_backend(0)
     asyncio.run(get_logs(backend, FilterParameters("0x0", "0x0", address=chain.format_address(0))))
-    describe_block(backend, (backend.view, 1), full=True)
+    for full in (False, True):
+        describe_block(backend, (backend.view, 1), full)
     compute_truth(Scope(backend.view, 0, 0))
 
 

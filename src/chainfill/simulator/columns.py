@@ -26,7 +26,7 @@ from chainfill.simulator.generator import (
     derive_block_key,
     draw_rank,
 )
-from chainfill.simulator.primitives import derive_key, get_address, kernel, store_byte, store_word
+from chainfill.simulator.primitives import derive_key, get_address, inline_kernel, kernel, store_word
 
 Word = tuple[int, int, int, int]
 """32 bytes as signed big-endian integers, the most significant first."""
@@ -56,32 +56,32 @@ class LogColumns(NamedTuple):
     data: NDArray[np.uint8]
 
 
-@kernel
+@inline_kernel
 def compute_timestamp(branch: int, block: int) -> int:
     """Independent of the wall clock, so that a seed always has the same digest."""
     return GENESIS_TIMESTAMP + 2 * block + (branch & 1)
 
 
-@kernel
+@inline_kernel
 def compute_hash(seed: int, branch: int, block: int, transaction: int) -> Word:
     key = derive_key(derive_block_key(seed, branch, block), -1 - transaction)
     identifier = (branch << 44) | (block << 16) | transaction
     return key, derive_key(key, 1), derive_key(key, 2), derive_key(key, 3) ^ identifier
 
 
-@kernel
+@inline_kernel
 def compute_address(seed: int, account: int) -> Word:
     key = derive_key(~seed, account)
     return 0, derive_key(key, 1) & LOW_32_BITS, key, derive_key(key, 2) ^ account
 
 
-@kernel
+@inline_kernel
 def compute_sender(transaction_key: int) -> int:
     """The account that sent the transaction whose hash starts with `transaction_key`."""
     return FIRST_WALLET + draw_rank(transaction_key, WALLET_COUNT)
 
 
-@kernel
+@inline_kernel
 def compute_router(transaction_key: int) -> int:
     return FIRST_ROUTER + draw_rank(transaction_key >> 32, ROUTER_COUNT)
 
@@ -109,8 +109,23 @@ def identify_hash(seed: int, value: bytes) -> tuple[int, int, int] | None:
     return position if pack_word(compute_hash(seed, *position)) == value else None
 
 
-@kernel
+@inline_kernel
+def _compute_amount(value: int, key: int, slot: int, pool_key: int) -> Word:
+    """Has the magnitude that is typical of its pool, and is random in all lower bits."""
+    low = derive_key(key, slot + 1)
+    spare = derive_key(low, 1)
+    bit_count = 36 + ((pool_key >> (5 * slot)) & 31) + (spare & 15) + 32 * (value == Value.PRICE)
+    bit_count *= value != Value.AMOUNT_IF_BUY + (key & 1)
+    high = (spare >> 4) & ~(-1 << max(bit_count - 64, 0))
+    low &= ~((-1 << min(bit_count, 63)) << (bit_count > 63))
+    sign = -((value == Value.SIGNED_AMOUNT) & (key ^ slot) & 1)
+    return sign, sign, high ^ sign, low ^ sign
+
+
+@inline_kernel
 def _compute_value(seed: int, value: int, key: int, slot: int, child: int, transaction_key: int) -> Word:
+    if Value.AMOUNT <= value <= Value.PRICE:
+        return _compute_amount(value, key, slot, derive_key(child, 1))
     random = derive_key(key, slot + 1)
     if value <= Value.CHILD:
         if value == Value.WALLET:
@@ -122,18 +137,6 @@ def _compute_value(seed: int, value: int, key: int, slot: int, child: int, trans
         else:
             account = child
         return compute_address(seed, account)
-    if value <= Value.PRICE:
-        if value == Value.AMOUNT_IF_BUY + (key & 1):
-            return 0, 0, 0, 0
-        # An amount has the magnitude that is typical of its pool, and is random in all lower bits.
-        bit_count = 36 + (derive_key(child, slot) & 31) + (random & 15) + 32 * (value == Value.PRICE)
-        low = derive_key(random, 1)
-        high = (random >> 4) & ((1 << max(bit_count - 64, 0)) - 1)
-        if bit_count < 64:
-            low &= ~(-1 << bit_count)
-        if value == Value.SIGNED_AMOUNT and (key ^ slot) & 1:
-            return -1, -1, ~high, ~low
-        return 0, 0, high, low
     if value == Value.HASH:
         return random, derive_key(random, 1), derive_key(random, 2), derive_key(random, 3)
     if value == Value.TICK:
@@ -147,65 +150,72 @@ def _compute_value(seed: int, value: int, key: int, slot: int, child: int, trans
     return number >> 63, number >> 63, number >> 63, number
 
 
-@kernel
-def _store_words(address: int, word: Word) -> int:
+@inline_kernel
+def store_words(address: int, word: Word) -> int:
     return store_word(store_word(store_word(store_word(address, word[0]), word[1]), word[2]), word[3])
 
 
 @kernel
-def _fill_columns(seed: int, rows: Rows, columns: LogColumns) -> None:
+def fill_columns(seed: int, rows: Rows, columns: LogColumns) -> None:
     block_hashes, transaction_hashes = get_address(columns.block_hash), get_address(columns.transaction_hash)
-    addresses, topics, data = (
-        get_address(columns.address),
-        get_address(columns.topics),
-        get_address(columns.data),
-    )
+    addresses, topics = get_address(columns.address), get_address(columns.topics)
+    data_start = data = get_address(columns.data)
+    block = branch = -1
+    block_hash = (block, block, block, block)
     for index in range(len(rows)):
-        block, branch, event = rows[index, BLOCK], rows[index, BRANCH], rows[index, EVENT]
-        columns.block_timestamp[index] = compute_timestamp(branch, block)
-        block_hashes = _store_words(block_hashes, compute_hash(seed, branch, block, BLOCK_SLOT))
-        transaction_hash = compute_hash(seed, branch, block, rows[index, TRANSACTION])
-        transaction_hashes = _store_words(transaction_hashes, transaction_hash)
-        address = compute_address(seed, rows[index, CONTRACT])
-        for shift in (24, 16, 8, 0):
-            addresses = store_byte(addresses, address[1] >> shift)
-        addresses = store_word(store_word(addresses, address[2]), address[3])
-        position = topics + 128 * index
-        for part in range(4):
-            position = store_word(position, EVENT_TOPICS[event, part])
+        if rows[index, BLOCK] != block or rows[index, BRANCH] != branch:
+            block, branch = rows[index, BLOCK], rows[index, BRANCH]
+            block_hash = compute_hash(seed, branch, block, BLOCK_SLOT)
+        event, key, child = np.uint64(rows[index, EVENT]), rows[index, KEY], rows[index, CHILD]
         indexed_count = EVENT_SIZES[event, 0]
+        columns.block_number[index] = block
+        columns.block_timestamp[index] = compute_timestamp(branch, block)
+        columns.transaction_index[index] = rows[index, TRANSACTION]
+        columns.log_index[index] = rows[index, LOG_INDEX]
+        columns.topic_count[index] = 1 + indexed_count
+        columns.data_offsets[index] = data - data_start
+        block_hashes = store_words(block_hashes, block_hash)
+        transaction_hash = compute_hash(seed, branch, block, rows[index, TRANSACTION])
+        transaction_hashes = store_words(transaction_hashes, transaction_hash)
+        address = compute_address(seed, rows[index, CONTRACT])
+        store_word(addresses, address[1] << 32)
+        addresses = store_word(store_word(addresses + 4, address[2]), address[3])
+        for part in range(16):
+            store_word(topics + 8 * part, EVENT_TOPICS[event, part] if part < 4 else 0)
         for slot in range(indexed_count + EVENT_SIZES[event, 1]):
-            word = _compute_value(
-                seed,
-                EVENT_VALUES[event, slot],
-                rows[index, KEY],
-                slot,
-                rows[index, CHILD],
-                transaction_hash[0],
-            )
-            if slot < indexed_count:
-                position = _store_words(position, word)
-            else:
-                data = _store_words(data, word)
+            word = _compute_value(seed, EVENT_VALUES[event, slot], key, slot, child, transaction_hash[0])
+            store_words(topics + 32 * (slot + 1) if slot < indexed_count else data, word)
+            data += 32 * (slot >= indexed_count)
+        topics += 128
+    columns.data_offsets[len(rows)] = data - data_start
 
 
-def compute_columns(seed: int, rows: Rows) -> LogColumns:
-    row_count = len(rows)
-    events = rows[:, EVENT]
-    data_offsets = np.zeros(row_count + 1, np.int64)
-    np.cumsum((32 * EVENT_SIZES[:, 1]).take(events), out=data_offsets[1:])
-    columns = LogColumns(
-        block_number=rows[:, BLOCK].copy(),
+@kernel
+def count_data_bytes(rows: Rows) -> int:
+    word_count = 0
+    for index in range(len(rows)):
+        word_count += EVENT_SIZES[rows[index, EVENT], 1]
+    return 32 * word_count
+
+
+@kernel
+def allocate_columns(row_count: int, data_size: int) -> LogColumns:
+    return LogColumns(
+        block_number=np.empty(row_count, np.int64),
         block_timestamp=np.empty(row_count, np.int64),
-        transaction_index=rows[:, TRANSACTION].astype(np.uint32),
-        log_index=rows[:, LOG_INDEX].astype(np.uint32),
+        transaction_index=np.empty(row_count, np.uint32),
+        log_index=np.empty(row_count, np.uint32),
         block_hash=np.empty((row_count, 32), np.uint8),
         transaction_hash=np.empty((row_count, 32), np.uint8),
         address=np.empty((row_count, 20), np.uint8),
-        topic_count=(EVENT_SIZES[:, 0] + 1).astype(np.uint8).take(events),
-        topics=np.zeros((row_count, 4, 32), np.uint8),
-        data_offsets=data_offsets,
-        data=np.empty(data_offsets[-1], np.uint8),
+        topic_count=np.empty(row_count, np.uint8),
+        topics=np.empty((row_count, 4, 32), np.uint8),
+        data_offsets=np.empty(row_count + 1, np.int64),
+        data=np.empty(data_size, np.uint8),
     )
-    _fill_columns(seed, rows, columns)
+
+
+def compute_columns(seed: int, rows: Rows) -> LogColumns:
+    columns = allocate_columns(len(rows), count_data_bytes(rows))
+    fill_columns(seed, rows, columns)
     return columns

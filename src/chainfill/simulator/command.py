@@ -1,5 +1,6 @@
 """The `simulate` command. It imports the heavy modules only when it runs."""
 
+import os
 from pathlib import Path
 from typing import Annotated
 
@@ -31,6 +32,8 @@ def simulate(
     ] = None,
 ) -> None:
     """Serve a simulated chain over JSON-RPC, with its ground truth under /control."""
+    # BLAS is unused, and its threads would only spin and make the later fork unsafe.
+    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     from chainfill.simulator.profiles import resolve_profiles
     from chainfill.simulator.settings import SimulatorError
 

@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import Awaitable, Callable, Mapping
 from contextlib import suppress
 from dataclasses import asdict
+from functools import cache
 from typing import Any
 
 import msgspec
@@ -54,6 +55,18 @@ def format_cluster_config(base_url: str, runtimes: Mapping[str, ChainRuntime]) -
     return format_config([runtime.chain for runtime in runtimes.values()], rpc_urls)
 
 
+@cache
+def _describe_reorg(runtime: ChainRuntime, reorg: Reorg) -> dict[str, Any]:
+    removed_children = np.setdiff1d(
+        runtime.get_view(reorg.old_branch).find_children(reorg.ancestor_block + 1, reorg.old_head),
+        runtime.get_view(reorg.new_branch).find_children(reorg.ancestor_block + 1, reorg.new_head),
+    )
+    return asdict(reorg) | {
+        "time": runtime.genesis_time + reorg.time,
+        "removed_children": [runtime.chain.format_address(child) for child in removed_children.tolist()],
+    }
+
+
 class ChainControl:
     """One control request to one chain. Each public method returns a JSON value."""
 
@@ -95,17 +108,6 @@ class ChainControl:
             return msgspec.json.decode(self._body, type=dict[str, Any])
         except msgspec.DecodeError as error:
             raise SimulatorError(f"The request body must be a JSON object: {error}") from None
-
-    def _describe_reorg(self, reorg: Reorg) -> dict[str, Any]:
-        runtime = self._runtime
-        removed_children = np.setdiff1d(
-            runtime.get_view(reorg.old_branch).find_children(reorg.ancestor_block + 1, reorg.old_head),
-            runtime.get_view(reorg.new_branch).find_children(reorg.ancestor_block + 1, reorg.new_head),
-        )
-        return asdict(reorg) | {
-            "time": runtime.genesis_time + reorg.time,
-            "removed_children": [runtime.chain.format_address(child) for child in removed_children.tolist()],
-        }
 
     async def get_status(self) -> dict[str, Any]:
         runtime, timeline = self._runtime, self._runtime.get_timeline()
@@ -171,7 +173,11 @@ class ChainControl:
         return {"number": number, "branch": branch, "canonical": is_on_branch and number <= timeline.head}
 
     async def get_reorgs(self) -> Any:
-        return {"reorgs": [self._describe_reorg(reorg) for reorg in self._runtime.get_timeline().reorgs]}
+        descriptions = []
+        for reorg in list(self._runtime.get_timeline().reorgs):
+            descriptions.append(_describe_reorg(self._runtime, reorg))
+            await asyncio.sleep(0)  # A long log must not delay this node's JSON-RPC responses.
+        return {"reorgs": descriptions}
 
     async def get_floor(self) -> Any:
         provider = self._runtime.get_provider(self._get_endpoint_indexes()[0])
@@ -221,7 +227,7 @@ class ChainControl:
         status = await self.get_status()
         for reorg in self._runtime.get_timeline().reorgs:
             if reorg.time == action_time:
-                status["reorg"] = self._describe_reorg(reorg)
+                status["reorg"] = _describe_reorg(self._runtime, reorg)
         return status
 
     async def update_provider(self) -> Any:

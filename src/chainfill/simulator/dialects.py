@@ -65,6 +65,7 @@ DEFAULT_ERRORS = {
     "address_required": ErrorTemplate(-32701, "Please specify an address in your request"),
     "body": ErrorTemplate(None, "content length too large ({size}>{limit})", 413),
     "batch": ErrorTemplate(-32600, "batch too large"),
+    "batch_response": ErrorTemplate(-32003, "response too large"),
     "no_batches": ErrorTemplate(-32600, "batch requests are not supported"),
     "beyond_head": ErrorTemplate(-32602, "block range extends beyond current head block"),
     "reversed_range": ErrorTemplate(-32000, "invalid block range params"),

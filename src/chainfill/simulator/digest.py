@@ -8,7 +8,13 @@ import numpy as np
 
 from chainfill.simulator.catalog import EVENT_INDEXES, EVENTS, Kind, Parameter
 from chainfill.simulator.columns import LogColumns
-from chainfill.simulator.primitives import get_address, kernel, load_byte, load_little_endian_word
+from chainfill.simulator.primitives import (
+    get_address,
+    inline_kernel,
+    kernel,
+    load_byte,
+    load_little_endian_word,
+)
 
 MODULUS = 1 << 64
 ROW_SEED = 0x243F6A8885A308D3
@@ -32,13 +38,13 @@ class Digest:
         return f"{self.value:016x}"
 
 
-@kernel
+@inline_kernel
 def _absorb_word(state: np.uint64, word: int) -> np.uint64:
     state = (state ^ np.uint64(word)) * np.uint64(WORD_MULTIPLIER)
     return state ^ (state >> np.uint64(32))
 
 
-@kernel
+@inline_kernel
 def _absorb_bytes(state: np.uint64, address: int, size: int) -> np.uint64:
     for offset in range(0, size - 7, 8):
         state = _absorb_word(state, load_little_endian_word(address + offset))

@@ -11,7 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from chainfill.simulator.catalog import CREATION_EVENTS, OPERATION_EVENTS, OPERATION_SIZES
-from chainfill.simulator.primitives import derive_key, get_bit_length, kernel
+from chainfill.simulator.primitives import derive_key, get_bit_length, inline_kernel, kernel
 
 Rows = NDArray[np.int64]
 
@@ -54,12 +54,12 @@ class Tables(NamedTuple):
     """By contract; 0 for those that are not children. The last child is never created."""
 
 
-@kernel
+@inline_kernel
 def derive_block_key(seed: int, branch: int, block: int) -> int:
     return derive_key(derive_key(seed, branch + 1), block)
 
 
-@kernel
+@inline_kernel
 def draw_rank(random: int, count: int) -> int:
     """A Zipf-distributed index below `count`, from 32 bits: each octave is equally likely."""
     octave = ((random & 1023) * get_bit_length(count)) >> 10
@@ -68,7 +68,7 @@ def draw_rank(random: int, count: int) -> int:
     return rank - count if rank >= count else rank
 
 
-@kernel
+@inline_kernel
 def _pick_contract(random: int, child_count: int, noise_threshold: int, decoy_threshold: int) -> int:
     category = (random >> 10) & (SHARE_UNIT - 1)
     is_token = category < noise_threshold
@@ -94,7 +94,7 @@ def _find_last(values: NDArray[np.int64], limit: int) -> int:
     return low - 1
 
 
-@kernel
+@inline_kernel
 def _count_operations(block_key: int, minimum: int, rate: int) -> int:
     """`minimum`, plus a uniform draw with the mean `rate`, rounded at random."""
     fixed_point = (rate * (block_key & 0xFFFF)) >> 15

@@ -75,7 +75,7 @@ def _draw_creation_blocks(
     blocks = np.interp(random.random(settings.child_count) * cumulative[-1], cumulative, boundaries)
     history = np.maximum(blocks.astype(np.int64), 1)
     # Pools exist from the start, so that the earliest ranges have events too.
-    history[:8] = np.minimum(np.arange(1, 9), live_start)[: len(history)]
+    history[:8] = np.minimum(np.arange(1, 9), live_start - 1)[: len(history)]
     parts = [history, np.array([NEVER])]
     if settings.pinned_creation_block is not None:
         parts.append(np.array([settings.pinned_creation_block]))
@@ -94,7 +94,7 @@ def _draw_pool_kinds(random: np.random.Generator, settings: ChainSettings, count
 def _draw_contracts(
     random: np.random.Generator, settings: ChainSettings, child_blocks: NDArray[np.int64]
 ) -> tuple[NDArray[np.uint8], NDArray[np.int64]]:
-    """The kind and the parent of each contract."""
+    """The kind and the parent of each contract. Moves some of `child_blocks` to the parent's block."""
     kinds = np.full(FIRST_CHILD + len(child_blocks), Kind.Token, np.uint8)
     kinds[: 2 * len(FACTORY_KINDS)] = FACTORY_KINDS * 2
     kinds[FIRST_DECOY:FIRST_CHILD] = _draw_pool_kinds(random, settings, DECOY_COUNT)
@@ -104,6 +104,11 @@ def _draw_contracts(
         kinds[FIRST_CHILD + np.flatnonzero(kinds[FIRST_CHILD:] == Kind.LendingPool)[::5]] = (
             Kind.LendingProvider
         )
+        # Every second provider announces a pool in its own creation block.
+        early_pools = 1 + np.flatnonzero(kinds[FIRST_CHILD:-2] == Kind.LendingProvider)[::2]
+        early_pools = early_pools[child_blocks[early_pools] != settings.pinned_creation_block]
+        kinds[FIRST_CHILD + early_pools] = Kind.LendingPool
+        child_blocks[early_pools] = child_blocks[early_pools - 1]
     parents = np.zeros(len(kinds), np.int64)
     for kind, (parent_kind, _, _) in FACTORY_RULES.items():
         parents[kinds == kind] = FACTORY_KINDS.index(parent_kind)
@@ -113,6 +118,7 @@ def _draw_contracts(
         newest = np.searchsorted(providers, pools) - 1
         age = (random.random(len(pools)) ** 4 * (newest + 1)).astype(np.int64)
         parents[pools] = providers[newest - age]
+        parents[FIRST_CHILD + early_pools] = FIRST_CHILD + early_pools - 1
     return kinds, parents
 
 

@@ -5,11 +5,9 @@ import time
 from dataclasses import dataclass
 
 import numpy as np
-from numpy.typing import NDArray
 
 from chainfill.simulator.blocks import find_block_by_hash, resolve_number
 from chainfill.simulator.chain import BranchView
-from chainfill.simulator.columns import compute_columns
 from chainfill.simulator.dialects import DIALECTS, RefusalError
 from chainfill.simulator.filters import FilterParameters, LogFilter, build_filter
 from chainfill.simulator.generator import BLOCK, BRANCH, KEY, Rows
@@ -120,8 +118,8 @@ def _find_stray_rows(query: _Query) -> Rows:
     return np.concatenate([query.view.generate_block(0), *parts])
 
 
-def _add_wrong_rows(query: _Query, rows: Rows) -> tuple[Rows, NDArray[np.bool_]]:
-    """Add repeated, stray and orphaned logs, and shuffle. Returns the rows and their `removed` flags."""
+def _add_wrong_rows(query: _Query, rows: Rows) -> Rows:
+    """Add repeated, stray and orphaned logs, and shuffle."""
     backend, provider = query.backend, query.backend.provider
     if provider.duplicate_share or provider.unordered:
         backend.increment_counter("faults_injected")
@@ -140,7 +138,7 @@ def _add_wrong_rows(query: _Query, rows: Rows) -> tuple[Rows, NDArray[np.bool_]]
         orphans[:, BRANCH] = ORPHAN_BRANCH
         orphans[:, KEY] ^= ORPHAN_BRANCH
         rows = np.concatenate([rows[:index], orphans, rows[index:]])
-    return rows, rows[:, BRANCH] == ORPHAN_BRANCH
+    return rows
 
 
 async def _wait_for_stalls(query: _Query) -> None:
@@ -180,8 +178,7 @@ async def get_logs(backend: Backend, parameters: FilterParameters) -> RenderedLo
     is_truncated = len(rows) > (provider.hidden_result_cap or len(rows))
     backend.increment_counter("faults_injected", is_truncated)
     rows = rows[: provider.hidden_result_cap]
-    sent_rows, removed = _add_wrong_rows(query, rows)
-    result = render_logs(compute_columns(view.chain.seed, sent_rows), removed, provider.timestamp_form)
+    result = render_logs(view.chain.seed, _add_wrong_rows(query, rows), provider.timestamp_form)
     if provider.max_response_bytes is not None and len(result) > provider.max_response_bytes and len(rows):
         fitting_count = len(rows) * provider.max_response_bytes * 9 // (10 * len(result))
         raise query.refuse(

@@ -23,11 +23,16 @@ def kernel(function: FunctionT) -> FunctionT:
     return cast(FunctionT, numba.njit(cache=True, nogil=True, error_model="numpy")(function))
 
 
+def inline_kernel(function: FunctionT) -> FunctionT:
+    """A kernel that the inner loops of other kernels call."""
+    return cast(FunctionT, numba.njit(cache=True, error_model="numpy", forceinline=True)(function))
+
+
 def define_intrinsic(function: Callable[..., Any]) -> Callable[..., int]:
     return cast(Callable[..., int], intrinsic(prefer_literal=True)(function))
 
 
-@kernel
+@inline_kernel
 def derive_key(key: int, counter: int) -> int:
     """SplitMix64's output number `counter` for the state `key`, as a signed integer."""
     value = np.uint64(key) + np.uint64(counter) * np.uint64(0x9E3779B97F4A7C15)

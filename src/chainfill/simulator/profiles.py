@@ -77,7 +77,7 @@ CHAIN_PROFILES: dict[str, Overrides] = {
 }
 
 DIALECT_PROFILES: dict[str, Overrides] = {
-    "geth": _define_dialect("geth", max_addresses=1_000),
+    "geth": _define_dialect("geth", max_addresses=1_000, max_batch_response_bytes=25_000_000),
     "reth": _define_dialect(
         "reth", max_block_range=100_001, max_results=20_000, uncapped_block_range=1, max_body_bytes=15 * MIB
     ),
@@ -90,7 +90,12 @@ DIALECT_PROFILES: dict[str, Overrides] = {
         max_batch_size=100,
     ),
     "nethermind": _define_dialect(
-        "nethermind", max_block_range=1_000, max_results=20_000, max_body_bytes=30 * MIB, max_batch_size=1_024
+        "nethermind",
+        max_block_range=1_000,
+        max_results=20_000,
+        max_body_bytes=30 * MIB,
+        max_batch_size=1_024,
+        max_batch_response_bytes=32 * MIB,
     ),
     "alchemy": _define_dialect(
         "alchemy",

@@ -1,23 +1,37 @@
-"""Renders log columns as the JSON array that `eth_getLogs` returns, with geth's key order."""
+"""Renders the long JSON arrays: logs, with geth's key order, and a block's transaction hashes."""
 
 import numpy as np
 from numpy.typing import NDArray
 
-from chainfill.simulator.columns import LogColumns
+from chainfill.simulator.catalog import EVENT_SIZES
+from chainfill.simulator.columns import (
+    LogColumns,
+    allocate_columns,
+    compute_hash,
+    count_data_bytes,
+    fill_columns,
+    store_words,
+)
+from chainfill.simulator.generator import BRANCH, Rows
 from chainfill.simulator.primitives import (
     get_address,
     get_bit_length,
+    inline_kernel,
     kernel,
     store_byte,
     store_hex,
     store_text,
 )
+from chainfill.simulator.timeline import ORPHAN_BRANCH
 
 TIMESTAMP_FORMS = ("hex", "number", "zero", "absent")
 MAX_BYTES_WITHOUT_DATA = 720
+MAX_DATA_BYTES = 32 * int(EVENT_SIZES[:, 1].max())
+CHUNK_ROWS = 64
+"""Columns are computed for this many logs at a time, which keeps them in the L1 cache."""
 
 
-@kernel
+@inline_kernel
 def _store_quantity(position: int, value: int) -> int:
     for shift in range((get_bit_length(value | 1) - 1) & ~3, -4, -4):
         digit = (value >> shift) & 15
@@ -25,7 +39,7 @@ def _store_quantity(position: int, value: int) -> int:
     return position
 
 
-@kernel
+@inline_kernel
 def _store_timestamp(position: int, timestamp: int, form: int) -> int:
     if form == 0:
         position = _store_quantity(store_text(position, ',"blockTimestamp":"0x'), timestamp)
@@ -42,13 +56,11 @@ def _store_timestamp(position: int, timestamp: int, form: int) -> int:
 
 
 @kernel
-def _render_array(logs: LogColumns, removed: NDArray[np.bool_], form: int, output: NDArray[np.uint8]) -> int:
+def _store_logs(position: int, logs: LogColumns, removed: NDArray[np.bool_], form: int) -> int:
+    """Store the first `len(removed)` logs, each followed by a comma."""
     block_hashes, transaction_hashes = get_address(logs.block_hash), get_address(logs.transaction_hash)
     addresses, topics, data = get_address(logs.address), get_address(logs.topics), get_address(logs.data)
-    position = store_text(get_address(output), "[")
     for index in range(len(removed)):
-        if index:
-            position = store_text(position, ",")
         position = store_hex(store_text(position, '{"address":"0x'), addresses + 20 * index, 20)
         position = store_hex(store_text(position, '","topics":["0x'), topics + 128 * index, 32)
         for topic in range(1, logs.topic_count[index]):
@@ -66,12 +78,37 @@ def _render_array(logs: LogColumns, removed: NDArray[np.bool_], form: int, outpu
         position = store_text(position, ',"logIndex":"0x')
         position = _store_quantity(position, np.int64(logs.log_index[index]))  # type: ignore[arg-type]
         if removed[index]:
-            position = store_text(position, '","removed":true}')
+            position = store_text(position, '","removed":true},')
         else:
-            position = store_text(position, '","removed":false}')
-    return store_text(position, "]") - get_address(output)
+            position = store_text(position, '","removed":false},')
+    return position
 
 
-def render_logs(logs: LogColumns, removed: NDArray[np.bool_], timestamp_form: str) -> memoryview:
-    output = np.empty(2 + MAX_BYTES_WITHOUT_DATA * len(removed) + 2 * len(logs.data), np.uint8)
-    return output.data[: _render_array(logs, removed, TIMESTAMP_FORMS.index(timestamp_form), output)]
+@kernel
+def _render_array(
+    seed: int, rows: Rows, removed: NDArray[np.bool_], form: int, output: NDArray[np.uint8]
+) -> int:
+    logs = allocate_columns(CHUNK_ROWS, CHUNK_ROWS * MAX_DATA_BYTES)
+    position = store_text(get_address(output), "[")
+    for start in range(0, len(rows), CHUNK_ROWS):
+        fill_columns(seed, rows[start : start + CHUNK_ROWS], logs)
+        position = _store_logs(position, logs, removed[start : start + CHUNK_ROWS], form)
+    return store_text(position - (len(rows) > 0), "]") - get_address(output)
+
+
+def render_logs(seed: int, rows: Rows, timestamp_form: str) -> memoryview:
+    """The logs of `ORPHAN_BRANCH` are marked as removed."""
+    output = np.empty(2 + MAX_BYTES_WITHOUT_DATA * len(rows) + 2 * count_data_bytes(rows), np.uint8)
+    removed = rows[:, BRANCH] == ORPHAN_BRANCH
+    return output.data[: _render_array(seed, rows, removed, TIMESTAMP_FORMS.index(timestamp_form), output)]
+
+
+@kernel
+def render_transaction_hashes(seed: int, branch: int, block: int, count: int) -> NDArray[np.uint8]:
+    output = np.empty(2 + 69 * count + 32, np.uint8)
+    scratch = get_address(output) + len(output) - 32
+    position = store_text(get_address(output), "[")
+    for index in range(count):
+        store_words(scratch, compute_hash(seed, branch, block, index))
+        position = store_text(store_hex(store_text(position, '"0x'), scratch, 32), '",')
+    return output[: store_text(position - (count > 0), "]") - get_address(output)]

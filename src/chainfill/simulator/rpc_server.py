@@ -119,8 +119,14 @@ class Exchange:
                 return self._refuse(refusal, call_count=len(calls))
         parts: list[bytes | memoryview] = []
         backend = self._backend
+        size = 0
         for call in calls:
-            parts += [b"," if parts else b"[", *(await self._answer_call(call, backend, is_charged)).parts]
+            if size > self._provider.max_batch_response_bytes:
+                reply = self._refuse(RefusalError("batch_response"), call.id)
+            else:
+                reply = await self._answer_call(call, backend, is_charged)
+            parts += [b"," if parts else b"[", *reply.parts]
+            size += sum(map(len, reply.parts))
             if self._provider.split_batches:
                 backend = backend.runtime.select_backend(backend.endpoint_index)
         return Reply([*parts, b"]"])

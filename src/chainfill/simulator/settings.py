@@ -112,6 +112,8 @@ class ProviderSettings(Struct, frozen=True, forbid_unknown_fields=True):
     max_response_bytes: PositiveCount | None = None
     max_batch_size: Count = 1000
     """0 refuses all batches."""
+    max_batch_response_bytes: PositiveCount = 256 << 20
+    """Once a batch's replies exceed this, its remaining members are refused."""
     requests_per_second: Annotated[float, Meta(gt=0)] | None = None
     """Each batch member counts as a request."""
     burst_seconds: Duration = 1
