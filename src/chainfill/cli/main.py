@@ -6,7 +6,7 @@ from typing import Annotated
 
 import typer
 
-from chainfill.cli import backup, demo, keys, operations, run, simulate, status
+from chainfill.cli import backup, demo, export, init, keys, operations, run, simulate, sql, status
 from chainfill.errors import ChainfillError
 
 # Typer's own tracebacks can print local variables, which hold RPC URLs with API keys.
@@ -32,11 +32,14 @@ def read_global_options(
 
 # Commands, in the order of `--help`.
 app.command("demo")(demo.run_demo)
+app.command("init")(init.write_config)
 app.command("run")(run.run_embedded)
 app.command("cluster")(run.run_cluster)
 app.command("node")(run.run_node)
 app.command("simulate")(simulate.simulate)
 app.command("status")(status.show_status)
+app.command("sql")(sql.run_sql)
+app.command("export")(export.export_events)
 app.command("apply")(operations.apply_config_file)
 app.command("repair")(operations.repair_range)
 app.add_typer(keys.app, name="keys")

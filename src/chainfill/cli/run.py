@@ -122,7 +122,7 @@ def run_node(
     port: Annotated[
         int | None,
         typer.Option(
-            help="Port of the API. Internal ports are up to 140 above it.",
+            help="Port of the API. Internal ports are up to 120 above it.",
             show_default=f"its PORT in --peers, or {DEFAULT_PORT}",
         ),
     ] = None,

@@ -20,7 +20,7 @@ from chainfill.cluster.fork_protocol import (
     ProcessStarted,
     StartProcess,
 )
-from chainfill.cluster.processes import exit_with_parent, stop_process
+from chainfill.cluster.processes import MALLOC_ENVIRONMENT, exit_with_parent, stop_process
 from chainfill.cluster.topology import Role
 from chainfill.errors import ChainfillError
 from chainfill.settings import ProcessSettings
@@ -28,11 +28,7 @@ from chainfill.settings import ProcessSettings
 logger = logging.getLogger(__name__)
 
 DEFAULT_ENVIRONMENT = {
-    # By default glibc maps and unmaps each multi-megabyte buffer, and the page faults cost ten times
-    # the copy. 32 MiB is the highest threshold that it accepts.
-    "MALLOC_MMAP_THRESHOLD_": str(32 << 20),
-    "MALLOC_TRIM_THRESHOLD_": str(128 << 20),
-    "MALLOC_ARENA_MAX": "2",
+    **MALLOC_ENVIRONMENT,
     # Parallelism comes from processes. A pool with one thread per core in each of them only costs memory.
     "OPENBLAS_NUM_THREADS": "1",
     "NUMBA_NUM_THREADS": "1",
@@ -87,7 +83,7 @@ class ForkClient:
     async def close(self) -> None:
         self._disconnect()
         if self._server is not None:
-            await stop_process(self._server)
+            await stop_process(self._server, timeout=1.0)
         if self._relay is not None:
             self._relay.cancel()
 

@@ -7,7 +7,6 @@ and start in milliseconds. It must stay single-threaded, or they could inherit a
 import asyncio
 import contextlib
 import gc
-import importlib
 import logging
 import multiprocessing
 import os
@@ -44,11 +43,6 @@ logger = logging.getLogger("chainfill.cluster.fork_server")
 
 EntryPoint = Callable[[ProcessSettings, Config], Coroutine[Any, Any, None]]
 
-ENTRY_POINTS = {
-    Role.COORDINATOR: ("chainfill.coordinator.service", "run_coordinator"),
-    Role.WORKER: ("chainfill.worker.service", "run_worker"),
-    Role.API: ("chainfill.api.server", "run_api"),
-}
 OPTIONAL_CHECK_TIMEOUT_SECONDS = 1.0
 COMPILATION_NOTICE_SECONDS = 4.0
 
@@ -59,14 +53,13 @@ class _ForkServer:
         self._options = options
         self._config = config
         self._children: dict[int, BaseProcess] = {}
-        self._entry_points: dict[Role, EntryPoint] = {
-            role: getattr(importlib.import_module(module), function)
-            for role, (module, function) in ENTRY_POINTS.items()
-            if role in options.roles
-        }
+        self._entry_points: dict[Role, EntryPoint] = {}
 
     def serve(self) -> None:
         """Handle requests and report exits until the supervisor closes the connection."""
+        # These load while the stores start. The API loads on request, so that indexing starts sooner.
+        for role in self._options.roles & {Role.COORDINATOR, Role.WORKER}:
+            self._entry_points[role] = _load_role(role)
         try:
             while True:
                 # A grandchild can hold a sentinel open, so the timeout bounds the delay of a report.
@@ -82,6 +75,8 @@ class _ForkServer:
                 child.kill()
 
     def _start_child(self, request: StartProcess) -> ProcessStarted | ProcessNotStarted:
+        if request.role not in self._entry_points:
+            self._entry_points[request.role] = _load_role(request.role)
         child = multiprocessing.get_context("fork").Process(
             target=self._run_child, args=(request, os.getpid())
         )
@@ -142,18 +137,31 @@ async def _check_endpoints(config: Config, is_required: bool) -> None:
         logger.warning("%s", error)
 
 
-def _load_kernels() -> None:
-    from chainfill.worker.warm_up import warm_up
-
+def _load_role(role: Role) -> EntryPoint:
+    """Import the modules of `role` and load its kernels."""
     notice = threading.Timer(
-        COMPILATION_NOTICE_SECONDS, logger.info, ["Compiling kernels; later starts load them from the cache"]
+        COMPILATION_NOTICE_SECONDS, logger.info, ["Compiling the %s's kernels, once per installation", role]
     )
     notice.start()
     try:
+        if role == Role.API:
+            from chainfill.api import server
+
+            server.warm_up()
+            return server.run_api
+        from chainfill.worker.service import run_worker, warm_up
+
         warm_up()
+        if role == Role.WORKER:
+            return run_worker
+        from chainfill.coordinator.service import run_coordinator
+
+        return run_coordinator
     finally:
         notice.cancel()
         notice.join()
+        gc.collect()
+        gc.freeze()
 
 
 def main(descriptor: int) -> None:
@@ -175,12 +183,7 @@ def main(descriptor: int) -> None:
         connection.send(ConfigRejected(str(error)))
         return
     connection.send(ConfigAccepted(pickle.dumps(config)))
-    server = _ForkServer(connection, options, config)
-    if not options.roles.isdisjoint(ENTRY_POINTS):
-        _load_kernels()
-    gc.collect()
-    gc.freeze()
-    server.serve()
+    _ForkServer(connection, options, config).serve()
 
 
 if __name__ == "__main__":

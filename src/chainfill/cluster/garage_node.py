@@ -11,30 +11,29 @@ import logging
 from pathlib import Path
 from typing import Any
 
-import aiohttp
 import msgspec
+from obstore.exceptions import BaseError
+from obstore.store import S3Store
 
 from chainfill.cluster.certificates import derive_signing_key
 from chainfill.cluster.credentials import derive_key, derive_s3_credentials
 from chainfill.cluster.files import create_directory, sync_path, write_file
+from chainfill.cluster.garage_admin import GarageAdmin, GarageError
 from chainfill.cluster.peer_reports import PeerReports, describe_failures
-from chainfill.cluster.processes import Process, ProcessSpec, rotate_log, start_server
-from chainfill.cluster.topology import LOOPBACK_HOST, NodePlan, Peer, Role, Service
+from chainfill.cluster.processes import MALLOC_ENVIRONMENT, Process, ProcessSpec, rotate_log, start_server
+from chainfill.cluster.topology import NodePlan, Peer, Role, Service
 from chainfill.cluster.waiting import Waiter
-from chainfill.errors import ChainfillError
 from chainfill.settings import S3Location
 
 logger = logging.getLogger(__name__)
 
-CALL_TIMEOUT_SECONDS = 10.0
 MAINTENANCE_INTERVAL_SECONDS = 2.0
+REPAIR_DELAY_SECONDS = 2.0
+STOP_TIMEOUT_SECONDS = 0.5
+"""Garage waits up to 8 seconds for sleeping background workers. All that it acknowledged is on disk."""
 MAX_FAILED_START_COUNT = 4
 NODE_CAPACITY = 10**12
 """Garage uses capacities only as weights, so all nodes get the same share."""
-
-
-class GarageError(ChainfillError):
-    """Garage failed an admin call, or is not in the state that the next step needs."""
 
 
 class GarageReport(msgspec.Struct, frozen=True):
@@ -43,31 +42,39 @@ class GarageReport(msgspec.Struct, frozen=True):
 
 
 class GarageNode:
-    def __init__(
-        self, plan: NodePlan, program: Path, session: aiohttp.ClientSession, reports: PeerReports
-    ) -> None:
+    def __init__(self, plan: NodePlan, program: Path, reports: PeerReports) -> None:
         assert isinstance(plan.stores.objects, S3Location)
         self._plan = plan
         self._location = plan.stores.objects
         self._program = program
-        self._session = session
         self._reports = reports
         self._directory = plan.directory / "storage"
         self._metadata_directory = self._directory / "meta"
         self._log_path = plan.directory / "logs" / "garage.log"
-        self._admin_address = f"{LOOPBACK_HOST}:{plan.peer.get_port(Service.GARAGE_ADMIN)}"
-        self._admin_token = derive_key(plan.secret, "garage admin token").hex()
         self._others = [peer for peer in plan.storage_peers if peer.name != plan.name]
         self._is_layout_writer = plan.name == plan.storage_peers[0].name
         """Garage cannot merge two layouts with one version number, so only one node changes the layout."""
         self._unassigned_ids: set[str] = set()
-        self._compared_ids: set[str] = set()
+        self._node_id = self._get_node_id(plan.peer)
+        self._config_path = plan.runtime_directory / "garage.toml"
+        locator = f"{self._node_id}@{plan.get_local_address(Service.GARAGE_RPC)}"
+        self._admin = GarageAdmin(program, self._config_path, locator)
+        self._addresses = {
+            self._get_node_id(peer): peer.get_address(Service.GARAGE_RPC) for peer in self._others
+        }
+        """By node id: the storage peers, and the added nodes that have been seen."""
+        self._up_ids: set[str] = set()
+        self._connected_ids: set[str] = set()
+        """The nodes that are up and in the layout."""
+        self._repair_ids: set[str] = set()
+        self._needs_repair = asyncio.Event()
+        self._synced_times: dict[Path, int] = {}
         self._failed_start_count = 0
         self.is_ready = asyncio.Event()
         """Set once this node has served the bucket."""
         self.spec = ProcessSpec(
             f"{plan.name}/storage", Role.STORAGE, plan.name, self._directory,
-            self._start, self._monitor, self._log_path,
+            self._start, self._monitor, self._log_path, STOP_TIMEOUT_SECONDS,
         )  # fmt: skip
         reports.reporters[Role.STORAGE] = self._get_report
 
@@ -85,10 +92,9 @@ class GarageNode:
                 path.unlink()
         if self._failed_start_count >= MAX_FAILED_START_COUNT:
             await self._set_database_aside()
-        config_path = self._plan.runtime_directory / "garage.toml"
-        write_file(config_path, self._render_config().encode())
-        environment = {"RUST_LOG": "warn", "NO_COLOR": "1"}
-        command: list[str | Path] = [self._program, "--config", config_path, "server"]
+        write_file(self._config_path, self._render_config().encode())
+        environment = {**MALLOC_ENVIRONMENT, "RUST_LOG": "warn", "NO_COLOR": "1"}
+        command: list[str | Path] = [self._program, "--config", self._config_path, "server"]
         process = await start_server(command, environment, self._log_path, self._plan.runtime_directory)
         self._failed_start_count += 1
         return process
@@ -128,16 +134,14 @@ class GarageNode:
                 "rpc_bind_addr": plan.get_bind_address(Service.GARAGE_RPC),
                 "rpc_public_addr": plan.peer.get_address(Service.GARAGE_RPC),
                 "rpc_secret": derive_key(plan.secret, "garage rpc secret").hex(),
-                "bootstrap_peers": [self._get_peer_locator(peer) for peer in self._others],
+                "bootstrap_peers": [
+                    f"{self._get_node_id(peer)}@{peer.get_address(Service.GARAGE_RPC)}"
+                    for peer in self._others
+                ],
             },
             "[s3_api]": {
                 "api_bind_addr": plan.get_bind_address(Service.GARAGE_S3),
                 "s3_region": self._location.region,
-            },
-            "[admin]": {
-                "api_bind_addr": self._admin_address,
-                "admin_token": self._admin_token,
-                "metrics_token": derive_key(plan.secret, "garage metrics token").hex(),
             },
         }
         lines = []
@@ -152,42 +156,22 @@ class GarageNode:
         key = derive_signing_key(self._plan.secret, f"garage node {peer.name}")
         return key.public_key().public_bytes_raw().hex()
 
-    def _get_peer_locator(self, peer: Peer) -> str:
-        return f"{self._get_node_id(peer)}@{peer.get_address(Service.GARAGE_RPC)}"
-
     def _list_small_files(self) -> list[Path]:
         return [path for path in self._metadata_directory.iterdir() if path.is_file()]
 
-    async def _call(self, endpoint: str, body: object = None, **query: str) -> Any:
-        """Call the admin API: a GET if `body` is None. Return None for HTTP 404."""
-        try:
-            async with self._session.request(
-                "GET" if body is None else "POST",
-                f"http://{self._admin_address}/v2/{endpoint}",
-                params=query,
-                json=body,
-                headers={"Authorization": f"Bearer {self._admin_token}"},
-                timeout=aiohttp.ClientTimeout(total=CALL_TIMEOUT_SECONDS),
-            ) as response:
-                if response.status not in (200, 404):
-                    raise GarageError(f"{endpoint}: {' '.join((await response.text()).split())}")
-                return await response.json() if response.status == 200 else None
-        except (aiohttp.ClientError, OSError) as error:
-            raise GarageError(f"{endpoint}: {str(error) or 'timeout'}") from error
-
     async def _get_report(self) -> GarageReport:
-        version = (await self._call("GetClusterStatus"))["layoutVersion"]
+        version = (await self._admin.call("GetClusterStatus"))["layoutVersion"]
         return GarageReport(version, version > 0 and await self._find_bucket() is not None)
 
     async def _find_bucket(self) -> Any:
-        return await self._call("GetBucketInfo", globalAlias=self._location.bucket)
+        return await self._admin.call("GetBucketInfo", {"globalAlias": self._location.bucket})
 
     async def _monitor(self) -> None:
+        self._up_ids, self._connected_ids = set(), set()
         async with asyncio.TaskGroup() as group:
-            for peer in self._others:
-                group.create_task(self._keep_connected(peer))
+            group.create_task(self._reconnect_nodes())
+            group.create_task(self._run_repairs())
             waiter = Waiter()
-            self._compared_ids.clear()
             while True:
                 try:
                     await self._check_bucket(await self._maintain())
@@ -198,26 +182,38 @@ class GarageNode:
             self.is_ready.set()
             logger.info("Garage on %s is ready", self._plan.name)
             while True:
-                await asyncio.sleep(MAINTENANCE_INTERVAL_SECONDS)
-                rotate_log(self._log_path)
                 with contextlib.suppress(GarageError, OSError):
                     await self._maintain()
+                rotate_log(self._log_path)
+                await asyncio.sleep(MAINTENANCE_INTERVAL_SECONDS)
 
-    async def _keep_connected(self, peer: Peer) -> None:
-        """Garage retries a lost peer only every 30 seconds. For a connected peer this call does nothing."""
-        locator = self._get_peer_locator(peer)
+    async def _reconnect_nodes(self) -> None:
+        """Garage by itself retries a lost node only every 30 seconds."""
+
+        async def connect_node(node_id: str) -> None:
+            with contextlib.suppress(GarageError, OSError):
+                await self._admin.call("ConnectClusterNodes", [f"{node_id}@{self._addresses[node_id]}"])
+
+        attempts: dict[str, asyncio.Task[None]] = {}
         waiter = Waiter()
-        while True:
-            with contextlib.suppress(GarageError):
-                await self._call("ConnectClusterNodes", [locator])
-            await asyncio.sleep(min(0.1 + waiter.elapsed_seconds / 4, 2 * MAINTENANCE_INTERVAL_SECONDS))
+        async with asyncio.TaskGroup() as group:
+            while True:
+                await asyncio.sleep(min(0.2 + waiter.elapsed_seconds / 10, MAINTENANCE_INTERVAL_SECONDS))
+                for node_id in self._addresses.keys() - self._up_ids:
+                    if node_id not in attempts or attempts[node_id].done():
+                        attempts[node_id] = group.create_task(connect_node(node_id))
 
     async def _maintain(self) -> int:
         """Return the layout version."""
-        status = await self._call("GetClusterStatus")
+        status = await self._admin.call("GetClusterStatus")
         self._failed_start_count = 0
-        await asyncio.to_thread(self._sync_small_files)
-        await self._start_repairs({node["id"] for node in status["nodes"] if node["isUp"] and node["role"]})
+        await self._sync_small_files()
+        self._up_ids = {node["id"] for node in status["nodes"] if node["isUp"]}
+        connected = {node["id"]: node["addr"] for node in status["nodes"] if node["isUp"] and node["role"]}
+        self._addresses = {
+            node_id: address for node_id, address in connected.items() if address
+        } | self._addresses
+        self._schedule_repairs(set(connected))
         if self._is_layout_writer:
             await self._extend_layout(status["layoutVersion"], status["nodes"])
         return int(status["layoutVersion"])
@@ -241,17 +237,17 @@ class GarageNode:
                 for node_id in sorted(unassigned_ids)
             ]
             version += 1
-            await self._call("UpdateClusterLayout", {"roles": roles})
-            await self._call("ApplyClusterLayout", {"version": version})
+            await self._admin.call("UpdateClusterLayout", {"roles": roles})
+            await self._admin.call("ApplyClusterLayout", {"version": version})
             logger.info("Added %d storage nodes in Garage layout version %d", len(roles), version)
 
-    def _sync_small_files(self) -> None:
-        for path in (
-            *self._list_small_files(),
-            self._metadata_directory / "db.lmdb",
-            self._metadata_directory,
-        ):
-            sync_path(path)
+    async def _sync_small_files(self) -> None:
+        """Make the layout durable soon after each change, which Garage does not."""
+        times = {path: path.stat().st_mtime_ns for path in self._list_small_files()}
+        if times != self._synced_times:
+            for path in (*times, self._metadata_directory / "db.lmdb", self._metadata_directory):
+                await asyncio.to_thread(sync_path, path)
+            self._synced_times = times
 
     async def _collect_all_reports(self) -> list[GarageReport]:
         reports, failures = await self._reports.collect(Role.STORAGE, self._others, GarageReport)
@@ -259,28 +255,45 @@ class GarageNode:
             raise GarageError(f"it needs all storage peers, and misses {describe_failures(failures)}")
         return list(reports.values())
 
-    async def _start_repairs(self, connected_ids: set[str]) -> None:
-        """Have each newly connected node compare its tables with its replicas, since ours may lag.
+    def _schedule_repairs(self, connected_ids: set[str]) -> None:
+        """Have both ends of each new connection compare their tables, since either may lag.
 
-        Garage only pushes table entries, and by itself only every 10 minutes, so the nodes that have the
-        entries must start it. The blocks that new entries name are then fetched.
+        Garage only pushes table entries, and by itself only every 10 minutes. A node then fetches the
+        blocks that its new entries name.
         """
-        own_id = self._get_node_id(self._plan.peer)
-        self._compared_ids &= connected_ids
-        if own_id in connected_ids - self._compared_ids:
-            for variable, value in (("resync-worker-count", "4"), ("resync-tranquility", "0")):
-                await self._call("SetWorkerVariable", {"variable": variable, "value": value}, node=own_id)
-            await self._call("LaunchRepairOperation", {"repairType": "blocks"}, node=own_id)
-        for node_id in connected_ids - self._compared_ids:
-            reply = await self._call("LaunchRepairOperation", {"repairType": "tables"}, node=node_id)
-            self._compared_ids.update(reply["success"])
+        if new_ids := connected_ids - self._connected_ids:
+            self._repair_ids |= {self._node_id, *new_ids}
+            self._needs_repair.set()
+        self._connected_ids = connected_ids
+
+    async def _run_repairs(self) -> None:
+        has_checked_blocks = False
+        while True:
+            await self._needs_repair.wait()
+            # The other end pushes over a connection of its own, which it may open a little later.
+            await asyncio.sleep(REPAIR_DELAY_SECONDS)
+            node_ids, self._repair_ids = self._repair_ids, set()
+            self._needs_repair.clear()
+            try:
+                for node_id in node_ids:
+                    await self._admin.call_node(node_id, "LaunchRepairOperation", {"repairType": "tables"})
+                # A block that could not be fetched before the layout or a node arrived waits a minute or more.
+                await self._admin.call_node("self", "RetryBlockResync", {"all": True})
+                if not has_checked_blocks:
+                    for variable, value in (("resync-worker-count", "4"), ("resync-tranquility", "0")):
+                        request = {"variable": variable, "value": value}
+                        await self._admin.call_node("self", "SetWorkerVariable", request)
+                    await self._admin.call_node("self", "LaunchRepairOperation", {"repairType": "blocks"})
+                    has_checked_blocks = True
+            except (GarageError, OSError):
+                self._connected_ids = set()  # The next status schedules all nodes again.
 
     async def _check_bucket(self, layout_version: int) -> None:
-        """Raise unless this node knows the bucket and its key. The layout writer creates them."""
+        """Raise unless this node serves the bucket. The layout writer creates it and its key."""
         if layout_version == 0:
             raise GarageError(f"it has no layout from {self._plan.storage_peers[0].name} yet")
         key_id, secret_key = derive_s3_credentials(self._plan.secret)
-        key = await self._call("GetKeyInfo", id=key_id)
+        key = await self._admin.call("GetKeyInfo", {"id": key_id, "showSecretKey": False})
         bucket = await self._find_bucket()
         if key is None or bucket is None or not key["buckets"]:
             if not self._is_layout_writer:
@@ -290,9 +303,23 @@ class GarageNode:
                 reports = await self._collect_all_reports()
                 if any(report.has_bucket or report.layout_version == 0 for report in reports):
                     raise GarageError("it has not received the bucket yet, or a peer has no layout")
-                bucket = await self._call("CreateBucket", {"globalAlias": self._location.bucket})
+                bucket = await self._admin.call("CreateBucket", {"globalAlias": self._location.bucket})
             if key is None:
-                await self._call("ImportKey", {"accessKeyId": key_id, "secretAccessKey": secret_key})
+                await self._admin.call("ImportKey", {"accessKeyId": key_id, "secretAccessKey": secret_key})
             permissions = {"read": True, "write": True, "owner": False}
             request = {"bucketId": bucket["id"], "accessKeyId": key_id, "permissions": permissions}
-            await self._call("AllowBucketKey", request)
+            await self._admin.call("AllowBucketKey", request)
+        # The admin API reads from a quorum, but the S3 API from this node's own copy of the tables.
+        gateway = S3Store(
+            self._location.bucket,
+            endpoint=self._location.endpoints[0],
+            region=self._location.region,
+            access_key_id=key_id,
+            secret_access_key=secret_key,
+            client_options={"allow_http": True},
+            retry_config={"max_retries": 0},
+        )
+        try:
+            await gateway.list_with_delimiter_async("readiness-probe")
+        except (BaseError, OSError) as error:
+            raise GarageError("its S3 port does not serve the bucket yet") from error

@@ -27,6 +27,13 @@ MAX_RESTART_DELAY_SECONDS = 2.0
 STABLE_LIFETIME_SECONDS = 10.0
 STOP_TIMEOUT_SECONDS = 3.0
 MAX_LOG_BYTES = 16 << 20
+MALLOC_ENVIRONMENT = {
+    # By default glibc maps and unmaps each multi-megabyte buffer, and the page faults cost ten times
+    # the copy. 32 MiB is the highest threshold that it accepts.
+    "MALLOC_MMAP_THRESHOLD_": str(32 << 20),
+    "MALLOC_TRIM_THRESHOLD_": str(128 << 20),
+    "MALLOC_ARENA_MAX": "2",
+}
 
 _PR_SET_PDEATHSIG = 1
 _libc = ctypes.CDLL(None)
@@ -51,6 +58,7 @@ class ProcessSpec:
     monitor: Callable[[], Coroutine[Any, Any, None]] | None = None
     """Runs beside each process, and is cancelled when that exits."""
     log_path: Path | None = None
+    stop_timeout_seconds: float = STOP_TIMEOUT_SECONDS
 
 
 class ProcessRegistry:
@@ -95,14 +103,18 @@ def exit_with_parent(parent_pid: int) -> None:
         os._exit(1)
 
 
+def get_server_environment(additions: Mapping[str, str]) -> dict[str, str]:
+    """Omit the inherited settings of etcd and Garage, which would override the generated ones."""
+    inherited = {key: value for key, value in os.environ.items() if not key.startswith(("ETCD_", "GARAGE_"))}
+    return {**inherited, "no_proxy": "*", "NO_PROXY": "*", **additions}
+
+
 async def start_server(
     command: Sequence[str | Path], environment: Mapping[str, str], log_path: Path, directory: Path
 ) -> Process:
     """Start etcd or Garage in the working directory `directory`, with its output appended to `log_path`."""
     create_directory(log_path.parent)
     parent_pid = os.getpid()
-    # Inherited settings would override or contradict the generated ones.
-    inherited = {key: value for key, value in os.environ.items() if not key.startswith(("ETCD_", "GARAGE_"))}
     with log_path.open("ab") as log_file:
         return await asyncio.create_subprocess_exec(
             *command,
@@ -110,7 +122,7 @@ async def start_server(
             stdout=log_file,
             stderr=log_file,
             cwd=directory,
-            env={**inherited, "no_proxy": "*", "NO_PROXY": "*", **environment},
+            env=get_server_environment(environment),
             preexec_fn=lambda: exit_with_parent(parent_pid),
         )
 
@@ -143,7 +155,7 @@ async def supervise(spec: ProcessSpec, registry: ProcessRegistry) -> None:
                 for monitor in monitors:
                     monitor.cancel()
         finally:
-            await stop_process(process)
+            await stop_process(process, spec.stop_timeout_seconds)
             registry.remove(spec)
         is_crash_loop = (
             exit_code != -signal.SIGKILL and time.monotonic() - start_time < STABLE_LIFETIME_SECONDS
@@ -153,12 +165,12 @@ async def supervise(spec: ProcessSpec, registry: ProcessRegistry) -> None:
         await asyncio.sleep(delay)
 
 
-async def stop_process(process: Process) -> None:
+async def stop_process(process: Process, timeout: float) -> None:
     with contextlib.suppress(ProcessLookupError):
         process.send_signal(signal.SIGTERM)
         process.send_signal(signal.SIGCONT)
     try:
-        await asyncio.wait_for(process.wait(), STOP_TIMEOUT_SECONDS)
+        await asyncio.wait_for(process.wait(), timeout)
     except TimeoutError:
         with contextlib.suppress(ProcessLookupError):
             process.send_signal(signal.SIGKILL)

@@ -4,8 +4,6 @@ import asyncio
 import contextlib
 from collections.abc import Sequence
 
-import aiohttp
-
 from chainfill.cluster.binaries import find_program
 from chainfill.cluster.certificates import write_certificates
 from chainfill.cluster.etcd_member import EtcdMember
@@ -37,7 +35,6 @@ async def create_store_servers(
             cleanup.push_async_callback(client.close)
             servers.append(EtcdMember(plan, programs[Role.METADATA], client, reports))
         if Role.STORAGE in plan.roles:
-            session = await cleanup.enter_async_context(aiohttp.ClientSession())
-            servers.append(GarageNode(plan, programs[Role.STORAGE], session, reports))
+            servers.append(GarageNode(plan, programs[Role.STORAGE], reports))
         await cleanup.enter_async_context(reports.serve())
     return servers

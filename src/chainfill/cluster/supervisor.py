@@ -6,6 +6,7 @@ import dataclasses
 import errno
 import logging
 import random
+import resource
 import signal
 import socket
 import time
@@ -26,7 +27,7 @@ from chainfill.cluster.fork_protocol import Initialize
 from chainfill.cluster.log_format import configure_logging
 from chainfill.cluster.plans import Deployment
 from chainfill.cluster.processes import Process, ProcessRegistry, ProcessSpec, supervise
-from chainfill.cluster.topology import LOOPBACK_HOST, NodePlan, Role, Service, get_connect_host
+from chainfill.cluster.topology import NodePlan, Role, Service, get_connect_host
 from chainfill.cluster.waiting import Waiter
 from chainfill.errors import ChainfillError, get_first_error
 from chainfill.metadata.store import MetadataUnavailableError
@@ -34,6 +35,7 @@ from chainfill.settings import MetadataLocation, ProcessSettings, S3Location, Sq
 
 logger = logging.getLogger(__name__)
 
+MAX_OPEN_FILES = 1 << 17
 PORT_RELEASE_SECONDS = 1.0
 """The children of a supervisor that was just killed need a moment to exit."""
 
@@ -53,11 +55,20 @@ class SupervisorOptions:
 def run_supervisor(options: SupervisorOptions, plan_deployment: Callable[[], Deployment]) -> None:
     """Run until SIGINT or SIGTERM. `plan_deployment` is called once the data directory is locked."""
     configure_logging(options.is_json_log, "supervisor")
+    _raise_open_file_limit()
     with lock_data_directory(options.data_directory):
         try:
             asyncio.run(_run_until_signal(_run_deployment(options, plan_deployment)))
         except* ChainfillError as errors:
             raise get_first_error(errors) from None
+
+
+def _raise_open_file_limit() -> None:
+    """Every worker and subscriber holds sockets on the servers, which inherit a usual soft limit of 1,024."""
+    soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    limit = MAX_OPEN_FILES if hard_limit == resource.RLIM_INFINITY else min(hard_limit, MAX_OPEN_FILES)
+    with contextlib.suppress(ValueError):  # macOS has a lower limit than the one that it reports.
+        resource.setrlimit(resource.RLIMIT_NOFILE, (max(soft_limit, limit), hard_limit))
 
 
 async def _run_until_signal(main: Coroutine[Any, Any, None]) -> None:
@@ -109,6 +120,7 @@ async def _run_deployment(options: SupervisorOptions, plan_deployment: Callable[
             await asyncio.Future()
         await _wait_for_metadata(plans[0].stores.metadata)
         specs = [spec for plan in plans for spec in _list_indexer_processes(plan, forks)]
+        specs.sort(key=lambda spec: spec.role == Role.API)
         await cleanup.enter_async_context(_run_processes(specs, registry))
         api_urls = [
             f"http://{get_connect_host(plan.api_bind_host)}:{plan.peer.base_port}"
@@ -147,12 +159,12 @@ async def _check_ports(plan: NodePlan) -> None:
         Role.COORDINATOR: [Service.COORDINATOR] if plan.coordinator_port else [],
         Role.METADATA: [Service.SUPERVISOR, Service.ETCD_CLIENT]
         + ([] if plan.peer_socket_directory else [Service.ETCD_PEER]),
-        Role.STORAGE: [Service.SUPERVISOR, Service.GARAGE_S3, Service.GARAGE_RPC, Service.GARAGE_ADMIN],
+        Role.STORAGE: [Service.SUPERVISOR, Service.GARAGE_S3, Service.GARAGE_RPC],
     }
-    hosts = {Service.API: plan.api_bind_host, Service.GARAGE_ADMIN: LOOPBACK_HOST}
     deadline = time.monotonic() + PORT_RELEASE_SECONDS
     for service in sorted({service for role in plan.roles for service in services_by_role.get(role, ())}):
-        host, port = hosts.get(service, plan.bind_host), plan.peer.get_port(service)
+        host = plan.api_bind_host if service == Service.API else plan.bind_host
+        port = plan.peer.get_port(service)
         while True:
             try:
                 socket.create_server((host, port)).close()

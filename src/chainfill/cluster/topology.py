@@ -34,7 +34,6 @@ class Service(IntEnum):
     ETCD_PEER = 80
     GARAGE_S3 = 100
     GARAGE_RPC = 120
-    GARAGE_ADMIN = 140
 
 
 @dataclass(frozen=True)
