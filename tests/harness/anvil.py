@@ -8,9 +8,9 @@ import shutil
 import subprocess
 from pathlib import Path
 
-from chainfill.cluster.binaries import install_package
 from web3 import Web3
 
+from chainfill.cluster.binaries import install_package
 from chainfill.testbed.ports import PortRange
 from chainfill.testbed.processes import BackgroundProcess
 from chainfill.testbed.waiting import wait_until

@@ -1,12 +1,14 @@
 """Starts the processes of one test and ends all of them afterwards."""
 
 from contextlib import ExitStack
+from pathlib import Path
 
 from chainfill.testbed.indexer import Indexer
 from chainfill.testbed.simulator import Simulator
 from tests.harness.scripted_chain import ScriptedChain
 
 LOG_LINE_COUNT = 150
+PLANTED_BUGS_DIRECTORY = Path(__file__).with_name("planted_bugs")
 
 
 class Harness:
@@ -43,6 +45,18 @@ class Harness:
 
     def start_indexer(self, config_path, mode="run", worker_count=1, **options):
         return self.create_indexer(config_path, mode, worker_count, **options).start()
+
+    def start_cluster(self, config_path, planted_bug=None, worker_count=2):
+        """`planted_bug` names a function of planted_bugs/sitecustomize.py."""
+        marker_path = self.directory / "bug-is-planted"
+        environment = planted_bug and {
+            "PYTHONPATH": str(PLANTED_BUGS_DIRECTORY),
+            "CHAINFILL_PLANTED_BUG": planted_bug,
+            "CHAINFILL_PLANTED_BUG_MARKER": str(marker_path),
+        }
+        indexer = self.start_indexer(config_path, "cluster", worker_count, environment=environment)
+        assert marker_path.exists() == bool(planted_bug), f"cannot plant {planted_bug}"
+        return indexer
 
     def read_logs(self):
         """The last lines of each log file, by relative path."""

@@ -4,12 +4,15 @@ import contextlib
 import os
 import subprocess
 import sys
+import threading
 import time
 from collections.abc import Mapping, Sequence
+from functools import partial
 from pathlib import Path
 
 import psutil
 
+from chainfill.cluster.processes import exit_with_parent
 from chainfill.errors import ChainfillError
 
 CHAINFILL_COMMAND = (sys.executable, "-m", "chainfill")
@@ -39,6 +42,8 @@ class BackgroundProcess:
         if cores:
             command = ["taskset", "--cpu-list", ",".join(map(str, cores)), *command]
         log_path.parent.mkdir(parents=True, exist_ok=True)
+        # Linux sends the parent-death signal when the starting thread ends, not its process.
+        is_main_thread = threading.current_thread() is threading.main_thread()
         with log_path.open("ab") as log_file:
             # A session of its own keeps Ctrl-C from it, so that the owner decides the order of stopping.
             self._popen = subprocess.Popen(
@@ -48,6 +53,7 @@ class BackgroundProcess:
                 stderr=subprocess.STDOUT,
                 env={**os.environ, **(environment or {})},
                 start_new_session=True,
+                preexec_fn=partial(exit_with_parent, os.getpid()) if is_main_thread else None,
             )
         self.pid = self._popen.pid
         self._root = psutil.Process(self.pid)

@@ -16,6 +16,7 @@ class Sample:
     seconds: float
     watermark: int | None
     event_count: int
+    """All saved events, those above the watermark included."""
 
 
 @dataclass
@@ -50,7 +51,7 @@ class ChainTimeline:
             if status := client.get_status():
                 self.status = status
                 self.samples.append(
-                    Sample(time.time() - start_time, status["watermark"], status["event_count"])
+                    Sample(time.time() - start_time, status["watermark"], status["saved_event_count"])
                 )
                 if (status["watermark"] or 0) >= self.initial_head_block and self._query_at_head(client):
                     self.finish_seconds = time.time() - start_time

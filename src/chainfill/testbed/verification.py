@@ -73,7 +73,14 @@ def _convert_to_log_columns(batch: Any) -> SimpleNamespace:
 
 
 def digest_range(client: ApiClient, block_range: BlockRange) -> Digest:
-    parameters = {"from_block": block_range[0], "to_block": block_range[1], "format": "arrow", "timeout": 30}
+    first_block, last_block = block_range
+    parameters = {
+        "from_block": first_block,
+        "to_block": last_block,
+        "format": "arrow",
+        "decode": "false",
+        "timeout": 30,
+    }
     digest = Digest()
     with open_response(f"{client.chain_url}/events", parameters, headers=client.headers) as response:
         for batch in pa.ipc.open_stream(response):

@@ -1,0 +1,45 @@
+"""SIGKILL of every process in the middle of a backfill."""
+
+import pytest
+
+from tests.harness.ground_truth import assert_matches_ground_truth
+
+# The rate limit spreads the backfill over many commits, however fast the machine is.
+SETTINGS = {
+    "chain.block_count": 1_000_000,
+    "chain.event_count": 600_000,
+    "chain.block_time": 0,
+    "chain.child_count": 2000,
+    "provider.max_results": 1000,
+    "provider.requests_per_second": 40,
+}
+MAX_WITNESS_COUNT = 100
+"""A request overlaps its neighbours by a few logs, which prove that the response is complete."""
+
+
+@pytest.mark.parametrize("mode", ["run", "cluster"])
+def test_restart_gives_the_exact_result_without_fetching_committed_blocks_again(testbed, mode):
+    simulator = testbed.start_simulator("small", SETTINGS)
+    chain = simulator.chain
+    total_event_count = chain.get("truth")["event_count"]
+    indexer = testbed.start_indexer(simulator.config_path, mode, worker_count=2)
+
+    def is_under_way(status):
+        watermark = status["watermark"]
+        return watermark and chain.get("truth", to_block=watermark)["event_count"] > total_event_count / 5
+
+    saved = indexer.wait_for_status(is_under_way, "a fifth of the events below the watermark")
+    indexer.kill()
+    assert saved["saved_event_count"] < 0.9 * total_event_count, "the backfill ended before the crash"
+    chain.post("counters/reset")
+
+    indexer.start()
+
+    assert indexer.api.get_status()["watermark"] >= saved["watermark"]
+    assert_matches_ground_truth(indexer, chain)
+    assert chain.get("served", to_block=saved["watermark"])["events_served"] <= MAX_WITNESS_COUNT
+    # Ranges that were committed out of order, above the watermark, are not fetched again either.
+    served = chain.get("served")
+    fetched_event_count = served["events_served"] - served["events_served_again"]
+    missing_event_count = total_event_count - saved["saved_event_count"]
+    assert 0 < fetched_event_count <= missing_event_count + saved["saved_event_count"] / 100
