@@ -13,7 +13,7 @@ import json
 import secrets
 import sys
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import replace
 from pathlib import Path
 from typing import Any
@@ -25,7 +25,7 @@ from simulated_logs import SimulatedLogs
 
 from chainfill.logs import LogBatch
 from chainfill.rpc.log_parser import parse_response
-from chainfill.segments import EncodedSegment, SegmentWriter, layout
+from chainfill.segments import EncodedSegment, SegmentWriter, layout, whole_segment
 from chainfill.segments.decoder import RowDecoder
 from chainfill.segments.keys import Clause
 
@@ -53,17 +53,9 @@ def encode_segment(batches: Sequence[LogBatch]) -> EncodedSegment:
     return writer.finish()
 
 
-def decode_segment(segment: EncodedSegment, clauses: Sequence[Clause] = ()) -> list[LogBatch]:
-    footer = layout.Footer("benchmark", segment.data[-segment.footer_size :])
-    decoder = RowDecoder(clauses)
-    batches = []
-    for group in map(footer.get_row_group, range(footer.row_group_count)):
-        encoded = segment.data[group.offset : group.offset + group.size]
-        assert layout.compute_checksum(encoded) == group.checksum
-        decoder.add_row_group(encoded, 16_384 - decoder.row_count)
-        if decoder.row_count >= 16_384:
-            batches.append(decoder.take_batch())
-    return [*batches, decoder.take_batch()]
+def decode_segment(segment: EncodedSegment, clauses: Sequence[Clause] = ()) -> Iterator[LogBatch]:
+    layout.compute_checksum(segment.data)
+    return whole_segment.decode_segment("benchmark", segment.data, segment.footer_size, RowDecoder(clauses))
 
 
 def print_column_sizes(segment: EncodedSegment) -> None:
@@ -81,19 +73,19 @@ def print_column_sizes(segment: EncodedSegment) -> None:
 def measure_segment(logs: LogBatch) -> tuple[float, float]:
     batches = [logs.slice(start, start + RESPONSE_ROWS) for start in range(0, len(logs), RESPONSE_ROWS)]
     segment = encode_segment(batches)
-    assert LogBatch.concatenate(decode_segment(segment)) == logs
+    assert LogBatch.concatenate(list(decode_segment(segment))) == logs
     size = len(segment.data) / len(logs)
     encode_ns = (
         measure_seconds(lambda: layout.compute_checksum(encode_segment(batches).data)) / len(logs) * 1e9
     )
-    decode_ns = measure_seconds(lambda: decode_segment(segment)) / len(logs) * 1e9
+    decode_ns = measure_seconds(lambda: sum(map(len, decode_segment(segment)))) / len(logs) * 1e9
     # One row per row group, selected by its transaction: what a scattered lookup reads.
     rows = range(layout.ROW_GROUP_ROWS // 2, len(logs), layout.ROW_GROUP_ROWS)
     group_count = layout.Footer("benchmark", segment.data[-segment.footer_size :]).row_group_count
     clause = Clause.from_values(
         (layout.TRANSACTION_HASH, logs.transaction_hash[row].tobytes()) for row in rows
     )
-    lookup_us = measure_seconds(lambda: decode_segment(segment, [clause])) / group_count * 1e6
+    lookup_us = measure_seconds(lambda: list(decode_segment(segment, [clause]))) / group_count * 1e6
     print_result("segment, with indexes", size, encode_ns, decode_ns, lookup_us)
     print_column_sizes(segment)
     return size, encode_ns
@@ -191,7 +183,7 @@ def main() -> int:
     for path in arguments.responses:
         logs = read_recorded_logs(path)
         segment = encode_segment([logs])
-        assert LogBatch.concatenate(decode_segment(segment)) == logs
+        assert LogBatch.concatenate(list(decode_segment(segment))) == logs
         zstd_size = len(encode_with_pyarrow(logs, len(logs), "block", False))
         print(
             f"{path.name}: {len(logs)} logs, segment {len(segment.data) / len(logs):.1f} bytes/log, "

@@ -260,7 +260,7 @@ async def test_merged_index_answers_without_reading_other_segments(chain, entrie
     await assert_finds_transaction(chain, entries, b"\x99" * 32)
     assert chain.objects.read_count == 0
     await assert_finds_transaction(chain, entries, entries[777].log.transaction_hash)
-    assert chain.objects.read_count == 1
+    assert chain.objects.read_count <= 2  # One row group and its dictionary.
 
 
 async def test_last_full_page_has_no_resume(chain, entries):

@@ -2,7 +2,8 @@
 
 from dataclasses import replace
 
-from chainfill.segments import SegmentWriter
+from chainfill.logs import LogBatch
+from chainfill.segments import SegmentWriter, whole_segment
 from chainfill.segments.decoder import RowDecoder
 from chainfill.segments.layout import Footer
 from tests.logs.builders import Log
@@ -63,6 +64,5 @@ def list_row_groups(segment):
 
 def decode_segment(segment, clauses=(), descending=False):
     decoder = RowDecoder(clauses, descending=descending)
-    for encoded in list_row_groups(segment)[:: -1 if descending else 1]:
-        decoder.add_row_group(encoded, 100)
-    return decoder.take_batch()
+    batches = whole_segment.decode_segment("test", segment.data, segment.footer_size, decoder)
+    return LogBatch.concatenate(list(batches))

@@ -1,5 +1,6 @@
 import io
 import json
+import struct
 from itertools import pairwise
 from random import Random
 
@@ -16,23 +17,38 @@ from tests.logs.builders import Log, build_batch
 from tests.segments.builders import decode_segment, encode_segment, generate_sorted_logs, list_row_groups
 
 
-def unpack_data(packed):
-    """Follows docs/storage-format.md, and shares no code with the decoder."""
-    data = b""
-    while packed:
-        kind, length = divmod(packed[0], 64)
-        value, packed = packed[1 : 1 + length], packed[1 + length :]
-        data += [value.rjust(32, b"\0"), value.rjust(32, b"\xff"), value.ljust(32, b"\0"), value][kind]
-    return data
+def unpack_word(packed, offset, dictionary):
+    """Return a word and the offset after it. Follows docs/storage-format.md, not the decoder."""
+    header, start = packed[offset], offset + 1
+    if header == 0xFF:
+        return find_word(packed[start : start + 3], dictionary), start + 3
+    if header < 0x80:
+        stop = start + header // 8
+        return (bytes([header % 8]) + packed[start:stop]).rjust(32, b"\0"), stop
+    value = packed[start : start + header % 32 + 1]
+    words = [value.rjust(32, b"\0"), value.rjust(32, b"\xff"), value.ljust(32, b"\0"), value]
+    return words[header // 32 - 4], start + len(value)
+
+
+def find_word(reference, dictionary):
+    page_number, offset = struct.unpack("<BH", reference)
+    (page_start,) = struct.unpack_from("<I", dictionary, 4 * page_number)
+    return unpack_word(dictionary, page_start + offset, None)[0]
 
 
 def convert_parquet_rows(rows):
     logs = []
     fields = {}
+    dictionary = None
     for row in rows:
+        dictionary = row.pop("dictionary") or dictionary
         topics = [row.pop(f"topic{index}") for index in range(4)]
-        row["topics"] = tuple(topic.rjust(32, b"\0") for topic in topics if topic is not None)
-        row["data"] = unpack_data(row.pop("packed_data"))
+        row["topics"] = tuple(find_word(topic, dictionary) for topic in topics if topic is not None)
+        row["address"] = find_word(row["address"], dictionary)[12:]
+        packed, offset, row["data"] = row.pop("packed_data"), 0, b""
+        while offset < len(packed):
+            word, offset = unpack_word(packed, offset, dictionary)
+            row["data"] += word
         row["source_mask"] %= 1 << 64
         fields |= {name: value for name, value in row.items() if value is not None}
         logs.append(Log(**fields))
@@ -99,6 +115,23 @@ def test_rows_in_which_nothing_repeats_fit_the_buffers():
         for index in range(layout.MAX_ROW_GROUP_ROWS - 1)
     ]
     assert decode_segment(encode_segment(build_batch(logs))) == build_batch(logs)
+
+
+@pytest.mark.parametrize("topic_size", [32, 12], ids=["too many values", "one page overflows"])
+def test_full_dictionary_is_followed_by_another(topic_size):
+    random = Random(topic_size)
+    logs = [
+        Log(
+            log_index=index,
+            topics=tuple(random.randbytes(topic_size).ljust(32, b"\0") for _ in range(4)),
+            data=random.randbytes(32 * 12 * (topic_size == 32)),
+        )
+        for index in range(11_000)
+    ]
+    segment = encode_segment(build_batch(logs))
+    assert layout.Footer("test", segment.data[-segment.footer_size :]).dictionary_count > 1
+    assert decode_segment(segment) == build_batch(logs)
+    assert convert_parquet_rows(pyarrow.parquet.read_table(io.BytesIO(segment.data)).to_pylist()) == logs
 
 
 @pytest.mark.parametrize("seed", range(6))

@@ -47,9 +47,10 @@ async def read_blocks(
         ]
         for start in range(0, len(groups), MAX_PREFETCHED_ROW_GROUPS):
             window = groups[start : start + MAX_PREFETCHED_ROW_GROUPS]
-            parts = await reader.read_parts(segment, [group for group, _ in window])
-            for encoded, (_, group_blocks) in zip(parts, window, strict=True):
-                if decoder.add_row_group(encoded, 0, int(group_blocks[0]), int(group_blocks[-1])):
+            parts = await reader.prefetch_row_groups(segment, [group for group, _ in window])
+            for encoded, (group, group_blocks) in zip(parts, window, strict=True):
+                bounds = int(group_blocks[0]), int(group_blocks[-1])
+                if await reader.decode_row_group(decoder, segment, group, encoded, 0, bounds):
                     logs = decoder.take_batch()
                     batches.append(logs.take(np.isin(logs.block_number, group_blocks)))
                 await asyncio.sleep(0)

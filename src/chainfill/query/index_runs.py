@@ -114,7 +114,7 @@ def _merge_buckets(
             start, stop = input_directories[run, bucket, 0], input_directories[run, bucket + 1, 0]
             entries = inputs[shift + start : shift + stop]
             if _compute_bucket_checksum(entries, bucket) != input_directories[run, bucket, 1]:
-                return -1 - run
+                return -1 - int(run)
             groups = renumbering[run]
             for index in range(len(entries)):
                 group = groups[entries[index] & 0xFFFF]
@@ -134,10 +134,10 @@ class Run:
         self.is_corrupt = False
         self._descriptor = os.open(path, os.O_RDONLY)
         weakref.finalize(self, os.close, self._descriptor)
-        self.size = os.fstat(self._descriptor).st_size
+        self.size: int = os.fstat(self._descriptor).st_size
         manifest_size, checksum = _TRAILER.unpack(self._read(self.size - _TRAILER.size, _TRAILER.size))
         manifest = self._read(self.size - _TRAILER.size - manifest_size, manifest_size)
-        self._directory_offset = self.size - _TRAILER.size - manifest_size - _DIRECTORY_SIZE
+        self._directory_offset: int = self.size - _TRAILER.size - manifest_size - _DIRECTORY_SIZE
         if compute_checksum(manifest) != checksum:
             raise self._fail()
         self.segments = msgspec.msgpack.decode(manifest, type=list[RunSegment])

@@ -189,22 +189,16 @@ class LayerScan:
         group = segment.footer.get_row_group(index)
         if not self._is_in_range(record, group):
             return None
-        encoded = self._prefetched.pop((record.id, index), None) or self._reader.read_local_part(
-            segment, group
-        )
+        encoded = self._prefetched.pop((record.id, index), None)
         if encoded is None:
-            await self._prefetch(candidate, missing_row_count)
-            encoded = self._prefetched.pop((record.id, index))
-
-        first_block, last_block = (
-            max(self._first_block, record.first_block),
-            min(self._last_block, record.last_block),
-        )
-        row_count = self._decoder.add_row_group(
-            encoded,
-            missing_row_count,
-            first_block if first_block > group.first_block else -1,
-            last_block if last_block < group.last_block else -1,
+            if parts := self._reader.read_local_parts(segment, [group]):
+                encoded = parts[0]
+            else:
+                await self._prefetch(candidate, missing_row_count)
+                encoded = self._prefetched.pop((record.id, index))
+        blocks = max(self._first_block, record.first_block), min(self._last_block, record.last_block)
+        row_count = await self._reader.decode_row_group(
+            self._decoder, segment, group, encoded, missing_row_count, blocks
         )
         self._decoded_group_count += 1
         self._decoded_row_count += row_count
@@ -236,5 +230,5 @@ class LayerScan:
             if (record.id, index) not in self._prefetched
             and self._is_in_range(record, group := segment.footer.get_row_group(index))
         }
-        parts = await self._reader.read_parts(segment, list(groups.values()))
+        parts = await self._reader.prefetch_row_groups(segment, list(groups.values()))
         self._prefetched.update(((record.id, index), part) for index, part in zip(groups, parts, strict=True))

@@ -1,18 +1,18 @@
 """Verified reads and writes of blobs, through the disk cache."""
 
 import asyncio
+import os
 from collections.abc import AsyncIterator, Awaitable, Iterable, Sequence
 from pathlib import Path
 from typing import TypeVar
 
 from chainfill.logs import LogBatch
 from chainfill.metadata.records import Blob, InlineBlob, ObjectBlob
-from chainfill.segments.decoder import RowDecoder
-from chainfill.segments.directory_store import read_file_range
 from chainfill.segments.disk_cache import DiskCache
 from chainfill.segments.errors import CorruptObjectError
-from chainfill.segments.layout import ROW_GROUP_ROWS, Footer, Part, RowGroup, compute_checksum
+from chainfill.segments.layout import Part, RowGroup, compute_checksum
 from chainfill.segments.object_store import ObjectStore
+from chainfill.segments.whole_segment import decode_segment
 from chainfill.segments.writer import EncodedSegment
 
 Result = TypeVar("Result")
@@ -20,7 +20,6 @@ Result = TypeVar("Result")
 MAX_COALESCED_GAP = 512 << 10
 """Parts this close are fetched in one request, which costs the store more than the bytes between them."""
 CONCURRENT_DOWNLOADS = 64
-ROW_GROUPS_PER_BATCH = 8
 
 
 async def gather_or_cancel(awaitables: Iterable[Awaitable[Result]]) -> list[Result]:
@@ -65,49 +64,47 @@ class BlobStore:
         if isinstance(blob, InlineBlob) or not blob.footer_size:
             yield LogBatch.from_bytes(await self.read_bytes(blob))
             return
-        data = await self.read_bytes(blob)
-        footer = Footer(blob.key, data[-blob.footer_size :])
-        decoder = RowDecoder()
-        for start in range(0, footer.row_group_count, ROW_GROUPS_PER_BATCH):
-            stop = min(start + ROW_GROUPS_PER_BATCH, footer.row_group_count)
-            for index in range(start, stop):
-                entry = footer.get_row_group(index)
-                encoded = data[entry.offset : entry.offset + entry.size]
-                decoder.add_row_group(encoded, (stop - index) * ROW_GROUP_ROWS)
-            yield decoder.take_batch()
+        for logs in decode_segment(blob.key, await self.read_bytes(blob), blob.footer_size):
+            yield logs
             await asyncio.sleep(0)
 
     async def verify(self, blob: ObjectBlob) -> None:
         """Check the stored object itself, whatever the cache holds."""
         await self._download(blob, [Part(0, blob.size, blob.checksum)], is_cached=False)
 
-    def read_local_part(self, blob: ObjectBlob, part: Part | RowGroup) -> bytes | None:
-        """Return the part if this machine has an intact copy.
+    def read_local_parts(self, blob: ObjectBlob, parts: Sequence[Part | RowGroup]) -> list[bytes] | None:
+        """Return the parts if this machine has intact copies of all.
 
         This reads on the calling thread: a hand-over to another costs more than a read of the page cache.
         """
         local_path = self.objects.get_local_path(blob.key)
         path = local_path or self.cache.get_path(blob)
+        results = []
         try:
-            data = read_file_range(path, part.offset, part.size)
+            descriptor = os.open(path, os.O_RDONLY)
+            try:
+                for part in parts:
+                    results.append(data := os.pread(descriptor, part.size, part.offset))
+                    if compute_checksum(data) != part.checksum:
+                        return None
+            finally:
+                os.close(descriptor)
         except OSError:
-            return None
-        if compute_checksum(data) != part.checksum:
             return None
         if local_path is None:
             self.cache.mark_used(path)
-        return data
+        return results
 
     async def read_part(self, blob: ObjectBlob, part: Part, is_cached: bool = True) -> bytes:
         """`is_cached` is false for a part that will not be needed again."""
-        return self.read_local_part(blob, part) or (await self._download(blob, [part], is_cached))[0]
+        return (self.read_local_parts(blob, [part]) or await self._download(blob, [part], is_cached))[0]
 
     async def read_parts(self, blob: ObjectBlob, parts: Sequence[Part | RowGroup]) -> list[bytes]:
         """Return disjoint parts of one object. Those that are not cached are downloaded concurrently."""
-        results = {part: self.read_local_part(blob, part) for part in parts}
+        results = {part: local[0] for part in parts if (local := self.read_local_parts(blob, [part]))}
         requests: list[list[Part | RowGroup]] = []
         stop = -MAX_COALESCED_GAP - 1
-        for part in sorted(part for part, data in results.items() if data is None):
+        for part in sorted(part for part in parts if part not in results):
             if part.offset - stop > MAX_COALESCED_GAP:
                 requests.append([])
             requests[-1].append(part)
@@ -116,7 +113,7 @@ class BlobStore:
             downloads = await gather_or_cancel(self._download(blob, request, True) for request in requests)
             for request, download in zip(requests, downloads, strict=True):
                 results.update(zip(request, download, strict=True))
-        return [results[part] or b"" for part in parts]
+        return [results[part] for part in parts]
 
     async def _download(
         self, blob: ObjectBlob, parts: Sequence[Part | RowGroup], is_cached: bool

@@ -9,8 +9,9 @@ from chainfill.jit import kernel
 from chainfill.logs import MAX_TOPIC_COUNT, LogBatch
 from chainfill.logs.batch import ROW_COLUMNS
 from chainfill.segments import layout
-from chainfill.segments.encodings import read_deltas, unpack_value, unpack_words
-from chainfill.segments.keys import ADDRESS_SIZE, Clause, contains_key, hash_data_word, hash_value
+from chainfill.segments.dictionary import DictionaryPages
+from chainfill.segments.encodings import read_deltas, unpack_value
+from chainfill.segments.keys import ADDRESS_SIZE, Clause, contains_key, get_page_number, hash_value
 from chainfill.segments.layout import DIRECTORY_ENTRY_SIZE, DIRECTORY_SIZE, SCRATCH_SLOT_SIZE
 from chainfill.segments.memory import (
     WORD_SIZE,
@@ -20,15 +21,24 @@ from chainfill.segments.memory import (
     get_address,
     get_bit_length,
     load8,
+    load16,
     load32,
     load64,
+    prefetch,
     store8,
     store32,
     store64,
     subroutine,
 )
+from chainfill.segments.words import REFERENCE, REFERENCE_SIZE, get_packed_size, unpack_word
 
 ALL_SOURCES = -1
+
+# An encoded clause is an array of uint32s, at these byte offsets.
+_COLUMN_MASK = 0
+_KEY_COUNT = 4
+_PAGE_BITMAP = 8
+_KEYS = _PAGE_BITMAP + layout.PAGE_COUNT // 8
 
 
 @subroutine
@@ -87,53 +97,65 @@ def _locate_data(group: int, directory: int, row_count: int, bounds: int) -> Non
 
 
 @subroutine
-def _mark_data_rows(group: int, directory: int, keys: int, key_count: int, marks: int, work: int) -> None:
-    row_count = load32(directory + layout.ROW_COUNT_FIELD)
-    word, bounds = work, work + 2 * WORD_SIZE
-    _locate_data(group, directory, row_count, bounds)
-    for row in range(row_count):
-        source, stop = load64(bounds + 8 * row), load64(bounds + 8 * row + 8)
-        while source < stop:
-            size = 1 + (load8(source) & 0x3F)
-            # With fewer bytes, the first bytes of the address would be padding.
-            if size > 1 + WORD_SIZE - ADDRESS_SIZE:
-                unpack_words(word, source, size)
-                if contains_key(keys, key_count, hash_data_word(word)):
-                    store8(marks + row, load8(marks + row) | 2)
-            source += size
+def _read_word(output: int, reference: int, pages: int, starts: int) -> bool:
+    """Unpack the word of the reference at the address `reference`, unless its page has not been read."""
+    start = load32(starts + 4 * load8(reference))
+    if start:
+        unpack_word(output, pages + start + load16(reference + 1))
+    return start != 0
 
 
 @subroutine
-def _mark_key_rows(
-    group: int, directory: int, column: int, keys: int, key_count: int, marks: int, work: int
+def _has_key(clause: int, column: int, word: int) -> bool:
+    key = hash_value(column, word + WORD_SIZE - ADDRESS_SIZE)
+    return contains_key(clause + _KEYS, load32(clause + _KEY_COUNT), key)
+
+
+@subroutine
+def _test_reference(clause: int, column: int, reference: int, pages: int, starts: int, word: int) -> bool:
+    """The pages of the clause's keys must have been read."""
+    if not _get_bit(clause + _PAGE_BITMAP, load8(reference)):
+        return False
+    return _read_word(word, reference, pages, starts) and _has_key(clause, column, word)
+
+
+@subroutine
+def _mark_rows(
+    group: int, directory: int, column: int, clause: int, pages: int, starts: int, marks: int, work: int
 ) -> None:
-    """Set bit 1 of the mark of each row whose value in `column` has one of the keys."""
+    """Set bit 1 of the mark of each row whose value in `column` has a key of the clause."""
     row_count = load32(directory + layout.ROW_COUNT_FIELD)
     bitmap_offset = _get_field(directory, column, layout.BITMAP_OFFSET)
     values = group + _get_field(directory, column, layout.VALUES_OFFSET)
+    word, work = work, work + WORD_SIZE
     if column == layout.TRANSACTION_HASH:
         is_match = False
         for row in range(row_count):
             if _get_bit(group + bitmap_offset, row):
-                is_match = contains_key(keys, key_count, hash_value(column, values, WORD_SIZE))
+                is_match = _has_key(clause, column, values)
                 values += WORD_SIZE
             store8(marks + row, load8(marks + row) | is_match << 1)
-        return
-
-    value = group + _get_field(directory, column, layout.DICTIONARY_OFFSET)
-    has_match = False
-    for code in range(_get_field(directory, column, layout.DICTIONARY_LENGTH)):
-        size = ADDRESS_SIZE
-        if column >= layout.TOPIC0:
-            size, value = load32(value), value + 4
-        is_match = contains_key(keys, key_count, hash_value(column, value, size))
-        store8(work + code, is_match << 1)
-        has_match |= is_match
-        value += size
-    if has_match:
+    elif column == layout.PACKED_DATA:
+        _locate_data(group, directory, row_count, work)
+        for row in range(row_count):
+            source, stop = load64(work + 8 * row), load64(work + 8 * row + 8)
+            while source < stop:
+                header = load8(source)
+                if header == REFERENCE and _test_reference(clause, column, source + 1, pages, starts, word):
+                    store8(marks + row, load8(marks + row) | 2)
+                source += get_packed_size(header)
+    else:
+        references = group + _get_field(directory, column, layout.DICTIONARY_OFFSET)
+        has_match = False
+        for code in range(_get_field(directory, column, layout.DICTIONARY_LENGTH)):
+            is_match = _test_reference(
+                clause, column, references + REFERENCE_SIZE * code, pages, starts, word
+            )
+            store8(work + code, is_match << 1)
+            has_match |= is_match
         bit_width = _get_code_width(directory, column)
         index = 0
-        for row in range(row_count):
+        for row in range(row_count if has_match else 0):
             is_present = _get_bit(group + bitmap_offset, row) if bitmap_offset else 1
             mark = load8(work + unpack_value(values, index, bit_width)) & is_present << 1
             store8(marks + row, load8(marks + row) | mark)
@@ -148,12 +170,11 @@ def _select_rows(
     source_mask: int,
     descending: bool,
     clauses: NDArray[np.uint32],
+    page_data: NDArray[np.uint8],
+    page_starts: NDArray[np.uint32],
     slots: NDArray[np.uint8],
 ) -> int:
-    """Leave the selected rows in the first scratch slot and return their number.
-
-    `clauses` holds a column mask, a key count and the keys for each clause. A negative block is no bound.
-    """
+    """Leave the selected rows in the first slot and return their number. A negative block is no bound."""
     group = get_address(encoded.ctypes.data)
     directory = group + len(encoded) - DIRECTORY_SIZE
     rows = get_address(slots.ctypes.data)
@@ -165,16 +186,14 @@ def _select_rows(
     fill_bytes(marks, 1, row_count)
     clause = get_address(clauses.ctypes.data)
     clauses_stop = clause + 4 * len(clauses)
+    pages, starts = get_address(page_data.ctypes.data), get_address(page_starts.ctypes.data)
     while clause < clauses_stop:
-        key_count = load32(clause + 4)
-        for column in range(layout.PACKED_DATA):
-            if load32(clause) >> column & 1:
-                _mark_key_rows(group, directory, column, clause + 8, key_count, marks, work)
-        if load32(clause) >> layout.PACKED_DATA & 1:
-            _mark_data_rows(group, directory, clause + 8, key_count, marks, work)
+        for column in range(layout.COLUMN_COUNT):
+            if load32(clause + _COLUMN_MASK) >> column & 1:
+                _mark_rows(group, directory, column, clause, pages, starts, marks, work)
         for row in range(row_count):
             store8(marks + row, load8(marks + row) == 3)
-        clause += 8 + 4 * key_count
+        clause += _KEYS + 4 * load32(clause + _KEY_COUNT)
 
     masks = group + _get_field(directory, layout.SOURCE_MASK, layout.DICTIONARY_OFFSET)
     mask_codes = group + _get_field(directory, layout.SOURCE_MASK, layout.VALUES_OFFSET)
@@ -216,59 +235,91 @@ def _read_plain_column(
 
 
 @subroutine
-def _read_fixed_dictionary_column(
-    group: int, directory: int, column: int, rows: int, count: int, output: int
-) -> None:
-    dictionary = group + _get_field(directory, column, layout.DICTIONARY_OFFSET)
-    codes = group + _get_field(directory, column, layout.VALUES_OFFSET)
-    bit_width = _get_code_width(directory, column)
+def _read_masks(group: int, directory: int, rows: int, count: int, output: int) -> None:
+    masks = group + _get_field(directory, layout.SOURCE_MASK, layout.DICTIONARY_OFFSET)
+    codes = group + _get_field(directory, layout.SOURCE_MASK, layout.VALUES_OFFSET)
+    bit_width = _get_code_width(directory, layout.SOURCE_MASK)
     for position in range(count):
         code = unpack_value(codes, load64(rows + 8 * position), bit_width)
-        if column == layout.ADDRESS:
-            output = copy_bytes(output, dictionary + 20 * code, 20)
-        else:
-            output = store64(output, load64(dictionary + 8 * code))
+        output = store64(output, load64(masks + 8 * code))
 
 
 @subroutine
-def _read_topics(
-    group: int, directory: int, rows: int, count: int, topics: int, topic_counts: int, work: int
+def _read_words(
+    group: int,
+    directory: int,
+    column: int,
+    rows: int,
+    count: int,
+    output: int,
+    topic_counts: int,
+    pages: int,
+    starts: int,
+    work: int,
 ) -> None:
-    ranks, entries = work, work + SCRATCH_SLOT_SIZE
-    fill_bytes(topics, 0, count * MAX_TOPIC_COUNT * WORD_SIZE)
-    fill_bytes(topic_counts, 0, count)
-    for topic_index in range(MAX_TOPIC_COUNT):
-        column = layout.TOPIC0 + topic_index
-        if _get_field(directory, column, layout.DICTIONARY_LENGTH) == 0:
-            return
-        bitmap = group + _get_field(directory, column, layout.BITMAP_OFFSET)
-        codes = group + _get_field(directory, column, layout.VALUES_OFFSET)
-        bit_width = _get_code_width(directory, column)
+    """Decode the addresses, or the topics at one position. `work` starts with a flag per missing page."""
+    missing, ranks, words = work, work + layout.PAGE_COUNT, work + SCRATCH_SLOT_SIZE
+    bitmap_offset = _get_field(directory, column, layout.BITMAP_OFFSET)
+    bitmap = group + bitmap_offset
+    references = group + _get_field(directory, column, layout.DICTIONARY_OFFSET)
+    codes = group + _get_field(directory, column, layout.VALUES_OFFSET)
+    length, bit_width = (
+        _get_field(directory, column, layout.DICTIONARY_LENGTH),
+        _get_code_width(directory, column),
+    )
+    if bitmap_offset:
         _index_bitmap(bitmap, load32(directory + layout.ROW_COUNT_FIELD), ranks)
-        # Entries vary in size, so they are located in sequence, as far as the rows need.
-        next_entry = group + _get_field(directory, column, layout.DICTIONARY_OFFSET)
-        entry_count = 0
-        for position in range(count):
-            row = load64(rows + 8 * position)
-            if _get_bit(bitmap, row):
-                code = unpack_value(codes, _get_value_index(bitmap, ranks, row), bit_width)
-                while entry_count <= code:
-                    store64(entries + 8 * entry_count, next_entry)
-                    next_entry += 4 + load32(next_entry)
-                    entry_count += 1
-                entry = load64(entries + 8 * code)
-                topic_stop = topics + WORD_SIZE * (MAX_TOPIC_COUNT * position + topic_index + 1)
-                copy_bytes(topic_stop - load32(entry), entry + 4, load32(entry))
-                store8(topic_counts + position, topic_index + 1)
+    # Many rows share the unpacking of each distinct word, and few rows unpack only their own.
+    is_dense = 4 * count > 3 * load32(directory + layout.ROW_COUNT_FIELD)
+    for code in range(length if is_dense else 0):
+        reference = references + REFERENCE_SIZE * code
+        prefetch(pages + load32(starts + 4 * load8(reference)) + load16(reference + 1))
+    for code in range(length if is_dense else 0):
+        if not _read_word(words + WORD_SIZE * code, references + REFERENCE_SIZE * code, pages, starts):
+            store8(missing + load8(references + REFERENCE_SIZE * code), 1)
+    for position in range(count if length else 0):
+        index = load64(rows + 8 * position)
+        if bitmap_offset:
+            if not _get_bit(bitmap, index):
+                continue
+            index = _get_value_index(bitmap, ranks, index)
+        code = unpack_value(codes, index, bit_width)
+        word = words + WORD_SIZE * code
+        if not is_dense and not _read_word(word, references + REFERENCE_SIZE * code, pages, starts):
+            store8(missing + load8(references + REFERENCE_SIZE * code), 1)
+        if column == layout.ADDRESS:
+            copy_bytes(output + ADDRESS_SIZE * position, word + WORD_SIZE - ADDRESS_SIZE, ADDRESS_SIZE)
+        else:
+            copy_bytes(output + MAX_TOPIC_COUNT * WORD_SIZE * position, word, WORD_SIZE)
+            store8(topic_counts + position, column - layout.TOPIC0 + 1)
 
 
 @subroutine
-def _read_data(group: int, directory: int, rows: int, count: int, offsets: int, data: int, work: int) -> None:
-    _locate_data(group, directory, max(load64(rows), load64(rows + 8 * count - 8)) + 1, work)
+def _read_data(
+    group: int,
+    directory: int,
+    rows: int,
+    count: int,
+    offsets: int,
+    data: int,
+    pages: int,
+    starts: int,
+    work: int,
+) -> None:
+    missing, bounds = work, work + SCRATCH_SLOT_SIZE
+    _locate_data(group, directory, max(load64(rows), load64(rows + 8 * count - 8)) + 1, bounds)
     output = data + load64(offsets)
     for position in range(count):
-        bounds = work + 8 * load64(rows + 8 * position)
-        output = unpack_words(output, load64(bounds), load64(bounds + 8) - load64(bounds))
+        row = load64(rows + 8 * position)
+        source, stop = load64(bounds + 8 * row), load64(bounds + 8 * row + 8)
+        while source < stop:
+            if load8(source) != REFERENCE:
+                output = unpack_word(output, source)
+            else:
+                if not _read_word(output, source + 1, pages, starts):
+                    store8(missing + load8(source + 1), 1)
+                output += WORD_SIZE
+            source += get_packed_size(load8(source))
         store64(offsets + 8 * position + 8, output - data)
 
 
@@ -277,21 +328,46 @@ _PLAIN_SIZES = np.array([8, 8, 32, 4, 32, 4])
 
 @kernel
 def _decode_rows(
-    encoded: NDArray[np.uint8], count: int, slots: NDArray[np.uint8], outputs: NDArray[np.int64], start: int
-) -> None:
-    """Decode the `count` rows that `_select_rows` left into the columns of `_OUTPUT_NAMES`, from `start`."""
+    encoded: NDArray[np.uint8],
+    count: int,
+    page_data: NDArray[np.uint8],
+    page_starts: NDArray[np.uint32],
+    slots: NDArray[np.uint8],
+    outputs: NDArray[np.int64],
+    start: int,
+) -> int:
+    """Decode the `count` rows that `_select_rows` left into the columns at `outputs`, from row `start`.
+
+    Returns how many dictionary pages must be read first. Their numbers are left in the second slot.
+    """
     group = get_address(encoded.ctypes.data)
     directory = group + len(encoded) - DIRECTORY_SIZE
+    pages, starts = get_address(page_data.ctypes.data), get_address(page_starts.ctypes.data)
     rows = get_address(slots.ctypes.data)
     work = rows + SCRATCH_SLOT_SIZE
-    for column in range(len(_PLAIN_SIZES)):
-        size = _PLAIN_SIZES[column]
-        _read_plain_column(group, directory, column, rows, count, outputs[column] + size * start, size, work)
-    _read_fixed_dictionary_column(group, directory, layout.SOURCE_MASK, rows, count, outputs[6] + 8 * start)
-    _read_fixed_dictionary_column(group, directory, layout.ADDRESS, rows, count, outputs[7] + 20 * start)
-    topics = outputs[8] + MAX_TOPIC_COUNT * WORD_SIZE * start
-    _read_topics(group, directory, rows, count, topics, outputs[9] + start, work)
-    _read_data(group, directory, rows, count, outputs[10] + 8 * start, outputs[11], work)
+    topics, topic_counts = outputs[8] + MAX_TOPIC_COUNT * WORD_SIZE * start, outputs[9] + start
+    fill_bytes(work, 0, layout.PAGE_COUNT)
+    fill_bytes(topics, 0, count * MAX_TOPIC_COUNT * WORD_SIZE)
+    fill_bytes(topic_counts, 0, count)
+    for column in range(layout.ADDRESS, layout.PACKED_DATA):
+        output = topics + WORD_SIZE * (column - layout.TOPIC0)
+        if column == layout.ADDRESS:
+            output = outputs[7] + ADDRESS_SIZE * start
+        _read_words(group, directory, column, rows, count, output, topic_counts, pages, starts, work)
+    _read_data(group, directory, rows, count, outputs[10] + 8 * start, outputs[11], pages, starts, work)
+    missing_count = 0
+    for page in range(layout.PAGE_COUNT):
+        if load8(work + page):
+            store8(work + missing_count, page)
+            missing_count += 1
+    if missing_count == 0:
+        _read_masks(group, directory, rows, count, outputs[6] + 8 * start)
+        for column in range(len(_PLAIN_SIZES)):
+            size = _PLAIN_SIZES[column]
+            _read_plain_column(
+                group, directory, column, rows, count, outputs[column] + size * start, size, work
+            )
+    return missing_count
 
 
 _OUTPUT_NAMES = (
@@ -307,40 +383,63 @@ class RowDecoder:
         self, clauses: Sequence[Clause] = (), source_mask: int = ALL_SOURCES, descending: bool = False
     ) -> None:
         """Select the rows that satisfy all `clauses` and have a bit of `source_mask`."""
-        parts = [part for clause in clauses for part in ((clause.column_mask, len(clause.keys)), clause.keys)]
-        self._clauses = np.concatenate([(), *parts], dtype=np.uint32, casting="unsafe")
+        parts = [np.zeros(0, np.uint32)]
+        page_numbers: set[int] = set()
+        for clause in clauses:
+            is_stored = clause.column_mask != 1 << layout.TRANSACTION_HASH
+            numbers = set(map(get_page_number, clause.keys.tolist())) if is_stored else set()
+            header = clause.column_mask | len(clause.keys) << 8 * _KEY_COUNT
+            header |= sum(1 << number for number in numbers) << 8 * _PAGE_BITMAP
+            parts += [np.frombuffer(header.to_bytes(_KEYS, "little"), np.uint32), clause.keys]
+            page_numbers |= numbers
+        self._clauses = np.concatenate(parts)
+        self._clause_pages = list(page_numbers)
         self._source_mask = source_mask - (1 << 64) if source_mask >= 1 << 63 else source_mask
-        self._descending = descending
+        self.descending = descending
         self.row_count = 0
         self.data_size = 0
         self._row_capacity = 0
         self._batches: list[LogBatch] = []
         self._buffered_row_count = 0
+        self._buffered_data_size = 0
 
     def add_row_group(
-        self, encoded: bytes, expected_rows: int, first_block: int = -1, last_block: int = -1
-    ) -> int:
+        self,
+        encoded: bytes,
+        pages: DictionaryPages,
+        expected_rows: int,
+        first_block: int = -1,
+        last_block: int = -1,
+    ) -> int | None:
         """Decode the selected rows within the block bounds (-1 for none) and return their number.
 
-        `encoded` must have a verified checksum. `expected_rows` estimates the rows still to come
-        before `take_batch`, and sizes the buffers.
+        Returns None, with nothing decoded, if `pages` needs a download. `encoded` must have a verified
+        checksum. `expected_rows` estimates the rows still to come before `take_batch`, and sizes the buffers.
         """
+        if not pages.load(self._clause_pages):
+            return None
         group = np.frombuffer(encoded, np.uint8)
         slots = layout.scratch.slots
-        count = _select_rows(
-            group, first_block, last_block, self._source_mask, self._descending, self._clauses, slots
-        )
-        if count:
-            start = self._buffered_row_count
-            field = len(encoded) - DIRECTORY_SIZE + layout.DATA_SIZE_FIELD
-            data_size = int.from_bytes(encoded[field : field + 4], "little")
-            if start + count > self._row_capacity or self._offsets[start] + data_size > len(self._data):
-                self._allocate(count + expected_rows, data_size)
-                start = 0
-            _decode_rows(group, count, slots, self._outputs, start)
-            self._buffered_row_count += count
-            self.row_count += count
-            self.data_size += int(self._offsets[start + count] - self._offsets[start])
+        selection = first_block, last_block, self._source_mask, self.descending, self._clauses
+        count = _select_rows(group, *selection, pages.data, pages.starts, slots)
+        if count == 0:
+            return 0
+        start = self._buffered_row_count
+        field = len(encoded) - DIRECTORY_SIZE + layout.DATA_SIZE_FIELD
+        data_size = int.from_bytes(encoded[field : field + 4], "little") + WORD_SIZE
+        if start + count > self._row_capacity or self._buffered_data_size + data_size > len(self._data):
+            self._allocate(count + expected_rows, data_size)
+            start = 0
+        while missing_count := _decode_rows(
+            group, count, pages.data, pages.starts, slots, self._outputs, start
+        ):
+            if not pages.load(slots[SCRATCH_SLOT_SIZE : SCRATCH_SLOT_SIZE + missing_count].tolist()):
+                return None
+        self._buffered_row_count += count
+        self.row_count += count
+        self.data_size -= self._buffered_data_size
+        self._buffered_data_size = self._offsets.item(start + count)
+        self.data_size += self._buffered_data_size
         return count
 
     def take_batch(self) -> LogBatch:
@@ -367,4 +466,4 @@ class RowDecoder:
             columns = {name: column[:count] for name, column in self._columns.items()}
             offsets = self._offsets[: count + 1]
             self._batches.append(LogBatch(**columns, data_offsets=offsets, data=self._data[: offsets[-1]]))  # type: ignore[arg-type]
-        self._row_capacity = self._buffered_row_count = 0
+        self._row_capacity = self._buffered_row_count = self._buffered_data_size = 0

@@ -13,12 +13,10 @@ from chainfill.segments.object_store import ObjectStore
 Result = TypeVar("Result")
 
 
-def read_file_range(path: str, offset: int, size: int) -> bytes:
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        return os.pread(descriptor, size, offset)
-    finally:
-        os.close(descriptor)
+def _read_file_range(path: Path, start: int, stop: int) -> bytes:
+    with path.open("rb") as file:
+        file.seek(start)
+        return file.read(stop - start)
 
 
 def _sync_directory(path: Path) -> None:
@@ -44,7 +42,7 @@ class DirectoryStore(ObjectStore):
         return await self._read(key, (self._root / key).read_bytes)
 
     async def get_range(self, key: str, start: int, stop: int) -> bytes:
-        return await self._read(key, lambda: read_file_range(self.get_local_path(key), start, stop - start))
+        return await self._read(key, lambda: _read_file_range(self._root / key, start, stop))
 
     async def delete(self, keys: Sequence[str]) -> None:
         def delete_files() -> None:

@@ -11,14 +11,9 @@ from numpy.typing import NDArray
 from chainfill.jit import kernel
 from chainfill.logs import MAX_TOPIC_COUNT, LogBatch
 from chainfill.segments import layout, parquet
-from chainfill.segments.encodings import (
-    count_leading_zero_bytes,
-    pack_bits,
-    pack_words,
-    write_deltas,
-    write_varint,
-)
-from chainfill.segments.keys import ADDRESS_SIZE, hash_bytes, hash_data_word, hash_value
+from chainfill.segments.dictionary import DictionaryBuilder, find_references
+from chainfill.segments.encodings import pack_bits, write_deltas, write_varint
+from chainfill.segments.keys import ADDRESS_SIZE, hash_bytes, hash_value, may_hold_address
 from chainfill.segments.layout import DIRECTORY_ENTRY_SIZE, SCRATCH_SLOT_SIZE
 from chainfill.segments.memory import (
     WORD_SIZE,
@@ -37,7 +32,10 @@ from chainfill.segments.memory import (
     store64,
     subroutine,
 )
+from chainfill.segments.words import PARTIAL_WORD, REFERENCE, REFERENCE_SIZE, pack_word
 
+_UNSORTED = -1
+_DICTIONARY_FULL = -2
 _HASH_TABLE_LENGTH = 1 << (4 * layout.ROW_GROUP_ROWS - 1).bit_length()
 _MAX_ROW_BYTES = 320
 _MAX_OVERHEAD_BYTES = 8192
@@ -72,21 +70,17 @@ def _are_equal(left: int, right: int, size: int) -> bool:
 
 
 @subroutine
-def _write_dictionary(
-    output: int, column: int, source: int, stride: int, size: int, rows: int, count: int, work: int, keys: int
-) -> tuple[int, int]:
-    """Write the distinct values of the listed rows, and their keys. Leave each row's code at `work`.
+def _find_distinct_values(source: int, stride: int, size: int, rows: int, count: int, work: int) -> int:
+    """Count the distinct values of the listed rows.
 
-    Returns the address after the values, and their number.
+    Leaves each row's code in the first slot of `work`, and the values as words from the fifth.
     """
     codes, entries, table = work, work + SCRATCH_SLOT_SIZE, work + 2 * SCRATCH_SLOT_SIZE
     fill_bytes(table, 0, 2 * _HASH_TABLE_LENGTH if count else 0)
     length = 0
     for index in range(count):
         value = source + stride * load64(rows + 8 * index)
-        padding = count_leading_zero_bytes(value) if column >= layout.TOPIC0 else 0
-        key = hash_bytes(column, value + padding, size - padding)
-        slot = key & _HASH_TABLE_LENGTH - 1
+        slot = hash_bytes(value, size) & _HASH_TABLE_LENGTH - 1
         code = load16(table + 2 * slot) - 1
         while code >= 0 and not _are_equal(load64(entries + 8 * code), value, size):
             slot = slot + 1 & _HASH_TABLE_LENGTH - 1
@@ -96,14 +90,17 @@ def _write_dictionary(
             length += 1
             store16(table + 2 * slot, length)
             store64(entries + 8 * code, value)
-            if size - padding > ADDRESS_SIZE:
-                key = hash_value(column, value + padding, size - padding)
-            store32(keys + 4 * code, key)
-            if column >= layout.TOPIC0:
-                output = store32(output, size - padding)
-            output = copy_bytes(output, value + padding, size - padding)
         store64(codes + 8 * index, code)
-    return output, length
+    for code in range(length):
+        word, value = work + 4 * SCRATCH_SLOT_SIZE + WORD_SIZE * code, load64(entries + 8 * code)
+        fill_bytes(word, 0, WORD_SIZE)
+        if size == WORD_SIZE:
+            copy_bytes(word, value, WORD_SIZE)
+        elif size == ADDRESS_SIZE:
+            copy_bytes(word + WORD_SIZE - ADDRESS_SIZE, value, ADDRESS_SIZE)
+        else:
+            store64(word, load64(value))
+    return length
 
 
 @subroutine
@@ -119,38 +116,60 @@ def _write_codes(group: int, entry: int, output: int, codes: int, count: int, di
 
 
 @subroutine
-def _write_source_keys(keys: int, masks: int, count: int, work: int) -> int:
+def _write_masks(output: int, words: int, count: int, keys: int, work: int) -> tuple[int, int]:
+    """Write the distinct source masks, and a key for each bit that they have."""
     union = 0
     for index in range(count):
-        union |= load64(masks + 8 * index)
+        union |= load64(words + WORD_SIZE * index)
+        output = store64(output, load64(words + WORD_SIZE * index))
+    fill_bytes(work, 0, ADDRESS_SIZE)
     for bit in range(get_bit_length(union)):
         if union >> bit & 1:
-            store8(work, bit)
-            keys = store32(keys, hash_value(layout.SOURCE_MASK, work, 1))
-    return keys
+            store8(work + ADDRESS_SIZE - 1, bit)
+            keys = store32(keys, hash_value(layout.SOURCE_MASK, work))
+    return output, keys
 
 
 @subroutine
-def _write_data(output: int, offsets: int, data: int, row_count: int, lengths: int, packed: int) -> int:
-    """Write DELTA_LENGTH_BYTE_ARRAY. `packed` is working memory for the values."""
+def _write_references(
+    output: int, column: int, words: int, count: int, keys: int, dictionary: int, work: int
+) -> tuple[int, int]:
+    """Write the reference and the key of each word. The returned `output` is 0 if `dictionary` is full."""
+    references = work + 2 * WORD_SIZE
+    if not find_references(dictionary, words, count, references, work):
+        return 0, keys
+    for index in range(count):
+        output = store32(output, load32(references + 4 * index)) - 4 + REFERENCE_SIZE
+        keys = store32(keys, hash_value(column, words + WORD_SIZE * (index + 1) - ADDRESS_SIZE))
+    return output, keys
+
+
+@subroutine
+def _write_data(
+    output: int, offsets: int, data: int, row_count: int, keys: int, dictionary: int, packed: int, work: int
+) -> tuple[int, int]:
+    """Write DELTA_LENGTH_BYTE_ARRAY, like `_write_references`. `packed` is working memory for the values."""
+    lengths, work = work, work + SCRATCH_SLOT_SIZE
     stop = packed
     for row in range(row_count):
-        start, offset = stop, load64(offsets + 8 * row)
-        stop = pack_words(start, data + offset, load64(offsets + 8 * row + 8) - offset)
+        start = stop
+        source, source_stop = data + load64(offsets + 8 * row), data + load64(offsets + 8 * row + 8)
+        indexed_stop = source + WORD_SIZE * layout.INDEXED_DATA_WORDS
+        while source + WORD_SIZE <= source_stop:
+            if may_hold_address(source) and source < indexed_stop:
+                stop = store8(stop, REFERENCE)
+                stop, keys = _write_references(stop, layout.PACKED_DATA, source, 1, keys, dictionary, work)
+                if stop == 0:
+                    return 0, keys
+            else:
+                stop = pack_word(stop, source)
+            source += WORD_SIZE
+        if source < source_stop:
+            stop = copy_bytes(
+                store8(stop, PARTIAL_WORD | source_stop - source - 1), source, source_stop - source
+            )
         store64(lengths + 8 * row, stop - start)
-    return copy_bytes(write_deltas(output, lengths, row_count), packed, stop - packed)
-
-
-@subroutine
-def _write_data_keys(keys: int, offsets: int, data: int, row_count: int) -> int:
-    for row in range(row_count):
-        start = load64(offsets + 8 * row)
-        stop = min(load64(offsets + 8 * row + 8), start + WORD_SIZE * layout.INDEXED_DATA_WORDS)
-        for word in range(data + start, data + stop - WORD_SIZE + 1, WORD_SIZE):
-            key = hash_data_word(word)
-            if key >= 0:
-                keys = store32(keys, key)
-    return keys
+    return copy_bytes(write_deltas(output, lengths, row_count), packed, stop - packed), keys
 
 
 @subroutine
@@ -213,7 +232,7 @@ _IS_OPTIONAL = np.array([column.is_optional for column in parquet.COLUMNS])
 
 @subroutine
 def _write_columns(
-    columns: int, row_count: int, slots: int, group: int, packed: int, pages: int, keys: int
+    columns: int, row_count: int, slots: int, group: int, packed: int, pages: int, keys: int, dictionary: int
 ) -> tuple[int, int]:
     """`columns` holds the address of each column's input, then of the data and of the topic counts."""
     directory, block_rows = slots + 256, slots + SCRATCH_SLOT_SIZE
@@ -225,7 +244,7 @@ def _write_columns(
     )
     block_count, transaction_count = _list_run_starts(columns, row_count, block_rows, transaction_rows)
     if block_count < 0:
-        return 0, keys
+        return _UNSORTED, keys
     fill_bytes(directory, 0, layout.DIRECTORY_SIZE)
     output = group
     for column in range(layout.COLUMN_COUNT):
@@ -242,17 +261,20 @@ def _write_columns(
 
         length = 0
         if encoding == parquet.RLE_DICTIONARY:
-            values = output + parquet.DICTIONARY_PAGE_HEADER_SIZE
+            values, words = output + parquet.DICTIONARY_PAGE_HEADER_SIZE, work + 4 * SCRATCH_SLOT_SIZE
             stride = size * MAX_TOPIC_COUNT if column >= layout.TOPIC0 else size
-            stop, length = _write_dictionary(values, column, source, stride, size, rows, count, work, keys)
+            length = _find_distinct_values(source, stride, size, rows, count, work)
+            spare = work + SCRATCH_SLOT_SIZE
+            if column == layout.SOURCE_MASK:
+                stop, keys = _write_masks(values, words, length, keys, spare)
+            else:
+                stop, keys = _write_references(values, column, words, length, keys, dictionary, spare)
+            if stop == 0:
+                return _DICTIONARY_FULL, keys
             parquet.write_page_header(output, stop, length, parquet.PLAIN, True)
             _store_offset(group, entry, layout.DICTIONARY_OFFSET, values)
             store32(entry + layout.DICTIONARY_LENGTH, length)
             output = stop
-            if column == layout.SOURCE_MASK:
-                keys = _write_source_keys(keys, values, length, work + SCRATCH_SLOT_SIZE)
-            else:
-                keys += 4 * length
         pages = store64(pages, output - group)
 
         values = output + parquet.DATA_PAGE_HEADER_SIZE
@@ -262,14 +284,15 @@ def _write_columns(
         if encoding == parquet.RLE_DICTIONARY:
             stop = _write_codes(group, entry, values, work, count, length)
         elif column == layout.PACKED_DATA:
-            stop = _write_data(values, source, data, row_count, work, packed)
-            keys = _write_data_keys(keys, source, data, row_count)
+            stop, keys = _write_data(values, source, data, row_count, keys, dictionary, packed, work)
+            if stop == 0:
+                return _DICTIONARY_FULL, keys
             store32(directory + layout.DATA_SIZE_FIELD, load64(source + 8 * row_count) - load64(source))
         else:
             stop = _write_values(values, source, size, rows, count, work)
         if column == layout.TRANSACTION_HASH:
             for value in range(values, stop, WORD_SIZE):
-                keys = store32(keys, hash_value(column, value, WORD_SIZE))
+                keys = store32(keys, hash_value(column, value + WORD_SIZE - ADDRESS_SIZE))
         parquet.write_page_header(output, stop, row_count, encoding, False)
         output = stop
     store64(pages, output - group)
@@ -298,8 +321,9 @@ def _encode_rows(
     packed: NDArray[np.uint8],
     page_offsets: NDArray[np.int64],
     keys: NDArray[np.uint32],
+    dictionary: NDArray[np.uint32],
 ) -> tuple[int, int]:
-    """Return the size of the row group, which is 0 if the rows are not sorted, and the key count."""
+    """Return the size of the row group, or a negative status, and the key count."""
     columns = get_address(slots.ctypes.data)
     cursor = store64(columns, get_address(block_number.ctypes.data) + 8 * start)
     cursor = store64(cursor, get_address(block_timestamp.ctypes.data) + 8 * start)
@@ -323,6 +347,7 @@ def _encode_rows(
         get_address(packed.ctypes.data),
         get_address(page_offsets.ctypes.data),
         first_key,
+        get_address(dictionary.ctypes.data),
     )
     return size, keys_stop - first_key >> 2
 
@@ -335,12 +360,17 @@ class EncodedRowGroup(NamedTuple):
     """Sorted and unique."""
 
 
-def encode_row_group(logs: LogBatch, start: int, stop: int) -> EncodedRowGroup:
-    """Encode the rows `[start:stop]`. Raises ValueError unless they are sorted and unique."""
+def encode_row_group(
+    logs: LogBatch, start: int, stop: int, dictionary: DictionaryBuilder
+) -> EncodedRowGroup | None:
+    """Encode the rows `[start:stop]`, or return None if `dictionary` cannot take their values.
+
+    Raises ValueError unless the rows are sorted and unique.
+    """
     if not (0 <= start < stop <= len(logs) and stop - start <= layout.MAX_ROW_GROUP_ROWS):
         raise ValueError(f"rows [{start}:{stop}] of {len(logs)} do not form a row group")
     data_size = int(logs.data_offsets[stop] - logs.data_offsets[start])
-    packed = np.empty(data_size + data_size // WORD_SIZE + stop - start, np.uint8)
+    packed = np.empty(data_size + data_size // WORD_SIZE + stop - start + 8, np.uint8)
     output = np.empty(len(packed) + _MAX_ROW_BYTES * (stop - start) + _MAX_OVERHEAD_BYTES, np.uint8)
     page_offsets = np.empty(2 * layout.COLUMN_COUNT + 1, np.int64)
     keys = np.empty(layout.MAX_KEYS_PER_ROW * (stop - start) + 64, np.uint32)
@@ -350,8 +380,12 @@ def encode_row_group(logs: LogBatch, start: int, stop: int) -> EncodedRowGroup:
         *(logs.address, logs.topics, logs.data_offsets, logs.data, logs.topic_count),
     )
     arguments = (*map(np.ascontiguousarray, columns), start, stop, layout.scratch.slots)
-    size, key_count = _encode_rows(*arguments, output, packed, page_offsets, keys)  # type: ignore[arg-type,call-arg]
-    if size == 0:
+    size = _DICTIONARY_FULL
+    while size == _DICTIONARY_FULL:
+        size, key_count = _encode_rows(*arguments, output, packed, page_offsets, keys, dictionary.state)  # type: ignore[arg-type,call-arg]
+        if size == _DICTIONARY_FULL and not dictionary.grow():
+            return None
+    if size == _UNSORTED:
         raise ValueError("logs must be sorted by block, transaction index and log index, without duplicates")
     keys = np.sort(keys[:key_count])
     return EncodedRowGroup(

@@ -1,4 +1,4 @@
-"""The value encodings of a segment: Parquet's bit packing and deltas, and our packing of ABI words.
+"""Parquet's varints, bit packing and deltas.
 
 All arguments named `output`, `source` or `values` are addresses; `values` holds int64s. Writers
 return the address after their output and may overwrite the 8 bytes that follow it. Readers may read
@@ -6,12 +6,8 @@ return the address after their output and may overwrite the 8 bytes that follow 
 """
 
 from chainfill.segments.memory import (
-    WORD_SIZE,
     copy_bytes,
-    count_trailing_zeros,
     fill_bytes,
-    find_non_ff_bytes,
-    find_nonzero_bytes,
     get_bit_length,
     load8,
     load64,
@@ -24,12 +20,6 @@ from chainfill.segments.memory import (
 DELTA_BLOCK_LENGTH = 128
 MINIBLOCK_LENGTH = 32
 MINIBLOCK_COUNT = DELTA_BLOCK_LENGTH // MINIBLOCK_LENGTH
-
-# The two high bits of a packed word's header. The six low bits count the bytes that follow it.
-LEADING_ZEROS = 0x00
-LEADING_FF = 0x40
-TRAILING_ZEROS = 0x80
-PARTIAL_WORD = 0xC0
 
 
 @subroutine
@@ -142,42 +132,3 @@ def read_deltas(source: int, values: int, limit: int) -> tuple[int, int]:
             source += bit_width * (MINIBLOCK_LENGTH // 8)
             index += MINIBLOCK_LENGTH
     return count, source
-
-
-@subroutine
-def count_leading_zero_bytes(word: int) -> int:
-    return count_trailing_zeros(find_nonzero_bytes(word) | 1 << WORD_SIZE)
-
-
-@subroutine
-def pack_words(output: int, source: int, size: int) -> int:
-    """Write each 32-byte word as a header and the bytes that are not padding."""
-    for word in range(source, source + size - WORD_SIZE + 1, WORD_SIZE):
-        if load8(word) == 0:
-            padding = count_leading_zero_bytes(word)
-            header, start = LEADING_ZEROS, word + padding
-        elif load8(word) == 0xFF:
-            padding = count_trailing_zeros(find_non_ff_bytes(word) | 1 << WORD_SIZE)
-            header, start = LEADING_FF, word + padding
-        else:
-            padding = WORD_SIZE - get_bit_length(find_nonzero_bytes(word))
-            header, start = TRAILING_ZEROS, word
-        output = copy_bytes(store8(output, header | WORD_SIZE - padding), start, WORD_SIZE - padding)
-    remainder = size & WORD_SIZE - 1
-    if remainder:
-        output = copy_bytes(store8(output, PARTIAL_WORD | remainder), source + size - remainder, remainder)
-    return output
-
-
-@subroutine
-def unpack_words(output: int, source: int, size: int) -> int:
-    stop = source + size
-    while source < stop:
-        kind, length = load8(source) & 0xC0, load8(source) & 0x3F
-        if kind == PARTIAL_WORD:
-            return copy_bytes(output, source + 1, length)
-        fill_bytes(output, 0xFF if kind == LEADING_FF else 0, WORD_SIZE)
-        copy_bytes(output if kind == TRAILING_ZEROS else output + WORD_SIZE - length, source + 1, length)
-        output += WORD_SIZE
-        source += 1 + length
-    return output

@@ -8,11 +8,10 @@ from numpy.typing import NDArray
 
 from chainfill.jit import kernel
 from chainfill.segments.encodings import MINIBLOCK_LENGTH, read_deltas, write_deltas
-from chainfill.segments.layout import MAX_KEYS_PER_ROW_GROUP, PACKED_DATA, SOURCE_MASK, TOPIC0
+from chainfill.segments.layout import MAX_KEYS_PER_ROW_GROUP, SOURCE_MASK
 from chainfill.segments.memory import (
     WORD_SIZE,
     get_address,
-    load8,
     load32,
     load64,
     multiply_wrapping,
@@ -32,44 +31,37 @@ def mix_bits(state: int, value: int) -> int:
 
 
 @subroutine
-def hash_bytes(column: int, value: int, size: int) -> int:
-    """Return a 32-bit hash of the at most 32 bytes at the address `value`."""
-    state = mix_bits(column + 1 << 8, size)
-    if size < 8:
-        for index in range(size):
-            state = mix_bits(state, load8(value + index))
-    else:
-        state = mix_bits(state, load64(value))
-        state = mix_bits(state, load64(value + min(8, size - 8)))
-        state = mix_bits(state, load64(value + min(16, size - 8)))
-        state = mix_bits(state, load64(value + size - 8))
-    return shift_right(multiply_wrapping(state, _MULTIPLIER), 32)
+def hash_bytes(value: int, size: int) -> int:
+    """Return a 32-bit hash of the 8 to 32 bytes at the address `value`, for a table in memory."""
+    left = mix_bits(mix_bits(1, load64(value)), load64(value + min(8, size - 8)))
+    right = mix_bits(mix_bits(2, load64(value + min(16, size - 8))), load64(value + size - 8))
+    return shift_right(multiply_wrapping(left ^ right, _MULTIPLIER), 32)
 
 
 @subroutine
-def hash_value(column: int, value: int, size: int) -> int:
-    """Return the key of a stored value.
+def hash_value(column: int, value: int) -> int:
+    """Return the key of the 20 bytes at the address `value`. Its high byte does not depend on `column`.
 
-    A topic's key covers its last 20 bytes, since an address argument ignores the padding before them.
+    They are the end of a word, since an address argument ignores the padding before them.
     """
-    if column >= TOPIC0 and size > ADDRESS_SIZE:
-        value, size = value + size - ADDRESS_SIZE, ADDRESS_SIZE
-        while size and load8(value) == 0:
-            value, size = value + 1, size - 1
-    return hash_bytes(column, value, size)
+    state = mix_bits(mix_bits(mix_bits(_MULTIPLIER, load64(value)), load64(value + 8)), load32(value + 16))
+    return shift_right(multiply_wrapping(state, _MULTIPLIER), 32) ^ column * 0x9E3779 & 0xFFFFFF
 
 
 @subroutine
-def hash_data_word(word: int) -> int:
-    """Return the key of the address in a data word, or -1 if the word looks like an integer."""
-    address = word + WORD_SIZE - ADDRESS_SIZE
-    if load32(address) + 1 & 0xFFFFFFFF <= 1:
-        return -1
-    return hash_bytes(PACKED_DATA, address, ADDRESS_SIZE)
+def get_page_number(key: int) -> int:
+    """Return the dictionary page that holds the values with this key."""
+    return key >> 24
+
+
+@subroutine
+def may_hold_address(word: int) -> bool:
+    """Tell a data word that is indexed from one that looks like an integer."""
+    return load32(word + WORD_SIZE - ADDRESS_SIZE) + 1 & 0xFFFFFFFF > 1
 
 
 def is_indexed_in_data(word: bytes) -> bool:
-    """Tell whether `hash_data_word` gives this word a key."""
+    """`may_hold_address` for the value of a filter."""
     return word[-ADDRESS_SIZE:][:4] not in (b"\0" * 4, b"\xff" * 4)
 
 
@@ -85,7 +77,7 @@ def contains_key(keys: int, count: int, key: int) -> bool:
 
 @kernel
 def _compute_key(column: int, value: NDArray[np.uint8]) -> int:
-    return hash_value(column, get_address(value.ctypes.data), len(value))
+    return hash_value(column, get_address(value.ctypes.data))
 
 
 class Clause(NamedTuple):
@@ -106,10 +98,7 @@ class Clause(NamedTuple):
         keys = set()
         for column, value in values:
             column_mask |= 1 << column
-            if column == PACKED_DATA:
-                value = value[-ADDRESS_SIZE:]
-            elif column >= TOPIC0:
-                value = value.lstrip(b"\0")
+            value = value.rjust(ADDRESS_SIZE, b"\0")[-ADDRESS_SIZE:]
             keys.add(_compute_key(column, np.frombuffer(value, np.uint8)))
         return Clause(column_mask, np.array(sorted(keys), np.uint32))
 

@@ -30,6 +30,10 @@ ADDRESS = 7
 TOPIC0 = 8
 PACKED_DATA = 12
 COLUMN_COUNT = 13
+"""Without the column of shared dictionaries, which is stored apart from the row groups."""
+
+PAGE_COUNT = 256
+"""Of a shared dictionary."""
 
 # A row group ends with a directory of uint32s: four fields per column, then two totals.
 DICTIONARY_OFFSET = 0
@@ -49,7 +53,7 @@ MAX_KEYS_PER_ROW_GROUP = MAX_KEYS_PER_ROW * MAX_ROW_GROUP_ROWS + 64
 
 SCRATCH_SLOT_SIZE = 8 * (MAX_ROW_GROUP_ROWS + 64)
 """Room for one int64 per row, and for the padding that the encodings add."""
-SCRATCH_SLOT_COUNT = 16
+SCRATCH_SLOT_COUNT = 20
 
 
 class _Scratch(threading.local):
@@ -83,6 +87,7 @@ class RowGroup(NamedTuple):
     first_log_index: int
     last_transaction_index: int
     last_log_index: int
+    dictionary_index: int
 
     @property
     def first_position(self) -> tuple[int, int, int]:
@@ -93,9 +98,15 @@ class RowGroup(NamedTuple):
         return self.last_block, self.last_transaction_index, self.last_log_index
 
 
-ROW_GROUP_ENTRY = struct.Struct("<QIQqqqqIIII")
-FOOTER_HEADER = struct.Struct("<IIQQQQ")
-"""Format version, row group count, key count, and the index's offset, size and checksum."""
+ROW_GROUP_ENTRY = struct.Struct("<QIQqqqqIIIII")
+FOOTER_HEADER = struct.Struct("<IIIQQQQ")
+"""Format version, the counts of row groups, dictionaries and keys, then the part of the index."""
+PART_ENTRY = struct.Struct("<QIQ")
+PAGE_ENTRY = struct.Struct("<IQ")
+"""A page's offset in its dictionary, and its checksum."""
+_PAGE_BOUNDS = struct.Struct("<IQI")
+DICTIONARY_ENTRY_SIZE = PART_ENTRY.size + PAGE_ENTRY.size * (PAGE_COUNT + 1)
+"""The dictionary's part, its pages, and an entry that ends the last page."""
 
 compute_checksum = xxhash.xxh3_64_intdigest
 
@@ -103,19 +114,34 @@ compute_checksum = xxhash.xxh3_64_intdigest
 class Footer:
     """The trailing bytes of a segment: they locate, describe and verify all other parts."""
 
-    __slots__ = ("data", "index", "key_count", "row_group_count")
+    __slots__ = ("data", "dictionary_count", "index", "key_count", "row_group_count")
 
     def __init__(self, key: str, data: bytes) -> None:
         self.data = data
-        version, row_group_count, key_count, *index = FOOTER_HEADER.unpack_from(data)
+        version, row_group_count, dictionary_count, key_count, *index = FOOTER_HEADER.unpack_from(data)
         if version != SEGMENT_FORMAT_VERSION:
             raise ObjectStoreError(
                 key, f"has segment format version {version}, but this release reads {SEGMENT_FORMAT_VERSION}"
             )
         self.row_group_count: int = row_group_count
+        self.dictionary_count: int = dictionary_count
         self.key_count: int = key_count
         self.index = Part(*index)
 
     def get_row_group(self, index: int) -> RowGroup:
         offset = FOOTER_HEADER.size + ROW_GROUP_ENTRY.size * index
         return RowGroup._make(ROW_GROUP_ENTRY.unpack_from(self.data, offset))
+
+    def get_dictionary(self, index: int) -> Part:
+        return Part._make(PART_ENTRY.unpack_from(self.data, self._locate_dictionary(index)))
+
+    def get_page(self, dictionary_index: int, page_number: int) -> Part:
+        entry = self._locate_dictionary(dictionary_index)
+        page_entry = entry + PART_ENTRY.size + PAGE_ENTRY.size * page_number
+        start, checksum, stop = _PAGE_BOUNDS.unpack_from(self.data, page_entry)
+        return Part(PART_ENTRY.unpack_from(self.data, entry)[0] + start, stop - start, checksum)
+
+    def _locate_dictionary(self, index: int) -> int:
+        return (
+            FOOTER_HEADER.size + ROW_GROUP_ENTRY.size * self.row_group_count + DICTIONARY_ENTRY_SIZE * index
+        )

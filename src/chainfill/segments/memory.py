@@ -70,6 +70,14 @@ def _generate_fill(builder: Any, target: Any, byte: Any, size: Any) -> Any:
     return builder.add(target, size)
 
 
+def _generate_prefetch(builder: Any, address: Any) -> Any:
+    pointer, int32 = builder.inttoptr(address, _BYTE.as_pointer()), ir.IntType(32)
+    function_type = ir.FunctionType(ir.VoidType(), [pointer.type, int32, int32, int32])
+    function = cgutils.get_or_insert_function(builder.module, function_type, "llvm.prefetch.p0")
+    builder.call(function, [pointer, int32(0), int32(3), int32(1)])
+    return address
+
+
 def _generate_difference_mask(builder: Any, left: Any, right: Any) -> Any:
     return builder.zext(builder.bitcast(builder.icmp_unsigned("!=", left, right), ir.IntType(32)), _INT64)
 
@@ -91,6 +99,7 @@ copy_bytes = _define_intrinsic(3, _generate_copy)
 """(target, source, size) -> target + size."""
 fill_bytes = _define_intrinsic(3, _generate_fill)
 """(target, byte, size) -> target + size."""
+prefetch = _define_intrinsic(1, _generate_prefetch)
 find_nonzero_bytes = _define_byte_search(0)
 """(address) -> a mask in which bit i is set if byte i of the 32-byte word is not 0x00."""
 find_non_ff_bytes = _define_byte_search(-1)

@@ -11,6 +11,7 @@ from typing import NamedTuple
 
 from chainfill.segments.layout import SEGMENT_FORMAT_VERSION
 from chainfill.segments.memory import store8, store16, store32, subroutine
+from chainfill.segments.words import REFERENCE_SIZE
 
 MAGIC = b"PAR1"
 
@@ -26,6 +27,9 @@ RLE_DICTIONARY = 8
 
 DATA_PAGE_HEADER_SIZE = 27
 DICTIONARY_PAGE_HEADER_SIZE = 23
+
+_FINAL_BYTES = [bytes([value]) for value in range(0x80)]
+_CONTINUED_BYTES = [bytes([value | 0x80]) for value in range(0x80)]
 
 
 class Column(NamedTuple):
@@ -44,9 +48,13 @@ COLUMNS = (
     Column("transaction_hash", FIXED_LEN_BYTE_ARRAY, PLAIN, True, 32),
     Column("log_index", INT64, DELTA_BINARY_PACKED, False),
     Column("source_mask", INT64, RLE_DICTIONARY, False),
-    Column("address", FIXED_LEN_BYTE_ARRAY, RLE_DICTIONARY, False, 20),
-    *(Column(f"topic{index}", BYTE_ARRAY, RLE_DICTIONARY, True) for index in range(4)),
+    Column("address", FIXED_LEN_BYTE_ARRAY, RLE_DICTIONARY, False, REFERENCE_SIZE),
+    *(
+        Column(f"topic{index}", FIXED_LEN_BYTE_ARRAY, RLE_DICTIONARY, True, REFERENCE_SIZE)
+        for index in range(4)
+    ),
     Column("packed_data", BYTE_ARRAY, DELTA_LENGTH_BYTE_ARRAY, False),
+    Column("dictionary", BYTE_ARRAY, PLAIN, True),
 )
 
 
@@ -73,12 +81,11 @@ def write_page_header(output: int, stop: int, value_count: int, encoding: int, i
 
 
 def _encode_varint(value: int) -> bytes:
-    output = bytearray()
+    output = b""
     while value > 0x7F:
-        output.append(value & 0x7F | 0x80)
+        output += _CONTINUED_BYTES[value & 0x7F]
         value >>= 7
-    output.append(value)
-    return bytes(output)
+    return output + _FINAL_BYTES[value]
 
 
 def _encode_integer(value: int) -> bytes:
@@ -115,17 +122,36 @@ def _encode_chunk_prefix(column: Column) -> bytes:
     )
 
 
-def encode_row_group(row_count: int, page_offsets: Sequence[int]) -> bytes:
-    """`page_offsets` holds the file offsets of each column's first and data pages, then the end."""
+def encode_sparse_page(row_count: int, value_size: int | None) -> bytes:
+    """Encode a page of nulls. With `value_size`, its first row has a value, which the caller appends."""
+    null_count = row_count - (value_size is not None)
+    levels = (b"" if value_size is None else b"\x02\x01") + (_encode_integer(null_count) + b"\0") * bool(
+        null_count
+    )
+    body = (
+        struct.pack("<I", len(levels))
+        + levels
+        + (b"" if value_size is None else struct.pack("<I", value_size))
+    )
+    size = _encode_integer(len(body) + (value_size or 0))
+    return b"\x15\0\x15%b\x15%b\x2c\x15%b\x15\0\x15\x06\x15\x06\0\0%b" % (
+        size,
+        size,
+        _encode_integer(row_count),
+        body,
+    )
+
+
+def encode_row_group(row_count: int, chunk_offsets: Sequence[Sequence[int]]) -> bytes:
+    """`chunk_offsets` holds the file offsets of each column's first page, data page and end."""
     encoded_row_count = _encode_integer(row_count)
     chunks = []
-    for index, column in enumerate(COLUMNS):
-        start, data_page, stop = page_offsets[2 * index : 2 * index + 3]
+    for column, (start, data_page, stop) in zip(COLUMNS, chunk_offsets, strict=True):
         size = _encode_integer(stop - start)
         dictionary_field = b"\x26" + _encode_integer(start) if start < data_page else b""
         fields = (encoded_row_count, size, size, _encode_integer(data_page), dictionary_field)
         chunks.append(_encode_chunk_prefix(column) + b"%b\x16%b\x16%b\x26%b%b\0\0" % fields)
-    total_size = _encode_integer(page_offsets[-1] - page_offsets[0])
+    total_size = _encode_integer(sum(stop - start for start, _, stop in chunk_offsets))
     return b"\x19%b\x16%b\x16%b\0" % (_encode_list(0xC, chunks), total_size, encoded_row_count)
 
 

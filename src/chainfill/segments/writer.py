@@ -1,14 +1,16 @@
 """Builds a segment from sorted logs."""
 
 from dataclasses import dataclass
+from itertools import pairwise
 
 import numpy as np
 
 from chainfill.logs import LogBatch
 from chainfill.segments import layout, parquet
+from chainfill.segments.dictionary import DictionaryBuilder
 from chainfill.segments.encoder import encode_row_group
 from chainfill.segments.keys import encode_keys
-from chainfill.segments.layout import RowGroup, compute_checksum
+from chainfill.segments.layout import Part, RowGroup, compute_checksum
 
 MIN_ROW_GROUP_ROWS = layout.ROW_GROUP_ROWS * 3 // 4
 
@@ -31,14 +33,19 @@ class SegmentWriter:
         self._parquet_row_groups: list[bytes] = []
         self._key_lists: list[bytes] = []
         self._key_count = 0
-        self._metadata_size = 0
+        self._index_size = 0
+        self._dictionary: DictionaryBuilder | None = None
+        self._dictionary_entries: list[bytes] = []
+        self._page_offsets: list[tuple[int, list[int]]] = []
+        """The row count and the page offsets of each row group that uses `_dictionary`."""
         self._pending: list[LogBatch] = []
         self._pending_row_count = 0
         self._pending_size = 0
 
     @property
     def nbytes(self) -> int:
-        return self._size + self._metadata_size + self._pending_size
+        dictionary_size = self._dictionary.state.nbytes if self._dictionary else 0
+        return self._size + self._index_size + self._pending_size + dictionary_size
 
     def append(self, logs: LogBatch) -> None:
         """Add rows that follow all earlier ones. Keeps no reference to `logs`."""
@@ -55,17 +62,19 @@ class SegmentWriter:
     def finish(self) -> EncodedSegment:
         """Return the segment. The writer must not be used again."""
         self._flush_pending()
-        index = b"".join([*self._key_lists, bytes(8)])
-        header = layout.FOOTER_HEADER.pack(
-            layout.SEGMENT_FORMAT_VERSION,
-            len(self._row_groups),
-            self._key_count,
-            *layout.Part(self._size, len(index), compute_checksum(index)),
+        self._write_dictionary()
+        index = self._add_part(b"".join([*self._key_lists, bytes(8)]))
+        counts = len(self._row_groups), len(self._dictionary_entries), self._key_count
+        table = b"".join(
+            [
+                layout.FOOTER_HEADER.pack(layout.SEGMENT_FORMAT_VERSION, *counts, *index),
+                *(layout.ROW_GROUP_ENTRY.pack(*entry) for entry in self._row_groups),
+                *self._dictionary_entries,
+            ]
         )
-        table = b"".join([header, *(layout.ROW_GROUP_ENTRY.pack(*entry) for entry in self._row_groups)])
         metadata, footer = parquet.encode_file_metadata(self.row_count, self._parquet_row_groups, table)
-        data = b"".join([*self._parts, index, metadata, footer])
-        del self._parts, self._key_lists
+        data = b"".join([*self._parts, metadata, footer])
+        self._parts, self._key_lists, self._dictionary = [], [], None
         return EncodedSegment(data, self.row_count, len(footer))
 
     def _buffer_rows(self, logs: LogBatch, start: int, stop: int) -> None:
@@ -93,13 +102,18 @@ class SegmentWriter:
             data_limit = logs.data_offsets[start] + layout.MAX_ROW_GROUP_DATA_BYTES
             if logs.data_offsets[stop] > data_limit:
                 stop = max(start + 1, int(logs.data_offsets.searchsorted(data_limit, "right")) - 1)
-            self._write_row_group(logs, start, stop)
-            start = stop
+            start = self._write_row_group(logs, start, stop)
 
-    def _write_row_group(self, logs: LogBatch, start: int, stop: int) -> None:
-        encoded = encode_row_group(logs, start, stop)
+    def _write_row_group(self, logs: LogBatch, start: int, stop: int) -> int:
+        """Write rows from `start`, and return where they end: before `stop` if they overflow a dictionary."""
+        self._dictionary = self._dictionary or DictionaryBuilder()
+        while (encoded := encode_row_group(logs, start, stop, self._dictionary)) is None:
+            if not self._page_offsets:
+                stop = (start + stop) // 2
+            self._write_dictionary()
+            self._dictionary = DictionaryBuilder()
         entry = RowGroup(
-            *layout.Part(self._size, len(encoded.data), compute_checksum(encoded.data)),
+            *self._add_part(encoded.data),
             first_block=logs.block_number.item(start),
             last_block=logs.block_number.item(stop - 1),
             first_timestamp=logs.block_timestamp.item(start),
@@ -108,14 +122,39 @@ class SegmentWriter:
             first_log_index=logs.log_index.item(start),
             last_transaction_index=logs.transaction_index.item(stop - 1),
             last_log_index=logs.log_index.item(stop - 1),
+            dictionary_index=len(self._dictionary_entries),
         )
         if self._row_groups and self._row_groups[-1].last_position >= entry.first_position:
             raise ValueError(f"the log at {entry.first_position} does not follow the rows already written")
         self._row_groups.append(entry)
-        page_offsets = (encoded.page_offsets + self._size).tolist()
-        self._parquet_row_groups.append(parquet.encode_row_group(stop - start, page_offsets))
+        self._page_offsets.append((stop - start, (encoded.page_offsets + entry.offset).tolist()))
         self._key_lists.append(encode_keys(encoded.keys))
         self._key_count += len(encoded.keys)
-        self._metadata_size += len(self._key_lists[-1]) + len(self._parquet_row_groups[-1])
-        self._parts.append(encoded.data)
-        self._size += len(encoded.data)
+        self._index_size += len(self._key_lists[-1])
+        return stop
+
+    def _write_dictionary(self) -> None:
+        """Write the column `dictionary` of the row groups that used it. Its first row has the value."""
+        if self._dictionary is None or not self._page_offsets:
+            return
+        content, offsets = self._dictionary.encode()
+        for index, (row_count, pages) in enumerate(self._page_offsets):
+            start = self._add_part(
+                parquet.encode_sparse_page(row_count, None if index else len(content))
+            ).offset
+            if index == 0:
+                checksums = [
+                    compute_checksum(memoryview(content)[slice(*bounds)]) for bounds in pairwise(offsets)
+                ]
+                page_entries = map(layout.PAGE_ENTRY.pack, offsets, [*checksums, 0])
+                self._dictionary_entries.append(
+                    b"".join([layout.PART_ENTRY.pack(*self._add_part(content)), *page_entries])
+                )
+            chunks = [*zip(pages[:-1:2], pages[1::2], pages[2::2], strict=True), (start, start, self._size)]
+            self._parquet_row_groups.append(parquet.encode_row_group(row_count, chunks))
+        self._page_offsets = []
+
+    def _add_part(self, data: bytes) -> Part:
+        self._parts.append(data)
+        self._size += len(data)
+        return Part(self._size - len(data), len(data), compute_checksum(data))
