@@ -73,6 +73,8 @@ get_address: Callable[[Any], Address] = intrinsic(_type_get_address)
 load_byte = _define_unary(lambda builder, address: builder.zext(_load(builder, address, _INT8), _INT64))
 load_int64 = _define_unary(lambda builder, address: _load(builder, address, _INT64))
 load_big_endian = _define_unary(lambda builder, address: builder.bswap(_load(builder, address, _INT64)))
+swap_bytes = _define_unary(lambda builder, value: builder.bswap(value))
+count_leading_zeros = _define_unary(lambda builder, value: builder.ctlz(value, cgutils.false_bit))
 count_trailing_zeros = _define_unary(lambda builder, value: builder.cttz(value, cgutils.false_bit))
 store_byte = _define_binary(
     lambda builder, target, value: _store(builder, target, builder.trunc(value, _INT8))

@@ -9,7 +9,7 @@ import numpy as np
 import pyarrow as pa
 
 from chainfill.abi.columns import build_error_column, build_text_array, build_validity, wrap_fixed_binary
-from chainfill.abi.decoder import ERROR_MESSAGES, LOSSY, Integers, Tokens, decode_rows
+from chainfill.abi.decoder import ERROR_MESSAGES, LOSSY, Bytes, Integers, Tokens, decode_rows
 from chainfill.abi.errors import DecodeError
 from chainfill.abi.json_writer import JsonWriter, write_argument_objects
 from chainfill.abi.model import Event
@@ -110,6 +110,38 @@ class EventRenderer:
         groups = np.minimum(np.bitwise_count(bits_below_first_source), self._source_count, dtype=np.int64)
         tokens = decode_rows(program, logs, np.arange(len(logs)), groups)
         return tokens, np.where(tokens.event_indexes >= 0, tokens.event_indexes, len(program.events) + groups)
+
+
+def restore_logs(batch: pa.RecordBatch) -> LogBatch:
+    """Return the logs of a batch of `EventRenderer.arrow_schema`, with zero source masks."""
+
+    def copy_bytes(array: pa.Array) -> Bytes:
+        size = array.type.byte_width
+        values = np.frombuffer(array.buffers()[1], np.uint8, len(array) * size, array.offset * size)
+        return values.reshape(-1, size).copy()
+
+    topic_counts = np.diff(batch["topics"].offsets).astype(np.uint8)
+    topics = np.zeros((len(batch), MAX_TOPIC_COUNT, 32), np.uint8)
+    used_indexes = np.flatnonzero(np.arange(MAX_TOPIC_COUNT, dtype=np.uint8) < topic_counts[:, None])
+    topics.reshape(-1).view("V32")[used_indexes] = (
+        copy_bytes(batch["topics"].flatten()).reshape(-1).view("V32")
+    )
+    _, offset_buffer, data_buffer = batch["data"].buffers()
+    offsets = np.frombuffer(offset_buffer, np.int64, len(batch) + 1, 8 * batch["data"].offset)
+    return LogBatch(
+        block_number=np.array(batch["block_number"]),
+        block_timestamp=np.array(batch["block_timestamp"].fill_null(0)),
+        transaction_index=np.array(batch["transaction_index"]),
+        log_index=np.array(batch["log_index"]),
+        block_hash=copy_bytes(batch["block_hash"]),
+        transaction_hash=copy_bytes(batch["transaction_hash"]),
+        address=copy_bytes(batch["address"]),
+        topic_count=topic_counts,
+        topics=topics,
+        data_offsets=offsets - offsets[0],
+        data=np.frombuffer(data_buffer, np.uint8)[offsets[0] : offsets[-1]].copy(),
+        source_mask=np.zeros(len(batch), np.uint64),
+    )
 
 
 def decode_log(event: Event, topics: Sequence[bytes], data: bytes) -> dict[str, Any]:

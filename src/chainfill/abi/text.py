@@ -115,17 +115,23 @@ def write_integer(output: Address, value: int) -> Address:
     return output
 
 
-@subroutine
-def _write_number(output: Address, word: Address, signed: bool) -> Address:
+@inline_subroutine
+def read_magnitude(word: Address, signed: bool) -> tuple[int, int, int, int, int]:
+    """Return the sign, 0 or -1, and the unsigned limbs of the absolute value, most significant first."""
     first, second = load_big_endian(word), load_big_endian(word + 8)
     third, fourth = load_big_endian(word + 16), load_big_endian(word + 24)
     sign = first >> 63 if signed else 0
-    store_byte(output, _MINUS)
-    output -= sign
     first = (first ^ sign) - sign * (second | third | fourth == 0)
     second = (second ^ sign) - sign * (third | fourth == 0)
     third = (third ^ sign) - sign * (fourth == 0)
-    fourth = (fourth ^ sign) - sign
+    return sign, first, second, third, (fourth ^ sign) - sign
+
+
+@subroutine
+def _write_number(output: Address, word: Address, signed: bool) -> Address:
+    sign, first, second, third, fourth = read_magnitude(word, signed)
+    store_byte(output, _MINUS)
+    output -= sign
     stop = output + _SCRATCH_SIZE
     start = stop
     while first | second | third:

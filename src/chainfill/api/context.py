@@ -77,6 +77,7 @@ class Context:
         self, settings: ProcessSettings, config: ApiConfig, store: MetadataStore, blobs: BlobStore
     ) -> None:
         self.settings = settings
+        self.api_config = config
         self.store = store
         self.blobs = blobs
         self.scanner = Scanner(blobs)

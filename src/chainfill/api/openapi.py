@@ -12,6 +12,7 @@ from chainfill.api import models
 from chainfill.api.middleware import OPEN_ROUTES
 from chainfill.api.parameters import CHILD_PARAMETERS, EVENT_PARAMETERS, PARAMETERS, STREAM_PARAMETERS
 from chainfill.api.responses import create_json_response
+from chainfill.api.sql_routes import SqlRequest, SqlResponse
 
 Json = dict[str, Any]
 
@@ -23,6 +24,8 @@ MODELS = (
     models.EventPage,
     models.ChildPage,
     models.ErrorBody,
+    SqlRequest,
+    SqlResponse,
 )
 REFUSALS = {
     "400": "`invalid_request`: a bad or unknown parameter, source or event.",
@@ -95,17 +98,7 @@ def _describe_paths() -> Json:
     rpc_message = {"type": ["object", "array"], "items": {"type": "object"}}
     last_event_id = {"name": "Last-Event-ID", "in": "header", "schema": {"type": "string"}}
     exports = _describe_text("application/x-ndjson", "application/vnd.apache.arrow.stream")
-    sql_request = {
-        "type": "object",
-        "required": ["query"],
-        "properties": {
-            "query": {"type": "string"},
-            "to_block": {
-                "type": ["string", "object"],
-                "description": "A tag, or a map from chain to number.",
-            },
-        },
-    }
+    sql_request = {"$ref": "#/components/schemas/SqlRequest"}
     paths = [
         _describe_path("/v1/chains", "listChains", "The status of each chain", _describe_json("ChainList")),
         _describe_path(chain, "getChain", "The status of one chain", _describe_json("ChainStatus")),
@@ -149,7 +142,9 @@ def _describe_paths() -> Json:
             _describe_json(rpc_message),
             body=rpc_message,
         ),
-        _describe_path("/v1/sql", "runSql", "A read-only SQL query", any_object, body=sql_request),
+        _describe_path(
+            "/v1/sql", "runSql", "A read-only SQL query", _describe_json("SqlResponse"), body=sql_request
+        ),
         _describe_path(
             "/v1/cluster", "getCluster", "Leader, workers and replicas", _describe_json("ClusterStatus")
         ),

@@ -15,6 +15,7 @@ from chainfill.api import (
     metrics_routes,
     openapi,
     rpc_routes,
+    sql_routes,
     status_routes,
     stream_routes,
 )
@@ -28,7 +29,7 @@ from chainfill.logs import LogBatch
 from chainfill.matching import ChildSet
 from chainfill.metadata.active_config import ActiveConfig
 from chainfill.metadata.connect import open_metadata_store
-from chainfill.query.warm_up import warm_up
+from chainfill.query.warm_up import warm_up as warm_up_scans
 from chainfill.segments import BlobStore, ObjectStore
 from chainfill.settings import ProcessSettings
 
@@ -47,6 +48,8 @@ def create_application(context: Context) -> web.Application:
     application.add_routes(status_routes.routes)
     application.add_routes(stream_routes.routes)
     application.add_routes(rpc_routes.routes)
+    application.add_routes(sql_routes.routes)
+    application.cleanup_ctx.append(sql_routes.run_service)
     application.add_routes(metrics_routes.routes)
     application.add_routes(openapi.routes)
     application.add_routes(dashboard_routes.routes)
@@ -62,9 +65,9 @@ def _raise_open_file_limit() -> None:
         )
 
 
-def _load_kernels() -> None:
+def warm_up() -> None:
     """Compile or load the kernels before the first request, which would otherwise block the event loop."""
-    warm_up()
+    warm_up_scans()
     EventRenderer([]).render_json(LogBatch.empty(), -1, b",")
     children, address = ChildSet(), np.zeros((1, 20), np.uint8)
     children.add(address, np.ones(1, np.int64))
@@ -114,7 +117,7 @@ async def _listen(runner: web.AppRunner, settings: ProcessSettings) -> None:
 async def run_api(settings: ProcessSettings, config: Config) -> None:
     """Serve until cancelled."""
     _raise_open_file_limit()
-    _load_kernels()
+    warm_up()
     async with contextlib.AsyncExitStack() as stack:
         store = await open_metadata_store(settings.metadata)
         stack.push_async_callback(store.close)

@@ -5,7 +5,7 @@ import contextlib
 from collections.abc import Sequence
 
 from chainfill.abi import get_parameter
-from chainfill.abi.model import Event, Parameter
+from chainfill.abi.model import Parameter
 from chainfill.api import models
 from chainfill.api.context import Chain, Context
 from chainfill.config.model import ChainDefinition, FactoryRule, Source
@@ -13,6 +13,7 @@ from chainfill.metadata.chain_state import ChainState
 from chainfill.metadata.progress import ChainProgress
 from chainfill.metadata.records import RecordKind
 from chainfill.metadata.store import MetadataUnavailableError
+from chainfill.query.sql.tables import EventTable, list_tables
 
 SYNCHRONIZE_TIMEOUT_SECONDS = 0.5
 MAX_LISTED_ROLLBACKS = 20
@@ -130,12 +131,13 @@ def _describe_arguments(parameters: Sequence[Parameter]) -> list[models.Argument
     return arguments
 
 
-def _describe_event(definition: ChainDefinition, source: Source, event: Event) -> models.EventDeclaration:
+def _describe_event(table: EventTable) -> models.EventDeclaration:
+    event = table.event
     return models.EventDeclaration(
         name=event.name,
         signature=event.signature,
         topic0=None if event.anonymous else f"0x{event.topic0.hex()}",
-        table=f"{definition.name}.{source.name}_{event.name}",
+        table=table.qualified_name,
         arguments=_describe_arguments(event.parameters),
     )
 
@@ -157,7 +159,7 @@ def _describe_source(state: ChainState, definition: ChainDefinition, source: Sou
         pending=definition is not state.definition,
         addresses="*" if source.matches_any_address else [f"0x{item.hex()}" for item in source.addresses],
         factories=[_describe_factory(definition, rule) for rule in source.factories],
-        events=[_describe_event(definition, source, event) for event in source.events],
+        events=[_describe_event(table) for table in list_tables(definition) if table.source == source.name],
         start_block=source.start_block,
         watermark=get_prefix_end(*RecordKind),
         discovery_frontier=get_prefix_end(RecordKind.CHILDREN),

@@ -18,7 +18,7 @@ def build_endpoints(entries: Sequence[object] | str, key: str) -> tuple[Endpoint
     endpoints: dict[str, Endpoint] = {}
     host_counts: Counter[str] = Counter()
     for index, entry in enumerate([entries] if isinstance(entries, str) else entries):
-        entry_key = f"{key}[{index}]"
+        entry_key = key if isinstance(entries, str) else f"{key}[{index}]"
         table = convert_table({"url": entry} if isinstance(entry, str) else entry, EndpointTable, entry_key)
         url = _expand_variables(table.url, entry_key).strip()
         if url in endpoints:

@@ -40,6 +40,8 @@ def parse_config(text: str, base_directory: Path) -> Config:
         raise ConfigError(f"invalid TOML: {error}") from None
     for name in root.chains:
         check_name(name, "chains")
+    if len({name.lower() for name in root.chains}) < len(root.chains):
+        raise ConfigError("chains: two names differ only in letter case, which SQL ignores")
     for name in root.sources:
         check_name(name, "sources")
     tables = {name: convert_table(value, ChainTable, f"chains.{name}") for name, value in root.chains.items()}

@@ -1,8 +1,9 @@
 """The validated config. `ChainDefinition` is stored; endpoints hold secrets and never are."""
 
 from dataclasses import dataclass, field
+from typing import Annotated
 
-from msgspec import Struct
+from msgspec import Meta, Struct
 
 from chainfill.abi.model import Event
 
@@ -75,6 +76,11 @@ class ApiConfig:
     """Serve without API keys beyond loopback."""
     cors_origins: tuple[str, ...] | None = None
     """Web origins that may call the API. None allows all, but only loopback ones to a keyless local API."""
+    sql_timeout_seconds: Annotated[float, Meta(gt=0, le=1800)] = 30.0
+    sql_memory_mib: Annotated[int, Meta(ge=64, le=1 << 30)] = 2048
+    sql_max_rows: Annotated[int, Meta(ge=1, le=1 << 30)] = 100_000
+    sql_threads: Annotated[int, Meta(ge=1, le=1024)] | None = None
+    """None uses the cores available, up to 16."""
 
 
 @dataclass(frozen=True)

@@ -1,0 +1,153 @@
+"""`chainfill init`."""
+
+import os
+import re
+import sys
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated, Any
+
+import typer
+
+from chainfill.errors import ChainfillError
+
+if TYPE_CHECKING:
+    from chainfill.config import Endpoint
+    from chainfill.config.template import CreationCandidate
+
+RPC_TIMEOUT_SECONDS = 15
+RPC_ATTEMPTS = 3
+
+
+def write_config(
+    rpc_url: Annotated[str, typer.Option(prompt="RPC URL", help="A URL, or '${NAME}' to read a variable.")],
+    address: Annotated[str, typer.Option(prompt="Contract address", help="The contract or factory.")],
+    abi: Annotated[Path, typer.Option(prompt="ABI file", help="ABI array, artifact or Etherscan reply.")],
+    start_block: Annotated[int, typer.Option(min=0, help="Its deployment block, to skip older ones.")] = 0,
+    child_abi: Annotated[Path | None, typer.Option(help="ABI of the contracts that it creates.")] = None,
+    factories: Annotated[
+        list[str] | None, typer.Option("--factory", help="EVENT.PARAMETER that announces them. Repeatable.")
+    ] = None,
+    name: Annotated[str | None, typer.Option(help="Source name. Default: from the ABI file.")] = None,
+    chain: Annotated[str | None, typer.Option(help="Chain name. Default: from the chain id.")] = None,
+    output: Annotated[Path, typer.Option("--output", "-o", help="File to create.")] = Path("chainfill.toml"),
+) -> None:
+    """Write a config from an RPC URL, a contract address and its ABI."""
+    import asyncio
+
+    from chainfill.abi import load_abi
+    from chainfill.config import parse_config
+    from chainfill.config.endpoints import build_endpoints
+    from chainfill.config.loader import check_name
+    from chainfill.config.sources import parse_address
+    from chainfill.config.template import CHAIN_NAMES, ConfigTemplate, find_creation_candidates
+
+    if output.exists():
+        raise ChainfillError(f"{output} exists. Choose another file with --output.")
+    (endpoint,) = build_endpoints(rpc_url, "--rpc-url")
+    address_bytes = parse_address(address, "--address")
+    source = name or _derive_name(abi)
+    check_name(source, "--name")
+    check_name(chain or "default", "--chain")
+    events = load_abi(abi)
+    creations, child_abi = _choose_creations(find_creation_candidates(events), factories, child_abi)
+    chain_id, has_code = asyncio.run(_inspect_chain(endpoint, address_bytes))
+    child_source = "Child" if child_abi is None else _derive_name(child_abi)
+    text = ConfigTemplate(
+        chain=chain or CHAIN_NAMES.get(chain_id, f"chain_{chain_id}"),
+        chain_id=chain_id,
+        rpc_url=rpc_url.strip(),
+        source=source,
+        abi_path=_get_relative_path(abi, output),
+        address=address.strip(),
+        start_block=start_block,
+        creations=creations,
+        child_source=f"{child_source}Child" if child_source == source else child_source,
+        child_abi_path=None if child_abi is None else _get_relative_path(child_abi, output),
+    ).format()
+    try:
+        output.parent.mkdir(parents=True, exist_ok=True)
+        parse_config(text, output.parent)
+        # The URL usually holds an API key, so only the owner may read the file.
+        output.touch(0o600, exist_ok=False)
+        output.write_text(text, encoding="utf-8")
+    except OSError as error:
+        raise ChainfillError(f"Cannot write {output}: {error.strerror}") from None
+
+    print(f"Wrote {output}: {len(events)} event{'s' * (len(events) != 1)} of {source} on chain {chain_id}.")
+    if not has_code:
+        print(f"Warning: {address.strip()} has no code on chain {chain_id}. Check the address and the URL.")
+    if creations and child_abi is None:
+        print(
+            f"This looks like a factory: {', '.join(map(str, creations))}. To index the contracts that it "
+            f"creates, pass --child-abi FILE or uncomment the end of {output}."
+        )
+    if "${" not in rpc_url:
+        print("The file holds the RPC URL. Before you share it, replace the URL with ${NAME}, a variable.")
+    print(f"Next: chainfill run {output}")
+
+
+def _get_relative_path(abi: Path, output: Path) -> str:
+    return os.path.relpath(abi.resolve(), output.parent.resolve())
+
+
+def _derive_name(abi: Path) -> str:
+    return re.sub(r"[^A-Za-z0-9_]+", "_", abi.name.partition(".")[0]).strip("_")[:59] or "Contract"
+
+
+def _choose_creations(
+    candidates: list["CreationCandidate"], factories: list[str] | None, child_abi: Path | None
+) -> tuple[list["CreationCandidate"], Path | None]:
+    from chainfill.config.template import CreationCandidate
+
+    if factories:
+        if child_abi is None:
+            raise ChainfillError("--factory needs --child-abi, the ABI of the contracts that are created.")
+        for text in factories:
+            if "." not in text:
+                raise ChainfillError(
+                    f"--factory must be EVENT.PARAMETER, such as PoolCreated.pool, not {text!r}."
+                )
+        return [CreationCandidate(*text.split(".", 1)) for text in factories], child_abi
+    if child_abi is not None and len(candidates) != 1:
+        found = ", ".join(map(str, candidates)) or "none"
+        raise ChainfillError(f"Name the creation event with --factory EVENT.PARAMETER. Likely ones: {found}.")
+    if child_abi is None and sys.stdin.isatty():
+        chosen = [item for item in candidates if typer.confirm(f"Index the contracts that {item} announces?")]
+        if chosen:
+            return chosen, Path(typer.prompt("ABI file of those contracts")).expanduser()
+    return candidates, child_abi
+
+
+async def _inspect_chain(endpoint: "Endpoint", address: bytes) -> tuple[int, bool]:
+    """Return the chain id, and False only if the endpoint says that `address` has no code."""
+    from contextlib import suppress
+
+    chain_id = await _call_method(endpoint, "eth_chainId", [])
+    if not re.fullmatch(r"0x[0-9a-fA-F]{1,15}", str(chain_id)):
+        raise ChainfillError(f"{endpoint.label} did not answer eth_chainId with a hex number.")
+    code = None
+    with suppress(ChainfillError):
+        code = await _call_method(endpoint, "eth_getCode", [f"0x{address.hex()}", "latest"])
+    return int(chain_id, 16), code != "0x"
+
+
+async def _call_method(endpoint: "Endpoint", method: str, parameters: list[str]) -> Any:
+    """No text of the provider or of aiohttp reaches the message, since it may quote the URL."""
+    import asyncio
+
+    import aiohttp
+
+    body = {"jsonrpc": "2.0", "id": 1, "method": method, "params": parameters}
+    async with aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(RPC_TIMEOUT_SECONDS)) as session:
+        for attempt in range(RPC_ATTEMPTS):
+            await asyncio.sleep(attempt / 2)
+            try:
+                async with session.post(endpoint.url, json=body, raise_for_status=True) as response:
+                    return (await response.json(content_type=None))["result"]
+            except aiohttp.ClientResponseError as error:
+                cause = f"HTTP {error.status}"
+            except (aiohttp.ClientError, TimeoutError) as error:
+                cause = f"no connection or no reply ({type(error).__name__})"
+            except (ValueError, LookupError, TypeError):
+                cause = "the reply has no JSON-RPC result"
+    raise ChainfillError(f"{method} failed at {endpoint.label}: {cause}. Check --rpc-url.")

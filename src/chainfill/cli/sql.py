@@ -1,0 +1,60 @@
+"""`chainfill sql`."""
+
+import json
+import sys
+from typing import Annotated, Any
+
+import typer
+
+from chainfill.cli.status import DEFAULT_API_URL, ApiKeyOption, ApiUrlOption
+
+ToBlockOption = Annotated[
+    str,
+    typer.Option(help="A number, latest, finalized, or watermark for what is complete during a backfill."),
+]
+
+
+def run_sql(
+    query: Annotated[str, typer.Argument(help="One SELECT statement, or - to read it from standard input.")],
+    to_block: ToBlockOption = "latest",
+    url: ApiUrlOption = DEFAULT_API_URL,
+    api_key: ApiKeyOption = None,
+    as_json: Annotated[bool, typer.Option("--json", help="Print the API's JSON.")] = False,
+) -> None:
+    """Run a read-only SQL query and print the result as a table. Start with SHOW TABLES."""
+    from chainfill.cli.api_requests import request_json
+
+    body = {
+        "query": sys.stdin.read().removeprefix("\ufeff") if query == "-" else query,
+        "to_block": int(to_block) if to_block.isdecimal() else to_block,
+    }
+    result = request_json(url, api_key, "/v1/sql", body)
+    if as_json:
+        print(json.dumps(result))
+        return
+    print(format_table(result))
+    ranges = "".join(f", {chain} through block {block}" for chain, block in result["to_block"].items())
+    print(f"{len(result['rows']):,} row{'s' * (len(result['rows']) != 1)}{ranges}", file=sys.stderr)
+
+
+def format_table(result: dict[str, Any]) -> str:
+    """No value is shortened or wrapped, however wide the terminal is."""
+    from rich.cells import cell_len
+
+    headings = [column["name"] for column in result["columns"]]
+    lines = [list(map(_format_cell, row)) for row in (headings, *result["rows"])]
+    widths = [max(map(cell_len, column)) for column in zip(*lines, strict=True)]
+    lines.insert(1, ["-" * width for width in widths])
+    for index, column in enumerate(result["columns"]):
+        is_number = column["type"].endswith(("INT", "INTEGER", "BIGNUM", "DOUBLE", "FLOAT"))
+        for line in lines:
+            padding = " " * (widths[index] - cell_len(line[index]))
+            line[index] = padding + line[index] if is_number else line[index] + padding
+    return "\n".join("  ".join(line).rstrip() for line in lines)
+
+
+def _format_cell(value: object) -> str:
+    """Quote text with control characters, which could otherwise drive the terminal."""
+    if value is None:
+        return "NULL"
+    return value if isinstance(value, str) and value.isprintable() else json.dumps(value)

@@ -1,0 +1,1 @@
+"""SQL over pinned snapshots, on DuckDB in a process of its own."""

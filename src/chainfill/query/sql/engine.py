@@ -1,0 +1,159 @@
+"""Runs one query in a fresh, locked-down DuckDB database."""
+
+import json
+import re
+from collections import defaultdict
+from collections.abc import Mapping
+from typing import Any
+
+import duckdb
+import msgspec
+from duckdb.sqltypes import VARCHAR, DuckDBPyType
+
+from chainfill.config.model import ApiConfig
+from chainfill.query.refusals import InvalidRequestError
+from chainfill.query.sql.exactness import define_exact_functions, make_exact, walk_nodes
+from chainfill.query.sql.messages import MAX_RESULT_BYTES, Column, Result
+from chainfill.query.sql.scan import TableDataset
+from chainfill.query.sql.tables import EventTable, quote_identifier
+
+TABLE_FUNCTIONS = frozenset({"generate_series", "range", "unnest", "json_each", "json_tree"})
+"""The others read files, change settings, or take memory addresses."""
+
+_UNION_SCHEMA = quote_identifier("all chains")
+"""Unqualified table names resolve here. No chain can have this name."""
+_HEX_LITERAL = re.compile(r"'0[xX]([0-9a-fA-F]{40}|[0-9a-fA-F]{64})'")
+_SHOW_TABLES = re.compile(r"\s*show\s+(all\s+)?tables[\s;]*", re.IGNORECASE)
+_TABLE_LIST = """
+    SELECT table_schema AS chain, table_name AS name FROM information_schema.tables
+    WHERE table_catalog = 'memory' AND table_schema <> 'all chains' ORDER BY ALL"""
+_JSON_TYPES = frozenset(
+    {"boolean", "varchar", "float", "double", "tinyint", "smallint", "integer", "bigint"}
+    | {"utinyint", "usmallint", "uinteger"}
+)
+_FETCH_ROWS = 2048
+
+
+class QueryEngine:
+    """Create it ahead of the query, since opening a database takes longer than a small query does."""
+
+    def __init__(self, config: ApiConfig, thread_count: int) -> None:
+        self._config = config
+        self._connection = duckdb.connect(
+            config={
+                "threads": thread_count,
+                "memory_limit": f"{config.sql_memory_mib}MiB",
+                "temp_directory": "",
+                "autoinstall_known_extensions": False,
+                "autoload_known_extensions": False,
+                "python_enable_replacements": False,
+            }
+        )
+        define_exact_functions(self._connection)
+        for statement in (
+            f"CREATE SCHEMA {_UNION_SCHEMA}",
+            f"SET search_path = '{_UNION_SCHEMA},main'",
+            "SET TimeZone = 'UTC'",
+            "SET enable_progress_bar = false",
+            "SET enable_external_access = false",
+            "SET lock_configuration = true",
+        ):
+            self._connection.execute(statement)
+
+    def close(self) -> None:
+        self._connection.close()
+
+    def run_query(self, query: str, datasets: Mapping[EventTable, TableDataset]) -> Result:
+        """Raises `InvalidRequestError`, or `duckdb.Error` for whatever fails during execution."""
+        # Tables hold lower-case hex, and users paste checksummed addresses.
+        query = _HEX_LITERAL.sub(lambda match: match[0].lower(), query)
+        self._check_statement(query)
+        query = _TABLE_LIST if _SHOW_TABLES.fullmatch(query) else _remove_semicolons(query)
+        # DuckDB can serialize the plan over ordinary tables only, so empty ones stand in at first.
+        self._create_tables(datasets, is_placeholder=True)
+        names = self._connection.sql(query).columns
+        query = make_exact(query, lambda text: self._serialize("json_serialize_plan", text))
+        self._create_tables(datasets, is_placeholder=False)
+        relation = self._connection.sql(query)
+        columns = [Column(name, str(type_)) for name, type_ in zip(names, relation.types, strict=True)]
+        casts = [f"#{index + 1}::{_get_json_type(type_)}" for index, type_ in enumerate(relation.types)]
+        return Result(columns, self._fetch_rows(f"SELECT {', '.join(casts)} FROM (\n{query}\n)"))
+
+    def _serialize(self, function: str, query: str) -> Any:
+        ((text,),) = self._connection.execute(f"SELECT {function}(?)", [query]).fetchall()
+        if not text:
+            raise InvalidRequestError("DuckDB cannot describe this query. Write constants as '1'::BIGNUM.")
+        document = json.loads(text)
+        if document["error"]:
+            raise InvalidRequestError(document["error_message"])
+        return document
+
+    def _check_statement(self, query: str) -> None:
+        statements = self._connection.extract_statements(query)
+        if [statement.type for statement in statements] != [duckdb.StatementType.SELECT]:
+            raise InvalidRequestError(
+                "query must be exactly one SELECT, DESCRIBE, SHOW or SUMMARIZE statement."
+            )
+        for node in walk_nodes(self._serialize("json_serialize_sql", query)):
+            if (
+                node.get("type") == "TABLE_FUNCTION"
+                and node["function"]["function_name"] not in TABLE_FUNCTIONS
+            ):
+                raise InvalidRequestError(
+                    f"The table function {node['function']['function_name']} is not available. "
+                    f"The table functions are {', '.join(sorted(TABLE_FUNCTIONS))}."
+                )
+
+    def _create_tables(self, datasets: Mapping[EventTable, TableDataset], is_placeholder: bool) -> None:
+        unions = defaultdict(list)
+        statements = []
+        for table, dataset in datasets.items():
+            schema = quote_identifier(table.chain)
+            name = f"memory.{schema}.{quote_identifier(table.name)}"
+            registered_name = f"{table.chain}:{table.name}"
+            select = f"SELECT * FROM {quote_identifier(registered_name)}"
+            if is_placeholder:
+                self._connection.register(registered_name, dataset.schema.empty_table())
+                statements += [f"CREATE SCHEMA IF NOT EXISTS {schema}", f"CREATE TABLE {name} AS {select}"]
+                unions[table.name.lower()].append((table.name, f"SELECT * FROM {name}"))
+            else:
+                self._connection.register(registered_name, dataset)
+                statements += [f"DROP TABLE {name}", f"CREATE VIEW {name} AS {select}"]
+        for members in unions.values():
+            union = " UNION ALL BY NAME ".join(select for _, select in members)
+            statements.append(f"CREATE VIEW {_UNION_SCHEMA}.{quote_identifier(members[0][0])} AS {union}")
+        for statement in statements:
+            self._connection.execute(statement)
+
+    def _fetch_rows(self, query: str) -> bytes:
+        max_rows = self._config.sql_max_rows
+        self._connection.execute(f"{query} LIMIT {max_rows + 1}")
+        parts = []
+        row_count = byte_count = 0
+        while rows := self._connection.fetchmany(_FETCH_ROWS):
+            parts.append(msgspec.json.encode(rows)[1:-1])
+            row_count, byte_count = row_count + len(rows), byte_count + len(parts[-1])
+            if row_count > max_rows or byte_count > MAX_RESULT_BYTES:
+                limit = f"{max_rows:,} rows" if row_count > max_rows else f"{MAX_RESULT_BYTES >> 20} MiB"
+                raise InvalidRequestError(
+                    f"The result has more than {limit}. Aggregate, add a LIMIT, or use chainfill export."
+                )
+        return b"[" + b",".join(parts) + b"]"
+
+
+def _remove_semicolons(query: str) -> str:
+    text = bytearray(query.encode())
+    for position, _ in duckdb.tokenize(query):
+        if text[position] == ord(";"):
+            text[position] = ord(" ")
+    return text.decode()
+
+
+def _get_json_type(type_: DuckDBPyType) -> DuckDBPyType:
+    """Return `type_` with text in place of each type that a JSON value can't hold exactly."""
+    children: Any = type_.children if type_.id in ("list", "array", "struct") else None
+    if type_.id in ("list", "array"):
+        return duckdb.list_type(_get_json_type(children[0][1]))
+    if type_.id == "struct" and all(name for name, _ in children):
+        return duckdb.struct_type({name: _get_json_type(child) for name, child in children})
+    return type_ if type_.id in _JSON_TYPES else VARCHAR

@@ -1,0 +1,113 @@
+"""Writes the API's Arrow stream as a Parquet or CSV file with the columns of the SQL tables."""
+
+from collections import deque
+from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
+from pathlib import Path
+from typing import Literal
+
+import duckdb
+import numpy as np
+import pyarrow as pa
+
+from chainfill.abi import EventRenderer
+from chainfill.abi.renderer import restore_logs
+from chainfill.errors import ChainfillError
+from chainfill.logs import LogBatch
+from chainfill.query.sql.tables import (
+    LEADING_COLUMNS,
+    EventTable,
+    TableDecoder,
+    build_leading_column,
+    build_raw_data,
+    build_raw_topics,
+    quote_identifier,
+)
+
+DECODER_THREADS = 4
+WRITER_THREADS = 8
+
+_COPY_OPTIONS = {
+    "parquet": "FORMAT parquet, COMPRESSION snappy",
+    "csv": "FORMAT csv, HEADER, COMPRESSION none",
+}
+
+Converter = Callable[[pa.RecordBatch], pa.RecordBatch]
+
+
+def write_file(
+    batches: Iterable[pa.RecordBatch],
+    table: EventTable | None,
+    path: Path,
+    file_format: Literal["parquet", "csv"],
+) -> int:
+    """Return the row count. With `table` each argument is a column, and without it `args` is JSON."""
+    convert = _convert_mixed_events if table is None else _create_converter(table)
+    schema = convert(EventRenderer([]).to_arrow(LogBatch.empty(), -1)).schema
+    columns = [_format_csv_column(field, table) for field in schema] if file_format == "csv" else ["*"]
+    failures: list[Exception] = []
+
+    def convert_batches() -> Iterator[pa.RecordBatch]:
+        try:
+            yield from _map_in_threads(convert, batches)
+        except Exception as error:
+            # DuckDB would keep only its text.
+            failures.append(error)
+            raise
+
+    with duckdb.connect(config={"threads": WRITER_THREADS, "temp_directory": ""}) as connection:
+        connection.register("events", pa.RecordBatchReader.from_batches(schema, convert_batches()))
+        try:
+            connection.execute("SET enable_progress_bar = false")
+            statement = f"COPY (SELECT {', '.join(columns)} FROM events) TO ? ({_COPY_OPTIONS[file_format]})"
+            return int(connection.execute(statement, [str(path.absolute())]).fetchall()[0][0])
+        except duckdb.Error as error:
+            raise failures[0] if failures else ChainfillError(f"Cannot write {path}: {error}") from None
+
+
+def _map_in_threads(convert: Converter, batches: Iterable[pa.RecordBatch]) -> Iterator[pa.RecordBatch]:
+    with ThreadPoolExecutor(DECODER_THREADS) as executor:
+        futures: deque[Future[pa.RecordBatch]] = deque()
+        for batch in batches:
+            futures.append(executor.submit(convert, batch))
+            if len(futures) > 2 * DECODER_THREADS:
+                yield futures.popleft().result()
+        yield from (future.result() for future in futures)
+
+
+def _create_converter(table: EventTable) -> Converter:
+    decoder = TableDecoder(table, table.column_names, use_bignum=False)
+
+    def convert(batch: pa.RecordBatch) -> pa.RecordBatch:
+        logs = restore_logs(batch)
+        return decoder.build_batch(
+            logs, int(logs.block_number[np.asarray(batch["finalized"])].max(initial=-1))
+        )
+
+    return convert
+
+
+def _convert_mixed_events(batch: pa.RecordBatch) -> pa.RecordBatch:
+    logs = restore_logs(batch)
+    rows, is_needed = np.arange(len(logs)), np.ones(len(logs), np.bool_)
+    return pa.RecordBatch.from_pydict(
+        {name: build_leading_column(name, logs, rows) for name in LEADING_COLUMNS}
+        | {name: batch[name] for name in ("source", "event", "args", "finalized", "decode_error")}
+        | {
+            "raw_topics": build_raw_topics(logs, rows, is_needed),
+            "raw_data": build_raw_data(logs, rows, is_needed),
+        }
+    )
+
+
+def _format_csv_column(field: pa.Field, table: EventTable | None) -> str:
+    name = quote_identifier(field.name)
+    if pa.types.is_nested(field.type):
+        return f"to_json({name}) AS {name}"
+    if table is not None and any(
+        parameter.type == "string" and parameter.name == table.argument_names.get(field.name)
+        for parameter in table.event.parameters
+    ):
+        # Anyone can emit a string, and a spreadsheet would run one that looks like a formula.
+        return rf"regexp_replace({name}, '^(\s*[=+@-]|[\t\r''])', '''\1') AS {name}"
+    return name

@@ -1,0 +1,233 @@
+import asyncio
+import time
+from collections import Counter
+from datetime import UTC, datetime
+
+import psutil
+import pytest
+
+from tests.api.scripted_leader import (
+    GENESIS_TIME,
+    POOL_A,
+    POOL_B,
+    POOL_NAME,
+    TOKEN_SOURCE_TEXT,
+    WALLETS,
+    build_config,
+    format_hex,
+)
+
+MAX_UINT256 = 2**256 - 1
+ENDLESS_QUERY = "SELECT max(hash(i)) FROM range(1000000000000000) AS r(i)"
+
+
+async def post_query(server, query, expected_status=200, **fields):
+    return await server.get("/v1/sql", expected_status, method="POST", body={"query": query, **fields})
+
+
+async def fetch_rows(server, query, **fields):
+    return (await post_query(server, query, **fields))["rows"]
+
+
+async def fetch_error(server, query, expected_status=400, **fields):
+    return (await post_query(server, query, expected_status, **fields))["error"]
+
+
+def list_swaps(leader, **options):
+    return leader.list_events(sources=["Pool"], **options)
+
+
+def sum_amounts(leader):
+    return str(sum(int(event["args"]["amount"]) for event in list_swaps(leader)))
+
+
+def format_time(seconds):
+    return datetime.fromtimestamp(seconds, UTC).strftime("%Y-%m-%d %H:%M:%S")
+
+
+async def test_tables_hold_the_events_with_types_and_finality(server, leader):
+    result = await post_query(server, "SELECT * FROM test.Pool_Swap")
+    names = [column["name"] for column in result["columns"]]
+    assert [dict(zip(names, row, strict=True)) for row in result["rows"]] == [
+        {
+            **{name: event[name] for name in names if name in event},
+            **event["args"],
+            "block_timestamp": format_time(event["block_timestamp"]),
+            "chain": "test",
+            "decode_error": None,
+            "raw_topics": None,
+            "raw_data": None,
+        }
+        for event in list_swaps(leader)
+    ]
+    assert {"name": "amount", "type": "BIGNUM"} in result["columns"]
+    assert (result["to_block"], result["finalized_block"]) == ({"test": 110}, {"test": 100})
+
+    sources = (await server.get("sources"))["sources"]
+    assert await fetch_rows(server, f"SELECT DISTINCT name FROM {sources[0]['events'][0]['table']}") == [
+        [POOL_NAME]
+    ]
+    assert await fetch_rows(server, "SHOW TABLES") == [["test", "Factory_PoolCreated"], ["test", "Pool_Swap"]]
+    joined = "SELECT pool, count(*) FROM pool_swap s JOIN factory_poolcreated ON s.address = pool GROUP BY 1"
+    assert dict(await fetch_rows(server, joined)) == Counter(event["address"] for event in list_swaps(leader))
+
+
+async def test_predicates_that_reach_the_indexes_select_the_right_rows(server, leader):
+    pool_a, pool_b, wallet = format_hex(POOL_A), format_hex(POOL_B), format_hex(WALLETS[1])
+    swaps = list_swaps(leader)
+    cases = {
+        f"address = '0x{POOL_A.hex().upper()}'": lambda e: e["address"] == pool_a,
+        f"address IN ('{pool_a}', '{pool_b}')": lambda e: e["address"] in (pool_a, pool_b),
+        f"address = '{pool_b}' OR sender = '{wallet}'": lambda e: pool_b == e["address"] or wallet in str(e),
+        f"address <> '{pool_a}' AND sender = '{wallet}'": lambda e: (
+            pool_a != e["address"] and wallet in str(e)
+        ),
+        f"transaction_hash = '{swaps[5]['transaction_hash']}'": lambda e: (
+            swaps[5]["transaction_hash"] in str(e)
+        ),
+        "address = '0x12'": lambda e: False,
+        "block_number > 48 AND block_number < 103": lambda e: 48 < e["block_number"] < 103,
+        "block_number < 5 OR block_number > 108": lambda e: not 5 <= e["block_number"] <= 108,
+        "block_number = 500": lambda e: False,
+        f"block_timestamp >= '{format_time(GENESIS_TIME + 100)}.5'": lambda e: e["block_number"] > 50,
+        f"block_timestamp <= '{format_time(GENESIS_TIME + 100)}'": lambda e: e["block_number"] <= 50,
+        "NOT finalized AND amount < -950000000000000000000": lambda e: e["block_number"] > 105,
+    }
+    for predicate, is_expected in cases.items():
+        rows = await fetch_rows(server, f"SELECT block_number, log_index FROM Pool_Swap WHERE {predicate}")
+        assert rows == [[e["block_number"], e["log_index"]] for e in swaps if is_expected(e)], predicate
+
+
+async def test_wide_arithmetic_is_exact_or_refused(server, leader):
+    amounts = [int(event["args"]["amount"]) for event in list_swaps(leader)]
+    total = sum(amounts)
+    query = f"""
+        SELECT sum(amount), sum(abs(amount)), abs(sum(amount)), min(amount), sum(amount + {MAX_UINT256}),
+            bignum_multiply(sum(amount), {MAX_UINT256}), bignum_divide(sum(amount), 7),
+            bignum_remainder(sum(amount), 7), sum(block_number)
+        FROM Pool_Swap"""
+    expected = [total, sum(map(abs, amounts)), -total, min(amounts), total + len(amounts) * MAX_UINT256]
+    expected += [total * MAX_UINT256, -(-total // 7), -(-total % 7)]
+    expected.append(sum(event["block_number"] for event in list_swaps(leader)))
+    assert await fetch_rows(server, query) == [list(map(str, expected))]
+
+    query = "SELECT abs(amount), abs(-1.5) FROM Pool_Swap GROUP BY abs(amount) ORDER BY 1 DESC LIMIT 1"
+    result = await post_query(server, query)
+    assert (result["columns"][0]["name"], result["rows"]) == ("abs(amount)", [[str(-min(amounts)), "1.5"]])
+    query = "SELECT amount::DOUBLE * 2, amount / 1e18, CAST(amount AS DOUBLE) % 2, [amount]"
+    query += " FROM Pool_Swap LIMIT 1"
+    assert await fetch_rows(server, query) == [[16e19, 80.0, 0.0, [str(amounts[0])]]]
+
+    for expression in (
+        "amount * 2",
+        "sum(amount) * sum(amount)",
+        "amount // log_index",
+        "amount::BIGNUM % 10",
+        "5::BIGNUM * 3",
+        f"{MAX_UINT256} * 2",
+    ):
+        error = await fetch_error(server, f"SELECT 'é', {expression} FROM Pool_Swap")
+        assert "would round" in error["message"], expression
+    assert "out of range" in (await fetch_error(server, "SELECT amount::BIGINT FROM Pool_Swap"))["message"]
+
+
+async def test_queries_cannot_write_or_leave_the_database(server, tmp_path):
+    (tmp_path / "input.csv").write_text("column\nprivate")
+    for query in (
+        f"SELECT * FROM read_text('{tmp_path}/input.csv')",
+        f"SELECT * FROM '{tmp_path}/input.csv'",
+        f"SELECT * FROM query('FROM read_csv(''{tmp_path}/input.csv'')')",
+        f"COPY (SELECT 1) TO '{tmp_path}/output.csv'",
+        f"ATTACH '{tmp_path}/output.db'",
+        "SELECT 1; SET enable_external_access = true",
+        "CREATE TABLE t AS SELECT 1",
+        "SELECT * FROM enable_logging()",
+        "SELECT * FROM datasets",
+        "SELEC 1",
+        "",
+    ):
+        error = await fetch_error(server, query)
+        assert error["code"] == "invalid_request" and "private" not in error["message"]
+    assert not list(tmp_path.glob("output*"))
+    assert "`limit`" in (await fetch_error(server, "SELECT 1", limit=1))["message"]
+    assert (await fetch_error(server, "SELECT 1", 404, to_block={"other": 1}))["code"] == "unknown_chain"
+
+
+async def test_limits_refuse_a_query_and_the_next_one_works(deployment):
+    limits = "[api]\nsql_timeout_seconds = 4\nsql_memory_mib = 64\nsql_max_rows = 10\nsql_threads = 1"
+    server = await deployment.start_server(build_config(limits))
+    assert len(await fetch_rows(server, "FROM range(10)")) == 10
+    for query, message in {
+        "FROM range(1000000000000)": "more than 10 rows",
+        "SELECT count(DISTINCT i) FROM range(1000000000) AS r(i)": "memory limit",
+        ENDLESS_QUERY: "time limit",
+    }.items():
+        assert message in (await fetch_error(server, query))["message"]
+    assert await fetch_rows(server, "SELECT ';' -- a\n; -- b") == [[";"]]
+
+
+async def test_running_query_leaves_lookups_alone_and_ends_with_its_request(server):
+    def list_sql_processes():
+        children = psutil.Process().children()
+        return [child for child in children if child.status() != "zombie" and "sql" in child.cmdline()[-1]]
+
+    await fetch_rows(server, "SELECT 1")
+    (process,) = list_sql_processes()
+    request = asyncio.create_task(post_query(server, ENDLESS_QUERY))
+    await asyncio.sleep(0.3)
+    assert len((await server.get("events", limit=5))["events"]) == 5
+    assert not request.done()
+    request.cancel()
+    deadline = time.monotonic() + 10
+    while process.is_running() and time.monotonic() < deadline:
+        await asyncio.sleep(0.05)
+    assert not process.is_running()
+
+
+async def test_incomplete_range_is_refused(deployment, leader):
+    await leader.save_blocks(0, 49)
+    server = await deployment.start_server()
+    await server.wait_for_status(watermark=49)
+    query = "SELECT max(block_number) FROM Pool_Swap"
+    for to_block in ("latest", {"test": 50}):
+        error = await fetch_error(server, query, 503, to_block=to_block, timeout=0)
+        assert (error["code"], error["watermark"]) == ("incomplete_range", 49)
+    assert await fetch_rows(server, query, to_block="watermark") == [[48]]
+    assert await fetch_rows(server, query, to_block={"test": 20}) == [[20]]
+    assert (await fetch_rows(server, "DESCRIBE Pool_Swap"))[0][:2] == ["block_number", "BIGINT"]
+
+
+async def test_reorg_during_a_query_gives_the_new_branch(server, leader):
+    query = "SELECT sum(amount) FROM Pool_Swap"
+    old_sum = sum_amounts(leader)
+    assert await fetch_rows(server, query) == [[old_sum]]
+    slow_query = f"{query} WHERE (SELECT sleep_ms(1500) IS NULL)"
+    request = asyncio.create_task(fetch_rows(server, slow_query))
+    await asyncio.sleep(0.3)
+    await leader.reorganize(102, length=9)
+    assert sum_amounts(leader) != old_sum
+    assert await request == [[sum_amounts(leader)]]
+
+
+async def test_unconfirmed_head_is_refused_and_finalized_blocks_stay_readable(server, leader):
+    query = "SELECT max(block_number) FROM Pool_Swap"
+    leader.is_reporting = False
+    await asyncio.sleep(5.1)
+    assert (await fetch_error(server, query, 503, timeout=0))["code"] == "stale_head"
+    assert await fetch_rows(server, query, to_block="finalized") == [[100]]
+
+
+async def test_missing_object_is_an_error_and_never_fewer_rows(server, deployment):
+    for path in deployment.objects.path.rglob("*.parquet"):
+        path.unlink()
+    error = await fetch_error(server, "SELECT count(*) FROM Pool_Swap", 503)
+    assert "fetched again" in error["message"]
+
+
+@pytest.mark.usefixtures("server")
+async def test_table_of_a_pending_source_is_refused_while_the_others_answer(deployment, leader):
+    config = build_config(TOKEN_SOURCE_TEXT)
+    await leader.propose_config(config)
+    server = await deployment.start_server(config)
+    assert await fetch_rows(server, "SELECT sum(amount) FROM Pool_Swap") == [[sum_amounts(leader)]]
+    assert (await fetch_error(server, "FROM Token_Transfer", 503, timeout=0))["code"] == "incomplete_range"

@@ -1,0 +1,90 @@
+import json
+import socket
+
+import pytest
+from typer.testing import CliRunner
+
+from chainfill.abi import load_abi
+from chainfill.cli.main import app
+from chainfill.config import load_config
+from chainfill.config.template import find_creation_candidates
+from chainfill.errors import ChainfillError
+
+ADDRESS = "0x33128a8fC17869897dcE68Ed026d694621f6FDfD"
+FACTORY_ABI = [
+    "event OwnerChanged(address indexed oldOwner, address indexed newOwner)",
+    "event PoolCreated(address indexed token0, address pool, address creator)",
+]
+
+
+@pytest.fixture
+def run_init(testbed, tmp_path, monkeypatch):
+    chain = testbed.start_scripted_chain(chain_id=8453)
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setenv("TEST_RPC_URL", chain.url)
+    (tmp_path / "Pool Factory.json").write_text(json.dumps(FACTORY_ABI))
+    (tmp_path / "Pool.json").write_text(json.dumps(["event Swap(int256 amount)"]))
+
+    def run(*options, rpc_url="${TEST_RPC_URL}"):
+        arguments = [
+            "init",
+            "--rpc-url",
+            rpc_url,
+            "--address",
+            ADDRESS,
+            "--abi",
+            "Pool Factory.json",
+            *options,
+        ]
+        return CliRunner().invoke(app, arguments, catch_exceptions=False).output
+
+    return run
+
+
+def test_factory_is_offered_and_the_comment_is_a_working_source(run_init, tmp_path):
+    assert "looks like a factory: PoolCreated.pool." in run_init("--start-block", "1200")
+    path = tmp_path / "chainfill.toml"
+    (source,) = load_config(path).chains["base"].definition.sources
+    assert (source.name, source.start_block, len(source.events)) == ("Pool_Factory", 1200, 2)
+    assert "${TEST_RPC_URL}" in path.read_text()
+    assert path.stat().st_mode & 0o077 == 0
+
+    text = path.read_text().replace("path/to/their/abi.json", "Pool.json").replace("# Uncomment", "## ")
+    path.write_text(text.replace("\n# ", "\n"))
+    assert load_config(path).chains["base"].definition.sources[1].factories[0].path == (1,)
+    with pytest.raises(ChainfillError, match="exists"):
+        run_init()
+
+
+@pytest.mark.parametrize(
+    ("options", "expected_path"), [([], (1,)), (["--factory", "PoolCreated.token0"], (0,))]
+)
+def test_child_abi_adds_the_child_source(run_init, tmp_path, options, expected_path):
+    run_init("--child-abi", "Pool.json", "--output", "nested/indexer.toml", *options)
+    _, child = load_config(tmp_path / "nested/indexer.toml").chains["base"].definition.sources
+    assert (child.name, child.factories[0].path) == ("Pool", expected_path)
+
+
+def test_failure_writes_no_file_and_shows_no_api_key(run_init, tmp_path):
+    with pytest.raises(ChainfillError, match="has no parameter 'pair'"):
+        run_init("--child-abi", "Pool.json", "--factory", "PoolCreated.pair")
+    with socket.socket() as unused:
+        unused.bind(("127.0.0.1", 0))
+        with pytest.raises(ChainfillError, match=r"eth_chainId failed at 127\.0\.0\.1") as failure:
+            run_init(rpc_url=f"http://127.0.0.1:{unused.getsockname()[1]}/SECRET")
+    assert "SECRET" not in str(failure.value)
+    assert not (tmp_path / "chainfill.toml").exists()
+
+
+@pytest.mark.parametrize(
+    ("path", "expected"),
+    [
+        ("abi/UniswapV2Factory.json", ["PairCreated.pair"]),
+        ("abi/UniswapV3Factory.json", ["PoolCreated.pool"]),
+        ("extra/hardhat/AaveV3IPoolAddressesProvider.json", ["ProxyCreated.proxyAddress"]),
+        ("abi/ERC20.json", []),
+        ("abi/CompoundCToken.json", []),
+    ],
+)
+def test_creation_events_are_recognized_in_real_abis(real_data_directory, path, expected):
+    assert list(map(str, find_creation_candidates(load_abi(real_data_directory / path)))) == expected
