@@ -47,9 +47,16 @@ def _open_listeners(host: str, port: int, count: int) -> list[socket.socket]:
         # Without SO_REUSEPORT first, so that the port of another simulator is refused, not shared.
         with socket.create_server((host, port)) as probe:
             address = probe.getsockname()
-        return [socket.create_server(address, backlog=LISTEN_BACKLOG, reuse_port=True) for _ in range(count)]
+        listeners = [
+            socket.create_server(address, backlog=LISTEN_BACKLOG, reuse_port=True) for _ in range(count)
+        ]
     except OSError as error:
         raise SimulatorError(f"Cannot listen on {host}:{port}: {error.strerror}") from None
+    if sys.platform == "linux":
+        for listener in listeners:
+            # Where BBR is the default, its pacing adds about a quarter to the cost of sending.
+            listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")
+    return listeners
 
 
 def _create_runtimes(
