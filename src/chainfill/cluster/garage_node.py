@@ -17,7 +17,7 @@ from obstore.store import S3Store
 
 from chainfill.cluster.certificates import derive_signing_key
 from chainfill.cluster.credentials import derive_key, derive_s3_credentials
-from chainfill.cluster.files import create_directory, sync_path, write_file
+from chainfill.cluster.files import clear_directory, create_directory, sync_path, write_file
 from chainfill.cluster.garage_admin import GarageAdmin, GarageError
 from chainfill.cluster.peer_reports import PeerReports, describe_failures
 from chainfill.cluster.processes import MALLOC_ENVIRONMENT, Process, ProcessSpec, rotate_log, start_server
@@ -70,6 +70,7 @@ class GarageNode:
         self._needs_repair = asyncio.Event()
         self._synced_times: dict[Path, int] = {}
         self._failed_start_count = 0
+        self._is_database_new = False
         self.is_ready = asyncio.Event()
         """Set once this node has served the bucket."""
         self.spec = ProcessSpec(
@@ -79,6 +80,8 @@ class GarageNode:
         reports.reporters[Role.STORAGE] = self._get_report
 
     async def _start(self) -> Process:
+        if self._failed_start_count >= MAX_FAILED_START_COUNT and not self._is_database_new:
+            await self._set_database_aside()
         create_directory(self._directory)
         create_directory(self._directory / "data")
         key = derive_signing_key(self._plan.secret, f"garage node {self._plan.name}")
@@ -90,8 +93,6 @@ class GarageNode:
         for path in self._list_small_files():
             if path.stat().st_size == 0 or path.name in ("data_layout", "peer_list"):
                 path.unlink()
-        if self._failed_start_count >= MAX_FAILED_START_COUNT:
-            await self._set_database_aside()
         write_file(self._config_path, self._render_config().encode())
         environment = {**MALLOC_ENVIRONMENT, "RUST_LOG": "warn", "NO_COLOR": "1"}
         command: list[str | Path] = [self._program, "--config", self._config_path, "server"]
@@ -105,15 +106,12 @@ class GarageNode:
         is_replicated = self._plan.stores.replication_factor >= 3
         if is_replicated and not failures and all(report.has_bucket for report in reports.values()):
             damaged_directory = self._directory / "meta.damaged"
-            if not damaged_directory.exists():
-                logger.error(
-                    "Garage on %s does not start; moved its database to %s",
-                    self._plan.name,
-                    damaged_directory,
-                )
-                self._metadata_directory.rename(damaged_directory)
-                self._failed_start_count = 0
-                raise GarageError("its database is rebuilt from the other nodes")
+            clear_directory(damaged_directory)
+            self._metadata_directory.rename(damaged_directory)
+            self._is_database_new = True
+            logger.error(
+                "Garage on %s does not start; moved its database to %s", self._plan.name, damaged_directory
+            )
 
     def _render_config(self) -> str:
         plan = self._plan
@@ -179,6 +177,7 @@ class GarageNode:
                 except (GarageError, OSError) as error:
                     rotate_log(self._log_path)
                     await waiter.sleep(f"Garage on {self._plan.name} is not ready: {error}")
+            self._is_database_new = False
             self.is_ready.set()
             logger.info("Garage on %s is ready", self._plan.name)
             while True:
@@ -277,7 +276,7 @@ class GarageNode:
             try:
                 for node_id in node_ids:
                     await self._admin.call_node(node_id, "LaunchRepairOperation", {"repairType": "tables"})
-                # A block that could not be fetched before the layout or a node arrived waits a minute or more.
+                # Blocks that failed before the layout or a node arrived would wait a minute or more.
                 await self._admin.call_node("self", "RetryBlockResync", {"all": True})
                 if not has_checked_blocks:
                     for variable, value in (("resync-worker-count", "4"), ("resync-tranquility", "0")):

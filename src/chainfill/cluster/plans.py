@@ -107,7 +107,7 @@ def plan_local_cluster(options: CommonOptions, node_count: int) -> Deployment:
     for index, peer in enumerate(peers):
         directory = options.data_directory / peer.name
         stores = StoreLocations(
-            _locate_bundled_etcd(peers, peer.name, directory),
+            _locate_bundled_etcd(peers, peer, directory),
             _locate_bundled_garage(peers, peer, secret),
             min(node_count, MAX_REPLICATION_FACTOR),
         )
@@ -141,9 +141,10 @@ def plan_node(options: CommonOptions, node: NodeOptions) -> Deployment:
     roles = _choose_roles(node, metadata_peers, storage_peers)
     bind_host = _resolve_host("--bind", node.bind_host)
     peer = _identify_node(node, options.port, (*metadata_peers, *storage_peers), bind_host, roles)
-    gateway = Peer(node.name, get_connect_host(bind_host), peer.base_port) if Role.STORAGE in roles else None
+    local = Peer(node.name, get_connect_host(bind_host), peer.base_port)
+    gateway = local if Role.STORAGE in roles else None
     stores = StoreLocations(
-        node.external_etcd or _locate_bundled_etcd(metadata_peers, node.name, options.data_directory),
+        node.external_etcd or _locate_bundled_etcd(metadata_peers, local, options.data_directory),
         node.external_bucket or _locate_bundled_garage(storage_peers, gateway, node.secret),
         # Replication in an external bucket is its operator's matter, and one copy is all that is known.
         min(len(storage_peers), MAX_REPLICATION_FACTOR) or 1,
@@ -205,7 +206,7 @@ def _identify_node(
     node: NodeOptions, port: int, peers: Sequence[Peer], bind_host: str, roles: frozenset[Role]
 ) -> Peer:
     """Return the name and address under which the other nodes know this one."""
-    addresses = [_resolve_host("--peers", peer.host) for peer in peers if peer.name != node.name]
+    addresses = _resolve_peers(peers)
     remote_addresses = [address for address in addresses if not ipaddress.ip_address(address).is_loopback]
     is_listening = bool(roles - {Role.WORKER, Role.API})
     if is_listening and remote_addresses and ipaddress.ip_address(bind_host).is_loopback:
@@ -232,6 +233,19 @@ def _identify_node(
         return Peer(node.name, probe.getsockname()[0], port)
 
 
+def _resolve_peers(peers: Sequence[Peer]) -> list[str]:
+    """A machine that is down may have no DNS record, so only a list without any known host is an error."""
+    addresses, errors = [], []
+    for peer in peers:
+        try:
+            addresses.append(_resolve_host("--peers", peer.host))
+        except ChainfillError as error:
+            errors.append(error)
+    if errors and not addresses:
+        raise errors[0]
+    return addresses
+
+
 def _resolve_host(option: str, host: str) -> str:
     try:
         return socket.gethostbyname(host)
@@ -239,9 +253,11 @@ def _resolve_host(option: str, host: str) -> str:
         raise ChainfillError(f"{option}: cannot resolve {host!r} to an IPv4 address: {error}") from error
 
 
-def _locate_bundled_etcd(peers: Sequence[Peer], name: str, directory: Path) -> EtcdLocation:
+def _locate_bundled_etcd(peers: Sequence[Peer], local: Peer, directory: Path) -> EtcdLocation:
     files = get_tls_files(directory / "runtime")
-    ordered = sorted(peers, key=lambda peer: (peer.name != name, derive_key(name, peer.name)))
+    # Each node has its own order of the other members, which spreads the clients over them.
+    ordered = sorted(peers, key=lambda peer: (peer.name != local.name, derive_key(local.name, peer.name)))
+    ordered = [local if peer.name == local.name else peer for peer in ordered]
     urls = tuple(f"https://{peer.get_address(Service.ETCD_CLIENT)}" for peer in ordered)
     return EtcdLocation(urls, ca_file=files.ca_file, certificate_file=files.certificate_file)
 

@@ -89,6 +89,9 @@ class EtcdClient:
                 timeout=aiohttp.ClientTimeout(total=timeout),
             ) as response:
                 body = await response.read()
+        except aiohttp.ClientConnectorCertificateError as error:
+            cause = f"{error.certificate_error}. Check the host name, and the secret or --etcd-ca-file"
+            raise EtcdCallError(url, cause, was_sent=False) from error
         except (aiohttp.ClientError, OSError) as error:
             raise EtcdCallError(url, error, not isinstance(error, aiohttp.ClientConnectorError)) from error
         try:
