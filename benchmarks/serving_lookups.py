@@ -17,9 +17,9 @@ KINDS = ("latest", "poll", "wallet", "transaction", "history")
 COLD_SHARE = 0.2
 ABSENT_HASH_SHARE = 0.2
 SAMPLE_SHARE = 0.005
-MAX_CONNECTIONS = 512
+MAX_CONNECTIONS = 4000
 REQUEST_TIMEOUT_SECONDS = 10
-WINDOW_BLOCKS = 30
+WINDOW_BLOCKS = 4
 
 
 @dataclass

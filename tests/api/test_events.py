@@ -197,7 +197,14 @@ async def test_pages_keep_their_to_block_and_poll_cursor_follows_the_chain(serve
     assert empty_page["events"] == []
     await leader.reorganize(111, length=1)
     await server.wait_for_status(branch_epoch=1)
-    assert (await server.get_error("events", 409, cursor=empty_page["poll_cursor"]))["ancestor_block"] == 111
+    error = await server.get_error("events", 409, cursor=empty_page["poll_cursor"])
+    assert error["ancestor_block"] == 111
+
+    await leader.reorganize(103, length=10)
+    await server.wait_for_status(branch_epoch=2)
+    error = await server.get_error("events", 409, cursor=error["resume_cursor"])
+    assert error["ancestor_block"] == 103
+    assert await server.list_items("events", cursor=error["resume_cursor"]) == leader.list_events(105)
 
 
 @pytest.mark.parametrize("order", ["asc", "desc"])

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import ipaddress
 import mmap
 import os
@@ -41,6 +42,7 @@ def is_loopback(host: str | None) -> bool:
         return host is not None and f".{host}".endswith(".localhost")
 
 
+@functools.lru_cache(maxsize=64)
 def _is_loopback_url(url: str) -> bool:
     try:
         return is_loopback(urlsplit(url).hostname)

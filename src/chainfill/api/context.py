@@ -13,6 +13,7 @@ from chainfill.api.access import AccessControl, Client
 from chainfill.api.fair_queue import FairQueue
 from chainfill.api.live_feed import LiveFeed
 from chainfill.api.progress_cache import ProgressCache
+from chainfill.api.replica_probe import ReplicaProbe
 from chainfill.api.request_metrics import RequestMetrics
 from chainfill.config.model import ApiConfig, ChainDefinition
 from chainfill.metadata.replica import ChainReplica
@@ -85,6 +86,7 @@ class Context:
         self.chains: dict[str, Chain] = {}
         """By name. Replaced when the config changes."""
         self.progress = ProgressCache(store)
+        self.replica_probe = ReplicaProbe(settings)
         self.access = AccessControl(settings, config, self.shared_directory / "quotas")
         self.metrics = RequestMetrics(settings.name, self.shared_directory)
         self.lookup_queue = FairQueue(capacity=256, client_capacity=128, target_delay=0.5, max_delay=10)

@@ -69,9 +69,11 @@ async def get_events(request: web.Request) -> web.StreamResponse:
             logs, resume = await context.scanner.read_page(
                 pinned.snapshot, selection.get_filter(definition), pinned.scan_range, limit
             )
-            events = await render_rows(
-                len(logs), lambda: renderer.render_json(logs, pinned.finalized_block, b",")
-            )
+            events = b""
+            if len(logs):
+                events = await render_rows(
+                    len(logs), lambda: renderer.render_json(logs, pinned.finalized_block, b",")
+                )
         fields = _describe_page(query, selection, pinned, resume)
         return create_json_response({"events": join_json_array(events), **fields})
 

@@ -3,13 +3,12 @@
 import asyncio
 import contextlib
 import dataclasses
-import io
 import logging
+import math
 import time
-from collections.abc import AsyncGenerator
-from typing import Any, Protocol
+from collections import deque
+from collections.abc import AsyncGenerator, Callable
 
-import pyarrow
 from aiohttp import web
 
 from chainfill.abi import EventRenderer
@@ -21,71 +20,59 @@ from chainfill.metadata.object_keys import MAX_SNAPSHOT_AGE_SECONDS
 from chainfill.query.filters import EventFilter
 from chainfill.query.positions import Position, get_position
 from chainfill.query.refusals import InvalidRequestError, RefusalError, ReorgError
-from chainfill.query.scan import Scanner
 from chainfill.query.snapshots import PinnedRange, RangeRequest, Selection
 
 logger = logging.getLogger(__name__)
 
 ROWS_PER_WRITE = 8192
+RENDER_AHEAD_COUNT = 3
+"""Slices that threads render while the event loop scans and writes."""
+ARROW_END_OF_STREAM = b"\xff\xff\xff\xff\0\0\0\0"
 
 
-class _Format(Protocol):
+@dataclasses.dataclass(frozen=True)
+class _Format:
     content_type: str
-
-    def render(self, renderer: EventRenderer, logs: LogBatch, finalized_block: int) -> Any:
-        """Runs in a thread, and the result may be discarded."""
-
-    def serialize(self, rendered: Any) -> bytes: ...
-
-    def finish(self) -> bytes: ...
+    render: Callable[[EventRenderer, LogBatch, int], memoryview]
+    """(renderer, logs, finalized block)"""
+    prefix: bytes = b""
+    suffix: bytes = b""
 
 
-class _NdjsonFormat:
-    content_type = "application/x-ndjson"
-
-    def render(self, renderer: EventRenderer, logs: LogBatch, finalized_block: int) -> bytes:
-        return renderer.render_json(logs, finalized_block, b"\n")
-
-    def serialize(self, rendered: bytes) -> bytes:
-        return rendered
-
-    def finish(self) -> bytes:
-        return b""
+_NDJSON = _Format(
+    "application/x-ndjson",
+    lambda renderer, logs, finalized: renderer.render_json_view(logs, finalized, b"\n"),
+)
 
 
-class _ArrowFormat:
-    content_type = "application/vnd.apache.arrow.stream"
+def _create_arrow_format(decode: bool) -> _Format:
+    """The schema has no dictionaries, so each batch is an IPC message that any thread can serialize."""
 
-    def __init__(self, decode: bool) -> None:
-        self._decode = decode
-        self._sink = io.BytesIO()
-        self._writer = pyarrow.ipc.new_stream(self._sink, EventRenderer.arrow_schema)
+    def render(renderer: EventRenderer, logs: LogBatch, finalized_block: int) -> memoryview:
+        return memoryview(renderer.to_arrow(logs, finalized_block, decode).serialize()).cast("B")
 
-    def render(self, renderer: EventRenderer, logs: LogBatch, finalized_block: int) -> pyarrow.RecordBatch:
-        return renderer.to_arrow(logs, finalized_block, self._decode)
-
-    def _take_bytes(self) -> bytes:
-        data = self._sink.getvalue()
-        self._sink.seek(0)
-        self._sink.truncate()
-        return data
-
-    def serialize(self, rendered: pyarrow.RecordBatch) -> bytes:
-        self._writer.write_batch(rendered)
-        return self._take_bytes()
-
-    def finish(self) -> bytes:
-        self._writer.close()
-        return self._take_bytes()
+    schema = EventRenderer.arrow_schema.serialize().to_pybytes()
+    return _Format("application/vnd.apache.arrow.stream", render, schema, ARROW_END_OF_STREAM)
 
 
-async def _scan_slices(
-    scanner: Scanner, pinned: PinnedRange, event_filter: EventFilter
-) -> AsyncGenerator[LogBatch]:
-    async with contextlib.aclosing(scanner.scan(pinned.snapshot, event_filter, pinned.scan_range)) as batches:
+async def _render_slices(
+    batches: AsyncGenerator[LogBatch], render: Callable[[LogBatch], memoryview]
+) -> AsyncGenerator[tuple[LogBatch, memoryview]]:
+    loop = asyncio.get_running_loop()
+    pending: deque[tuple[LogBatch, asyncio.Future[memoryview]]] = deque()
+    async with contextlib.aclosing(batches):
         async for batch in batches:
-            for start in range(0, len(batch), ROWS_PER_WRITE):
-                yield batch.slice(start, min(start + ROWS_PER_WRITE, len(batch)))
+            # After a small batch the next one may be far off, so nothing waits for it.
+            ahead_count = RENDER_AHEAD_COUNT if len(batch) >= ROWS_PER_WRITE else 0
+            slice_size = math.ceil(len(batch) / max(1, len(batch) // ROWS_PER_WRITE))
+            for start in range(0, len(batch), slice_size):
+                logs = batch.slice(start, min(start + slice_size, len(batch)))
+                pending.append((logs, loop.run_in_executor(None, render, logs)))
+                while len(pending) > ahead_count:
+                    logs, future = pending.popleft()
+                    yield logs, await future
+    for logs, future in pending:
+        yield logs, await future
 
 
 class _Export:
@@ -99,7 +86,7 @@ class _Export:
         self._format = output_format
         self._last_sent: tuple[PinnedRange, Position] | None = None
 
-    async def _write(self, pinned: PinnedRange, data: bytes) -> None:
+    async def _write(self, pinned: PinnedRange, data: bytes | memoryview) -> None:
         # The headers wait for the first batch, so that an early failure is a refusal with a message.
         if not self.response.prepared:
             snapshot = pinned.snapshot
@@ -107,6 +94,7 @@ class _Export:
             self.response.headers["Chainfill-Watermark"] = str(snapshot.watermark)
             self.response.headers["Chainfill-Config-Version"] = snapshot.definition.version
             await self.response.prepare(self._request)
+            await self.response.write(self._format.prefix)
         await write_with_timeout(self.response, data)
 
     async def _send_range(self, pinned: PinnedRange, timeout: float) -> bool:
@@ -115,20 +103,20 @@ class _Export:
         expiry_time = time.monotonic() + MAX_SNAPSHOT_AGE_SECONDS / 2
         renderer = self._chain.get_renderer(snapshot.definition)
         event_filter = self._selection.get_filter(snapshot.definition)
-        slices = _scan_slices(self._request.app[CONTEXT].scanner, pinned, event_filter)
+        slices = _render_slices(
+            self._request.app[CONTEXT].scanner.scan(snapshot, event_filter, pinned.scan_range),
+            lambda logs: self._format.render(renderer, logs, pinned.finalized_block),
+        )
         async with reader.guard_reads(), contextlib.aclosing(slices):
-            async for logs in slices:
-                rendered = await asyncio.to_thread(
-                    self._format.render, renderer, logs, pinned.finalized_block
-                )
+            async for logs, data in slices:
                 await reader.confirm(snapshot, int(logs.block_number.max()), time.monotonic() + timeout)
-                await self._write(pinned, self._format.serialize(rendered))
+                await self._write(pinned, data)
                 self._last_sent = pinned, get_position(logs, len(logs) - 1)
                 if time.monotonic() > expiry_time:
                     return False
         # A complete response also states that the rest of the range has no events.
         await reader.confirm(snapshot, pinned.last_block, time.monotonic() + timeout)
-        await self._write(pinned, self._format.finish())
+        await self._write(pinned, self._format.suffix)
         return True
 
     async def send(self, range_request: RangeRequest, pinned: PinnedRange) -> None:
@@ -156,9 +144,8 @@ async def export_events(
     if "limit" in query:
         raise InvalidRequestError(f"limit applies to JSON pages. format={format_name} sends the whole range.")
     pinned = await chain.reader.pin(range_request, selection)
-    output_format: _Format = _NdjsonFormat()
-    if format_name == "arrow":
-        output_format = _ArrowFormat(query.get_choice("decode") == "true")
+    decode = query.get_choice("decode") == "true"
+    output_format = _create_arrow_format(decode) if format_name == "arrow" else _NDJSON
     export = _Export(request, chain, selection, output_format)
     try:
         async with request.app[CONTEXT].bulk_queue.acquire(request[CLIENT].name):

@@ -8,7 +8,7 @@ from collections.abc import AsyncIterator
 
 from chainfill.query.refusals import UnavailableError
 
-STARTS_PER_ITERATION = 4
+STARTS_PER_ITERATION = 1
 """Between iterations the event loop reads the sockets. A backlog then waits here, where it can be
 reordered and refused, and not in the kernel's buffers."""
 MIN_SHED_LENGTH = 32

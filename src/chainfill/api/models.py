@@ -157,6 +157,7 @@ class ErrorFields(Struct):
     watermark: int | UnsetType | None = UNSET
     finalized_block: int | UnsetType | None = UNSET
     ancestor_block: int | UnsetType = UNSET
+    resume_cursor: str | UnsetType | None = UNSET
 
 
 class ErrorBody(Struct):

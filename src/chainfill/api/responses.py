@@ -34,7 +34,7 @@ def create_json_response(value: object, status: int = 200) -> web.Response:
     return web.Response(body=msgspec.json.encode(value), status=status, content_type="application/json")
 
 
-def create_error_response(status: int, code: str, message: str, **details: int | None) -> web.Response:
+def create_error_response(status: int, code: str, message: str, **details: int | str | None) -> web.Response:
     # A message may quote a parameter, and a URL can carry lone surrogates, which JSON cannot.
     message = message.encode(errors="replace").decode()
     return create_json_response({"error": {"code": code, "message": message, **details}}, status)
@@ -56,7 +56,7 @@ def join_json_array(items: bytes) -> msgspec.Raw:
     return msgspec.Raw(b"".join((b"[", memoryview(items)[:-1], b"]")))
 
 
-async def write_with_timeout(response: web.StreamResponse, data: bytes) -> None:
+async def write_with_timeout(response: web.StreamResponse, data: bytes | memoryview) -> None:
     async with asyncio.timeout(WRITE_TIMEOUT_SECONDS):
         await response.write(data)
 

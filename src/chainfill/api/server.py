@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import gc
-import resource
 
 import numpy as np
 from aiohttp import web
@@ -36,7 +35,6 @@ from chainfill.settings import ProcessSettings
 MAX_REQUEST_LINE_BYTES = 64 << 10
 """Room for 1,000 `address` parameters."""
 MAX_BODY_BYTES = 1 << 20
-MAX_OPEN_FILES = 65_536
 LISTEN_BACKLOG = 4096
 
 
@@ -54,15 +52,6 @@ def create_application(context: Context) -> web.Application:
     application.add_routes(openapi.routes)
     application.add_routes(dashboard_routes.routes)
     return application
-
-
-def _raise_open_file_limit() -> None:
-    """Each subscriber holds a socket, and the usual soft limit is 1,024."""
-    soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
-    with contextlib.suppress(ValueError):
-        resource.setrlimit(
-            resource.RLIMIT_NOFILE, (max(soft_limit, min(hard_limit, MAX_OPEN_FILES)), hard_limit)
-        )
 
 
 def warm_up() -> None:
@@ -116,7 +105,6 @@ async def _listen(runner: web.AppRunner, settings: ProcessSettings) -> None:
 
 async def run_api(settings: ProcessSettings, config: Config) -> None:
     """Serve until cancelled."""
-    _raise_open_file_limit()
     warm_up()
     async with contextlib.AsyncExitStack() as stack:
         store = await open_metadata_store(settings.metadata)
@@ -125,6 +113,7 @@ async def run_api(settings: ProcessSettings, config: Config) -> None:
         stack.push_async_callback(objects.close)
         blobs = BlobStore(objects, settings.cache_directory, settings.cache_bytes)
         context = Context(settings, config.api, store, blobs)
+        stack.push_async_callback(context.replica_probe.close)
         active = await ActiveConfig.open(store, settings, config)
         await context.access.refresh_keys(store)
         runner = web.AppRunner(

@@ -1,9 +1,7 @@
 """Status, sources, cluster health and probes."""
 
 import asyncio
-from urllib.parse import urlsplit
 
-import aiohttp
 from aiohttp import web
 
 from chainfill.api import models
@@ -13,9 +11,6 @@ from chainfill.api.responses import create_json_response
 from chainfill.api.status import describe_activity, describe_chain, describe_sources, synchronize_chain
 from chainfill.metadata.replica import MAX_REPORT_AGE_SECONDS
 from chainfill.query.refusals import UnavailableError
-from chainfill.settings import EtcdLocation, S3Location
-
-PROBE_TIMEOUT_SECONDS = 1.0
 
 routes = web.RouteTableDef()
 
@@ -52,27 +47,9 @@ async def get_activity(request: web.Request) -> web.Response:
     return create_json_response(await describe_activity(context, context.get_chain(request)))
 
 
-async def _probe_replica(
-    session: aiohttp.ClientSession, role: str, url: str, path: str
-) -> models.ReplicaHealth:
-    try:
-        async with session.get(url.rstrip("/") + path, allow_redirects=False) as response:
-            # An S3 gateway that is up refuses the unsigned request with a 4xx status.
-            is_healthy = response.status < web.HTTPInternalServerError.status_code
-    except (aiohttp.ClientError, TimeoutError):
-        is_healthy = False
-    return models.ReplicaHealth(role, urlsplit(url).netloc.rpartition("@")[2], is_healthy)
-
-
 async def describe_cluster(context: Context) -> models.ClusterStatus:
     settings = context.settings
-    targets: list[tuple[str, str, str]] = []
-    if isinstance(settings.metadata, EtcdLocation):
-        targets += [("metadata", url, "/health") for url in sorted(settings.metadata.urls)]
-    if isinstance(settings.objects, S3Location):
-        targets += [("storage", url, "/") for url in sorted(settings.objects.endpoints)]
-    async with aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(PROBE_TIMEOUT_SECONDS)) as session:
-        replicas = await asyncio.gather(*(_probe_replica(session, *target) for target in targets))
+    replicas = await context.replica_probe.probe_replicas()
     progress = await context.progress.get_progress()
     if progress is None:
         return models.ClusterStatus(settings.node, None, None, {}, replicas)

@@ -77,11 +77,6 @@ class _Subscription:
         block_number, transaction_index, _, _ = self._cursor.after
         return block_number if transaction_index == AFTER_LAST else block_number - 1
 
-    def _move_cursor(self, position: Position, branch_epoch: int) -> None:
-        self._cursor = msgspec.structs.replace(
-            self._cursor, after=position, covered_block=position.block_number, branch_epoch=branch_epoch
-        )
-
     def _add_message(self, name: bytes, **fields: object) -> None:
         event_id, data = encode_cursor(self._cursor).encode(), msgspec.json.encode(fields)
         self._messages.append(b"event: %b\nid: %b\ndata: %b\n\n" % (name, event_id, data))
@@ -91,9 +86,9 @@ class _Subscription:
         if cursor.branch_epoch != snapshot.branch_epoch:
             ancestor_block = snapshot.get_ancestor(cursor.branch_epoch)
             if ancestor_block is None or ancestor_block >= cursor.covered_block:
-                self._move_cursor(cursor.position, snapshot.branch_epoch)
+                self._cursor = self._cursor.move(cursor.position, snapshot.branch_epoch)
             else:
-                self._move_cursor(get_block_end(ancestor_block), snapshot.branch_epoch)
+                self._cursor = self._cursor.move(get_block_end(ancestor_block), snapshot.branch_epoch)
                 self._finalized_block = min(self._finalized_block, ancestor_block)
                 self._add_message(b"rollback", ancestor_block=ancestor_block)
         if cursor.config_version != snapshot.definition.version:
@@ -131,7 +126,7 @@ class _Subscription:
         events, resume = await self._read_events(pinned)
         position = resume or get_block_end(last_block)
         reader.check_block(snapshot, position.block_number)
-        self._move_cursor(position, snapshot.branch_epoch)
+        self._cursor = self._cursor.move(position, snapshot.branch_epoch)
         if events:
             self._add_message(
                 b"events",

@@ -32,6 +32,12 @@ class Cursor(Struct, frozen=True, array_like=True):
     def position(self) -> Position:
         return Position(*self.after)
 
+    def move(self, after: Position, branch_epoch: int) -> "Cursor":
+        """Return an ascending cursor at `after` that follows the chain."""
+        return msgspec.structs.replace(
+            self, branch_epoch=branch_epoch, covered_block=after.block_number, last_block=None, after=after
+        )
+
 
 _decoder = msgspec.msgpack.Decoder(Cursor)
 

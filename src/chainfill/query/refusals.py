@@ -9,7 +9,7 @@ class RefusalError(ChainfillError):
     code: ClassVar[str]
     http_status: ClassVar[int]
 
-    def __init__(self, message: str, **details: int | None) -> None:
+    def __init__(self, message: str, **details: int | str | None) -> None:
         super().__init__(message)
         self.details = details
 
@@ -34,12 +34,11 @@ class ReorgError(RefusalError):
     code = "reorg"
     http_status = 409
 
-    def __init__(self, ancestor_block: int) -> None:
-        message = (
-            f"The blocks above {ancestor_block} were rolled back. Discard their events "
-            f"and read again with from_block={ancestor_block + 1} and no cursor."
+    def __init__(self, ancestor_block: int, resume_cursor: str | None = None) -> None:
+        message = f"The blocks above {ancestor_block} were rolled back. Discard their events " + (
+            "and continue with cursor=resume_cursor." if resume_cursor else "and read again without cursor."
         )
-        super().__init__(message, ancestor_block=ancestor_block)
+        super().__init__(message, ancestor_block=ancestor_block, resume_cursor=resume_cursor)
 
 
 class IncompleteRangeError(RefusalError):

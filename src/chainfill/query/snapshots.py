@@ -23,9 +23,9 @@ from chainfill.config.model import ChainDefinition
 from chainfill.metadata.chain_state import Snapshot
 from chainfill.metadata.records import ReportHead
 from chainfill.metadata.replica import MAX_REPORT_AGE_SECONDS, ChainReplica
-from chainfill.query.cursors import Cursor
+from chainfill.query.cursors import Cursor, encode_cursor
 from chainfill.query.filters import InvalidFilterError
-from chainfill.query.positions import Position, ScanRange
+from chainfill.query.positions import Position, ScanRange, get_block_end
 from chainfill.query.refusals import (
     IncompleteRangeError,
     InvalidRequestError,
@@ -301,14 +301,20 @@ class ChainReader:
         if branch_epoch > self.replica.state.branch_epoch:
             raise UnavailableError(f"This server has not reached the cursor's branch epoch {branch_epoch}.")
 
-    def _check_branch(self, branch_epoch: int, block_number: int) -> None:
-        ancestor_block = self.replica.state.get_ancestor(branch_epoch)
-        if ancestor_block is not None and ancestor_block < block_number:
-            raise ReorgError(ancestor_block)
+    def _check_cursor(self, cursor: Cursor, is_resumable: bool) -> None:
+        """The refusal's cursor names the current epoch, so a second, deeper reorg is refused too."""
+        self.check_epoch(cursor.branch_epoch)
+        state = self.replica.state
+        ancestor_block = state.get_ancestor(cursor.branch_epoch)
+        if ancestor_block is not None and ancestor_block < cursor.covered_block:
+            resumed = cursor.move(get_block_end(ancestor_block), state.branch_epoch)
+            raise ReorgError(ancestor_block, encode_cursor(resumed) if is_resumable else None)
 
     def check_block(self, snapshot: Snapshot, block_number: int) -> None:
         """Raise unless this block of `snapshot` may be sent now."""
-        self._check_branch(snapshot.branch_epoch, block_number)
+        ancestor_block = self.replica.state.get_ancestor(snapshot.branch_epoch)
+        if ancestor_block is not None and ancestor_block < block_number:
+            raise ReorgError(ancestor_block)
         if not self.replica.is_confirmed(block_number):
             raise self._create_stale_error(f"Block {block_number} is not finalized. It needs a branch")
 
@@ -330,8 +336,9 @@ class ChainReader:
             definition = self.select_definition(selection)
         else:
             definition = self._select_cursor_definition(cursor, selection)
-            self.check_epoch(cursor.branch_epoch)
-            self._check_branch(cursor.branch_epoch, cursor.covered_block)
+            self._check_cursor(
+                cursor, not request.descending and definition in self.replica.state.definitions
+            )
         snapshot = self.replica.state.get_snapshot(definition)
         last_block = self.resolve_to_block(snapshot, request)
         self.check_block(snapshot, last_block)
