@@ -8,7 +8,7 @@ import numpy as np
 
 from chainfill.logs import LogBatch
 from chainfill.rpc.endpoint_client import EndpointClient
-from chainfill.rpc.errors import RpcError
+from chainfill.rpc.errors import OversizedBlockError, RpcError
 from chainfill.rpc.exchange import Call, CallResult
 from chainfill.rpc.headers import BlockHeader
 from chainfill.rpc.log_filter import LogFilter
@@ -103,7 +103,9 @@ async def _fetch_untruncated(client: EndpointClient, header: BlockHeader, log_fi
             if result and result.failure
             else "eth_getLogs may be truncated or is refused"
         )
-        raise client.build_error(f"block {header.number} has no receipts, and {cause}")
+        raise OversizedBlockError(
+            f"{client.endpoint.label}: block {header.number} has no receipts, and {cause}"
+        )
 
     # Receipts lack the logs that some chains add outside of transactions, so keep those of both.
     logs = _validate(client, LogBatch.concatenate([partial, *parts]), header, log_filter)

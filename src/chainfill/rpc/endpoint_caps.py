@@ -10,7 +10,7 @@ from msgspec import Struct
 from chainfill.rpc.permits import CallReport, EndpointLimits, Outcome, QueryShape
 
 DEFAULTS = EndpointLimits()
-MAX_RESULTS = 25_000
+MAX_RESULTS = 40_000
 """Bounds the memory of one response on endpoints without a result cap."""
 RESULT_TRIAL_FACTORS = (2.0, 1.4, 1.2)
 MAX_TRIAL_INTERVAL = 64
@@ -33,6 +33,7 @@ class CapValues(Struct):
     max_log_count: int = 0
     has_result_cap: bool = False
     stated_results: int | None = None
+    uncapped_range: int = 0
     accepted_address_count: int = 0
     max_addresses: int = DEFAULTS.max_addresses
     accepted_batch_size: int = 1
@@ -95,6 +96,9 @@ class EndpointCaps:
         """Whether an unrecognized error is independent of the query."""
         return 4 * self._transient_counts[signature] > self._repeat_counts[signature]
 
+    def is_size_error(self, signature: int) -> bool:
+        return self._repeat_counts[signature] > 0 and not self.is_transient(signature)
+
     def record_success(self, report: CallReport) -> None:
         values, query = self.values, report.query
         if report.batch_size > values.accepted_batch_size:
@@ -118,15 +122,21 @@ class EndpointCaps:
 
     def record_failure(self, report: CallReport, now: float) -> None:
         query, stated = report.query, report.stated_limit
+        if report.failed_count < report.batch_size:
+            self.values.accepted_batch_size = max(self.values.accepted_batch_size, report.batch_size)
         if report.outcome is Outcome.BATCH_TOO_LARGE:
             self._limit_batch_size(report.batch_size, stated, now)
         elif query is None:
-            if report.outcome is Outcome.UNKNOWN_ERROR and report.batch_size <= 1:
+            if (
+                report.outcome is Outcome.UNKNOWN_ERROR
+                and report.batch_size <= self.values.accepted_batch_size
+            ):
                 self._record_transient(report.error_signature)
         elif report.outcome is Outcome.RANGE_TOO_WIDE:
             self._limit_range(query, stated, report.error_signature)
         elif report.outcome is Outcome.TOO_MANY_RESULTS:
             self.limit_results(stated)
+            self.values.uncapped_range = report.uncapped_range
         elif report.outcome in (Outcome.TOO_MANY_ADDRESSES, Outcome.ADDRESS_REQUIRED):
             self._limit_filter(query, stated, now)
         elif report.outcome is Outcome.UNKNOWN_ERROR:
@@ -203,13 +213,14 @@ class EndpointCaps:
         self._unexplained[query] = signature
         if is_repeat:
             self._repeat_counts[signature] += 1
-            self._update_size_signatures()
-        if signature not in self.size_signatures:
+        if not self.is_size_error(signature):
             return
         values = self.values
         if is_filter_accepted(
             query.address_count, values.accepted_address_count, values.has_accepted_topic_scan
         ):
+            if signature not in self.size_signatures:
+                self.size_signatures = (*self.size_signatures[-7:], signature)
             self._limit_range(query, None, signature)
         elif query.block_count == 1 and is_repeat:
             self._inferred_signature = signature
@@ -220,18 +231,12 @@ class EndpointCaps:
             self._transient_counts.clear()
             self._repeat_counts.clear()
         self._transient_counts[signature] += 1
-        self._update_size_signatures()
         if self.is_transient(signature):
+            self.size_signatures = tuple(other for other in self.size_signatures if other != signature)
             if signature == self._inferred_signature:
                 self._reset_filter_limits()
             if signature == self.values.range_signature:
                 self.values.refused_range = self.values.stated_range = None
-
-    def _update_size_signatures(self) -> None:
-        frequent = self._repeat_counts.most_common(8)
-        self.size_signatures = tuple(
-            signature for signature, _ in frequent if not self.is_transient(signature)
-        )
 
     def _reset_filter_limits(self) -> None:
         """Forget the limits that no trial permit checks."""

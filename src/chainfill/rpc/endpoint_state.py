@@ -78,6 +78,7 @@ class EndpointState:
         return EndpointLimits(
             max_range=max_range,
             max_results=max_results,
+            uncapped_range=values.uncapped_range,
             max_addresses=values.max_addresses,
             max_batch_size=values.max_batch_size,
             requires_address=values.requires_address,
@@ -140,13 +141,13 @@ class EndpointState:
             self.last_error = report.error
             self.caps.record_failure(report, now)
             self.is_history_doubted |= outcome is Outcome.PRUNED
-            if outcome in _HEALTH_FAILURES and report.error_signature not in self.caps.size_signatures:
+            if outcome in _HEALTH_FAILURES and not self.caps.is_size_error(report.error_signature):
                 self._record_failure(report, grant, now)
 
         refused_count = report.refused_count
         if outcome is Outcome.UNKNOWN_ERROR and self.caps.is_transient(report.error_signature):
             # It may be a rate limit in words that no pattern matches. If not, the limiter discounts it.
-            refused_count = max(refused_count, 1)
+            refused_count = max(refused_count, report.failed_count)
         if outcome not in (Outcome.UNAVAILABLE, Outcome.TIMEOUT, Outcome.QUOTA_EXCEEDED):
             self.limiter.record_success(grant, max(0, report.call_count - refused_count))
         if refused_count:

@@ -15,5 +15,9 @@ class InvalidResponseError(RpcError):
     """A response contradicts itself or an earlier one."""
 
 
+class OversizedBlockError(RpcError):
+    """A block has more logs than a response holds, its filter can't be split, and there are no receipts."""
+
+
 class AddressFilterRequiredError(RpcError):
     """Every endpoint refuses `eth_getLogs` without addresses, and the addresses are not known yet."""

@@ -17,6 +17,9 @@ from chainfill.rpc.permits import Outcome, Permit, PermitSource, build_release_r
 from chainfill.rpc.transport import Response, RpcTransport, TransportError
 
 MIN_SECRET_LENGTH = 6
+MAX_BACKOFF = 2.0
+MAX_OWN_RETRY_AFTER = 1.0
+"""The pool enforces longer delays, per endpoint, so that the retry can go to another one."""
 
 
 class Call(NamedTuple):
@@ -67,6 +70,7 @@ class Exchange:
         report.outcome = Outcome.SUCCESS
         failures = [result.failure for result in results if result.failure is not None]
         report.refused_count = sum(failure.outcome is Outcome.RATE_LIMITED for failure in failures)
+        report.failed_count = len(failures)
         if failures:
             self.record_failure(failures[0])
             report.retry_after = max(failure.retry_after for failure in failures)
@@ -77,6 +81,7 @@ class Exchange:
         self.report.error = failure.message
         self.report.error_signature = failure.signature
         self.report.stated_limit = failure.stated_limit
+        self.report.uncapped_range = failure.uncapped_range
 
     async def _send_batch(self, calls: Sequence[Call], timeout: float) -> list[CallResult]:
         messages = [
@@ -104,10 +109,10 @@ class Exchange:
         return CallResult(failure=replace(result.failure, outcome=outcome, message=message))
 
 
-async def wait_before_retry(failure_count: int, retry_after: float = 0.0, max_delay: float = 2.0) -> None:
+async def wait_before_retry(failure_count: int, retry_after: float = 0.0) -> None:
     """The first retries are immediate, since the pool paces them and backs off from a failing endpoint."""
-    backoff = 0.02 * 2.0 ** min(failure_count, 16) if failure_count > 2 else 0.0
-    await asyncio.sleep(min(max(backoff, retry_after), max_delay))
+    backoff = 0.01 * 1.5 ** min(failure_count, 16) if failure_count > 2 else 0.0
+    await asyncio.sleep(max(min(backoff, MAX_BACKOFF), min(retry_after, MAX_OWN_RETRY_AFTER)))
 
 
 def redact_url_parts(text: str, url: str) -> str:

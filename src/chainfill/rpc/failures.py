@@ -61,6 +61,7 @@ _STATED_LIMIT = re.compile(
     rf"[^\d\[]{{0,40}}{_NUMBER}(?![\dx])(?! ?(?:bytes|[kmg]i?b))"
 )
 _RESULT_LIMIT = re.compile(rf"\b{_NUMBER} (?:logs|results)")
+_UNCAPPED_RANGE = re.compile(rf"\b{_NUMBER} block range and no limit")
 _HEX_HINT = re.compile(r"\[0x([0-9a-f]+), ?0x([0-9a-f]+)\]")
 _DECIMAL_HINT = re.compile(r"with the range (\d+)-(\d+)")
 _DATA_HINT = re.compile(r'"from":"0x([0-9a-f]+)".{0,40}"to":"0x([0-9a-f]+)"')
@@ -80,6 +81,7 @@ class Failure:
     stated_limit: int | None = None
     suggested_range: tuple[int, int] | None = None
     retry_after: float = 0.0
+    uncapped_range: int = 0
 
 
 def classify_error(error: Any, status: int = 200, retry_after: float = 0.0) -> Failure:
@@ -103,6 +105,7 @@ def classify_error(error: Any, status: int = 200, retry_after: float = 0.0) -> F
         _parse_stated_limit(text, outcome),
         _parse_suggested_range(text),
         retry_after,
+        _parse_count(_UNCAPPED_RANGE.search(text)) or 0,
     )
 
 
@@ -139,7 +142,10 @@ def _parse_stated_limit(text: str, outcome: Outcome) -> int | None:
         match = _RESULT_LIMIT.search(text)
         if match is None and re.search(r"response (size|(is )?too)", text):
             return None
-    match = match or _STATED_LIMIT.search(text)
+    return _parse_count(match or _STATED_LIMIT.search(text))
+
+
+def _parse_count(match: re.Match[str] | None) -> int | None:
     if match is None:
         return None
     limit = int(match[1].replace(",", "")) * (1000 if match[2] else 1)

@@ -16,6 +16,7 @@ SCAN_WIDTHS = (1, 32, 1_000)
 SAMPLE_COUNT = 24
 EMPTY_ANSWER_COUNT = 12
 """Answers that must agree before a block counts as pruned: some providers answer `[]` at random."""
+PRUNED_ERROR_COUNT = 3
 BISECTION_STEPS = 8
 
 _UNFILTERED = LogFilter(None, None)
@@ -102,13 +103,15 @@ async def _examine_logs(client: EndpointClient, header: BlockHeader) -> _Verdict
 
 
 async def _examine_receipts(client: EndpointClient, header: BlockHeader, has_logs: bool = False) -> _Verdict:
-    for _ in range(EMPTY_ANSWER_COUNT):
+    for attempt_count in range(1, EMPTY_ANSWER_COUNT + 1):
         [result] = await client.call([Call("eth_getBlockReceipts", (hex(header.number),))])
         _check_endpoint_failure(client, result)
         if result.failure is not None and result.failure.outcome is not Outcome.PRUNED:
             return _Verdict.UNKNOWN
         if result.logs is not None and len(result.logs):
             return await _examine_filtered(client, result.logs)
+        if result.failure is not None and attempt_count >= PRUNED_ERROR_COUNT:
+            break
         if result.logs is not None and not has_logs:
             return _Verdict.UNKNOWN
     is_conclusive = has_logs or header.has_transactions or result.failure is not None

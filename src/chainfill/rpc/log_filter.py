@@ -1,5 +1,6 @@
 """The address and topic conditions of `eth_getLogs`."""
 
+import zlib
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from functools import cached_property
@@ -29,6 +30,10 @@ class LogFilter:
     @property
     def address_count(self) -> int:
         return 0 if self.addresses is None else len(self.addresses)
+
+    @cached_property
+    def checksum(self) -> int:
+        return zlib.crc32(msgspec.json.encode(self._conditions))
 
     def build_range_query(self, first_block: int, last_block: int) -> dict[str, Any]:
         return {"fromBlock": hex(first_block), "toBlock": hex(last_block), **self._conditions}

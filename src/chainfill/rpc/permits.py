@@ -53,6 +53,8 @@ class EndpointLimits(Struct, frozen=True, omit_defaults=True):
 
     max_range: int | None = None
     max_results: int = 10_000
+    uncapped_range: int = 0
+    """Ranges of at most this many blocks are exempt from `max_results`."""
     max_addresses: int = 5_600
     """The default fits a 256 KB request body."""
     max_batch_size: int = 100
@@ -96,7 +98,8 @@ class Permit(Struct, omit_defaults=True):
 class QueryShape(Struct, frozen=True, array_like=True):
     first_block: int
     last_block: int
-    address_count: int
+    address_count: int = 0
+    filter_checksum: int = 0
 
     @property
     def block_count(self) -> int:
@@ -113,6 +116,7 @@ class CallReport(Struct, omit_defaults=True):
     call_count: int = 0
     batch_size: int = 0
     """Calls per HTTP request."""
+    failed_count: int = 0
     refused_count: int = 0
     """Calls refused for their rate."""
     latency: float = 0.0
@@ -120,6 +124,7 @@ class CallReport(Struct, omit_defaults=True):
     error_signature: int = 0
     retry_after: float = 0.0
     stated_limit: int | None = None
+    uncapped_range: int = 0
     query: QueryShape | None = None
     stalled_block: int | None = None
     stall_reason: str | None = None

@@ -2,10 +2,12 @@
 
 1. Slow start: the rate grows exponentially with each accepted call that had to wait.
 2. A provider's token bucket is empty at each refusal, so the calls accepted between two refusals,
-   divided by the time, estimate the limit. The rate resumes just below that estimate.
-3. From there it grows slowly, then faster, until the next refusal. The period of that cycle doubles
-   while the estimates agree.
-4. Refusals that persist although the rate has fallen are unrelated to it, and are discounted.
+   divided by the time, estimate the limit. After a short pause the rate resumes just below that estimate.
+3. From there it grows slowly, then faster, until the next refusal. That cycle lengthens while the
+   estimates agree.
+4. If nothing is accepted after a pause, the allowance of a fixed window is spent. The pause doubles, and
+   the rate ramps up from a trickle.
+5. Isolated refusals, and those that persist although the rate has fallen, are noise and are discounted.
 
 See journal/rate-learning.md.
 """
@@ -13,25 +15,32 @@ See journal/rate-learning.md.
 import math
 from typing import NamedTuple
 
-INITIAL_RATE = 16.0
+INITIAL_RATE = 20.0
+RESTART_RATE = 4.0
 MIN_RATE = 0.2
 MAX_RATE = 1e6
-SLOW_START_GAIN = 2.5
+SLOW_START_GAIN = 3.0
 """Calls per second added for each accepted call."""
 BURST_SECONDS = 0.05
 MIN_PAUSE = 0.2
 MAX_PAUSE = 4.0
 MAX_RETRY_AFTER = 600.0
-MIN_PERIOD = 0.5
-MAX_PERIOD = 8.0
-MIN_CALLS_PER_PERIOD = 150
-NOISE_SCORE_THRESHOLD = 6.0
+PERIOD_RANGE = 16
+MAX_PROGRESS = 6.0
+"""Periods without a refusal after which the limit has evidently risen, and slow start begins again."""
+MAX_PERIOD = 10.0
+MIN_CALLS_PER_PERIOD = 200
+MIN_NOISE_SHARE = 0.015
+MAX_NOISE_SHARE = 0.3
+NOISE_STREAK_LENGTH = 4
 
 
 class Grant(NamedTuple):
     time: float
     rate: float
     was_paced: bool
+    sequence: int
+    """Calls granted before this one."""
 
 
 class RateLimiter:
@@ -39,26 +48,29 @@ class RateLimiter:
         self.max_rate = max_rate or MAX_RATE
         self.rate = max_rate or INITIAL_RATE
         self.estimated_limit: float | None = None
-        self._next_time = -math.inf
-        self._next_head_time = -math.inf
-        self._resume_time = -math.inf
-        self._decrease_time = -math.inf
+        self._next_time = self._next_head_time = -math.inf
+        self._pause_time = self._resume_time = -math.inf
         self._pause = MIN_PAUSE
-        self._period = MIN_PERIOD
+        self._period = MAX_PERIOD / PERIOD_RANGE
         self._progress = 0.0
-        self._accepted_count = 0
-        self._noise_share = 0.0
-        self._noise_score = 0.0
-        self._streak: list[tuple[float, int]] = []
-        """(rate, accepted calls) of consecutive decreases that did not stop the refusals."""
+        self._sequence = self._pause_sequence = 0
+        self._paced_count = self._refused_count = 0
+        """Since the last pause."""
+        self._noise_share = MIN_NOISE_SHARE
+        self._refusal_score = 0.0
+        """A cumulative sum of the refusals beyond twice the noise share."""
+        self._streak: list[tuple[float, int, int]] = []
+        """(rate, accepted calls, refused calls) of consecutive decreases that did not stop the refusals."""
 
     def get_ready_time(self, is_head: bool) -> float:
         """A head call does not wait for the debt of a backfill batch, but adds to it."""
         return max(self._resume_time, self._next_head_time if is_head else self._next_time)
 
     def take(self, call_count: int, is_head: bool, now: float) -> Grant:
-        floor = now - BURST_SECONDS
-        grant = Grant(now, self.rate, self._next_time >= floor)
+        floor = max(now - BURST_SECONDS, self._resume_time)
+        grant = Grant(now, self.rate, self._next_time >= now - BURST_SECONDS / 3, self._sequence)
+        self._sequence += call_count
+        self._paced_count += call_count * grant.was_paced
         self._next_time = max(self._next_time, floor) + call_count / self.rate
         if is_head:
             # The head gets at most 80% of the rate, so that it can't starve the backfill.
@@ -68,6 +80,7 @@ class RateLimiter:
 
     def adjust(self, extra_call_count: int) -> None:
         """Charge calls that were sent beyond a grant, or refund unused ones."""
+        self._sequence += extra_call_count
         self._next_time += extra_call_count / self.rate
 
     def limit_rate(self, max_rate: float | None) -> None:
@@ -81,71 +94,91 @@ class RateLimiter:
         self._period = MAX_PERIOD / 4
 
     def record_success(self, grant: Grant, call_count: int) -> None:
-        self._noise_score = max(0.0, self._noise_score - 2 * self._noise_share * call_count)
-        if grant.time < self._decrease_time:
+        if grant.time < self._pause_time:
             return
-        self._accepted_count += call_count
+        score = self._refusal_score - 2 * self._noise_share * call_count
+        if score <= 0 < self._refusal_score and self._noise_share == MIN_NOISE_SHARE:
+            self._noise_share *= 1.1
+        self._refusal_score = max(0.0, score)
         if not grant.was_paced:
             return
-        if self.estimated_limit is None:
-            rate = self.rate + SLOW_START_GAIN * call_count
-        else:
-            self._progress += call_count / self.rate / self._period
+        rate = self.rate + SLOW_START_GAIN * call_count
+        if self.estimated_limit is not None:
+            self._progress += call_count / max(self.rate, self.estimated_limit) / self._period
             excess = max(0.0, self._progress - 1)
-            rate = self.estimated_limit * (0.95 + 0.05 * self._progress + 0.02 * excess**3)
+            rate = min(rate, self.estimated_limit * (0.95 + 0.05 * self._progress + 0.02 * excess**3))
+            if self._progress > MAX_PROGRESS:
+                self.estimated_limit, self._progress = None, 0.0
         self.rate = min(rate, self.max_rate)
 
     def record_refusal(self, grant: Grant, call_count: int, retry_after: float, now: float) -> None:
-        if grant.time < self._decrease_time:
+        if grant.time < self._pause_time:
             return
-        if self._noise_share:
-            self._noise_score += call_count
-            if self._noise_score < NOISE_SCORE_THRESHOLD:
-                return
-            self._noise_score = 0.0
-        if self._accepted_count == 0 and self.estimated_limit is not None:
-            # The allowance of a fixed window is spent: waiting helps, a lower rate does not.
+        self._refused_count += call_count
+        self._refusal_score += call_count
+        has_noise = self._noise_share > MIN_NOISE_SHARE
+        accepted_count = max(0, grant.sequence - self._pause_sequence - self._refused_count + call_count)
+        is_explicit = (retry_after > 0 or accepted_count == 0 or self._progress > 1) and not has_noise
+        if self._refusal_score < (6.0 if has_noise else 2.5) and not is_explicit and retry_after <= 1:
+            return
+        if accepted_count == 0 and self._pause_sequence:
             self._pause = min(2 * self._pause, MAX_PAUSE)
+            self.rate = min(self.rate, RESTART_RATE)
         else:
-            self._pause = max(MIN_PAUSE, self._pause / 4)
-            self._decrease_rate(grant, retry_after)
-        self._decrease_time = now
+            self._pause = MIN_PAUSE
+            if not self._detect_noise(grant.rate, accepted_count):
+                self._decrease_rate(grant, accepted_count, retry_after)
+        self._pause_time, self._pause_sequence = now, self._sequence
         self._resume_time = now + max(self._pause, min(retry_after, MAX_RETRY_AFTER))
-        self._accepted_count = 0
+        self._paced_count = self._refused_count = 0
+        self._refusal_score = 0.0
 
-    def _decrease_rate(self, grant: Grant, retry_after: float) -> None:
+    def _decrease_rate(self, grant: Grant, accepted_count: int, retry_after: float) -> None:
         previous = self.estimated_limit
-        if previous is None:
+        if previous is None or self._resume_time == -math.inf:
             # Slow start overshoots by the provider's burst allowance; a configured rate is nearly right.
-            estimate = grant.rate * (0.9 if grant.rate == self.max_rate else 0.4)
+            estimate = grant.rate * (0.4 if previous is None and grant.rate < self.max_rate else 0.9)
         else:
-            # Calls granted before the refused one may still be in flight, so this can only be too low.
-            measured = self._accepted_count / max(grant.time - self._resume_time, 1e-3)
-            upper_bound = grant.rate * (0.7 if self._progress < 0.2 else 1.0)
-            estimate = min(max(measured, 0.7 * grant.rate), upper_bound)
-            if self._detect_noise(grant.rate, previous):
+            refill_seconds = min(1.0, self._resume_time - self._pause_time)
+            estimate = accepted_count / (grant.time - self._resume_time + refill_seconds)
+            if self._paced_count < 0.8 * accepted_count:
+                # The average is too low, since the callers were idle at times.
+                estimate = max(estimate, 0.6 * grant.rate)
+            elif self._progress > 1.5:
+                # The average is too low if the provider's bucket is small, and overflowed.
+                estimate = max(estimate, min(1.1 * previous, 0.92 * grant.rate))
+                if grant.time - self._resume_time > MAX_PERIOD and self._progress > 3:
+                    estimate = max(estimate, 0.8 * grant.rate)
+            elif estimate < 0.2 * previous:
+                self.estimated_limit, self.rate = None, max(estimate, min(RESTART_RATE, grant.rate))
                 return
-        estimate = max(estimate, MIN_RATE)
-        if previous is not None and 0.8 < estimate / previous < 1.25:
-            longest = max(MAX_PERIOD, MIN_CALLS_PER_PERIOD / estimate, 10 * min(retry_after, 10))
-            self._period = min(4 * self._period, longest)
-        else:
-            self._period = max(MIN_PERIOD, MIN_CALLS_PER_PERIOD / 10 / estimate)
+            elif accepted_count > 0.5 * previous:
+                estimate = max(estimate, 0.7 * previous)
+        estimate = max(min(estimate, grant.rate), MIN_RATE)
+        longest = max(MAX_PERIOD, MIN_CALLS_PER_PERIOD / estimate, 10 * min(retry_after, 10))
+        is_converging = previous is not None and 0.4 < estimate / previous < 2
+        self._period = min(4 * self._period, longest) if is_converging else longest / PERIOD_RANGE
         self.estimated_limit = estimate
         self.rate = 0.95 * estimate
         self._progress = 0.0
 
-    def _detect_noise(self, rate: float, previous_estimate: float) -> bool:
-        if rate > previous_estimate:
+    def _detect_noise(self, rate: float, accepted_count: int) -> bool:
+        if self.estimated_limit is None:
+            self._streak = [(rate, 0, 0)]
+            return False
+        if self._progress > 2:
             self._streak.clear()
-            self._noise_share *= 0.9
+            self._noise_share = max(MIN_NOISE_SHARE, 0.8 * self._noise_share)
+        self._streak.append((rate, accepted_count, self._refused_count))
+        del self._streak[: -4 * NOISE_STREAK_LENGTH]
+        # Under a real limit the rate stops falling, and refusals become rare.
+        recent = self._streak[-NOISE_STREAK_LENGTH:]
+        if len(self._streak) <= NOISE_STREAK_LENGTH or rate > 0.7 * recent[0][0]:
             return False
-        self._streak.append((rate, self._accepted_count))
-        if len(self._streak) < 5 or rate > 0.3 * self._streak[0][0]:
-            return False
-        accepted_count = sum(count for _, count in self._streak)
-        self._noise_share = min(0.4, max(1.5 * self._noise_share, len(self._streak) / accepted_count))
-        self.rate = max(self._streak[0][0], min(INITIAL_RATE, self.max_rate))
+        refused_count = sum(entry[2] for entry in recent)
+        share = refused_count / (refused_count + sum(entry[1] for entry in recent))
+        self._noise_share = min(MAX_NOISE_SHARE, max(1.5 * self._noise_share, share))
+        self.rate = max(recent[0][0], min(INITIAL_RATE, self.max_rate))
         self.estimated_limit = None
         self._streak.clear()
         return True

@@ -77,6 +77,7 @@ class RpcTransport:
 
     def __init__(self, max_response_bytes: int = MAX_RESPONSE_BYTES) -> None:
         self.merge_budget = Budget(MERGE_BUDGET_LOGS)
+        self.fetcher_count = 0
         self._max_response_bytes = max_response_bytes
         self._receive_budget = Budget(RECEIVE_BUDGET_BYTES)
         self._overdraft = asyncio.Lock()
@@ -133,7 +134,9 @@ class RpcTransport:
         has_overdraft = False
         start_time = time.monotonic()
         try:
-            while chunk := response.content.read_nowait(-1) or await _read_chunk(response):
+            while not response.content.at_eof():
+                async with asyncio.timeout(BODY_IDLE_TIMEOUT):
+                    chunk, _ = await response.content.readchunk()
                 chunks.append(chunk)
                 byte_count += len(chunk)
                 self._check_size(byte_count)
@@ -185,11 +188,6 @@ class RpcTransport:
         if byte_count > self._max_response_bytes:
             message = f"the response exceeds the limit of {self._max_response_bytes} bytes"
             raise TransportError(Failure(Outcome.TOO_MANY_RESULTS, message))
-
-
-async def _read_chunk(response: aiohttp.ClientResponse) -> bytes:
-    async with asyncio.timeout(BODY_IDLE_TIMEOUT):
-        return await response.content.readany()
 
 
 def _retain_freed_memory() -> None:

@@ -18,6 +18,7 @@ MIN_MEASURED_LOG_COUNT = 300
 SMOOTHING_LOG_COUNT = 25
 MIN_PILOT_LOG_COUNT = 30
 RATIO_DECAY = 0.7
+SIBLING_MARGIN = 1.15
 
 
 class ForecastErrors(Struct):
@@ -59,6 +60,11 @@ class DensityForecast:
         """Logs of this filter per log of the pilot."""
         self._log_sum = self._block_sum = 0.0
         self._matched_sum = self._pilot_sum = 0.0
+
+    def adopt(self, sibling: "DensityForecast") -> None:
+        """Start from what a filter with as many addresses has measured. The hottest addresses differ."""
+        self.density = (sibling.density or 0.0) * SIBLING_MARGIN
+        self._pilot_ratio = sibling._pilot_ratio * SIBLING_MARGIN
 
     def get_block_count(self, first_block: int, max_log_count: float) -> float | None:
         """Return how many blocks to ask for under a cap of `max_log_count`, or None without any estimate."""

@@ -7,7 +7,7 @@ from collections.abc import Callable
 from chainfill.logs import LogBatch
 from chainfill.rpc.block_logs import fetch_block_logs
 from chainfill.rpc.client import ChainClient
-from chainfill.rpc.errors import InvalidResponseError, RpcError
+from chainfill.rpc.errors import InvalidResponseError, OversizedBlockError, RpcError
 from chainfill.rpc.exchange import Call, CallResult, Exchange, wait_before_retry
 from chainfill.rpc.failures import Failure
 from chainfill.rpc.headers import build_header_call, is_block_missing
@@ -27,8 +27,8 @@ MAX_OVERLAP_SHARE = 1 / 16
 class FilterRefusedError(Exception):
     """An endpoint's limits do not allow the filter, so the task needs another plan."""
 
-    def __init__(self, limits: EndpointLimits) -> None:
-        self.limits = limits
+    def __init__(self, needs_addresses: bool) -> None:
+        self.needs_addresses = needs_addresses
 
 
 class FilterStream:
@@ -57,6 +57,7 @@ class FilterStream:
         self._hedge_time = math.inf
         self._hedge_count = 0
         self._answer_count = 0
+        self._has_missed_block = False
         self._wakeup = asyncio.Event()
         self._in_flight: tuple[Exchange, QueryShape] | None = None
         self._proof = RangeProof(first_block, len(client.chain.endpoints))
@@ -125,7 +126,7 @@ class FilterStream:
         failure = None
         with await self._client.open_exchange(request) as exchange:
             needs_single_block = self._check_filter(exchange.limits)
-            query = QueryShape(next_block, next_block, self.log_filter.address_count)
+            query = QueryShape(next_block, next_block)
             if not needs_single_block:
                 query = self._choose_range(exchange.limits)
                 outcome = await self._request_range(exchange, query)
@@ -134,15 +135,15 @@ class FilterStream:
                     needs_single_block = self._handle_failure(exchange, query, failure)
                 else:
                     needs_single_block = outcome
+        if self._in_flight is not None and self._in_flight[0] is exchange:
+            self._in_flight, self._hedge_time = None, math.inf
         if needs_single_block:
-            self._hedge_time = math.inf
             await self._fetch_single_block(exchange)
         elif failure is not None and failure.outcome not in (
             Outcome.TOO_MANY_RESULTS,
             Outcome.RANGE_TOO_WIDE,
         ):
-            self._hedge_time = math.inf
-            await wait_before_retry(self._stall.failure_count, failure.retry_after)
+            await wait_before_retry(self.sizer.failure_count, failure.retry_after)
 
     def _check_filter(self, limits: EndpointLimits) -> bool:
         """Return whether the endpoint can serve the filter only from receipts."""
@@ -150,7 +151,7 @@ class FilterStream:
         if self.log_filter.address_count > limits.max_addresses or (
             is_scan_refused and self._is_scan_avoidable
         ):
-            raise FilterRefusedError(limits)
+            raise FilterRefusedError(is_scan_refused)
         return is_scan_refused
 
     def _choose_range(self, limits: EndpointLimits) -> QueryShape:
@@ -171,9 +172,9 @@ class FilterStream:
             last_block = min(last_block, proof.next_log_block)
         if last_block > task_end:
             margin = min(margin, max(64, 2 * (task_end - first_block))) * (8 if proof.voter_mask else 1)
-            ceiling = task_end if self._stall.failure_count else min(self._head_block, limits.lowest_head)
+            ceiling = task_end if self._has_missed_block else min(self._head_block, limits.lowest_head)
             last_block = max(task_end, min(last_block, task_end + margin, ceiling))
-        return QueryShape(first_block, last_block, self.log_filter.address_count)
+        return QueryShape(first_block, last_block, self.log_filter.address_count, self.log_filter.checksum)
 
     async def _request_range(self, exchange: Exchange, query: QueryShape) -> Failure | bool:
         """Return the failure, or whether the block at the frontier has more logs than a response holds."""
@@ -265,8 +266,9 @@ class FilterStream:
             first_block, last_block = int(blocks[0]), int(blocks[-1])  # The rest was probably cut off.
         if log_count or has_progressed:
             self.sizer.forecast.record_logs(blocks, first_block, last_block)
-        if has_progressed:
-            self.sizer.record_progress(query.block_count)
+        self.sizer.record_answer(query.block_count, has_progressed)
+        if log_count:
+            self.sizer.bytes_per_log = logs.nbytes / log_count
         if has_progressed or not is_full:
             return False
         if blocks[-1] <= start_block:
@@ -292,9 +294,10 @@ class FilterStream:
 
     def _handle_failure(self, exchange: Exchange, query: QueryShape, failure: Failure) -> bool:
         """Return whether the block at the frontier is too large for `eth_getLogs`."""
-        is_too_large = self.sizer.record_failure(failure, query, exchange.limits, self._stall.failure_count)
+        is_too_large = self.sizer.record_failure(failure, query, exchange.limits)
         if failure.outcome is Outcome.UNKNOWN_BLOCK:
             exchange.report.missing_block = query.last_block
+            self._has_missed_block = True
         if not is_too_large or failure.outcome is Outcome.UNKNOWN_ERROR:
             self._record_failure(exchange, query, failure.message)
         return is_too_large and query.block_count == 1
@@ -317,8 +320,16 @@ class FilterStream:
                 raise client.build_error("its responses omit logs")
             self._merge_pending(logs)
         except RpcError as error:
+            if (
+                isinstance(error, OversizedBlockError)
+                and self._is_scan_avoidable
+                and not self.log_filter.address_count
+            ):
+                raise FilterRefusedError(
+                    needs_addresses=True
+                ) from None  # An address list can be split further.
             cause = str(error).removeprefix(f"{exchange.endpoint.label}: ")
-            self._record_failure(exchange, QueryShape(block_number, block_number, 0), cause)
+            self._record_failure(exchange, QueryShape(block_number, block_number), cause)
             await wait_before_retry(self._stall.failure_count)
         else:
             self._proof.accept_block(block_number, self._client.limits)

@@ -18,6 +18,7 @@ from numpy.typing import NDArray
 from chainfill.abi.model import Event
 from chainfill.logs import LogBatch
 from chainfill.matching import Matcher
+from chainfill.rpc.endpoint_caps import MAX_RESULTS
 from chainfill.rpc.log_filter import LogFilter, collect_topics, match_topics, pack_addresses
 from chainfill.rpc.permits import EndpointLimits
 from chainfill.rpc.transport import MERGE_BUDGET_LOGS
@@ -28,6 +29,8 @@ SCAN_PENALTY = 1.05
 MEASUREMENT_LIFETIME = 400
 """Ranges after which a plan that was found worse counts as unmeasured, so that it is tried again."""
 PARTIAL_RESPONSE_CALLS = 0.5
+SIBLING_FILTER_CALLS = 1.2
+"""Each further address list starts with a guessed density and ends with a partial response."""
 PILOT_SHARE = 0.1
 MIN_PILOT_SHARE = 0.03
 MAX_PILOT_SHARE = 0.25
@@ -166,15 +169,18 @@ class Planner:
         return min([plan, *self._add_pilots(plan, limits)], key=estimate_calls)
 
     def estimate_calls(self, plan: Plan, block_count: int, limits: EndpointLimits) -> float:
-        result_cap = min(limits.max_results, plan.max_results)
         range_calls = max(1.0, block_count / (limits.max_range or math.inf))
         call_count = 0.0
         for group in plan.groups:
-            full_calls = block_count * (self.estimate_density(group) or 0.0) / result_cap
+            density = self.estimate_density(group) or 0.0
+            uncapped_count = min(MAX_RESULTS, density / group.filter_count * limits.uncapped_range)
+            full_calls = (
+                block_count * density / min(max(limits.max_results, uncapped_count), plan.max_results)
+            )
             error = self.errors.with_pilot if group.pilot_share else self.errors.without_pilot
             result_calls = (1 - group.pilot_share) * full_calls * estimate_call_ratio(error)
             group_calls = max(result_calls, group.filter_count * range_calls)
-            group_calls += group.filter_count * PARTIAL_RESPONSE_CALLS
+            group_calls += PARTIAL_RESPONSE_CALLS + (group.filter_count - 1) * SIBLING_FILTER_CALLS
             if group.pilot_share:
                 result_calls = group.pilot_share * full_calls * estimate_call_ratio(MAX_PLANNED_ERROR)
                 group_calls += max(result_calls, range_calls) + PARTIAL_RESPONSE_CALLS

@@ -20,7 +20,7 @@ from chainfill.rpc.validation import sort_logs
 from chainfill.worker.density_forecast import MAX_PLANNED_ERROR, DensityForecast, ForecastErrors, PilotProfile
 from chainfill.worker.filter_stream import FilterRefusedError, FilterStream
 from chainfill.worker.planner import FetchHint, Group, Plan, Planner
-from chainfill.worker.range_sizer import RangeSizer
+from chainfill.worker.range_sizer import TYPICAL_LOG_BYTES, RangeSizer
 from chainfill.worker.timestamps import add_timestamps
 
 __all__ = ["FetchHint", "FetchedRange", "RangeFetcher"]
@@ -31,6 +31,8 @@ REPLAN_GAIN = 0.9
 """A task changes its plan when the other one costs at most this share of the calls."""
 MIN_SPLIT_CALLS_PER_FILTER = 6
 UNBUDGETED_FILTER_COUNT = 2
+MIN_RESPONSE_LOGS = 11_000
+"""Enough for the most common result cap."""
 PILOT_LEAD_RESPONSES = 2.5
 
 
@@ -51,6 +53,8 @@ class _Lane:
     stream: FilterStream
     profile: PilotProfile | None = None
     """Set for a pilot."""
+    scout: "_Lane | None" = None
+    """A sibling whose first response this lane waits for, so that a wrong estimate costs only one call."""
     batches: list[LogBatch] = field(default_factory=list)
     task: asyncio.Task[None] | None = None
 
@@ -86,6 +90,7 @@ class RangeFetcher:
         self._planner = Planner(matcher, source_mask, ungated_mask, last_block, hint, creation_only)
         self._lanes: list[_Lane] = []
         self._unreported_call_count = 0
+        self._needs_addresses = False
         self._plan = self._choose_plan()
 
     def __aiter__(self) -> AsyncGenerator[FetchedRange, None]:
@@ -118,11 +123,14 @@ class RangeFetcher:
                         async for fetched in ranges:
                             stall.reset()
                             yield fetched
+                            del fetched  # Free its logs during the next request.
                 except FilterRefusedError as error:
-                    if error.limits.requires_address and self._ungated_mask:
+                    if error.needs_addresses and self._ungated_mask:
                         raise AddressFilterRequiredError(
-                            "no endpoint serves eth_getLogs without addresses"
+                            f"blocks from {self._next_block} can only be fetched by address, "
+                            "and their children are not known yet"
                         ) from None
+                    self._needs_addresses |= error.needs_addresses
                 except InvalidResponseError as error:
                     logger.warning("Fetching from block %d again: %s", self._next_block, error)
                     endpoint = self._client.chain.endpoints[0]
@@ -133,16 +141,21 @@ class RangeFetcher:
     async def _run_plan(self) -> AsyncGenerator[FetchedRange, None]:
         """Yield ranges until the task ends or another plan is cheaper."""
         budget = self._client.transport.merge_budget
-        reservation = self._estimate_merge_logs()
-        if reservation:
-            await budget.acquire(reservation)
+        reservation = 0
+        self._client.transport.fetcher_count += 1
         try:
             self._lanes = [lane for group in self._plan.groups for lane in self._build_lanes(group)]
             while self._next_block <= self.last_block:
+                if (log_count := self._estimate_merge_logs()) > 1.5 * reservation:
+                    budget.release(reservation)
+                    reservation = 0  # In case the wait is cancelled.
+                    await budget.acquire(log_count)
+                    reservation = log_count
                 yield await self._collect_range(await self._advance_lanes())
-                if self._has_cheaper_plan() or self._estimate_merge_logs() > 2 * reservation + 10_000:
+                if self._has_cheaper_plan():
                     return
         finally:
+            self._client.transport.fetcher_count -= 1
             budget.release(reservation)
             lanes, self._lanes = self._lanes, []
             tasks = [lane.task for lane in lanes if lane.task is not None]
@@ -157,7 +170,7 @@ class RangeFetcher:
         is_scan_avoidable = self._ungated_mask != 0 or group.address_count > 0
 
         def build_stream(log_filter: LogFilter, forecast: DensityForecast) -> FilterStream:
-            sizer = RangeSizer(forecast, self._plan.max_results)
+            sizer = RangeSizer(forecast, self._get_max_response_bytes)
             return FilterStream(
                 self._client,
                 log_filter,
@@ -176,6 +189,8 @@ class RangeFetcher:
                 density and density * share, self._planner.errors, profile, pilot_ratio
             )
             lanes.append(_Lane(group, build_stream(log_filter, forecast)))
+        for lane in lanes[:-1]:
+            lane.scout = lanes[-1]
         if pilot_filter is not None:
             forecast = DensityForecast(
                 density and density * group.pilot_share, ForecastErrors(MAX_PLANNED_ERROR)
@@ -207,6 +222,11 @@ class RangeFetcher:
         due_lanes = []
         for lane in unfinished:
             sizer, next_block = lane.stream.sizer, lane.stream.next_block
+            if lane.scout is not None:
+                if lane.scout.stream.next_block == next_block:
+                    continue
+                sizer.forecast.adopt(lane.scout.stream.sizer.forecast)
+                lane.scout = None
             if (
                 lane.task is None
                 and next_block - complete_block - 1 <= sizer.get_block_count(next_block, limits) // 4
@@ -263,12 +283,19 @@ class RangeFetcher:
     def _get_limits(self) -> EndpointLimits:
         """Combine the endpoints' limits: the filters must fit every endpoint, the ranges only one."""
         known = list(self._client.limits.values()) or [EndpointLimits()]
-        if len(known) == 1:
+        if len(known) == 1 and not self._needs_addresses:
             return known[0]
         return msgspec.structs.replace(
             max(known, key=lambda limits: limits.max_range or 1 << 62),
             max_addresses=min(limits.max_addresses for limits in known),
-            requires_address=any(limits.requires_address for limits in known),
+            requires_address=self._needs_addresses or any(limits.requires_address for limits in known),
+        )
+
+    def _get_max_response_bytes(self) -> float:
+        """The fewer tasks the process runs, the larger their responses may be."""
+        share = self._client.transport.merge_budget.capacity / max(1, self._client.transport.fetcher_count)
+        return TYPICAL_LOG_BYTES * min(
+            self._plan.max_results, max(MIN_RESPONSE_LOGS, share / len(self._lanes))
         )
 
     def _choose_plan(self) -> Plan:

@@ -1,25 +1,31 @@
 """Chooses how many blocks to ask for, from the forecast and from refusals. No I/O and no clock."""
 
 import math
+from collections.abc import Callable
 
-from chainfill.rpc.endpoint_caps import is_filter_accepted
+from chainfill.rpc.endpoint_caps import MAX_RESULTS, is_filter_accepted
 from chainfill.rpc.failures import Failure
 from chainfill.rpc.permits import EndpointLimits, Outcome, QueryShape
 from chainfill.worker.density_forecast import DensityForecast
 
 INITIAL_BLOCK_COUNT = 1_000
+TYPICAL_LOG_BYTES = 350.0
 MAX_GROWTH = 64
 WITNESS_LOG_COUNT = 12
-FAILURES_BEFORE_SHRINKING = 4
+FAILURES_BEFORE_SHRINKING = 6
 MISSES_BEFORE_LOWERING_CAP = 3
 CAP_SHARE_DECREASE = 0.85
 CAP_SHARE_INCREASE = 1.01
 
 
 class RangeSizer:
-    def __init__(self, forecast: DensityForecast, max_results: int) -> None:
+    def __init__(self, forecast: DensityForecast, get_max_bytes: Callable[[], float]) -> None:
+        """`get_max_bytes` returns the memory that the logs of one response may take."""
         self.forecast = forecast
-        self._max_results = max_results
+        self.bytes_per_log = TYPICAL_LOG_BYTES
+        self._get_max_bytes = get_max_bytes
+        self.failure_count = 0
+        """Since the last answer, without those for the rate."""
         self._cap_share = 1.0
         """Below 1 where responses are refused under the endpoint's result cap: they hit a cap on bytes."""
         self._miss_count = 0
@@ -30,6 +36,9 @@ class RangeSizer:
 
     def get_block_count(self, first_block: int, limits: EndpointLimits) -> int:
         block_count = self.forecast.get_block_count(first_block, self._get_result_cap(limits))
+        if block_count is not None and block_count < limits.uncapped_range:
+            affordable_count = self.forecast.get_block_count(first_block, self._get_affordable_log_count())
+            block_count = max(block_count, min(limits.uncapped_range, affordable_count or 0))
         # A range that repeats a known block needs a second one to make progress.
         block_count = INITIAL_BLOCK_COUNT if block_count is None else max(2.0, block_count)
         return max(1, int(min(block_count, self._block_limit, limits.max_range or math.inf)))
@@ -45,7 +54,10 @@ class RangeSizer:
         density = self.forecast.density
         return math.ceil(WITNESS_LOG_COUNT / density) if density else INITIAL_BLOCK_COUNT
 
-    def record_progress(self, block_count: int) -> None:
+    def record_answer(self, block_count: int, has_progressed: bool) -> None:
+        self.failure_count = 0
+        if not has_progressed:
+            return
         if self._refusal_count == 0:
             self._miss_count = 0
             self._cap_share = min(1.0, self._cap_share * CAP_SHARE_INCREASE)
@@ -54,30 +66,29 @@ class RangeSizer:
         self._refusal_count = 0
         self._last_signature = None
 
-    def record_failure(
-        self, failure: Failure, query: QueryShape, limits: EndpointLimits, failure_count: int
-    ) -> bool:
+    def record_failure(self, failure: Failure, query: QueryShape, limits: EndpointLimits) -> bool:
         """Shrink the next request if that may help. Return whether the failure is about the size."""
         outcome, block_count = failure.outcome, query.block_count
         is_repeat = failure.signature == self._last_signature
         self._last_signature = failure.signature
+        self.failure_count += outcome is not Outcome.RATE_LIMITED
         if outcome is Outcome.UNKNOWN_ERROR and (
             is_repeat or failure.signature in limits.size_error_signatures
         ):
             self._last_signature = None if block_count > 1 else failure.signature
-            if not is_filter_accepted(
+            if failure.signature not in limits.size_error_signatures and not is_filter_accepted(
                 query.address_count, limits.accepted_address_count, limits.has_accepted_topic_scan
             ):
                 # One block tells whether the filter or the range is refused.
                 self.limit_block_count(1)
-                return failure_count >= 2 * FAILURES_BEFORE_SHRINKING
+                return self.failure_count >= FAILURES_BEFORE_SHRINKING
         elif outcome in (Outcome.QUERY_TOO_SLOW, Outcome.TIMEOUT):
             self.limit_block_count(block_count // 2, growth=1.2)
             return outcome is Outcome.QUERY_TOO_SLOW
         elif outcome not in (Outcome.RANGE_TOO_WIDE, Outcome.TOO_MANY_RESULTS):
             # Some gateways answer a query that is too large with a generic error, or drop the connection.
-            if outcome is not Outcome.RATE_LIMITED and failure_count >= FAILURES_BEFORE_SHRINKING:
-                self.limit_block_count(block_count // 2, growth=2.0)
+            if self.failure_count >= FAILURES_BEFORE_SHRINKING:
+                self.limit_block_count(block_count // 2, growth=4.0)
             return False
         self._shrink_after_refusal(failure, query)
         return True
@@ -112,4 +123,7 @@ class RangeSizer:
             )
 
     def _get_result_cap(self, limits: EndpointLimits) -> float:
-        return self._cap_share * min(limits.max_results, self._max_results)
+        return min(self._cap_share * limits.max_results, self._get_affordable_log_count())
+
+    def _get_affordable_log_count(self) -> float:
+        return min(self._get_max_bytes() / self.bytes_per_log, MAX_RESULTS)
