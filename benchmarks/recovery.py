@@ -1,0 +1,170 @@
+"""Measures how long the loss of one of three nodes affects clients, and checks every answer of the run.
+
+    python -m benchmarks.recovery DIRECTORY
+    unshare --net --mount python -m benchmarks.recovery DIRECTORY --isolate    # adds partitions
+
+The promise checker's probes ask each server every 0.1 s and blocks come every 0.25 s, so a gap of about
+0.5 s in the watermark, or 0.1 s in the head reads, is no interruption at all.
+"""
+
+import asyncio
+import itertools
+import statistics
+import time
+from collections import defaultdict
+from pathlib import Path
+
+import typer
+
+from tests.promises.checks import check_history
+from tests.promises.history import Exchange, Fault, read_history
+from tests.promises.recorder import Workload
+from tests.promises.scenarios import ALL_NODES, Scenario, start_scenario
+
+FAULT_SECONDS = 7
+REJOIN_SECONDS = 6
+
+
+def get_longest_gap(times: list[float], start: float, end: float) -> float:
+    """The longest interval between consecutive `times` that overlaps `start` to `end`."""
+    pairs = itertools.pairwise([*times, float("inf")])
+    return max(after - max(before, start) for before, after in pairs if after > start and before < end)
+
+
+def print_interruptions(directory: Path, labels: list[str]) -> None:
+    faults, advances, head_reads, finalized_reads = [], defaultdict(list), defaultdict(list), []
+    watermarks: dict[int, int] = {}
+    for entry in read_history(directory):
+        if isinstance(entry, Fault):
+            faults.append(entry)
+        elif not isinstance(entry, Exchange):
+            continue
+        elif entry.reader == "finalized probe":
+            finalized_reads.append(entry)
+        elif entry.reader == "head probe" and entry.is_answered:
+            head_reads[entry.server].append(entry.received)
+        elif entry.reader == "status" and entry.response.get("watermark") not in (
+            None,
+            watermarks.get(entry.server),
+        ):
+            watermarks[entry.server] = entry.response["watermark"]
+            advances[entry.server].append(entry.received)
+    results = defaultdict(list)
+    for label, fault in zip(labels, faults, strict=True):
+        survivors = [server for server in ALL_NODES if server not in fault.nodes]
+        start, end = fault.start, fault.end + REJOIN_SECONDS
+        reads = [read for read in finalized_reads if read.server in survivors and start <= read.sent <= end]
+        results[label].append(
+            (
+                max(get_longest_gap(advances[server], start, end) for server in survivors),
+                max(get_longest_gap(head_reads[server], start, end) for server in survivors),
+                max(read.received - read.sent for read in reads),
+                sum(not read.is_answered for read in reads),
+                len(reads),
+            )
+        )
+    print("fault: count, seconds without a new watermark and without a head read (median, worst),")
+    print("slowest finalized read, failed finalized reads; on the surviving servers")
+    for label, rows in sorted(results.items()):
+        watermark, head, latency, failures, counts = zip(*rows, strict=True)
+        print(
+            f"{label:20} {len(rows):3}  {statistics.median(watermark):5.2f} {max(watermark):5.2f}  "
+            f"{statistics.median(head):5.2f} {max(head):5.2f}  "
+            f"{max(latency):5.2f}  {sum(failures)} of {sum(counts)}"
+        )
+
+
+async def lose_node(scenario: Scenario, kind: str, index: int) -> None:
+    if kind == "partition":
+        await scenario.partition_node("both", index, FAULT_SECONDS)
+    else:
+        await scenario.inject_fault(kind, None, [index], FAULT_SECONDS)
+
+
+def count_stored_bytes(directory: Path, index: int) -> int:
+    blocks = directory.glob(f"n{index}/disk/data/*/storage/data/*/*/*")
+    return sum(path.stat().st_size for path in blocks)
+
+
+async def rebuild_node(scenario: Scenario, directory: Path, index: int) -> None:
+    expected_bytes = count_stored_bytes(directory, index)
+    await scenario.inject_fault("empty-disk", None, [index])
+    start = time.monotonic()
+    await scenario.wait_for_head()
+    serving_seconds = time.monotonic() - start
+    while count_stored_bytes(directory, index) < expected_bytes and time.monotonic() - start < 300:
+        await asyncio.sleep(0.2)
+    print(
+        f"empty node: at the head after {serving_seconds:.1f} s, {count_stored_bytes(directory, index):,} "
+        f"of its {expected_bytes:,} bytes of segments after {time.monotonic() - start:.1f} s"
+    )
+
+
+async def measure_live(directory: Path, seed: int, round_count: int, kinds: list[str], isolate: bool) -> None:
+    labels = []
+    settings = {"chain.event_count": 400_000, "provider.max_results": 10_000}
+    async with start_scenario(directory, Workload(seed, action_interval=None), settings, isolate) as scenario:
+        await scenario.wait_for_head()
+        for _, kind, target in itertools.product(range(round_count), kinds, ("leader", "other")):
+            await asyncio.sleep(REJOIN_SECONDS)
+            leader = await scenario.find_leader()
+            others = [index for index in ALL_NODES if index != leader]
+            await lose_node(
+                scenario, kind, leader if target == "leader" else scenario.generator.choice(others)
+            )
+            labels.append(f"{kind} {target}")
+            await scenario.wait_for_head()
+        for index in ALL_NODES:
+            await asyncio.sleep(REJOIN_SECONDS)
+            await rebuild_node(scenario, directory, index)
+            labels.append("empty disk")
+        await asyncio.sleep(REJOIN_SECONDS + 1)
+    print_interruptions(directory, labels)
+
+
+async def measure_refetch(directory: Path, seed: int, kind: str, isolate: bool) -> None:
+    """Without a fault, the repeats are the overlaps by which consecutive responses prove completeness."""
+    settings = {
+        "chain.event_count": 600_000,
+        "provider.max_results": 2_000,
+        "provider.requests_per_second": 20,
+    }
+    async with start_scenario(directory, Workload(seed, action_interval=None), settings, isolate) as scenario:
+        await scenario.recorder.wait_for_status(lambda status: status["saved_event_count"] > 150_000)
+        before = await scenario.chain.control.get("/served")
+        saved_count = max(
+            status["saved_event_count"] for status in scenario.recorder.client.statuses.values()
+        )
+        if kind != "none":
+            await lose_node(scenario, kind, await scenario.find_leader())
+        await scenario.wait_for_head()
+        after = await scenario.chain.control.get("/served")
+    unsaved_count = before["events_served"] - before["events_served_again"] - saved_count
+    print(
+        f"backfill, fault {kind}: {unsaved_count:,} events fetched but not saved at the fault, "
+        f"{after['events_served_again'] - before['events_served_again']:,} fetched again after it"
+    )
+
+
+def run_benchmark(
+    directory: Path, seed: int = 1, round_count: int = 5, isolate: bool = False, live: bool = True
+):
+    """--no-live measures the logs fetched twice in a backfill instead."""
+    directory = directory.resolve()
+    kinds = ["kill", "pause", *(["partition"] if isolate else [])]
+    if live:
+        asyncio.run(measure_live(directory / "live", seed, round_count, kinds, isolate))
+    else:
+        for kind in ("none", "kill", "pause"):
+            asyncio.run(measure_refetch(directory / kind, seed, kind, False))
+    for path in sorted(directory.iterdir()):
+        report = check_history(path)
+        print(
+            report.format()
+            if report.violations
+            else f"{path.name}: {report.answer_counts.total()} right answers"
+        )
+
+
+if __name__ == "__main__":
+    typer.run(run_benchmark)

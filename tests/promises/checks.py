@@ -1,0 +1,339 @@
+"""Checks a history against each promise.
+
+Every answer is reduced to a claim: "these rows are all that match between two positions". The claim
+holds on some set of chains, each named by its last block. An empty set is a wrong answer. The other
+checks narrow the set: by the earlier pages of the session, by the finalized labels and by time.
+"""
+
+import math
+import statistics
+from collections import Counter
+from dataclasses import dataclass, field
+
+import msgspec
+
+from tests.promises.history import Audit, ChainAction, Exchange, Fault, ProviderSample, read_history
+from tests.promises.promises import STALENESS_LIMIT_SECONDS, Promise, Violation
+from tests.promises.truth import FILTER_FIELDS, TRUTH_FILE_NAME, BlockTree, ProviderTimeline, Truth
+
+REFUSALS = {(409, "reorg"), (503, "incomplete_range"), (503, "stale_head"), (503, "unavailable")}
+RPC_REFUSALS = {-32002, -32005, -32602}
+
+
+@dataclass
+class Report:
+    violations: list[Violation] = field(default_factory=list)
+    answer_counts: Counter = field(default_factory=Counter)
+    refusal_counts: Counter = field(default_factory=Counter)
+    fault_counts: Counter = field(default_factory=Counter)
+    action_counts: Counter = field(default_factory=Counter)
+    row_count: int = 0
+    reorg_count: int = 0
+    max_staleness: float = 0
+    """Seconds from a reorg to the last request that still got its unfinalized blocks."""
+
+    @property
+    def broken_promises(self):
+        return {violation.promise for violation in self.violations}
+
+    def format(self, example_count=5):
+        lines = [
+            f"faults: {self.fault_counts.total()} {dict(self.fault_counts)}",
+            f"reorgs: {self.reorg_count}; chain actions: {dict(self.action_counts)}",
+            f"answers: {self.answer_counts.total()} with {self.row_count} rows {dict(self.answer_counts)}",
+            f"refusals: {dict(self.refusal_counts)}",
+            f"latest request answered from an abandoned branch: {self.max_staleness:.2f} s after its reorg",
+        ]
+        for promise in Promise:
+            violations = [violation for violation in self.violations if violation.promise is promise]
+            lines.append(f"{len(violations):6} violations of {promise.value}")
+            lines += [f"         at {item.time:.3f}: {item.detail}" for item in violations[:example_count]]
+        return "\n".join(lines)
+
+
+@dataclass
+class Session:
+    """What a paging or streaming client holds."""
+
+    first_position: tuple
+    position: tuple
+    """The boundary between the rows that it has and those to come."""
+    to_block: int | None = None
+    """Set while a `next_cursor` is being followed."""
+    start_time: float = 0
+    """Of the request that fixed `to_block`."""
+    blocks: list | None = None
+    """The last blocks of the chains that agree with all its rows. None before the first answer."""
+
+
+class BrokenPromiseError(Exception):
+    def __init__(self, promise, detail):
+        super().__init__(detail)
+        self.promise = promise
+
+
+def require(condition, promise, detail):
+    if not condition:
+        raise BrokenPromiseError(promise, detail)
+
+
+def get_position_after(row):
+    return (*row[:3], math.inf)
+
+
+def get_last_block(stop):
+    """The highest block that has positions below `stop`."""
+    return stop[0] - 1 if len(stop) == 1 else stop[0]
+
+
+class Checker:
+    def __init__(self, tree, provider, report):
+        self._tree = tree
+        self._provider = provider
+        self._report = report
+        self._sessions = {}
+        self._failed_sessions = set()
+        self._progress_by_server = {}
+
+    def check_exchange(self, exchange):
+        if exchange.session in self._failed_sessions:
+            return
+        try:
+            if not exchange.is_answered:
+                self._check_refusal(exchange)
+                return
+            self._report.answer_counts[exchange.interface] += 1
+            self._report.row_count += len(exchange.rows)
+            if exchange.interface == "status":
+                self._check_status(exchange)
+            elif exchange.interface == "stream":
+                self._check_message(exchange)
+            else:
+                self._check_page(exchange)
+        except BrokenPromiseError as error:
+            if exchange.session:
+                self._failed_sessions.add(exchange.session)
+            detail = (
+                f"{error}; {exchange.reader} session {exchange.session} on server {exchange.server} sent "
+                f"{exchange.request} and got {exchange.status} {exchange.response} "
+                f"after {exchange.received - exchange.sent:.3f} s"
+            )
+            self._report.violations.append(Violation(error.promise, exchange.sent, detail))
+
+    def _check_refusal(self, exchange):
+        error = exchange.response.get("error", {})
+        code = error.get("code")
+        self._report.refusal_counts[str(code) if exchange.status else "no response"] += 1
+        is_documented = (exchange.status, code) in REFUSALS or (
+            exchange.interface == "rpc" and code in RPC_REFUSALS
+        )
+        require(is_documented or not exchange.status, Promise.REFUSALS, "undocumented refusal")
+        session = self._sessions.get(exchange.session)
+        if code == "reorg" and session and session.blocks:
+            ancestor = error["ancestor_block"]
+            is_shared = any(self._is_shared(block, ancestor, exchange.received) for block in session.blocks)
+            require(is_shared, Promise.ANCESTOR, f"no branch after {session.blocks} has its block {ancestor}")
+            self._roll_back(session, ancestor)
+
+    def _is_shared(self, block, ancestor_number, time):
+        """Whether a branch that followed that of `block` contains its ancestor."""
+        ancestor = self._tree.get_ancestor(block, ancestor_number)
+        periods = [period for period in self._provider.periods if period.start <= time]
+        first_index = next(i for i, p in enumerate(periods) if self._provider.is_canonical_in(p, block))
+        later_periods = periods[first_index + 1 :] or periods[-1:]
+        return any(self._provider.is_canonical_in(period, ancestor) for period in later_periods)
+
+    def _roll_back(self, session, ancestor):
+        session.position = max(min(session.position, (ancestor + 1,)), session.first_position)
+        session.to_block = None
+        if session.position == session.first_position:
+            session.blocks = None
+        elif session.blocks:
+            session.blocks = list({self._tree.get_ancestor(block, ancestor) for block in session.blocks})
+
+    def _check_status(self, exchange):
+        status = exchange.response
+        progress = (status["branch_epoch"], -1 if status["watermark"] is None else status["watermark"])
+        previous = self._progress_by_server.get(exchange.server, progress)
+        self._progress_by_server[exchange.server] = progress
+        require(progress >= previous, Promise.MONOTONIC, f"(epoch, watermark) was {previous} before")
+        if status["watermark"] is None:
+            return
+        blocks = self._tree.list_blocks(status["watermark"])
+        if status["watermark_hash"] is not None:
+            blocks = [
+                block for block in blocks if block == self._tree.blocks_by_hash.get(status["watermark_hash"])
+            ]
+            require(blocks, Promise.COUNTS, "watermark_hash is not a hash of the block at the watermark")
+        counts = [self._tree.count_events(block) for block in blocks]
+        require(status["event_count"] in counts, Promise.COUNTS, f"expected an event_count in {counts}")
+        self._check_labels(exchange, blocks)
+
+    def _get_session(self, exchange):
+        start = (exchange.request.get("from_block", 0),)
+        session = Session(start, start)
+        return self._sessions.setdefault(exchange.session, session) if exchange.session else session
+
+    def _check_page(self, exchange):
+        """A page of events or children, an export, or the result of eth_getLogs or SQL."""
+        request, response, rows = exchange.request, exchange.response, exchange.rows
+        session = self._get_session(exchange)
+        to_block, is_first_page = response["to_block"], session.to_block is None
+        if is_first_page:
+            session.start_time = exchange.sent
+            self._check_range_end(exchange)
+        elif to_block != session.to_block:
+            # The reorg may be older than the first page, by as much as that page may be stale.
+            start_time = session.start_time - STALENESS_LIMIT_SECONDS
+            is_replaced = self._provider.was_replaced(session.to_block, start_time, exchange.received)
+            require(is_replaced, Promise.RANGE, f"page 1 had to_block {session.to_block}")
+            self._check_range_end(exchange)
+        is_partial = bool(response.get("next_cursor") or response.get("aborted"))
+        if request.get("order") == "desc":
+            stop = (to_block + 1,) if is_first_page else session.position
+            start = (rows[-1][:3] if rows else stop) if is_partial else session.first_position
+            session.position, rows = start, rows[::-1]
+        else:
+            start = session.position
+            stop = (get_position_after(rows[-1]) if rows else start) if is_partial else (to_block + 1,)
+            session.position = max(start, stop)
+        session.to_block = to_block if is_partial else None
+        require(not rows or rows[-1][0] <= to_block, Promise.RANGE, "a row is above to_block")
+        if blocks := self._check_claim(exchange, session, rows, start, stop):
+            self._check_freshness(exchange, blocks)
+
+    def _check_range_end(self, exchange):
+        requested, to_block = exchange.request["to_block"], exchange.response["to_block"]
+        if isinstance(requested, int):
+            require(to_block == requested, Promise.RANGE, "to_block is not the requested one")
+        elif requested == "latest":
+            head = self._provider.get_lowest_head(exchange.sent - STALENESS_LIMIT_SECONDS, exchange.received)
+            require(to_block >= head, Promise.LATEST, f"the provider's head was at least {head}")
+        elif requested == "finalized":
+            finalized_block = self._provider.get_finalized_block(exchange.received)
+            require(to_block <= finalized_block, Promise.LABELED, f"the provider finalized {finalized_block}")
+
+    def _check_message(self, exchange):
+        message, rows = exchange.response, exchange.rows
+        session = self._get_session(exchange)
+        if message["type"] == "rollback":
+            self._roll_back(session, message["ancestor_block"])
+        elif message["type"] == "finalized" and session.blocks:
+            self._check_labels(exchange, session.blocks)
+        elif message["type"] in ("events", "heartbeat"):
+            start = session.position
+            if message["to_block"] is not None:
+                session.position = max(start, (message["to_block"] + 1,))
+            if rows:
+                session.position = max(session.position, get_position_after(rows[-1]))
+            self._check_claim(exchange, session, rows, start, session.position)
+            if session.blocks and not message.get("stale"):
+                self._check_freshness(exchange, session.blocks)
+
+    def _check_claim(self, exchange, session, rows, start, stop):
+        """Return the last blocks of the chains on which `rows` are those with `start <= row < stop`."""
+        if start >= stop:
+            require(not rows, Promise.COMPLETE, f"rows {rows[:3]} repeat or lie outside the range")
+            return []
+        interface = "events" if exchange.interface in ("export", "stream") else exchange.interface
+        filters = {name: exchange.request[name] for name in FILTER_FIELDS if name in exchange.request}
+        expected_rows = {
+            block: self._tree.list_rows(block, interface, filters, start, stop)
+            for block in self._tree.list_blocks(get_last_block(stop))
+        }
+        require(expected_rows, Promise.RANGE, f"block {get_last_block(stop)} never existed")
+        blocks = [block for block, expected in expected_rows.items() if expected == rows]
+        if not blocks:
+            raise self._describe_difference(rows, expected_rows)
+        if session.blocks is not None:
+            pairs = [
+                (new, old) for new in blocks for old in session.blocks if self._tree.is_one_chain(new, old)
+            ]
+            require(pairs, Promise.ONE_BRANCH, f"rows of {blocks} follow rows of {session.blocks}")
+            blocks = list({new for new, _ in pairs})
+            session.blocks = list({max(pair, key=lambda block: block.number) for pair in pairs})
+        else:
+            session.blocks = blocks
+        return self._check_labels(exchange, blocks)
+
+    def _describe_difference(self, rows, expected_rows):
+        actual = set(rows)
+        block = min(expected_rows, key=lambda block: len(actual.symmetric_difference(expected_rows[block])))
+        missing, unexpected = (
+            sorted(set(expected_rows[block]) - actual),
+            sorted(actual - set(expected_rows[block])),
+        )
+        is_mixed = unexpected and any(unexpected[0] in expected for expected in expected_rows.values())
+        return BrokenPromiseError(
+            Promise.ONE_BRANCH if is_mixed else Promise.COMPLETE,
+            f"of {len(rows)} rows, against the closest chain {block}, "
+            f"{len(missing)} are missing {missing[:2]}, "
+            f"{len(unexpected)} are unexpected {unexpected[:2]}, {len(rows) - len(actual)} are repeated, "
+            f"and the order is {'right' if rows == sorted(rows) else 'wrong'}",
+        )
+
+    def _check_labels(self, exchange, blocks):
+        finalized_block = exchange.response.get("finalized_block", exchange.last_finalized_label)
+        finalized_block = -1 if finalized_block is None else finalized_block
+        last_label, first_label = exchange.last_finalized_label, exchange.first_unfinalized_label
+        require(
+            last_label is None or last_label <= finalized_block, Promise.LABELED, f"{last_label} is labeled"
+        )
+        # The finalized block may advance during an export, which has no single `finalized_block`.
+        if first_label is not None and "finalized_block" in exchange.response:
+            require(first_label > finalized_block, Promise.LABELED, f"block {first_label} is not labeled")
+        if finalized_block < 0:
+            return blocks
+        blocks = [
+            block
+            for block in blocks
+            if self._provider.was_finalized(
+                self._tree.get_ancestor(block, finalized_block), exchange.received
+            )
+        ]
+        require(
+            blocks, Promise.LABELED, f"the provider had not finalized block {finalized_block} of this branch"
+        )
+        return blocks
+
+    def _check_freshness(self, exchange, blocks):
+        staleness = min(self._get_staleness(exchange, block) for block in blocks)
+        self._report.max_staleness = max(self._report.max_staleness, staleness)
+        require(
+            staleness <= STALENESS_LIMIT_SECONDS,
+            Promise.FRESH,
+            f"{blocks} had been abandoned for {staleness:.2f} s",
+        )
+
+    def _get_staleness(self, exchange, block):
+        """Measured to the request, since a client can't tell when in its flight a response was made."""
+        finalized_block = exchange.response.get("finalized_block", math.inf)
+        is_labeled = exchange.first_unfinalized_label is None and block.number <= (finalized_block or 0)
+        # Finalized ranges stay readable without a leader, so a reorg below finality has no time limit.
+        if is_labeled and self._provider.was_finalized(block, exchange.received):
+            return 0
+        return exchange.sent - self._provider.get_last_canonical_time(block, exchange.received)
+
+
+def check_history(directory):
+    truth = msgspec.msgpack.decode((directory / TRUTH_FILE_NAME).read_bytes(), type=Truth)
+    report = Report(reorg_count=len(truth.reorgs))
+    samples, clock_offsets = [], []
+    for entry in read_history(directory):
+        if isinstance(entry, ProviderSample):
+            samples.append(entry)
+        elif isinstance(entry, Fault):
+            report.fault_counts[entry.kind] += 1
+        elif isinstance(entry, Audit) and entry.failure:
+            report.violations.append(Violation(Promise[entry.promise], entry.time, entry.failure))
+        elif isinstance(entry, ChainAction):
+            report.action_counts[entry.kind] += 1
+            if entry.simulator_time is not None:
+                clock_offsets.append(entry.simulator_time - (entry.sent + entry.received) / 2)
+    tree = BlockTree(truth)
+    provider = ProviderTimeline(truth, tree, samples, statistics.median(clock_offsets or [0]))
+    checker = Checker(tree, provider, report)
+    for entry in read_history(directory):
+        if isinstance(entry, Exchange):
+            checker.check_exchange(entry)
+    return report

@@ -1,0 +1,127 @@
+"""A simulator and three `chainfill node` commands on this machine."""
+
+import contextlib
+import json
+import os
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+from chainfill.testbed.ports import PortRange
+from chainfill.testbed.simulator import Simulator
+from tests.promises.node import Node
+
+PLANTED_BUGS_DIRECTORY = Path(__file__).with_name("planted_bugs")
+REPOSITORY_DIRECTORY = Path(__file__).parents[2]
+NODE_COUNT = 3
+SECRET = "promise-checker-cluster-secret-0123456789"
+SUBNET = "192.168.231"
+UNUSED_LINK_ADDRESS = "02:00:00:00:00:ff"
+
+
+def run_command(command):
+    return subprocess.run(command.split(), check=True, stdout=subprocess.PIPE, text=True).stdout
+
+
+class IsolatedMachines:
+    """A network namespace and a small file system for each node, inside the caller's own namespaces."""
+
+    def __init__(self, cleanups):
+        links = [link["ifname"] for link in json.loads(run_command("ip -json link")) if "UP" in link["flags"]]
+        assert not links, f"run this under `unshare --net --mount`; found the active interfaces {links}"
+        self._cleanups = cleanups
+        self.client_host = f"{SUBNET}.254"
+        self.hosts = [f"{SUBNET}.{index + 1}" for index in range(NODE_COUNT)]
+        run_command("ip link set lo up")
+        run_command("ip link add bridge0 type bridge")
+        run_command(f"ip address add {self.client_host}/24 dev bridge0")
+        run_command("ip link set bridge0 up")
+        self.prefixes = [self._create_namespace(index) for index in range(NODE_COUNT)]
+
+    def _create_namespace(self, index):
+        holder = self._cleanups.enter_context(
+            subprocess.Popen(["unshare", "--net", "cat"], stdin=subprocess.PIPE)
+        )
+        while os.readlink(f"/proc/{holder.pid}/ns/net") == os.readlink("/proc/self/ns/net"):
+            time.sleep(0.01)
+        prefix = f"nsenter --net --target {holder.pid}"
+        run_command(f"ip link add port{index} type veth peer name eth0 netns {holder.pid}")
+        run_command(f"ip link set port{index} master bridge0 up")
+        run_command(f"{prefix} ip address add {self.hosts[index]}/24 dev eth0")
+        run_command(f"{prefix} ip link set eth0 up")
+        run_command(f"{prefix} ip link set lo up")
+        return prefix
+
+    def mount_disk(self, directory):
+        directory.mkdir(parents=True)
+        subprocess.run(["mount", "-t", "tmpfs", "-o", "size=2g", "disk", directory], check=True)
+        self._cleanups.callback(subprocess.run, ["umount", "--lazy", directory], check=True)
+
+    @contextlib.contextmanager
+    def drop_packets(self, links):
+        """Silently lose what each (sender, receiver) pair of node indexes sends. Clients reach all nodes."""
+        commands = [
+            f"{self.prefixes[sender]} ip neighbor {{}} {self.hosts[receiver]} dev eth0"
+            for sender, receiver in links
+        ]
+        for command in commands:
+            run_command(f"{command.format('replace')} lladdr {UNUSED_LINK_ADDRESS} nud permanent")
+        try:
+            yield
+        finally:
+            for command in commands:
+                run_command(command.format("delete"))
+
+
+class Deployment:
+    def __init__(self, cleanups, directory, seed, settings, is_isolated, planted_bug):
+        self.machines = IsolatedMachines(cleanups) if is_isolated else None
+        host = self.machines.client_host if self.machines else "127.0.0.1"
+        self.simulator = cleanups.enter_context(
+            Simulator(directory, "small,nested", settings, seed=seed, arguments=["--host", host])
+        )
+        with self.simulator.config_path.open("a") as config_file:
+            config_file.write("\n[api]\npublic = true\n")
+        ports = cleanups.enter_context(contextlib.ExitStack())
+        port_range = PortRange()
+        ports.callback(port_range.release)
+        hosts = self.machines.hosts if self.machines else [host] * NODE_COUNT
+        addresses = [f"{host}:{port_range.first_port + index}" for index, host in enumerate(hosts)]
+        self.api_urls = [f"http://{address}" for address in addresses]
+        peers = ",".join(f"n{index}={address}" for index, address in enumerate(addresses))
+        environment = {"CHAINFILL_SECRET": SECRET}
+        self.marker_path = directory / "bug-is-planted"
+        if planted_bug:
+            search_path = [
+                str(PLANTED_BUGS_DIRECTORY),
+                str(REPOSITORY_DIRECTORY),
+                os.environ.get("PYTHONPATH"),
+            ]
+            environment["PYTHONPATH"] = os.pathsep.join(filter(None, search_path))
+            environment["PLANTED_BUG"] = planted_bug
+            environment["PLANTED_BUG_MARKER"] = str(self.marker_path)
+        self.nodes = []
+        for index, host in enumerate(hosts):
+            name, command = (
+                f"n{index}",
+                [sys.executable, "-m", "chainfill", "node", str(self.simulator.config_path)],
+            )
+            command += ["--peers", peers, "--bind", host, "--workers", "1"]
+            disk_directory = directory / name / "disk"
+            if self.machines:
+                self.machines.mount_disk(disk_directory)
+                command = self.machines.prefixes[index].split() + command
+            node = Node.create(
+                directory / name, disk_directory, name, self.api_urls[index], command, environment
+            )
+            cleanups.callback(node.kill)
+            node.start()
+            self.nodes.append(node)
+
+
+@contextlib.contextmanager
+def start_deployment(directory, seed, settings, is_isolated=False, planted_bug=None):
+    """`settings` are the simulator's. `planted_bug` names a function of planted_bugs/sitecustomize.py."""
+    with contextlib.ExitStack() as cleanups:
+        yield Deployment(cleanups, directory, seed, settings, is_isolated, planted_bug)

@@ -1,0 +1,109 @@
+"""The record of a run: what clients sent and received, what the provider showed, and the faults.
+
+All times are Unix times of the recorder's clock. A row is (block number, transaction index, log
+index, checksum of its other fields).
+"""
+
+import gzip
+import zlib
+from typing import Any
+
+import msgspec
+
+HISTORY_FILE_NAME = "history.jsonl.gz"
+
+Row = tuple[int, int, int, int]
+
+_encode_sorted = msgspec.json.Encoder(order="sorted").encode
+
+
+class Exchange(msgspec.Struct, tag=True, omit_defaults=True):
+    """One request with its response, or one message of a stream."""
+
+    reader: str
+    interface: str
+    server: int
+    request: dict[str, Any]
+    sent: float
+    """For a stream message, the time at which the previous one arrived."""
+    received: float = 0
+    session: int = 0
+    """Shared by the pages of one cursor and the messages of one stream, across servers."""
+    status: int = 0
+    """0 when no response arrived."""
+    response: dict[str, Any] = {}
+    """The body without its rows."""
+    rows: list[Row] = []
+    last_finalized_label: int | None = None
+    first_unfinalized_label: int | None = None
+
+    @property
+    def is_answered(self):
+        return self.status == 200 and "error" not in self.response
+
+
+class ProviderSample(msgspec.Struct, tag=True):
+    sent: float
+    received: float
+    head_block: int
+    finalized_block: int
+
+
+class ChainAction(msgspec.Struct, tag=True):
+    """A reorg, a burst of blocks or a provider outage."""
+
+    kind: str
+    sent: float
+    received: float
+    simulator_time: float | None = None
+
+
+class Audit(msgspec.Struct, tag=True):
+    """The outcome of a demand that must be met within a timeout. `promise` is a name in `Promise`."""
+
+    promise: str
+    time: float
+    failure: str | None
+
+
+class Fault(msgspec.Struct, tag=True):
+    kind: str
+    nodes: list[int]
+    start: float
+    end: float
+
+
+Entry = Exchange | ProviderSample | ChainAction | Audit | Fault
+
+
+class HistoryWriter:
+    def __init__(self, directory):
+        directory.mkdir(parents=True, exist_ok=True)
+        self._file = gzip.open(directory / HISTORY_FILE_NAME, "wb", compresslevel=1)  # noqa: SIM115
+
+    def append(self, entry):
+        self._file.write(msgspec.json.encode(entry) + b"\n")
+
+    def close(self):
+        self._file.close()
+
+
+def read_history(directory):
+    decode = msgspec.json.Decoder(Entry).decode
+    with gzip.open(directory / HISTORY_FILE_NAME) as file:
+        yield from map(decode, file)
+
+
+def create_row(item, fields):
+    checksum = zlib.crc32(_encode_sorted([item.get(field) for field in fields]))
+    return item["block_number"], item["transaction_index"], item["log_index"], checksum
+
+
+IDENTITY_FIELDS = ("block_hash", "transaction_hash", "address")
+ROW_FIELDS = {
+    "events": (*IDENTITY_FIELDS, "block_timestamp", "source", "event", "args"),
+    "children": (*IDENTITY_FIELDS, "source", "parent", "creation_block", "args"),
+    "rpc": (*IDENTITY_FIELDS, "topics", "data"),
+    "sql": IDENTITY_FIELDS,
+}
+"""The fields in a row's checksum, by interface. Exports and streams have those of `events`."""

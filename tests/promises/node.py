@@ -1,0 +1,224 @@
+"""One `chainfill node` command, and the faults that need nothing but its machine.
+
+Its state is in files, so that each fault can also be a separate command of an external schedule.
+"""
+
+import contextlib
+import errno
+import json
+import os
+import shutil
+import subprocess
+import time
+import zlib
+from pathlib import Path
+
+import psutil
+
+ROLES = ("metadata", "storage", "coordinator", "worker", "api")
+DISK_ROLES = ("metadata", "storage", "api")
+
+
+def is_running(process):
+    with contextlib.suppress(psutil.NoSuchProcess):
+        return process.is_running() and process.status() != psutil.STATUS_ZOMBIE
+    return False
+
+
+def apply_to_processes(action, processes):
+    for process in processes:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            action(process)
+
+
+class Node:
+    """A `role` of None is the whole node, its supervisor included."""
+
+    def __init__(self, state_directory):
+        self._state_directory = state_directory
+        self._settings = json.loads((state_directory / "node.json").read_text())
+        self._disk_directory = Path(self._settings["disk_directory"])
+        self._data_directory = self._disk_directory / "data"
+        self.api_url = self._settings["api_url"]
+        self.name = self._settings["name"]
+
+    @classmethod
+    def create(cls, state_directory, disk_directory, name, api_url, command, environment=None):
+        """`command` lacks --name and --data-dir. The faults change only what is in `disk_directory`."""
+        state_directory.mkdir(parents=True, exist_ok=True)
+        disk_directory.mkdir(parents=True, exist_ok=True)
+        settings = {
+            "disk_directory": str(disk_directory),
+            "name": name,
+            "api_url": api_url,
+            "command": [*command, "--name", name, "--data-dir", str(disk_directory / "data")],
+            "environment": environment or {},
+        }
+        (state_directory / "node.json").write_text(json.dumps(settings))
+        return cls(state_directory)
+
+    def start(self):
+        if self.list_processes():
+            return
+        with (self._state_directory / "node.log").open("ab") as log_file:
+            process = psutil.Popen(
+                self._settings["command"],
+                stdin=subprocess.DEVNULL,
+                stdout=log_file,
+                stderr=log_file,
+                env=os.environ
+                | self._settings["environment"]
+                | {"PROMISES_NODE": str(self._state_directory)},
+                start_new_session=True,
+            )
+        (self._state_directory / "pid").write_text(str(process.pid))
+
+    def _read_roles(self):
+        with contextlib.suppress(FileNotFoundError, json.JSONDecodeError):
+            return json.loads((self._data_directory / "processes.json").read_text())
+        return []
+
+    def list_processes(self, role=None):
+        """The supervisor comes first. Its environment tells it from a process that reuses its id."""
+        try:
+            supervisor = psutil.Process(int((self._state_directory / "pid").read_text()))
+            if supervisor.environ().get("PROMISES_NODE") != str(self._state_directory):
+                return []
+            processes = [supervisor, *supervisor.children(recursive=True)]
+        except (FileNotFoundError, ProcessLookupError, psutil.NoSuchProcess):
+            return []
+        role_pids = {entry["pid"] for entry in self._read_roles() if entry["role"] == role}
+        return [process for process in processes if role is None or process.pid in role_pids]
+
+    def pause(self, role=None):
+        """Return the processes that were paused."""
+        # The second listing includes what the supervisor started during the first.
+        apply_to_processes(psutil.Process.suspend, self.list_processes(role))
+        processes = self.list_processes(role)
+        apply_to_processes(psutil.Process.suspend, processes)
+        return processes
+
+    def resume(self, role=None):
+        apply_to_processes(psutil.Process.resume, self.list_processes(role))
+
+    def kill(self, role=None):
+        """Return the processes that were killed. The supervisor restarts a single role."""
+        processes = self.pause(role)
+        apply_to_processes(psutil.Process.kill, processes)
+        while any(map(is_running, processes)):
+            time.sleep(0.01)
+        return processes
+
+    def _get_directory(self, role):
+        """Remembered, because a node that is starting does not list all its processes yet."""
+        path = self._state_directory / "directories.json"
+        directories = json.loads(path.read_text()) if path.exists() else {}
+        directories |= {entry["role"]: entry["data_directory"] for entry in self._read_roles()}
+        path.write_text(json.dumps(directories))
+        directory = directories.get(role) if role else self._data_directory
+        return Path(directory) if directory and Path(directory).exists() else None
+
+    def _get_old_directory(self, role):
+        return self._disk_directory / f"old-{role or 'node'}"
+
+    def save_disk(self, role=None):
+        """Keep a crash-consistent copy for `replace_disk`, unless there is one."""
+        directory, old_directory = self._get_directory(role), self._get_old_directory(role)
+        if directory and not old_directory.exists():
+            self.pause()
+            try:
+                subprocess.run(["cp", "-a", "--sparse=always", directory, old_directory], check=True)
+            finally:
+                self.resume()
+
+    def replace_disk(self, role, is_empty):
+        """Restart on an empty disk or on the saved one. The removed disk becomes the saved one."""
+        directory, old_directory = self._get_directory(role), self._get_old_directory(role)
+        if not directory or not (is_empty or old_directory.exists()):
+            return False
+        self.kill()
+        removed_directory = directory.rename(self._disk_directory / "removed")
+        if not is_empty:
+            old_directory.rename(directory)
+        shutil.rmtree(old_directory, ignore_errors=True)
+        removed_directory.rename(old_directory)
+        self.start()
+        return True
+
+    @contextlib.contextmanager
+    def fill_disk(self):
+        assert self._disk_directory.is_mount(), f"{self._disk_directory} is not a file system of its own"
+        path = self._disk_directory / "filler"
+        try:
+            with path.open("wb") as file:
+                size, step = 0, 1 << 34
+                while step >= 4096:
+                    try:
+                        os.posix_fallocate(file.fileno(), size, step)
+                        size += step
+                    except OSError as error:
+                        if error.errno != errno.ENOSPC:
+                            raise
+                        step //= 2
+            yield
+        finally:
+            path.unlink(missing_ok=True)
+
+    def _list_files(self, role, pattern):
+        directory = self._get_directory(role)
+        return [path for path in directory.glob(pattern) if path.is_file()] if directory else []
+
+    def flip_bits(self, role, seed):
+        """Damage two stored or cached files. The same `seed` picks the same files on every node."""
+        if role == "storage":
+            paths = self._list_files("storage", "data/*/*/*")
+        else:
+            paths = self._list_files("api", "objects/*") + self._list_files("api", "index/*/*.*")
+        checksums = sorted((zlib.crc32(f"{seed} {path.name}".encode()), path) for path in paths)
+        flip_count = 0
+        for checksum, path in checksums[:2]:
+            with contextlib.suppress(FileNotFoundError), path.open("r+b") as file:
+                if size := os.fstat(file.fileno()).st_size:
+                    (byte,) = os.pread(file.fileno(), 1, checksum % size)
+                    flip_count += os.pwrite(file.fileno(), bytes([byte ^ 0x10]), checksum % size)
+        if role == "storage":
+            # Readers would otherwise never ask the store for the damaged objects.
+            for path in self._list_files("api", "objects/*"):
+                path.unlink(missing_ok=True)
+            self.kill("api")
+        return flip_count > 0
+
+    def inject_fault(self, kind, role, seconds, seed):
+        """Inject one of `NODE_FAULTS` and end it. Return False if it found nothing to act on."""
+        if kind == "kill":
+            processes = self.kill(role)
+            if role is None:
+                time.sleep(seconds)
+                self.start()
+            return bool(processes)
+        if kind == "pause":
+            processes = self.pause(role)
+            time.sleep(seconds)
+            apply_to_processes(psutil.Process.resume, processes)
+            return bool(processes)
+        if kind == "full-disk":
+            with self.fill_disk():
+                time.sleep(seconds)
+            return True
+        if kind == "flip-bits":
+            return self.flip_bits(role, seed)
+        if kind == "old-disk" and not self._get_old_directory(role).exists():
+            self.save_disk(role)
+            time.sleep(seconds)
+        return self.replace_disk(role, is_empty=kind == "empty-disk")
+
+
+NODE_FAULTS = {
+    "kill": (None, *ROLES),
+    "pause": (None, *ROLES),
+    "empty-disk": (None, *DISK_ROLES),
+    "old-disk": (None, *DISK_ROLES),
+    "flip-bits": ("storage", "api"),
+    "full-disk": (None,),
+}
+"""The roles that each kind of fault applies to."""

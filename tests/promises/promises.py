@@ -1,0 +1,28 @@
+"""What the brief, the interface and docs/ promise to a client. Each violation names one of these."""
+
+from dataclasses import dataclass
+from enum import Enum
+
+STALENESS_LIMIT_SECONDS = 5
+
+
+class Promise(Enum):
+    COMPLETE = "P1, P3: an answer has every matching event of its range, once, in order and unchanged"
+    COUNTS = "P1: the status has the hash and the event count of the chain at the watermark"
+    RANGE = "P3: an answer covers the requested range, whose end only a reorg moves between pages"
+    LATEST = "P3: `latest` is a head that the provider had within the last 5 seconds"
+    REFUSALS = "P3: a request that is not answered gets a documented refusal"
+    MONOTONIC = "P2: the branch epoch never falls, and the watermark falls only when the epoch rises"
+    DURABLE = "P2: after a crash, saved events are readable without the provider"
+    RECOVERS = "P2: once the faults end, every server returns the whole canonical chain, with no manual step"
+    LABELED = "P4: only blocks that the provider has finalized are labeled finalized"
+    FRESH = "P4: no unfinalized block is returned more than 5 seconds after a reorg abandoned it"
+    ONE_BRANCH = "P4: a response, the pages of a cursor and a resumed stream are each on one branch"
+    ANCESTOR = "P4: a refused cursor is told a block that the new branch shares"
+
+
+@dataclass(frozen=True)
+class Violation:
+    promise: Promise
+    time: float
+    detail: str

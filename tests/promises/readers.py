@@ -1,0 +1,170 @@
+"""The workload: clients of every interface. Sessions move between servers from page to page."""
+
+import asyncio
+import itertools
+import time
+
+PROBE_INTERVAL_SECONDS = 0.1
+MAX_PAGE_COUNT = 12
+
+
+class Readers:
+    """Each `run_*` method is one client that runs until it is cancelled."""
+
+    def __init__(self, client, chain, pause_seconds):
+        self._client = client
+        self._chain = chain
+        self._pause_seconds = pause_seconds
+        self._sessions = itertools.count(1)
+
+    def list_probes(self):
+        """Clients that stay on their server and never wait, so that their record shows its outages."""
+        return [self.run_status_probe, self.run_head_probe, self.run_finalized_probe]
+
+    def list_clients(self):
+        return [
+            self.run_pager,
+            self.run_poller,
+            self.run_stream,
+            self.run_exporter,
+            self.run_rpc,
+            self.run_sql,
+        ]
+
+    async def _pause(self, generator, factor=1):
+        await asyncio.sleep(generator.uniform(0, 2 * factor * self._pause_seconds))
+
+    def _draw_server(self, generator):
+        return generator.randrange(len(self._client.api_urls))
+
+    def _get_watermark(self):
+        return max((status["watermark"] or 0 for status in self._client.statuses.values()), default=0)
+
+    def _draw_range(self, generator, max_block_count):
+        """Ranges at the watermark and across it are where a wrong answer is most likely."""
+        watermark, block_count = self._get_watermark(), round(max_block_count ** generator.random())
+        to_block = generator.choice(
+            [
+                "latest",
+                "watermark",
+                "watermark",
+                "finalized",
+                watermark + generator.randint(0, 3),
+                generator.randint(0, watermark),
+                generator.randint(0, self._chain.head_block),
+            ]
+        )
+        end = {"latest": self._chain.head_block, "finalized": min(watermark, self._chain.finalized_block)}
+        last_block = to_block if isinstance(to_block, int) else end.get(to_block, watermark)
+        return {"from_block": max(last_block - block_count, 0), "to_block": to_block}
+
+    def _draw_filter(self, generator, fields=("source", "event", "address", "transaction_hash")):
+        if not self._client.recent_events or generator.random() < 0.5:
+            return {}
+        field = generator.choice(fields)
+        return {field: generator.choice(self._client.recent_events)[field]}
+
+    async def _draw_event(self, generator):
+        while not self._client.recent_events:
+            await asyncio.sleep(PROBE_INTERVAL_SECONDS)
+        return generator.choice(self._client.recent_events)
+
+    async def run_status_probe(self, server, generator):
+        while True:
+            await self._client.get_status(server)
+            await asyncio.sleep(PROBE_INTERVAL_SECONDS)
+
+    async def run_head_probe(self, server, generator):
+        while True:
+            request = {"to_block": "latest", "order": "desc", "limit": 20, "timeout": 0}
+            await self._client.get_page("head probe", "events", server, request)
+            await asyncio.sleep(PROBE_INTERVAL_SECONDS)
+
+    async def run_finalized_probe(self, server, generator):
+        while True:
+            finalized_block = self._client.statuses.get(server, {}).get("finalized_block")
+            if finalized_block is not None:
+                request = {"from_block": generator.randint(0, finalized_block), "to_block": "finalized"}
+                await self._client.get_page("finalized probe", "events", server, request | {"limit": 20})
+            await asyncio.sleep(PROBE_INTERVAL_SECONDS)
+
+    async def run_pager(self, server, generator):
+        while True:
+            interface = generator.choice(["events", "events", "events", "children"])
+            filters = self._draw_filter(generator) if interface == "events" else {}
+            is_selective = interface == "children" or filters.keys() & {"address", "transaction_hash"}
+            request = filters | self._draw_range(generator, self._chain.head_block if is_selective else 300)
+            request |= {"order": generator.choice(["asc", "desc"]), "limit": generator.choice([7, 60, 400])}
+            session = next(self._sessions)
+            for _ in range(MAX_PAGE_COUNT):
+                request = request | {"timeout": generator.choice([0, 0, 0.5])}
+                page = await self._client.get_page(
+                    "pager", interface, self._draw_server(generator), request, session
+                )
+                await self._pause(generator)
+                if page.is_answered and page.response["next_cursor"]:
+                    request = request | {"cursor": page.response["next_cursor"]}
+                elif page.is_answered or page.status == 409 or "cursor" not in request:
+                    break
+
+    async def run_poller(self, server, generator):
+        """Follows the watermark with `poll_cursor`, as docs/api.md shows."""
+        while True:
+            request = self._draw_filter(generator, ("source", "event")) | {
+                "to_block": "watermark",
+                "limit": 500,
+            }
+            request["from_block"] = max(self._get_watermark() - generator.randint(0, 200), 0)
+            session = next(self._sessions)
+            for _ in range(200):
+                page = await self._client.get_page(
+                    "poller", "events", self._draw_server(generator), request, session
+                )
+                await self._pause(generator, 3)
+                body = page.response.get("error", page.response)
+                if cursor := body.get("next_cursor") or body.get("poll_cursor") or body.get("resume_cursor"):
+                    request = {name: value for name, value in request.items() if name != "from_block"}
+                    request["cursor"] = cursor
+                elif page.status == 409:
+                    break
+
+    async def run_stream(self, server, generator):
+        while True:
+            request = self._draw_filter(generator, ("source", "event"))
+            request["from_block"] = max(self._get_watermark() - generator.randint(0, 300), 0)
+            if generator.random() < 0.2:
+                request["to_block"] = "finalized"
+            session, last_event_id = next(self._sessions), None
+            for _ in range(10):
+                deadline = time.time() + generator.uniform(0.5, 12)
+                last_event_id = await self._client.read_stream(
+                    server, request, session, last_event_id, deadline
+                )
+                server = self._draw_server(generator)
+                await self._pause(generator, 10)
+
+    async def run_exporter(self, server, generator):
+        while True:
+            request = self._draw_filter(generator) | self._draw_range(generator, 1_000)
+            await self._client.export_events("exporter", server, request)
+            await self._pause(generator, 10)
+
+    async def run_rpc(self, server, generator):
+        while True:
+            event = await self._draw_event(generator)
+            last_block = min(event["block_number"] + 5_000, self._get_watermark() + generator.randint(0, 2))
+            request = {
+                "address": event["address"],
+                "event": event["event"],
+                "from_block": event["block_number"],
+            }
+            request["to_block"] = max(last_block, event["block_number"])
+            await self._client.get_logs(server, request, event["source"])
+            await self._pause(generator, 4)
+
+    async def run_sql(self, server, generator):
+        while True:
+            event = await self._draw_event(generator)
+            request = {"source": event["source"], "event": event["event"]} | self._draw_range(generator, 300)
+            await self._client.run_sql(server, request)
+            await self._pause(generator, 20)

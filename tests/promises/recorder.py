@@ -1,0 +1,111 @@
+"""Runs the readers and the chain driver against any deployment. It needs only URLs and injects no fault."""
+
+import asyncio
+import contextlib
+import random
+import time
+from dataclasses import dataclass
+
+import aiohttp
+import msgspec
+
+from tests.promises.chain_driver import ChainDriver, SimulatorControl
+from tests.promises.client import RecordingClient
+from tests.promises.history import Audit, HistoryWriter
+from tests.promises.promises import Promise
+from tests.promises.readers import Readers
+from tests.promises.truth import TRUTH_FILE_NAME, download_truth
+
+
+@dataclass(frozen=True)
+class Workload:
+    seed: int
+    pause_seconds: float = 0.05
+    """Mean time between two pages of one reader."""
+    action_interval: float | None = 3
+    """Mean seconds between reorgs and outages. None leaves them to the caller."""
+    recovery_timeout: float = 120
+    chain: str = "sim"
+
+
+class Recorder:
+    def __init__(self, http, history, api_urls, simulator_url, workload):
+        self.history = history
+        self.client = RecordingClient(http, api_urls, workload.chain, history)
+        control = SimulatorControl(http, simulator_url, workload.chain)
+        self.chain = ChainDriver(control, history, random.Random(workload.seed))
+        self._servers = range(len(api_urls))
+        self._recovery_timeout = workload.recovery_timeout
+
+    async def wait_for_status(self, predicate, timeout=None):
+        """Whether the last status of every server satisfied `predicate` within `timeout`."""
+        deadline = time.monotonic() + (timeout or self._recovery_timeout)
+        statuses = self.client.statuses
+        while not all(server in statuses and predicate(statuses[server]) for server in self._servers):
+            if time.monotonic() > deadline:
+                return False
+            await asyncio.sleep(0.05)
+        return True
+
+    async def audit_export(self, promise, to_block):
+        """Demand everything through `to_block` from each server."""
+        for server in self._servers:
+            deadline, failure = time.monotonic() + self._recovery_timeout, None
+            while True:
+                export = await self.client.export_events(
+                    "audit", server, {"from_block": 0, "to_block": to_block}
+                )
+                if export.is_answered and not export.response["aborted"]:
+                    break
+                if time.monotonic() > deadline:
+                    failure = f"server {server} did not export blocks 0 to {to_block}: {export.response}"
+                    break
+                await asyncio.sleep(0.5)
+            self.history.append(Audit(promise.name, time.time(), failure))
+            if failure:
+                return
+
+    async def settle_chain(self):
+        """End the outages, stop the chain, and demand that every server reaches its head."""
+        await self.chain.set_outage("none")
+        await self.chain.control.post("/provider", stalls=[], requests_per_second=None)
+        # A branch that is not the longest looks like a lagging node until it grows.
+        await self.chain.control.post("/actions", action="mine", blocks=20)
+        head = await self.chain.control.post("/actions", action="pause")
+        child_count = (await self.chain.control.get("/truth"))["child_count"]
+        expected = {"watermark_hash": head["head_hash"], "child_count": child_count, "state": "live"}
+        has_recovered = await self.wait_for_status(lambda status: expected.items() <= status.items())
+        failure = (
+            None if has_recovered else f"expected {expected}, but the statuses are {self.client.statuses}"
+        )
+        self.history.append(Audit(Promise.RECOVERS.name, time.time(), failure))
+        return head["head_block"] if has_recovered else None
+
+
+@contextlib.asynccontextmanager
+async def record_history(directory, api_urls, simulator_url, workload):
+    """Record while the body runs, then audit the final state and save the ground truth."""
+    async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0)) as http:
+        with contextlib.closing(HistoryWriter(directory)) as history:
+            recorder = Recorder(http, history, api_urls, simulator_url, workload)
+            await recorder.chain.take_sample()
+            readers = Readers(recorder.client, recorder.chain, workload.pause_seconds)
+            async with asyncio.TaskGroup() as group:
+                tasks = [group.create_task(recorder.chain.run_sampler())]
+                for server in range(len(api_urls)):
+                    for run_reader in readers.list_probes() + readers.list_clients():
+                        generator = random.Random(f"{workload.seed} {server} {run_reader.__name__}")
+                        tasks.append(group.create_task(run_reader(server, generator)))
+                interval = workload.action_interval
+                actions = interval and group.create_task(recorder.chain.run_actions(interval))
+                yield recorder
+                if actions:
+                    actions.cancel()
+                head_block = await recorder.settle_chain()
+                for task in tasks:
+                    task.cancel()
+            if head_block is not None:
+                await recorder.audit_export(Promise.RECOVERS, head_block)
+            await recorder.chain.take_sample()
+        truth = await download_truth(recorder.chain.control, recorder.client.watermark_hashes)
+        (directory / TRUTH_FILE_NAME).write_bytes(msgspec.msgpack.encode(truth))

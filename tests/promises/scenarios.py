@@ -1,0 +1,205 @@
+"""Fault schedules for a local deployment."""
+
+import asyncio
+import contextlib
+import random
+import time
+
+import aiohttp
+
+from tests.promises.deployment import NODE_COUNT, start_deployment
+from tests.promises.history import Audit, Fault
+from tests.promises.node import NODE_FAULTS
+from tests.promises.promises import Promise
+from tests.promises.recorder import Workload, record_history
+
+START_TIMEOUT_SECONDS = 300
+"""Includes the first compilation of the kernels and the installation of etcd and Garage."""
+ALL_NODES = list(range(NODE_COUNT))
+CHAIN_SETTINGS = {
+    "chain.block_count": 20_000,
+    "chain.event_count": 60_000,
+    "chain.block_time": 0.25,
+    "chain.finality_depth": 192,
+    "chain.live_events_per_block": 5,
+    "provider.max_results": 300,
+}
+
+
+class Scenario:
+    def __init__(self, deployment, recorder, seed):
+        self.deployment = deployment
+        self.recorder = recorder
+        self.chain = recorder.chain
+        self.generator = random.Random(seed)
+
+    @contextlib.contextmanager
+    def record_fault(self, kind, indexes):
+        for node in self.deployment.nodes:
+            if not node.list_processes():
+                self.recorder.history.append(
+                    Audit(Promise.RECOVERS.name, time.time(), f"{node.name} has exited")
+                )
+                node.start()
+        fault = Fault(kind, list(indexes), time.time(), 0)
+        yield fault
+        fault.end = time.time()
+        if fault.nodes:
+            self.recorder.history.append(fault)
+
+    async def find_leader(self):
+        """The index of the node that most servers name, or a random one if none answers."""
+        leaders, names = [], [node.name for node in self.deployment.nodes]
+        async with aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(total=1)) as http:
+            for url in self.deployment.api_urls:
+                with contextlib.suppress(aiohttp.ClientError, TimeoutError, KeyError, ValueError):
+                    async with http.get(f"{url}/v1/cluster") as response:
+                        leaders.append(names.index((await response.json())["leader"]))
+        return max(leaders, key=leaders.count, default=self.generator.choice(ALL_NODES))
+
+    async def inject_fault(self, kind, role, indexes, seconds=0):
+        seed = self.generator.getrandbits(32)
+        nodes = [self.deployment.nodes[index] for index in indexes]
+        with self.record_fault(f"{kind} {role or 'node'}", indexes) as fault:
+            results = await asyncio.gather(
+                *(asyncio.to_thread(node.inject_fault, kind, role, seconds, seed) for node in nodes)
+            )
+            fault.nodes = [index for index, is_injected in zip(indexes, results, strict=True) if is_injected]
+
+    async def partition_node(self, direction, index, seconds):
+        others = [other for other in ALL_NODES if other != index]
+        outbound, inbound = [(index, other) for other in others], [(other, index) for other in others]
+        links = {
+            "both": outbound + inbound,
+            "outbound": outbound,
+            "inbound": inbound,
+            "one link": [outbound[0], inbound[0]],
+            "all": [*outbound, *inbound, tuple(others), tuple(reversed(others))],
+        }[direction]
+        with (
+            self.record_fault(f"partition {direction}", [index]),
+            self.deployment.machines.drop_packets(links),
+        ):
+            await asyncio.sleep(seconds)
+
+    async def run_with_reorg(self, fault, kind="longer", delay=0.3):
+        """Run the coroutine `fault`, with a reorg `delay` seconds after its start."""
+        task = asyncio.create_task(fault)
+        await asyncio.sleep(delay)
+        await self.chain.apply_action(kind)
+        await task
+
+    def get_finalized_block(self):
+        return max(status["finalized_block"] or 0 for status in self.recorder.client.statuses.values())
+
+    async def wait_for_head(self):
+        """Wait until every server has a block that does not exist yet."""
+        await self.chain.take_sample()
+        block = self.chain.head_block + 1
+        has_recovered = await self.recorder.wait_for_status(
+            lambda status: (status["watermark"] or 0) >= block
+        )
+        failure = None if has_recovered else f"no watermark {block} in {self.recorder.client.statuses}"
+        self.recorder.history.append(Audit(Promise.RECOVERS.name, time.time(), failure))
+
+    async def audit_durability(self):
+        """Kill every node, and demand what was reported as saved while the provider is down."""
+        saved_block = self.get_finalized_block()
+        with self.record_fault("kill node", ALL_NODES):
+            for node in self.deployment.nodes:
+                node.pause()
+            for node in self.deployment.nodes:
+                node.kill()
+            await self.chain.set_outage("http")
+            for node in self.deployment.nodes:
+                node.start()
+        await self.recorder.audit_export(Promise.DURABLE, saved_block)
+        await self.chain.set_outage("none")
+
+    def list_faults(self):
+        """Every fault on every role, as (kind, role or direction, target)."""
+        faults = [(kind, role, "any") for kind, roles in NODE_FAULTS.items() for role in roles]
+        for kind in ("kill", "pause"):
+            faults += [(kind, role, "leader") for role in (None, "coordinator")]
+            faults += [(kind, role, "majority") for role in (None, "metadata", "storage")]
+        faults += [("kill", None, "all"), ("pause", "coordinator", "all"), ("flip-bits", "storage", "all")]
+        if not self.deployment.machines:
+            return [fault for fault in faults if fault[0] != "full-disk"]
+        faults += [
+            ("partition", direction, "leader") for direction in ("both", "outbound", "inbound", "one link")
+        ]
+        faults += [("partition", "both", "any"), ("partition", "all", "any")]
+        return [*faults, ("full-disk", None, "leader"), ("full-disk", None, "all")]
+
+    async def inject_drawn_fault(self, kind, role, target):
+        seconds = self.generator.choice([2, 4, 7])
+        indexes = self.generator.sample(ALL_NODES, {"majority": 2, "all": NODE_COUNT}.get(target, 1))
+        if target == "leader":
+            indexes = [await self.find_leader()]
+        print(f"{time.time():.3f} {kind} {role or 'node'} on {indexes} for {seconds} s", flush=True)
+        if kind == "partition":
+            fault = self.partition_node(role, indexes[0], seconds)
+        else:
+            fault = self.inject_fault(kind, role, indexes, seconds)
+        await (self.run_with_reorg(fault, "deep") if target == "leader" else fault)
+
+
+async def fail_during_discovery(scenario):
+    """Backfill with one discovery request held (F1), and fail a worker and the leader meanwhile."""
+    await scenario.recorder.wait_for_status(lambda status: status["watermark"])
+    await scenario.run_with_reorg(scenario.inject_fault("pause", "worker", [1], seconds=4))
+    await scenario.inject_fault("kill", None, [await scenario.find_leader()], seconds=1)
+    await scenario.chain.control.post("/provider", stalls=[], requests_per_second=None)
+
+
+async def crash_after_backfill(scenario):
+    await scenario.recorder.wait_for_status(lambda status: status["state"] == "live")
+    await scenario.audit_durability()
+
+
+async def pause_all_coordinators(scenario):
+    """Nobody can roll the reorg back, so the API servers must stop answering by themselves."""
+    await scenario.wait_for_head()
+    await scenario.run_with_reorg(scenario.inject_fault("pause", "coordinator", ALL_NODES, seconds=7), "deep")
+
+
+async def resume_deposed_leader(scenario):
+    """The leader sleeps through two reorgs. Restarted API servers then read the log that it left."""
+    await scenario.wait_for_head()
+    leader = await scenario.find_leader()
+    with scenario.record_fault("pause coordinator", [leader]):
+        scenario.deployment.nodes[leader].pause("coordinator")
+        for kind in ("longer", "longer"):
+            await scenario.chain.apply_action(kind)
+            await scenario.wait_for_head()
+        scenario.deployment.nodes[leader].resume("coordinator")
+    await asyncio.sleep(2)
+    await scenario.inject_fault("kill", "api", ALL_NODES)
+    await scenario.wait_for_head()
+
+
+@contextlib.asynccontextmanager
+async def start_scenario(directory, workload, settings, is_isolated=False, planted_bug=None):
+    """Record from the first start of the nodes. `settings` override `CHAIN_SETTINGS`."""
+    with start_deployment(
+        directory, workload.seed, CHAIN_SETTINGS | settings, is_isolated, planted_bug
+    ) as deployment:
+        async with record_history(
+            directory, deployment.api_urls, deployment.simulator.url, workload
+        ) as recorder:
+            assert await recorder.wait_for_status(bool, START_TIMEOUT_SECONDS), "the nodes did not start"
+            assert deployment.marker_path.exists() == bool(planted_bug), f"cannot plant {planted_bug}"
+            yield Scenario(deployment, recorder, workload.seed)
+
+
+async def run_random_faults(directory, seed, fault_count, is_isolated, rate_limit):
+    """The provider's `rate_limit` stretches the backfill. It ends after a third of the faults."""
+    settings = {"chain.event_count": 5_000 * fault_count, "provider.requests_per_second": rate_limit}
+    async with start_scenario(directory, Workload(seed), settings, is_isolated) as scenario:
+        faults = []
+        for index in range(fault_count):
+            if index == fault_count // 3:
+                await scenario.chain.control.post("/provider", requests_per_second=None)
+            faults = faults or scenario.generator.sample(scenario.list_faults(), len(scenario.list_faults()))
+            await scenario.inject_drawn_fault(*faults.pop())
+            await asyncio.sleep(scenario.generator.uniform(0, 6))

@@ -1,0 +1,70 @@
+"""The short seeded run, and the same steps against an indexer with one safeguard removed."""
+
+import shutil
+
+import pytest
+
+from tests.promises import scenarios
+from tests.promises.checks import check_history
+from tests.promises.promises import Promise
+from tests.promises.recorder import Workload
+
+# One cluster at a time, so that a machine with two cores can run them.
+pytestmark = pytest.mark.xdist_group("promises")
+
+HELD_DISCOVERY = {
+    "chain.pinned_creation_block": 12_000,
+    "provider.stalls": [
+        {"first_block": 12_000, "last_block": 12_000, "seconds": 3_600, "target": "discovery"}
+    ],
+}
+
+
+@pytest.fixture
+def directory(testbed):
+    """The harness attaches the logs to a failure and keeps the history."""
+    yield testbed.directory
+    for path in testbed.directory.glob("*/disk"):
+        shutil.rmtree(path)
+
+
+async def test_promises_hold_under_faults(directory):
+    workload = Workload(seed=1, pause_seconds=0.15, action_interval=None)
+    async with scenarios.start_scenario(directory, workload, HELD_DISCOVERY) as scenario:
+        await scenarios.fail_during_discovery(scenario)
+        await scenario.run_with_reorg(scenario.inject_fault("kill", "metadata", [0]), "deep")
+        await scenarios.crash_after_backfill(scenario)
+        await scenarios.pause_all_coordinators(scenario)
+        await scenarios.resume_deposed_leader(scenario)
+        for reorg_kind, fault in [
+            ("same height", ("old-disk", None, [1], 2)),
+            ("shorter", ("flip-bits", "api", [0])),
+            ("A-B-A", ("empty-disk", None, [2])),
+            ("below finality", ("flip-bits", "storage", scenarios.ALL_NODES)),
+            ("burst", ("kill", None, [0, 1], 2)),
+        ]:
+            await scenario.run_with_reorg(scenario.inject_fault(*fault), reorg_kind)
+            await scenario.wait_for_head()
+    report = check_history(directory)
+    assert not report.violations, report.format()
+    assert report.answer_counts.keys() >= {"status", "events", "children", "export", "stream", "rpc", "sql"}
+    assert report.refusal_counts.keys() >= {"incomplete_range", "stale_head", "reorg"}
+
+
+@pytest.mark.parametrize(
+    ("planted_bug", "settings", "run_step", "expected_promises"),
+    [
+        ("remove_discovery_gate", HELD_DISCOVERY, scenarios.fail_during_discovery, {Promise.COMPLETE}),
+        ("remove_fencing", {}, scenarios.resume_deposed_leader, {Promise.MONOTONIC, Promise.COUNTS}),
+        ("remove_freshness_check", {}, scenarios.pause_all_coordinators, {Promise.FRESH}),
+        ("commit_before_upload", {}, scenarios.crash_after_backfill, {Promise.DURABLE}),
+    ],
+    ids=["no discovery gate", "no fencing", "no freshness check", "commit before upload"],
+)
+async def test_checker_catches_planted_bug(directory, planted_bug, settings, run_step, expected_promises):
+    workload = Workload(seed=1, pause_seconds=0.15, action_interval=None, recovery_timeout=20)
+    async with scenarios.start_scenario(directory, workload, settings, planted_bug=planted_bug) as scenario:
+        await run_step(scenario)
+    report = check_history(directory)
+    print(report.format(example_count=1))
+    assert report.broken_promises & expected_promises

@@ -1,0 +1,220 @@
+"""The simulator's ground truth as a tree of blocks, and the times at which each was canonical."""
+
+import bisect
+import functools
+import itertools
+import math
+from collections import defaultdict
+from typing import NamedTuple
+
+import msgspec
+
+from tests.promises.history import ROW_FIELDS, Row, create_row
+
+TRUTH_FILE_NAME = "truth.msgpack"
+EVENTS_PER_DOWNLOAD = 20_000
+FILTER_FIELDS = ("source", "event", "address", "transaction_hash")
+
+
+class Block(NamedTuple):
+    """A block and, through its ancestors, a chain. `branch` is the branch that produced it."""
+
+    branch: int
+    number: int
+
+
+class Branch(msgspec.Struct):
+    """The blocks that one branch produced: above `fork_block`, through `head_block`."""
+
+    parent: int | None
+    fork_block: int
+    head_block: int
+    rows: dict[str, list[tuple[Row, tuple[str, ...]]]] = {}
+    """By interface, each row with its values of `FILTER_FIELDS`."""
+
+
+class Reorg(msgspec.Struct):
+    time: float
+    ancestor_block: int
+    old_branch: int
+    old_head: int
+    new_branch: int
+    new_head: int
+
+
+class Truth(msgspec.Struct):
+    branches: dict[int, Branch]
+    reorgs: list[Reorg]
+    blocks_by_hash: dict[str, Block]
+
+
+async def download_truth(control, block_hashes):
+    """`control` is a `SimulatorControl` of a paused chain."""
+    reorgs = msgspec.convert((await control.get("/reorgs"))["reorgs"], list[Reorg])
+    status = await control.get()
+    branches = {0: Branch(None, -1, 0)}
+    for reorg in reorgs:
+        branches.setdefault(reorg.new_branch, Branch(reorg.old_branch, reorg.ancestor_block, 0))
+    heads = [(reorg.old_branch, reorg.old_head) for reorg in reorgs]
+    for index, head_block in [*heads, (status["branch"], status["head_block"])]:
+        branches[index].head_block = max(branches[index].head_block, head_block)
+    for index, branch in branches.items():
+        branch.rows = {interface: [] for interface in ROW_FIELDS}
+        await _download_rows(control, branch.rows, index, branch.fork_block + 1, branch.head_block)
+    blocks_by_hash = {}
+    for block_hash in block_hashes:
+        location = await control.get("/locate", allow_error=True, hash=block_hash)
+        if "error" not in location:
+            blocks_by_hash[block_hash] = Block(location["branch"], location["number"])
+    return Truth(branches, reorgs, blocks_by_hash)
+
+
+async def _download_rows(control, rows, branch, first_block, last_block):
+    scope = {"branch": branch, "from_block": first_block, "to_block": last_block}
+    if (
+        first_block < last_block
+        and (await control.get("/truth", **scope))["event_count"] > EVENTS_PER_DOWNLOAD
+    ):
+        middle = (first_block + last_block) // 2
+        await _download_rows(control, rows, branch, first_block, middle)
+        await _download_rows(control, rows, branch, middle + 1, last_block)
+        return
+    events = (await control.get("/events", **scope))["events"]
+    logs = (await control.get("/events", raw="true", **scope))["events"]
+    children = {child["address"]: child for child in (await control.get("/children", **scope))["children"]}
+
+    def append_row(interface, item):
+        values = tuple(item[field] for field in FILTER_FIELDS)
+        rows[interface].append((create_row(item, ROW_FIELDS[interface]), values))
+
+    for event, log in zip(events, logs, strict=True):
+        append_row("events", event)
+        append_row("sql", event)
+        append_row("rpc", log)
+        for value in event["args"].values():
+            child = children.get(value)
+            if child and (child["parent"], child["creation_block"]) == (
+                event["address"],
+                event["block_number"],
+            ):
+                append_row("children", event | children.pop(value))
+    assert not children, f"no creation event for the children {list(children)}"
+
+
+class BlockTree:
+    def __init__(self, truth):
+        self._branches = truth.branches
+        self.blocks_by_hash = truth.blocks_by_hash
+        self.get_block = functools.cache(self._get_block)
+        self.list_blocks = functools.cache(self._list_blocks)
+        self._get_index = functools.cache(self._build_index)
+
+    def _get_block(self, branch, number):
+        while number <= self._branches[branch].fork_block and branch:
+            branch = self._branches[branch].parent
+        return Block(branch, number)
+
+    def _list_blocks(self, number):
+        """Every block that ever had this number."""
+        return [
+            Block(index, number)
+            for index, branch in self._branches.items()
+            if branch.fork_block < number <= branch.head_block
+        ]
+
+    def get_ancestor(self, block, number):
+        return self.get_block(block.branch, min(number, block.number))
+
+    def is_one_chain(self, first, second):
+        return self.get_ancestor(first, second.number) == self.get_ancestor(second, first.number)
+
+    def _build_index(self, branch, interface, fields):
+        columns = [FILTER_FIELDS.index(field) for field in fields]
+        index = defaultdict(list)
+        for row, values in self._branches[branch].rows[interface]:
+            index[tuple(values[column] for column in columns)].append(row)
+        return index
+
+    def _list_slices(self, block, interface, filters, start, stop):
+        while block.number >= max(start[0], 0):
+            rows = self._get_index(block.branch, interface, tuple(filters)).get(tuple(filters.values()), [])
+            yield (
+                rows,
+                bisect.bisect_left(rows, start),
+                bisect.bisect_left(rows, min(stop, (block.number + 1,))),
+            )
+            branch = self._branches[block.branch]
+            block = self.get_block(branch.parent or 0, branch.fork_block)
+
+    def list_rows(self, block, interface, filters, start, stop):
+        """The rows of the chain that ends in `block` with `start <= row < stop`."""
+        slices = [
+            rows[low:high] for rows, low, high in self._list_slices(block, interface, filters, start, stop)
+        ]
+        return list(itertools.chain.from_iterable(reversed(slices)))
+
+    def count_events(self, block):
+        return sum(high - low for _, low, high in self._list_slices(block, "events", {}, (0,), (math.inf,)))
+
+
+class Period(NamedTuple):
+    """The time between two reorgs."""
+
+    start: float
+    end: float
+    branch: int
+    first_head: int
+    last_head: float
+
+
+class ProviderTimeline:
+    """What the provider showed when. Between two samples it assumes what favors the indexer."""
+
+    def __init__(self, truth, tree, samples, clock_offset):
+        """`clock_offset` is the simulator's clock minus the recorder's."""
+        self._tree = tree
+        self._samples = samples
+        self._sent_times = [sample.sent for sample in samples]
+        self._received_times = [sample.received for sample in samples]
+        self._finalized_blocks = list(itertools.accumulate((s.finalized_block for s in samples), max))
+        self.periods = [Period(-math.inf, math.inf, 0, 0, math.inf)]
+        for reorg in truth.reorgs:
+            time = reorg.time - clock_offset
+            self.periods[-1] = self.periods[-1]._replace(end=time, last_head=reorg.old_head)
+            self.periods.append(Period(time, math.inf, reorg.new_branch, reorg.new_head, math.inf))
+        self._list_periods = functools.cache(self._find_periods)
+
+    def _find_periods(self, block):
+        return [period for period in self.periods if self.is_canonical_in(period, block)]
+
+    def is_canonical_in(self, period, block):
+        return block.number <= period.last_head and self._tree.get_block(period.branch, block.number) == block
+
+    def get_last_canonical_time(self, block, time):
+        """The last moment up to `time` at which `block` was canonical."""
+        ends = (min(period.end, time) for period in self._list_periods(block) if period.start <= time)
+        return max(ends, default=-math.inf)
+
+    def get_finalized_block(self, time):
+        index = bisect.bisect_left(self._sent_times, time)
+        return self._finalized_blocks[min(index, len(self._samples) - 1)]
+
+    def was_finalized(self, block, time):
+        last_time = self.get_last_canonical_time(block, time)
+        return last_time > -math.inf and block.number <= self.get_finalized_block(last_time)
+
+    def was_replaced(self, number, start, end):
+        """Whether a reorg between `start` and `end` abandoned a block with this number."""
+        return any(
+            start <= after.start <= end
+            and not self.is_canonical_in(after, self._tree.get_block(before.branch, number))
+            for before, after in itertools.pairwise(self.periods)
+        )
+
+    def get_lowest_head(self, start, end):
+        index = bisect.bisect_left(self._received_times, start) - 1
+        if index < 0:
+            return 0
+        sample = self._samples[index]
+        heads = [period.first_head for period in self.periods if sample.sent <= period.start <= end]
+        return min([sample.head_block, *heads])
