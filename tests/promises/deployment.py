@@ -14,7 +14,7 @@ from tests.promises.node import Node
 
 PLANTED_BUGS_DIRECTORY = Path(__file__).with_name("planted_bugs")
 REPOSITORY_DIRECTORY = Path(__file__).parents[2]
-NODE_COUNT = 3
+CLUSTER_SIZE = 3
 SECRET = "promise-checker-cluster-secret-0123456789"
 SUBNET = "192.168.231"
 UNUSED_LINK_ADDRESS = "02:00:00:00:00:ff"
@@ -32,12 +32,12 @@ class IsolatedMachines:
         assert not links, f"run this under `unshare --net --mount`; found the active interfaces {links}"
         self._cleanups = cleanups
         self.client_host = f"{SUBNET}.254"
-        self.hosts = [f"{SUBNET}.{index + 1}" for index in range(NODE_COUNT)]
+        self.hosts = [f"{SUBNET}.{index + 1}" for index in range(CLUSTER_SIZE)]
         run_command("ip link set lo up")
         run_command("ip link add bridge0 type bridge")
         run_command(f"ip address add {self.client_host}/24 dev bridge0")
         run_command("ip link set bridge0 up")
-        self.prefixes = [self._create_namespace(index) for index in range(NODE_COUNT)]
+        self.prefixes = [self._create_namespace(index) for index in range(CLUSTER_SIZE)]
 
     def _create_namespace(self, index):
         holder = self._cleanups.enter_context(
@@ -86,7 +86,7 @@ class Deployment:
         ports = cleanups.enter_context(contextlib.ExitStack())
         port_range = PortRange()
         ports.callback(port_range.release)
-        hosts = self.machines.hosts if self.machines else [host] * NODE_COUNT
+        hosts = self.machines.hosts if self.machines else [host] * CLUSTER_SIZE
         addresses = [f"{host}:{port_range.first_port + index}" for index, host in enumerate(hosts)]
         self.api_urls = [f"http://{address}" for address in addresses]
         peers = ",".join(f"n{index}={address}" for index, address in enumerate(addresses))

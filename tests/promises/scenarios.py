@@ -7,7 +7,7 @@ import time
 
 import aiohttp
 
-from tests.promises.deployment import NODE_COUNT, start_deployment
+from tests.promises.deployment import CLUSTER_SIZE, start_deployment
 from tests.promises.history import Audit, Fault
 from tests.promises.node import NODE_FAULTS
 from tests.promises.promises import Promise
@@ -15,7 +15,7 @@ from tests.promises.recorder import Workload, record_history
 
 START_TIMEOUT_SECONDS = 300
 """Includes the first compilation of the kernels and the installation of etcd and Garage."""
-ALL_NODES = list(range(NODE_COUNT))
+ALL_NODES = list(range(CLUSTER_SIZE))
 CHAIN_SETTINGS = {
     "chain.block_count": 20_000,
     "chain.event_count": 60_000,
@@ -133,7 +133,7 @@ class Scenario:
 
     async def inject_drawn_fault(self, kind, role, target):
         seconds = self.generator.choice([2, 4, 7])
-        indexes = self.generator.sample(ALL_NODES, {"majority": 2, "all": NODE_COUNT}.get(target, 1))
+        indexes = self.generator.sample(ALL_NODES, {"majority": 2, "all": CLUSTER_SIZE}.get(target, 1))
         if target == "leader":
             indexes = [await self.find_leader()]
         print(f"{time.time():.3f} {kind} {role or 'node'} on {indexes} for {seconds} s", flush=True)
