@@ -6,7 +6,7 @@ from typing import Annotated
 
 import typer
 
-from chainfill.cli import backup, demo, export, init, keys, operations, run, simulate, sql, status
+from chainfill.cli import backup, demo, export, init, keys, operations, run, simulate, sql, status, verify
 from chainfill.errors import ChainfillError
 
 # Typer's own tracebacks can print local variables, which hold RPC URLs with API keys.
@@ -41,6 +41,7 @@ app.command("status")(status.show_status)
 app.command("sql")(sql.run_sql)
 app.command("export")(export.export_events)
 app.command("apply")(operations.apply_config_file)
+app.command("verify")(verify.verify_events)
 app.command("repair")(operations.repair_range)
 app.add_typer(keys.app, name="keys")
 app.command("backup")(backup.back_up_metadata)

@@ -165,13 +165,17 @@ class EtcdMember:
             # etcd exits if the disk is damaged or belongs to a removed member.
             if self._has_tried_disk or not is_laggard_disk_needed(voters):
                 logger.info("etcd on %s discards its outdated log and copies the most recent one", name)
-                clear_directory(self._directory)
+                self._discard_disk()
             self._has_tried_disk = True
         elif mode == StartMode.BOOTSTRAP:
-            clear_directory(self._directory)
+            self._discard_disk()
         process = await self._launch(members)
         self._state = MemberState.RUNNING
         return process
+
+    def _discard_disk(self) -> None:
+        clear_directory(self._directory / "member")
+        self._learner_marker.unlink(missing_ok=True)
 
     async def _get_configuration(self, reports: dict[str, MemberReport]) -> list[_Member]:
         """Return the members according to a most advanced one. Their peer port answers without a quorum."""

@@ -2,7 +2,7 @@
 
 etcd answers no client without a quorum, so the write-ahead log is the only source. A file is a sequence
 of frames: 8 little-endian bytes (the record's size, and its padding in the top byte), a protobuf record
-{1: type, 2: running CRC-32C, 3: data}, and the padding. This format is the same from etcd 3.0 to 3.6.
+{1: type, 2: running CRC-32C, 3: data}, and the padding.
 """
 
 import os

@@ -99,7 +99,7 @@ class ForkClient:
                 stderr=subprocess.PIPE if sys.stderr.isatty() else None,
                 pass_fds=[server_end.fileno()],
                 env={**DEFAULT_ENVIRONMENT, **os.environ},
-                preexec_fn=lambda: exit_with_parent(parent_pid),
+                preexec_fn=lambda: _prepare_child(parent_pid),
                 limit=1 << 24,
             )
         if self._server.stderr is not None:
@@ -148,6 +148,12 @@ class ForkClient:
             process.exit_code.set_result(-signal.SIGKILL)
         self._requests.clear()
         self._processes.clear()
+
+
+def _prepare_child(parent_pid: int) -> None:
+    exit_with_parent(parent_pid)
+    # Ctrl-C reaches the whole process group, and the supervisor decides the order of stopping.
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
 
 
 async def _relay_lines(stream: asyncio.StreamReader) -> None:

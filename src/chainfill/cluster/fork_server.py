@@ -160,13 +160,10 @@ def _load_role(role: Role) -> EntryPoint:
     finally:
         notice.cancel()
         notice.join()
-        gc.collect()
         gc.freeze()
 
 
 def main(descriptor: int) -> None:
-    # Ctrl-C reaches the whole process group, and the supervisor decides the order of stopping.
-    signal.signal(signal.SIGINT, signal.SIG_IGN)
     # Imports create many objects and little garbage, and collections would touch pages that children share.
     gc.disable()
     connection = Connection(descriptor)

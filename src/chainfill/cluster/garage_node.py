@@ -128,7 +128,8 @@ class GarageNode:
                 # With the defaults, one paused node stops all writes for minutes.
                 "rpc_timeout_msec": 2000,
                 "rpc_ping_timeout_msec": 1000,
-                "block_ram_buffer_max": "1GiB",
+                # Backpressure: a longer queue of blocks would not drain within the RPC timeout.
+                "block_ram_buffer_max": "64MiB",
                 "rpc_bind_addr": plan.get_bind_address(Service.GARAGE_RPC),
                 "rpc_public_addr": plan.peer.get_address(Service.GARAGE_RPC),
                 "rpc_secret": derive_key(plan.secret, "garage rpc secret").hex(),

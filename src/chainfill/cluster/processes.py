@@ -123,6 +123,8 @@ async def start_server(
             stderr=log_file,
             cwd=directory,
             env=get_server_environment(environment),
+            # Ctrl-C must not reach the stores before the indexer has stopped.
+            process_group=0,
             preexec_fn=lambda: exit_with_parent(parent_pid),
         )
 
