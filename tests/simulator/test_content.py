@@ -1,5 +1,7 @@
 """The digest, the generated content and the floor, without a server."""
 
+import subprocess
+import sys
 from collections import Counter
 
 import numpy as np
@@ -198,3 +200,9 @@ def test_smallest_chains_are_consistent(block_count, child_count):
     assert len(find_children(scope)) >= child_count
     assert compute_truth(scope)[0].count == len(collect_events(scope))
     assert compute_floor(scope, ProviderSettings()).calls == 1
+
+
+def test_simulator_imports_nothing_from_the_indexer():
+    code = "import sys, chainfill.simulator.cluster, chainfill.simulator.command; print(*sys.modules)"
+    modules = subprocess.check_output([sys.executable, "-c", code], text=True).split()
+    assert {name.split(".")[1] for name in modules if name.startswith("chainfill.")} == {"simulator"}

@@ -123,7 +123,7 @@ class BranchView:
         return rows[:row_count], block
 
     def iterate_rows(self, first_block: int, last_block: int, selection: Selection) -> Iterator[Rows]:
-        limit = max(self.chain.max_block_rows, 16_384)
+        limit = max(self.chain.max_block_rows, 32_768)
         while first_block <= last_block:
             rows, first_block = self.generate(first_block, last_block, selection, limit)
             yield rows

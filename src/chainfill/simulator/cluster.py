@@ -19,6 +19,7 @@ from chainfill.simulator.blocks import describe_block
 from chainfill.simulator.chain import Chain
 from chainfill.simulator.control import build_control_routes, format_cluster_config
 from chainfill.simulator.filters import FilterParameters
+from chainfill.simulator.floor import compute_floor
 from chainfill.simulator.log_queries import get_logs
 from chainfill.simulator.rpc_server import Exchange
 from chainfill.simulator.runtime import ChainRuntime
@@ -82,6 +83,7 @@ def _load_kernels(chain: Chain) -> None:
     for full in (False, True):
         describe_block(backend, (backend.view, 1), full)
     compute_truth(Scope(backend.view, 0, 0))
+    compute_floor(Scope(backend.view, 0, 0), backend.provider)
 
 
 def _build_application(

@@ -41,6 +41,10 @@ FIRST_WALLET = 1 << 25
 WALLET_COUNT = (1 << 22) - 1
 LOW_32_BITS = 0xFFFFFFFF
 
+CHUNK_ROWS = 64
+"""Kernels that consume columns compute them for this many logs at a time, within the L1 cache."""
+CHUNK_DATA_BYTES = CHUNK_ROWS * 32 * int(EVENT_SIZES[:, 1].max())
+
 
 class LogColumns(NamedTuple):
     block_number: NDArray[np.int64]

@@ -180,6 +180,8 @@ class ChainControl:
         return {"reorgs": descriptions}
 
     async def get_floor(self) -> Any:
+        if self._query.source:
+            raise SimulatorError("source is not supported here: the floor is that of the whole config")
         provider = self._runtime.get_provider(self._get_endpoint_indexes()[0])
         floor = await asyncio.to_thread(compute_floor, self._get_scope(), provider)
         rate = provider.requests_per_second

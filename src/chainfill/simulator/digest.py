@@ -57,9 +57,9 @@ def _absorb_bytes(state: np.uint64, address: int, size: int) -> np.uint64:
 
 
 @kernel
-def _digest_columns(logs: LogColumns) -> np.uint64:
-    value = np.uint64(0)
-    for index in range(len(logs.block_number)):
+def extend_digest(value: np.uint64, logs: LogColumns, count: int) -> np.uint64:
+    """The digest's `value` after the first `count` of `logs`."""
+    for index in range(count):
         topic_count = int(logs.topic_count[index])
         data_size = logs.data_offsets[index + 1] - logs.data_offsets[index]
         state = _absorb_word(np.uint64(ROW_SEED), logs.block_number[index])
@@ -106,7 +106,7 @@ def digest_logs(logs: Any, timestamps: bool = True) -> Digest:
         raise ValueError("topic_count must be at most 4")
     if not timestamps:
         columns = columns._replace(block_timestamp=np.frombuffer(bytes(8 * count), np.int64))
-    return Digest(count, int(_digest_columns(columns)))
+    return Digest(count, int(extend_digest(np.uint64(0), columns, count)))
 
 
 def _encode_argument(parameter: Parameter, value: str | bool) -> bytes:

@@ -14,7 +14,7 @@ from chainfill.simulator.catalog import DECLARED_EVENTS_MASK
 from chainfill.simulator.chain import Selection
 from chainfill.simulator.layout import NEVER
 from chainfill.simulator.settings import ProviderSettings
-from chainfill.simulator.truth import Scope
+from chainfill.simulator.truth import Scope, count_by_block
 
 BYTES_PER_ADDRESS = 45
 BYTES_WITHOUT_ADDRESSES = 1_300
@@ -82,8 +82,8 @@ def compute_floor(scope: Scope, provider: ProviderSettings) -> Floor:
 
     def count_part(part: Scope) -> None:
         for rows in view.iterate_rows(part.first_block, part.last_block, selection):
-            scope.count_by_block(rows, topic_totals[1:])
-            scope.count_by_block(rows.compress(view.label_rows(rows), axis=0), event_totals[1:])
+            count_by_block(rows, scope.first_block - 1, topic_totals)
+            count_by_block(scope.keep_events(rows), scope.first_block - 1, event_totals)
 
     scope.map_parts(count_part)
     packer = _Packer(

@@ -3,8 +3,9 @@
 import numpy as np
 from numpy.typing import NDArray
 
-from chainfill.simulator.catalog import EVENT_SIZES
 from chainfill.simulator.columns import (
+    CHUNK_DATA_BYTES,
+    CHUNK_ROWS,
     LogColumns,
     allocate_columns,
     compute_hash,
@@ -26,9 +27,6 @@ from chainfill.simulator.timeline import ORPHAN_BRANCH
 
 TIMESTAMP_FORMS = ("hex", "number", "zero", "absent")
 MAX_BYTES_WITHOUT_DATA = 720
-MAX_DATA_BYTES = 32 * int(EVENT_SIZES[:, 1].max())
-CHUNK_ROWS = 64
-"""Columns are computed for this many logs at a time, which keeps them in the L1 cache."""
 
 
 @inline_kernel
@@ -88,7 +86,7 @@ def _store_logs(position: int, logs: LogColumns, removed: NDArray[np.bool_], for
 def _render_array(
     seed: int, rows: Rows, removed: NDArray[np.bool_], form: int, output: NDArray[np.uint8]
 ) -> int:
-    logs = allocate_columns(CHUNK_ROWS, CHUNK_ROWS * MAX_DATA_BYTES)
+    logs = allocate_columns(CHUNK_ROWS, CHUNK_DATA_BYTES)
     position = store_text(get_address(output), "[")
     for start in range(0, len(rows), CHUNK_ROWS):
         fill_columns(seed, rows[start : start + CHUNK_ROWS], logs)

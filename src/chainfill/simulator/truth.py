@@ -16,9 +16,16 @@ from numpy.typing import NDArray
 
 from chainfill.simulator.catalog import EVENT_KINDS, EVENTS, Kind, Parameter
 from chainfill.simulator.chain import BranchView
-from chainfill.simulator.columns import compute_columns
-from chainfill.simulator.digest import Digest, digest_logs
-from chainfill.simulator.generator import BLOCK, EVENT, Rows
+from chainfill.simulator.columns import (
+    CHUNK_DATA_BYTES,
+    CHUNK_ROWS,
+    allocate_columns,
+    compute_columns,
+    fill_columns,
+)
+from chainfill.simulator.digest import Digest, extend_digest
+from chainfill.simulator.generator import BLOCK, COLUMN_COUNT, EVENT, Rows
+from chainfill.simulator.primitives import kernel
 from chainfill.simulator.settings import SimulatorError
 
 MAX_LISTED_EVENTS = 200_000
@@ -26,6 +33,40 @@ MIN_BLOCKS_PER_PART = 5_000
 MAX_PART_COUNT = 1024
 
 ResultT = TypeVar("ResultT")
+
+
+# Each pass over rows is one kernel call: NumPy's many short calls would make threads queue for the GIL.
+
+
+@kernel
+def _compact_rows(rows: Rows, labels: NDArray[np.bool_], event_mask: int) -> int:
+    count = 0
+    for index in range(len(rows)):
+        is_kept = labels[index] & (event_mask >> rows[index, EVENT]) & 1
+        for column in range(COLUMN_COUNT):
+            rows[np.uint64(count), column] = rows[index, column]
+        count += is_kept
+    return count
+
+
+@kernel
+def count_by_block(rows: Rows, first_block: int, counts: NDArray[np.int64]) -> None:
+    for index in range(len(rows)):
+        counts[rows[index, BLOCK] - first_block] += 1
+
+
+@kernel
+def _digest_rows(seed: int, rows: Rows, timestamps: bool, event_counts: NDArray[np.int64]) -> np.uint64:
+    logs = allocate_columns(CHUNK_ROWS, CHUNK_DATA_BYTES)
+    value = np.uint64(0)
+    for start in range(0, len(rows), CHUNK_ROWS):
+        chunk = rows[start : start + CHUNK_ROWS]
+        fill_columns(seed, chunk, logs)
+        for index in range(len(chunk)):
+            event_counts[chunk[index, EVENT]] += 1
+            logs.block_timestamp[index] *= timestamps
+        value = extend_digest(value, logs, len(chunk))
+    return value
 
 
 @dataclass(frozen=True)
@@ -36,12 +77,15 @@ class Scope:
     sources: Collection[Kind] = ()
     """Empty for all sources."""
 
+    def keep_events(self, rows: Rows) -> Rows:
+        """The rows that are events of `sources`. Overwrites `rows`."""
+        kinds = self.sources or set(Kind)
+        event_mask = sum(1 << index for index, event in enumerate(EVENTS) if event.kind in kinds)
+        return rows[: _compact_rows(rows, self.view.label_rows(rows), event_mask)]
+
     def iterate_events(self) -> Iterator[Rows]:
-        for rows in self.view.iterate_rows(self.first_block, self.last_block, self.view.chain.everything):
-            is_event = self.view.label_rows(rows)
-            if self.sources:
-                is_event &= np.isin(EVENT_KINDS, list(self.sources))[rows[:, EVENT]]
-            yield rows.compress(is_event, axis=0)
+        everything = self.view.chain.everything
+        return map(self.keep_events, self.view.iterate_rows(self.first_block, self.last_block, everything))
 
     def map_parts(self, function: Callable[["Scope"], ResultT]) -> list[ResultT]:
         """Apply `function` to consecutive parts of the range, on all available cores."""
@@ -51,13 +95,6 @@ class Scope:
         parts = [Scope(self.view, start, stop - 1, self.sources) for start, stop in pairwise(starts)]
         with ThreadPoolExecutor(count_available_cores()) as executor:
             return list(executor.map(function, parts))
-
-    def count_by_block(self, rows: Rows, counts: NDArray[np.int64]) -> None:
-        """Add `rows` to `counts`, whose index 0 is `first_block`."""
-        if len(rows):
-            start = rows[0, BLOCK]
-            additions = np.bincount(rows[:, BLOCK] - start)
-            counts[start - self.first_block :][: len(additions)] += additions
 
 
 def count_available_cores() -> int:
@@ -71,8 +108,7 @@ def compute_truth(scope: Scope, timestamps: bool = True) -> tuple[Digest, dict[s
         digest = Digest()
         counts = np.zeros(len(EVENTS), np.int64)
         for rows in part.iterate_events():
-            digest += digest_logs(compute_columns(part.view.chain.seed, rows), timestamps)
-            counts += np.bincount(rows[:, EVENT], minlength=len(EVENTS))
+            digest += Digest(len(rows), int(_digest_rows(part.view.chain.seed, rows, timestamps, counts)))
         return digest, counts
 
     results = scope.map_parts(digest_part)
@@ -93,7 +129,7 @@ def count_repeated_events(scope: Scope, served_counts: NDArray[np.uint32]) -> in
             return 0
         counts = np.zeros(part.last_block - part.first_block + 1, np.int64)
         for rows in part.iterate_events():
-            part.count_by_block(rows, counts)
+            count_by_block(rows, part.first_block, counts)
         return int(np.maximum(served - counts[: len(served)], 0).sum())
 
     return sum(scope.map_parts(count_part))
