@@ -154,7 +154,7 @@ def define_queries(
 async def time_queries(
     scanner: Scanner, snapshot: Snapshot, name: str, draw_query: Callable[[], Query], count: int
 ) -> None:
-    durations, row_count = [], 0
+    durations, row_count, short_page_count = [], 0, 0
     start_cpu = time.process_time()
     for _ in range(count):
         options, scan_range = draw_query()
@@ -162,12 +162,13 @@ async def time_queries(
         event_filter = build_event_filter(snapshot.definition, **options)
         logs, resume = await scanner.read_page(snapshot, event_filter, scan_range, PAGE_SIZE)
         durations.append(1000 * (time.perf_counter() - start))
-        assert len(logs) == PAGE_SIZE or resume is None, f"{options} exceeded the scan budget"
+        short_page_count += len(logs) < PAGE_SIZE and resume is not None
         row_count += len(logs)
     cpu_ms = 1000 * (time.process_time() - start_cpu) / count
     p50, p99 = np.percentile(durations, [50, 99])
     print(
         f"{name:32} p50 {p50:6.2f} ms  p99 {p99:6.2f} ms  CPU {cpu_ms:5.2f} ms  {row_count / count:5.1f} rows"
+        + (f"  {short_page_count} pages cut by the scan budget" if short_page_count else "")
     )
 
 

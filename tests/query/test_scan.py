@@ -301,7 +301,8 @@ async def test_damaged_run_hides_no_event_and_is_rebuilt(chain, entries, damage,
     await assert_finds_transaction(chain, entries, entries[0].log.transaction_hash)
 
 
-async def test_replaced_record_is_not_answered_from_its_run(chain, entries):
+async def test_replaced_record_is_not_answered_from_its_run(chain, entries, monkeypatch):
+    monkeypatch.setattr(merged_index, "RETRY_SECONDS", 0)
     await chain.merge_indexes()
     removed = select_logs(entries, 120, 179)
     await assert_finds_transaction(chain, entries, removed[0].transaction_hash)

@@ -8,8 +8,13 @@ from tests.segments.garage import run_garage
 
 
 @pytest.fixture(scope="session")
-def garage(tmp_path_factory):
-    with run_garage(tmp_path_factory.mktemp("garage")) as location:
+def garage_directory(tmp_path_factory):
+    return tmp_path_factory.mktemp("garage")
+
+
+@pytest.fixture(scope="session")
+def garage(garage_directory):
+    with run_garage(garage_directory) as location:
         yield location
 
 

@@ -1,3 +1,4 @@
+import asyncio
 from pathlib import Path
 from random import Random
 
@@ -5,10 +6,10 @@ import pytest
 
 from chainfill.logs import LogBatch
 from chainfill.metadata.records import InlineBlob
-from chainfill.segments import BlobStore, CorruptObjectError, MissingObjectError, ObjectStore
+from chainfill.segments import BlobStore, CorruptObjectError, MissingObjectError, ObjectStore, blob_store
 from chainfill.segments.blob_store import get_footer_part
 from chainfill.segments.disk_cache import measure_directory
-from chainfill.segments.layout import Footer
+from chainfill.segments.layout import Footer, Part
 from tests.logs.builders import build_batch
 from tests.segments.builders import encode_segment, generate_sorted_logs, list_row_groups
 
@@ -120,3 +121,25 @@ async def test_reads_work_when_the_cache_cannot_be_written(garage, prefix, tmp_p
     (tmp_path / "file").touch()
     blobs = BlobStore(ObjectStore.open(garage), tmp_path / "file", 1 << 30)
     assert await blobs.read_bytes(await blobs.put_bytes(prefix, b"value")) == b"value"
+
+
+async def test_object_that_keeps_missing_is_cached_whole(cached_blobs, prefix, logs, monkeypatch):
+    monkeypatch.setattr(blob_store, "MISSES_BEFORE_FILL", 2)
+    blob = await cached_blobs.put_segment(prefix, encode_segment(logs))
+    for index in (0, 5):
+        await read_row_groups(cached_blobs, blob, [index])
+    async with asyncio.timeout(30):
+        while cached_blobs.read_local_parts(blob, [Part(0, blob.size, blob.checksum)]) is None:
+            await asyncio.sleep(0.01)
+
+
+@pytest.mark.parametrize("index_share", [0.0, 0.5])
+async def test_index_is_read_whether_or_not_the_first_range_holds_it(
+    blobs, prefix, logs, monkeypatch, index_share
+):
+    monkeypatch.setattr(blob_store, "INDEX_SHARE", index_share)
+    segment = encode_segment(logs)
+    blob = await blobs.put_segment(prefix, segment)
+    for _ in range(2):
+        footer, index = await blobs.read_index(blob)
+        assert index == segment.data[footer.index.offset :][: footer.index.size]

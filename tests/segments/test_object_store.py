@@ -6,7 +6,7 @@ from random import Random
 
 import pytest
 
-from chainfill.segments import MissingObjectError, ObjectStore, ObjectStoreError, s3_store
+from chainfill.segments import CorruptObjectError, MissingObjectError, ObjectStore, ObjectStoreError, s3_store
 
 
 async def test_put_then_get(objects, prefix):
@@ -90,3 +90,24 @@ async def test_silent_store_times_out(garage, silent_endpoint, monkeypatch):
     monkeypatch.setattr(s3_store, "OPERATION_TIMEOUT", 0.2)
     with pytest.raises(ObjectStoreError, match="no S3 gateway answered"):
         await ObjectStore.open(replace(garage, endpoints=(silent_endpoint,))).get_range("a", 0, 1)
+
+
+async def test_object_whose_blocks_are_damaged_is_corrupt(garage, garage_directory, prefix):
+    data = prefix.encode() * 10_000
+    await ObjectStore.open(garage).put(prefix, data)
+    (path,) = (path for path in (garage_directory / "data").glob("*/*/*") if path.read_bytes() == data)
+    path.write_bytes(b"x" + data[1:])
+    objects = ObjectStore.open(replace(garage, endpoints=garage.endpoints * 3))
+    for read in (objects.get(prefix), objects.get_range(prefix, 5, 50)):
+        with pytest.raises(CorruptObjectError) as raised:
+            await read
+        assert raised.value.key == prefix
+
+
+async def test_next_request_reaches_the_gateways_that_were_not_tried(garage, prefix, refusing_endpoint):
+    endpoints = (refusing_endpoint,) * s3_store.MAX_ATTEMPTS + garage.endpoints
+    objects = ObjectStore.open(replace(garage, endpoints=endpoints))
+    with pytest.raises(ObjectStoreError):
+        await objects.put(prefix, b"value")
+    await objects.put(prefix, b"value")
+    assert await objects.get(prefix) == b"value"

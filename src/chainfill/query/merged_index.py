@@ -9,13 +9,15 @@ import fcntl
 import logging
 import secrets
 import time
+from bisect import bisect_right
 from collections.abc import Callable, Sequence
 from contextlib import suppress
+from operator import attrgetter
 from typing import IO, NamedTuple
 from urllib.parse import quote
 
 from chainfill.metadata.chain_state import Snapshot
-from chainfill.metadata.records import ObjectBlob
+from chainfill.metadata.records import ObjectBlob, Record
 from chainfill.query.index_runs import (
     MAX_ENTRIES,
     MAX_ROW_GROUPS,
@@ -62,6 +64,16 @@ def list_segments(snapshot: Snapshot) -> list[ObjectBlob]:
     ]
 
 
+def list_last_segments(snapshot: Snapshot) -> list[Record | None]:
+    """Return the last record of each layer that `list_segments` covers."""
+    watermark = -1 if snapshot.watermark is None else snapshot.watermark
+    candidates = (
+        map(layer.__getitem__, reversed(range(bisect_right(layer, watermark, key=attrgetter("first_block")))))
+        for layer in snapshot.layers.values()
+    )
+    return [next((record for record in records if is_segment(record.logs)), None) for records in candidates]
+
+
 def choose_merge(runs: Sequence[Run]) -> Sequence[Run]:
     """Choose adjacent runs of similar size, so that each entry is copied a logarithmic number of times."""
     for start in range(len(runs)):
@@ -89,6 +101,8 @@ class MergedIndex:
         self._unmerged_since: float | None = None
         self._retry_times: dict[int, float] = {}
         self._is_full = False
+        self._idle_version: object = None
+        self._idle_expiry = 0.0
 
     def refresh(self) -> None:
         """Open the runs that appeared, and forget those that were deleted or found damaged."""
@@ -116,27 +130,34 @@ class MergedIndex:
 
     async def update(self, snapshot: Snapshot, max_unmerged_seconds: float = MAX_UNMERGED_SECONDS) -> bool:
         """Do one step of maintenance unless another process is doing one. Returns whether it did any."""
+        self.refresh()
+        # Listing all segments takes milliseconds, so it waits for a change.
+        version = list_last_segments(snapshot), self.locations
+        if version == self._idle_version and time.monotonic() < self._idle_expiry:
+            return False
         self._directory.mkdir(parents=True, exist_ok=True)
         with (self._directory / "lock").open("ab") as lock:
             try:
                 fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
             except BlockingIOError:
                 return False
-            finally:
-                self.refresh()
+            self.refresh()
             segments = list_segments(snapshot)
             checksums = [blob.checksum for blob in segments]
             live_runs = list(
                 {self.locations[value].run: None for value in checksums if value in self.locations}
             )
+            unmerged = [blob for blob in segments if blob.checksum not in self.locations]
             try:
-                return await self._merge_runs(live_runs, checksums) or await self._add_run(
-                    [blob for blob in segments if blob.checksum not in self.locations], max_unmerged_seconds
+                has_worked = await self._merge_runs(live_runs, checksums) or await self._add_run(
+                    unmerged, max_unmerged_seconds
                 )
             except CorruptRunError:
-                return True
-            finally:
-                self.refresh()
+                has_worked = True
+            if not has_worked and self._unmerged_since is None:
+                self._idle_version, self._idle_expiry = version, time.monotonic() + RETRY_SECONDS
+            self.refresh()
+            return has_worked
 
     async def _merge_runs(self, live_runs: Sequence[Run], checksums: Sequence[int]) -> bool:
         kept_names = {"lock", *(run.path.name for run in live_runs)}
@@ -175,7 +196,7 @@ class MergedIndex:
         if not self._has_room(size // 8, MAX_CACHE_SHARE):
             if not self._is_full:
                 logger.warning("the cache is too small for the merged index, so lookups will be slower")
-            self._is_full = True
+            self._is_full, self._unmerged_since = True, None
             return False
         results = await asyncio.gather(*map(self._read_keys, blobs))
         segments = [(blob.checksum, lists) for blob, lists in zip(blobs, results, strict=True) if lists]

@@ -155,12 +155,15 @@ class Scanner:
         scan = self._open_scan(snapshot, event_filter, scan_range, kind)
         budget = PAGE_BUDGET + limit * (READ_COST + 1)
         batches: list[LogBatch] = []
-        row_count = row_target = 0
+        row_count = target_sum = 0
         while scan.progress is not None and row_count <= limit:
             if scan.cost >= budget and scan.has_passed_start:
                 break
-            # One extra row tells whether there is a next page. The target grows while rows are rejected.
-            row_target = min(max(limit + 1 - row_count, 2 * row_target), BATCH_ROWS)
+            # One extra row tells whether there is a next page. The target allows for rejected rows.
+            missing_count = limit + 1 - row_count
+            estimate = min(missing_count * target_sum // (row_count + 1), 4 * target_sum)
+            row_target = min(max(estimate, missing_count, target_sum // 8), BATCH_ROWS)
+            target_sum += row_target
             batches.append(await scan.read_batch(row_target, budget))
             row_count += len(batches[-1])
             if row_count <= limit and scan.progress is not None:

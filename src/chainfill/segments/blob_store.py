@@ -2,15 +2,17 @@
 
 import asyncio
 import os
+from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Iterable, Sequence
+from contextlib import suppress
 from pathlib import Path
 from typing import TypeVar
 
 from chainfill.logs import LogBatch
 from chainfill.metadata.records import Blob, InlineBlob, ObjectBlob
 from chainfill.segments.disk_cache import DiskCache
-from chainfill.segments.errors import CorruptObjectError
-from chainfill.segments.layout import Part, RowGroup, compute_checksum
+from chainfill.segments.errors import CorruptObjectError, ObjectStoreError
+from chainfill.segments.layout import Footer, Part, RowGroup, compute_checksum
 from chainfill.segments.object_store import ObjectStore
 from chainfill.segments.whole_segment import decode_segment
 from chainfill.segments.writer import EncodedSegment
@@ -20,6 +22,13 @@ Result = TypeVar("Result")
 MAX_COALESCED_GAP = 512 << 10
 """Parts this close are fetched in one request, which costs the store more than the bytes between them."""
 CONCURRENT_DOWNLOADS = 64
+INDEX_SHARE = 0.11
+"""The index and the metadata after it are usually within this last share of a segment."""
+MISSES_BEFORE_FILL = 5
+"""Garage reads and verifies a whole 4 MB block for any range, so this many cost as much as a segment."""
+CONCURRENT_FILLS = 4
+MAX_FILLED_CACHE_SHARE = 0.75
+"""Beyond it, the store is probably larger than the cache, and whole objects would displace useful parts."""
 
 
 async def gather_or_cancel(awaitables: Iterable[Awaitable[Result]]) -> list[Result]:
@@ -43,6 +52,8 @@ class BlobStore:
         self.objects = objects
         self.cache = DiskCache(cache_directory, cache_bytes)
         self._download_slots = asyncio.Semaphore(CONCURRENT_DOWNLOADS)
+        self._miss_counts: Counter[int] = Counter()
+        self._fills: dict[int, asyncio.Task[None]] = {}
 
     async def put_segment(self, key: str, segment: EncodedSegment) -> ObjectBlob:
         await self.objects.put(key, segment.data)
@@ -110,10 +121,53 @@ class BlobStore:
             requests[-1].append(part)
             stop = part.offset + part.size
         if requests:
+            self._count_misses(blob, sum(len(request) <= 2 for request in requests))
             downloads = await gather_or_cancel(self._download(blob, request, True) for request in requests)
             for request, download in zip(requests, downloads, strict=True):
                 results.update(zip(request, download, strict=True))
         return [results[part] for part in parts]
+
+    async def read_index(self, blob: ObjectBlob) -> tuple[Footer, bytes]:
+        """Return a segment's footer and index, mostly from one request. Only the footer is cached."""
+        footer_part = get_footer_part(blob)
+        if local_parts := self.read_local_parts(blob, [footer_part]):
+            footer = Footer(blob.key, local_parts[0])
+        else:
+            start = min(footer_part.offset, int(blob.size * (1 - INDEX_SHARE)))
+            async with self._download_slots:
+                tail = await self.objects.get_range(blob.key, start, blob.size)
+            if compute_checksum(tail[-footer_part.size :]) == footer_part.checksum:
+                await self._write_cache(blob, footer_part.offset, tail[-footer_part.size :])
+            footer = Footer(blob.key, await self.read_part(blob, footer_part))
+            index = tail[max(0, footer.index.offset - start) :][: footer.index.size]
+            if compute_checksum(index) == footer.index.checksum:
+                return footer, index
+        return footer, await self.read_part(blob, footer.index, is_cached=False)
+
+    async def _write_cache(self, blob: ObjectBlob, offset: int, data: bytes) -> None:
+        if self.objects.get_local_path(blob.key) is None:
+            await asyncio.to_thread(self.cache.write, blob, offset, data)
+
+    def _count_misses(self, blob: ObjectBlob, count: int) -> None:
+        """Cache all of an object in the background once lookups keep missing it."""
+        if (
+            self.cache.used_bytes + CONCURRENT_FILLS * blob.size
+            > self.cache.capacity * MAX_FILLED_CACHE_SHARE
+        ):
+            self._miss_counts.clear()
+            return
+        self._miss_counts[blob.checksum] += count
+        is_due = self._miss_counts[blob.checksum] >= MISSES_BEFORE_FILL and blob.checksum not in self._fills
+        if is_due and len(self._fills) < CONCURRENT_FILLS:
+            self._fills[blob.checksum] = asyncio.create_task(self._fill_cache(blob))
+
+    async def _fill_cache(self, blob: ObjectBlob) -> None:
+        try:
+            # A reader that needs the object meets the same error and reports it.
+            with suppress(ObjectStoreError):
+                await self._download(blob, [Part(0, blob.size, blob.checksum)], is_cached=True)
+        finally:
+            del self._fills[blob.checksum], self._miss_counts[blob.checksum]
 
     async def _download(
         self, blob: ObjectBlob, parts: Sequence[Part | RowGroup], is_cached: bool
@@ -125,7 +179,7 @@ class BlobStore:
                 data = await self.objects.get_range(blob.key, start, stop)
                 results = [data[part.offset - start : part.offset - start + part.size] for part in parts]
                 if list(map(compute_checksum, results)) == [part.checksum for part in parts]:
-                    if is_cached and self.objects.get_local_path(blob.key) is None:
-                        await asyncio.to_thread(self.cache.write, blob, start, data)
+                    if is_cached:
+                        await self._write_cache(blob, start, data)
                     return results
         raise CorruptObjectError(blob.key, f"checksum mismatch in bytes {start} to {stop} of {blob.size}")

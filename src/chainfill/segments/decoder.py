@@ -1,8 +1,10 @@
 """Selects rows of an encoded row group and decodes only those."""
 
 from collections.abc import Sequence
+from typing import Any
 
 import numpy as np
+from numba import literal_unroll
 from numpy.typing import NDArray
 
 from chainfill.jit import kernel
@@ -17,7 +19,9 @@ from chainfill.segments.memory import (
     WORD_SIZE,
     copy_bytes,
     count_set_bits,
+    count_trailing_zeros,
     fill_bytes,
+    find_nonzero_bytes,
     get_address,
     get_bit_length,
     load8,
@@ -70,6 +74,18 @@ def _get_value_index(bitmap: int, ranks: int, row: int) -> int:
     """Return the index of the last value at or before `row` in an optional column."""
     offset = 8 * (row >> 6)
     return load64(ranks + offset) + count_set_bits(load64(bitmap + offset) << 63 - (row & 63)) - 1
+
+
+@subroutine
+def _find_value_row(bitmap: int, ranks: int, row_count: int, index: int, row: int) -> int:
+    """Return the row of the value `index` of an optional column. It is not before `row`."""
+    word = row >> 6
+    while 64 * (word + 1) < row_count and load64(ranks + 8 * word + 8) <= index:
+        word += 1
+    bits = load64(bitmap + 8 * word)
+    for _ in range(index - load64(ranks + 8 * word)):
+        bits ^= 1 << count_trailing_zeros(bits)
+    return 64 * word + count_trailing_zeros(bits)
 
 
 @subroutine
@@ -127,7 +143,7 @@ def _mark_rows(
     row_count = load32(directory + layout.ROW_COUNT_FIELD)
     bitmap_offset = _get_field(directory, column, layout.BITMAP_OFFSET)
     values = group + _get_field(directory, column, layout.VALUES_OFFSET)
-    word, work = work, work + WORD_SIZE
+    word, work = work, work + 2 * WORD_SIZE
     if column == layout.TRANSACTION_HASH:
         is_match = False
         for row in range(row_count):
@@ -146,20 +162,24 @@ def _mark_rows(
                 source += get_packed_size(header)
     else:
         references = group + _get_field(directory, column, layout.DICTIONARY_OFFSET)
-        has_match = False
-        for code in range(_get_field(directory, column, layout.DICTIONARY_LENGTH)):
+        first_match = row_count
+        for code in range(_get_field(directory, column, layout.DICTIONARY_LENGTH) - 1, -1, -1):
             is_match = _test_reference(
                 clause, column, references + REFERENCE_SIZE * code, pages, starts, word
             )
-            store8(work + code, is_match << 1)
-            has_match |= is_match
+            store8(work + code, is_match)
+            first_match = code if is_match else first_match
         bit_width = _get_code_width(directory, column)
-        index = 0
-        for row in range(row_count if has_match else 0):
-            is_present = _get_bit(group + bitmap_offset, row) if bitmap_offset else 1
-            mark = load8(work + unpack_value(values, index, bit_width)) & is_present << 1
-            store8(marks + row, load8(marks + row) | mark)
-            index += is_present
+        bitmap, ranks = group + bitmap_offset, work + SCRATCH_SLOT_SIZE
+        value_count, row = row_count, 0
+        if bitmap_offset and first_match < row_count:
+            _index_bitmap(bitmap, row_count, ranks)
+            value_count = _get_value_index(bitmap, ranks, row_count - 1) + 1
+        # Codes are numbered in the order of their first rows, so none occurs before its own index.
+        for index in range(first_match, value_count):
+            if load8(work + unpack_value(values, index, bit_width)):
+                row = _find_value_row(bitmap, ranks, row_count, index, row) if bitmap_offset else index
+                store8(marks + row, load8(marks + row) | 2)
 
 
 @kernel
@@ -199,12 +219,19 @@ def _select_rows(
     mask_codes = group + _get_field(directory, layout.SOURCE_MASK, layout.VALUES_OFFSET)
     bit_width = _get_code_width(directory, layout.SOURCE_MASK)
     count = 0
-    for index in range(stop - start):
-        row = stop - 1 - index if descending else start + index
-        if load8(marks + row):
+    for first_row in range(start, stop, WORD_SIZE):
+        bits = find_nonzero_bytes(marks + first_row) & (1 << min(WORD_SIZE, stop - first_row)) - 1
+        while bits:
+            row = first_row + count_trailing_zeros(bits)
+            bits &= bits - 1
             store64(rows + 8 * count, row)
             mask = load64(masks + 8 * unpack_value(mask_codes, row, bit_width))
             count += (mask & source_mask != 0) | (source_mask == ALL_SOURCES)
+    for index in range(count >> 1 if descending else 0):
+        left, right = rows + 8 * index, rows + 8 * (count - 1 - index)
+        row = load64(left)
+        store64(left, load64(right))
+        store64(right, row)
     return count
 
 
@@ -370,6 +397,17 @@ def _decode_rows(
     return missing_count
 
 
+@kernel
+def _list_addresses(arrays: tuple[NDArray[Any], ...]) -> NDArray[np.int64]:
+    """Ten times quicker than reading `ctypes.data` in Python."""
+    addresses = np.empty(len(arrays), np.int64)
+    index = 0
+    for array in literal_unroll(arrays):
+        addresses[index] = array.ctypes.data
+        index += 1  # noqa: SIM113
+    return addresses
+
+
 _OUTPUT_NAMES = (
     *("block_number", "block_timestamp", "block_hash", "transaction_index", "transaction_hash"),
     *("log_index", "source_mask", "address", "topics", "topic_count"),
@@ -426,7 +464,7 @@ class RowDecoder:
             return 0
         start = self._buffered_row_count
         field = len(encoded) - DIRECTORY_SIZE + layout.DATA_SIZE_FIELD
-        data_size = int.from_bytes(encoded[field : field + 4], "little") + WORD_SIZE
+        data_size = int.from_bytes(encoded[field : field + 4], "little") + 2 * WORD_SIZE
         if start + count > self._row_capacity or self._buffered_data_size + data_size > len(self._data):
             self._allocate(count + expected_rows, data_size)
             start = 0
@@ -459,7 +497,7 @@ class RowDecoder:
         self._offsets[0] = 0
         self._data: NDArray[np.uint8] = np.empty(2 * data_size + 192 * row_capacity, np.uint8)
         arrays = (*self._columns.values(), self._offsets, self._data)
-        self._outputs = np.array([array.ctypes.data for array in arrays], np.int64)
+        self._outputs = _list_addresses(arrays)
 
     def _flush(self) -> None:
         if count := self._buffered_row_count:

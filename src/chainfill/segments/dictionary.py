@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 
 from chainfill.jit import kernel
 from chainfill.segments.keys import ADDRESS_SIZE, get_page_number, hash_bytes, hash_value
-from chainfill.segments.layout import PAGE_COUNT, Footer, Part
+from chainfill.segments.layout import PAGE_COUNT, Footer, Part, scratch
 from chainfill.segments.memory import (
     WORD_SIZE,
     compare_words,
@@ -30,6 +30,7 @@ MAX_ENTRY_COUNT = 160_000
 MAX_SINGLE_PAGE_READS = 24
 """Reading more pages one by one costs more than reading them all."""
 
+_PADDING = bytes(WORD_SIZE)
 _NO_PAGES = np.frombuffer(b"\0", np.uint8)
 
 _SLOT_BITS = 18
@@ -94,12 +95,15 @@ def find_references(state: int, words: int, count: int, references: int, work: i
 
 
 @kernel
-def _write_pages(state: NDArray[np.uint32], output: NDArray[np.uint32]) -> None:
+def _write_pages(state: NDArray[np.uint32], output: NDArray[np.uint32], slots: NDArray[np.uint8]) -> None:
     """`output` already starts with the offsets of the pages."""
-    entries = get_address(state.ctypes.data) + _ENTRIES
+    entries, word = get_address(state.ctypes.data) + _ENTRIES, get_address(slots.ctypes.data)
+    packed = word + 2 * WORD_SIZE
     for entry in range(entries, entries + _ENTRY_SIZE * state[_ENTRY_COUNT // 4], _ENTRY_SIZE):
         reference = load32(entry + WORD_SIZE)
-        pack_word(get_address(output.ctypes.data) + output[reference & 0xFF] + (reference >> 8), entry)
+        copy_bytes(word, entry, WORD_SIZE)
+        target = get_address(output.ctypes.data) + output[reference & 0xFF] + (reference >> 8)
+        copy_bytes(target, packed, pack_word(packed, word) - packed)
 
 
 class DictionaryBuilder:
@@ -116,13 +120,13 @@ class DictionaryBuilder:
         return True
 
     def encode(self) -> tuple[bytes, list[int]]:
-        """Return the dictionary, and the offsets of its pages and of its end, with which it starts."""
+        """Return the dictionary, and the page offsets with which it starts. It ends with padding for readers."""
         page_sizes = self.state[_PAGE_SIZES // 4 : _SLOTS // 4]
         offsets = np.cumsum([4 * (PAGE_COUNT + 1), *page_sizes.tolist()])
-        output = np.empty(offsets[-1] // 4 + 1, np.uint32)
+        output = np.zeros((offsets[-1] + WORD_SIZE) // 4 + 1, np.uint32)
         output[: len(offsets)] = offsets
-        _write_pages(self.state, output)
-        return output.view(np.uint8)[: offsets[-1]].tobytes(), offsets.tolist()
+        _write_pages(self.state, output, scratch.slots)
+        return output.view(np.uint8)[: offsets[-1] + WORD_SIZE].tobytes(), offsets.tolist()
 
     def _resize(self, capacity: int) -> None:
         state = np.empty((_ENTRIES + _ENTRY_SIZE * capacity) // 4, np.uint32)
@@ -172,14 +176,14 @@ class DictionaryPages:
             if parts := self._read_parts([self.part]):
                 self.set_content(parts[0])
             return self.is_complete
-        pages = self._read_parts([self._footer.get_page(self._index, number) for number in missing])
+        pages = self._read_parts(self._footer.get_pages(self._index, missing))
         if pages is None:
             return False
         start = len(self._content)
         for number, page in zip(missing, pages, strict=True):
             self.starts[number] = start
             start += len(page)
-        self._content = b"".join([self._content, *pages])
+        self._content = b"".join([self._content, *pages, _PADDING])
         self.data = np.frombuffer(self._content, np.uint8)
         return True
 

@@ -40,6 +40,8 @@ class DiskCache:
         """Its files count against `capacity`, but their owner evicts them."""
         self._object_directory = directory / "objects"
         self._object_prefix = f"{self._object_directory}/"
+        self.used_bytes = 0
+        """As of the last eviction, plus this process's writes since."""
         self._bytes_until_sweep = 0
         self._sweep_lock = threading.Lock()
         self._touched_paths: set[str] = set()
@@ -68,6 +70,7 @@ class DiskCache:
             finally:
                 os.close(descriptor)
             with self._sweep_lock:
+                self.used_bytes += len(data)
                 self._bytes_until_sweep -= len(data)
                 if self._bytes_until_sweep < 0:
                     self._bytes_until_sweep = self.capacity // SWEEPS_PER_CAPACITY
@@ -84,3 +87,4 @@ class DiskCache:
                 break
             Path(path).unlink(missing_ok=True)
             used_bytes -= size
+        self.used_bytes = used_bytes

@@ -150,7 +150,7 @@ def _write_data(
 ) -> tuple[int, int]:
     """Write DELTA_LENGTH_BYTE_ARRAY, like `_write_references`. `packed` is working memory for the values."""
     lengths, work = work, work + SCRATCH_SLOT_SIZE
-    stop = packed
+    stop, data_stop = packed, data + load64(offsets + 8 * row_count)
     for row in range(row_count):
         start = stop
         source, source_stop = data + load64(offsets + 8 * row), data + load64(offsets + 8 * row + 8)
@@ -161,8 +161,10 @@ def _write_data(
                 stop, keys = _write_references(stop, layout.PACKED_DATA, source, 1, keys, dictionary, work)
                 if stop == 0:
                     return 0, keys
-            else:
+            elif source + 2 * WORD_SIZE <= data_stop:
                 stop = pack_word(stop, source)
+            else:
+                stop = pack_word(stop, copy_bytes(work, source, WORD_SIZE) - WORD_SIZE)
             source += WORD_SIZE
         if source < source_stop:
             stop = copy_bytes(
@@ -370,7 +372,7 @@ def encode_row_group(
     if not (0 <= start < stop <= len(logs) and stop - start <= layout.MAX_ROW_GROUP_ROWS):
         raise ValueError(f"rows [{start}:{stop}] of {len(logs)} do not form a row group")
     data_size = int(logs.data_offsets[stop] - logs.data_offsets[start])
-    packed = np.empty(data_size + data_size // WORD_SIZE + stop - start + 8, np.uint8)
+    packed = np.empty(data_size + data_size // WORD_SIZE + stop - start + 2 * WORD_SIZE, np.uint8)
     output = np.empty(len(packed) + _MAX_ROW_BYTES * (stop - start) + _MAX_OVERHEAD_BYTES, np.uint8)
     page_offsets = np.empty(2 * layout.COLUMN_COUNT + 1, np.int64)
     keys = np.empty(layout.MAX_KEYS_PER_ROW * (stop - start) + 64, np.uint32)

@@ -2,6 +2,7 @@
 
 import struct
 import threading
+from collections.abc import Iterable
 from typing import NamedTuple
 
 import numpy as np
@@ -135,11 +136,14 @@ class Footer:
     def get_dictionary(self, index: int) -> Part:
         return Part._make(PART_ENTRY.unpack_from(self.data, self._locate_dictionary(index)))
 
-    def get_page(self, dictionary_index: int, page_number: int) -> Part:
+    def get_pages(self, dictionary_index: int, page_numbers: Iterable[int]) -> list[Part]:
         entry = self._locate_dictionary(dictionary_index)
-        page_entry = entry + PART_ENTRY.size + PAGE_ENTRY.size * page_number
-        start, checksum, stop = _PAGE_BOUNDS.unpack_from(self.data, page_entry)
-        return Part(PART_ENTRY.unpack_from(self.data, entry)[0] + start, stop - start, checksum)
+        offset, first_page = PART_ENTRY.unpack_from(self.data, entry)[0], entry + PART_ENTRY.size
+        bounds = [
+            _PAGE_BOUNDS.unpack_from(self.data, first_page + PAGE_ENTRY.size * number)
+            for number in page_numbers
+        ]
+        return [Part(offset + start, stop - start, checksum) for start, checksum, stop in bounds]
 
     def _locate_dictionary(self, index: int) -> int:
         return (

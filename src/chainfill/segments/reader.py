@@ -113,7 +113,7 @@ class SegmentReader:
             footer.get_dictionary(index)
             for index in {group.dictionary_index for group in groups}
             # A dictionary is downloaded whole, so one page tells whether it is cached.
-            if self.read_local_parts(segment, [footer.get_page(index, 0)]) is None
+            if self.read_local_parts(segment, footer.get_pages(index, [0])) is None
         ]
         return (await self.read_parts(segment, [*groups, *dictionaries]))[: len(groups)]
 
@@ -148,8 +148,7 @@ class SegmentReader:
 
     async def read_keys_once(self, blob: ObjectBlob) -> KeyLists:
         """Read the keys of a segment without caching them."""
-        footer = (await self.open_segment(blob)).footer
-        index = await self.blobs.read_part(blob, footer.index, is_cached=False)
+        footer, index = await self.blobs.read_index(blob)
         return await asyncio.to_thread(decode_keys, index, footer.row_group_count, footer.key_count)
 
     async def read_keys(self, blob: Blob) -> KeyLists:

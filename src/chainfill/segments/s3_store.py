@@ -11,7 +11,7 @@ import obstore
 from obstore.exceptions import BaseError
 from obstore.store import S3Store as Gateway
 
-from chainfill.segments.errors import MissingObjectError, ObjectStoreError
+from chainfill.segments.errors import CorruptObjectError, MissingObjectError, ObjectStoreError
 from chainfill.segments.object_store import ObjectStore
 from chainfill.settings import S3Location
 
@@ -22,14 +22,29 @@ READ_HEDGE_DELAY = 0.5
 WRITE_HEDGE_DELAY = 6.0
 """Longer than the 2 s that Garage waits for a paused replica, since a second upload is costly."""
 HEDGE_BYTES_PER_SECOND = 10e6
+MAX_ATTEMPTS = 3
+"""Gateways fail alike when the store is overloaded, and trying all of them would multiply its load."""
 OPERATION_TIMEOUT = 30.0
 TIMEOUT_BYTES_PER_SECOND = 250e3
 FAILOVER_DURATION = 10.0
 """Seconds for which a gateway that took over is asked first."""
 
 
-class _AbsentKeyError(Exception):
-    pass
+async def _download(gateway: Gateway, key: str, options: Any) -> bytes:
+    try:
+        response = await obstore.get_async(gateway, key, options=options)
+    except (BaseError, FileNotFoundError) as error:
+        # obstore's exception classes tell neither a missing key from a missing bucket, nor a bad range.
+        if "NoSuchKey" in str(error):
+            raise MissingObjectError(key) from None
+        if "416 Range Not Satisfiable" in str(error):
+            return b""
+        raise
+    try:
+        return bytes(await response.buffer_async())
+    except BaseError:
+        # Garage sends the headers before it finds that no replica has an intact block.
+        raise CorruptObjectError(key, "the S3 gateways have the key, but cannot send the content") from None
 
 
 def _connect_gateway(location: S3Location, endpoint: str | None) -> Gateway:
@@ -66,22 +81,10 @@ class S3Store(ObjectStore):
         )
 
     async def get(self, key: str) -> bytes:
-        async def download(gateway: Gateway) -> bytes:
-            response = await obstore.get_async(gateway, key)
-            return bytes(await response.buffer_async())
-
-        return await self._request(key, download, READ_HEDGE_DELAY, 16 << 20)
+        return await self._request(key, partial(_download, key=key, options={}), READ_HEDGE_DELAY, 16 << 20)
 
     async def get_range(self, key: str, start: int, stop: int) -> bytes:
-        async def download(gateway: Gateway) -> bytes:
-            try:
-                return bytes(await obstore.get_range_async(gateway, key, start=start, end=stop))
-            except BaseError as error:
-                # obstore has no exception class for a range that starts past the end.
-                if "416 Range Not Satisfiable" in str(error):
-                    return b""
-                raise
-
+        download = partial(_download, key=key, options={"range": (start, stop)})
         return await self._request(key, download, READ_HEDGE_DELAY, stop - start) if start < stop else b""
 
     async def delete(self, keys: Sequence[str]) -> None:
@@ -114,17 +117,21 @@ class S3Store(ObjectStore):
                 return await self._hedge(operation, hedge_delay + size / HEDGE_BYTES_PER_SECOND)
         except TimeoutError:
             raise ObjectStoreError(key, f"no S3 gateway answered within {timeout:.0f} s") from None
-        except _AbsentKeyError:
-            raise MissingObjectError(key) from None
         except (BaseError, OSError) as error:
             summary = str(error).partition("\n\nDebug source")[0]
             raise ObjectStoreError(key, f"all S3 gateways failed; the last with: {summary}") from None
 
+    def _prefer_gateway(self, index: int) -> None:
+        self._failover_index = index
+        self._failover_expiry = time.monotonic() + FAILOVER_DURATION
+
     async def _hedge(self, operation: Callable[[Gateway], Awaitable[Result]], hedge_delay: float) -> Result:
         gateway_count = len(self._gateways)
         first_index = self._failover_index if time.monotonic() < self._failover_expiry else 0
-        untried = [(first_index + offset) % gateway_count for offset in range(gateway_count)]
-        absent_count = 0
+        untried = [
+            (first_index + offset) % gateway_count for offset in range(min(gateway_count, MAX_ATTEMPTS))
+        ]
+        damage_count = 0
         attempts: dict[asyncio.Future[Result], int] = {}
         try:
             while True:
@@ -138,14 +145,14 @@ class S3Store(ObjectStore):
                     index = attempts.pop(attempt)
                     error = attempt.exception()
                     if error is None and index != first_index:
-                        self._failover_index = index
-                        self._failover_expiry = time.monotonic() + FAILOVER_DURATION
-                    # One gateway is not believed: a node that lost its disk knows no keys at first.
-                    absent_count += isinstance(error, FileNotFoundError) and "NoSuchKey" in str(error)
-                    if absent_count > min(gateway_count // 2, 1):
-                        raise _AbsentKeyError
-                    if error is None or not (attempts or untried):
+                        self._prefer_gateway(index)
+                    # One gateway's report of damage is not believed: its node may have lost its disk.
+                    damage_count += isinstance(error, ObjectStoreError)
+                    if error is None or damage_count > min(gateway_count // 2, 1):
                         return attempt.result()
+                    if not attempts and not untried:
+                        self._prefer_gateway((first_index + MAX_ATTEMPTS) % gateway_count)
+                        raise ConnectionError(str(error))
         finally:
             for attempt in attempts:
                 if not attempt.cancel() and not attempt.cancelled():

@@ -7,7 +7,8 @@
     111nnnnn   n + 1 bytes that end the data and are less than a word
     11111111   a 3-byte reference to a word in the dictionary
 
-`output`, `source` and `word` are addresses.
+`output`, `source` and `word` are addresses. Both directions copy 32 bytes whatever the size, which
+avoids a mispredicted branch, so they read and overwrite up to 32 bytes past their input and output.
 """
 
 from chainfill.segments.memory import (
@@ -57,7 +58,8 @@ def pack_word(output: int, word: int) -> int:
     else:
         start, size = 0, get_bit_length(find_nonzero_bytes(word))
         header = TRAILING_ZEROS | size - 1
-    return copy_bytes(store8(output, header), word + start, size)
+    copy_bytes(store8(output, header), word + start, WORD_SIZE)
+    return output + 1 + size
 
 
 @subroutine
@@ -71,4 +73,5 @@ def unpack_word(output: int, source: int) -> int:
         return output + (size if header >= PARTIAL_WORD else WORD_SIZE)
     if header < LEADING_ZEROS:
         store8(output + WORD_SIZE - 1 - size, header & 7)
-    return copy_bytes(output + WORD_SIZE - size, source + 1, size)
+    copy_bytes(output + WORD_SIZE - size, source + 1, WORD_SIZE)
+    return output + WORD_SIZE
