@@ -81,6 +81,11 @@ def select_logs(logs, kind, source_mask, children):
     return [log for log in logs if source_mask >> (log.level + shift) & 1 and is_match(log, children)]
 
 
+def list_stages(work):
+    stages = [(RecordKind.CHILDREN, mask) for mask in split_by_depth(DEFINITION, work.child_mask)]
+    return stages + [(RecordKind.EVENTS, work.event_mask)] * bool(work.event_mask)
+
+
 def compute_truth(blocks):
     logs, children = [log for block in blocks for log in block.logs], {}
     for level in (0, 1):
@@ -222,10 +227,8 @@ class World:
         task = self.scheduler.lease_task(self.limits, 1 << 30)
         if task is not None:
             assert self.limits.allows_topic_scans or not task.ungated_mask
-            stages = [(RecordKind.CHILDREN, mask) for mask in split_by_depth(DEFINITION, task.child_mask)]
-            stages += [(RecordKind.EVENTS, task.event_mask)] * bool(task.event_mask)
             self.counts["combined"] += bool(task.event_mask and task.child_mask)
-            self.tasks[task.id] = RunningTask(task, dict.fromkeys(stages, task.first_block))
+            self.tasks[task.id] = RunningTask(task, dict.fromkeys(list_stages(task), task.first_block))
 
     def advance_task(self, is_faulty=False):
         """Offer the next record of one stage. A faulty worker doesn't wait for the frontier."""
@@ -358,11 +361,7 @@ class World:
                         select_logs(logs, kind, mask, children),
                         True,
                     )
-                    for kind, mask in (
-                        (RecordKind.CHILDREN, gap.child_mask),
-                        (RecordKind.EVENTS, gap.event_mask),
-                    )
-                    if mask
+                    for kind, mask in list_stages(gap)
                 ]
             case Commit(mutations):
                 self.commit(mutations)

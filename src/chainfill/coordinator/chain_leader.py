@@ -43,6 +43,7 @@ MERGE_INTERVAL_SECONDS = 5.0
 MERGE_DELAY_SECONDS = 15.0
 """Objects are merged only this long after the last backfill task."""
 MAX_CONCURRENT_MERGES = 4
+FAILURE_BACKOFF_SECONDS = 0.4
 THROUGHPUT_WINDOW_SECONDS = 10.0
 
 
@@ -78,6 +79,7 @@ class ChainLeader:
         self._late_child: LateChild | None = None
         self._repairs: dict[RepairRequest, set[str]] = {}
         self._backfill_time = self._merge_time = time.monotonic()
+        self._failure_time = float("-inf")
         self._totals = (0, 0)
         self._samples: deque[tuple[float, int, int]] = deque()
 
@@ -94,7 +96,7 @@ class ChainLeader:
                 await asyncio.sleep(MAINTENANCE_SECONDS)
 
     def lease_task(self, max_waiting_bytes: int) -> Task | None:
-        if not self.state.definitions:
+        if time.monotonic() - self._failure_time < FAILURE_BACKOFF_SECONDS:
             return None
         limits = ProviderLimits(
             self._permits.get_range_cap(self.name), self._permits.allows_topic_scans(self.name)
@@ -123,8 +125,10 @@ class ChainLeader:
             {(kind, coverage.get_prefix_end(kind, source) + 1) for kind in RecordKind for source in sources}
         )
 
-    def postpone_merges(self) -> None:
-        self._merge_time = time.monotonic()
+    def record_task_failure(self) -> None:
+        """The cause may be a reorg below the base, and an immediate retry would only spend calls."""
+        self._merge_time = self._failure_time = time.monotonic()
+        self._head.request_poll()
 
     def report_late_child(self, late_child: LateChild) -> None:
         if self._late_child is None or late_child.block_number < self._late_child.block_number:

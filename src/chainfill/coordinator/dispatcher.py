@@ -163,7 +163,7 @@ class Dispatcher:
             case TaskFinished(task_id, error) if task_id in session.task_chains:
                 if error is not None:
                     logger.warning("A task of worker %s failed: %s", session.name, error)
-                    self._chains[session.task_chains[task_id]].postpone_merges()
+                    self._chains[session.task_chains[task_id]].record_task_failure()
                 self._release_task(task_id, is_finished=error is None)
             case LateChild() if message.chain in self._chains:
                 self._chains[message.chain].report_late_child(message)

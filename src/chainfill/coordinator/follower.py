@@ -41,7 +41,12 @@ FINALITY_INTERVAL_SECONDS = 2.0
 BACKFILL_FINALITY_INTERVAL_SECONDS = 30.0
 FINALITY_TAG_GRACE_SECONDS = 600.0
 """A tag that has worked may fail for this long before the depth, which may be too shallow, replaces it."""
-MAX_BLOCKS_PER_STEP = 256
+INITIAL_BLOCKS_PER_STEP = 16
+MIN_TIMED_STEP_BLOCKS = 8
+"""These are fetched concurrently, so on a slow provider fewer would not be quicker."""
+MAX_BLOCKS_PER_STEP = 512
+STEP_SECONDS = 1.0
+"""A step commits all of its blocks or none, and no reorg is seen during it, so it has to be short."""
 PENDING_BLOCKS_PER_STEP = 16
 """Keeps the active definition's confirmations fresh while a pending one catches up."""
 HANDBACK_BLOCKS = 32
@@ -104,7 +109,7 @@ class HeadFollower:
         self.is_behind = False
         """More blocks can be fetched at once, with no wait for the next poll."""
         self._state = state
-        self._step_size = MAX_BLOCKS_PER_STEP
+        self._step_size = INITIAL_BLOCKS_PER_STEP
         self._finality_time = float("-inf")
         self._finality_tag_time = float("-inf")
         self._finality_error_count = 0
@@ -116,6 +121,14 @@ class HeadFollower:
         if base_block is None or (definition.end_block is not None and definition.end_block <= base_block):
             return False
         return self._state.coverage.get_frontier(definition, -1) >= base_block
+
+    def record_step(self, seconds: float, has_failed: bool) -> None:
+        if has_failed or seconds > 2 * STEP_SECONDS:
+            self._step_size = max(1 if has_failed else MIN_TIMED_STEP_BLOCKS, self._step_size // 2)
+        elif seconds < STEP_SECONDS and (self.is_behind or self._step_size < INITIAL_BLOCKS_PER_STEP):
+            self._step_size = min(MAX_BLOCKS_PER_STEP, 2 * self._step_size)
+        elif not self.is_behind:
+            self._step_size = min(self._step_size, 4 * INITIAL_BLOCKS_PER_STEP)
 
     def handle_observation(self, observation: Observation, is_following: bool) -> Steps[None]:
         state, head = self._state, observation.head
@@ -207,11 +220,7 @@ class HeadFollower:
         last_block = min(head.number, self._get_end_block(), first_block + self._step_size - 1)
         if last_block < first_block:
             return []
-        try:
-            headers = yield from _fetch_headers(range(first_block, min(last_block + 1, head.number)))
-        except RpcError:
-            self._step_size = max(1, self._step_size // 2)
-            raise
+        headers = yield from _fetch_headers(range(first_block, min(last_block + 1, head.number)))
         if last_block == head.number:
             headers.append(head)
         for index in range(1, len(headers)):
@@ -235,10 +244,8 @@ class HeadFollower:
             try:
                 records = yield from self._index_gap(*work, headers)
                 mutations += [AddRecord(record) for record in records]
-                self._step_size = min(MAX_BLOCKS_PER_STEP, 2 * self._step_size)
             except RpcError as error:
                 failure = error
-                self._step_size = max(1, self._step_size // 2)
         yield Commit(mutations + self._advance_finality(finalized, headers))
         if failure is not None:
             raise failure

@@ -70,6 +70,11 @@ class HeadDriver:
         self._lock = asyncio.Lock()
         self._last_error: str | None = None
         self._success_time = time.monotonic()
+        self._doubt_time = float("-inf")
+
+    def request_poll(self) -> None:
+        """A worker has seen something that the stored branch may explain."""
+        self._doubt_time = time.monotonic()
 
     def get_stall_reason(self) -> str | None:
         return self._last_error if time.monotonic() - self._success_time > STALL_SECONDS else None
@@ -88,6 +93,8 @@ class HeadDriver:
         if self._state.tip is None or self._is_following():
             return min(LIVE_POLL_SECONDS * len(self._chain.endpoints), MAX_LIVE_POLL_SECONDS)
         has_conflict = self._follower.views[endpoint_index].conflict_time is not None
+        if time.monotonic() < self._doubt_time + IDLE_POLL_SECONDS:
+            return MAX_LIVE_POLL_SECONDS
         is_urgent = has_failed or has_conflict or not self._has_backlog()
         return IDLE_POLL_SECONDS if is_urgent else BACKFILL_POLL_SECONDS
 
@@ -109,6 +116,8 @@ class HeadDriver:
                     endpoint_index, head, sequence, epoch, time.monotonic(), time.time()
                 )
                 has_failed = not await self._handle_observation(observation) or head is None
+                if head is not None:
+                    self._follower.record_step(time.monotonic() - observation.monotonic_time, has_failed)
                 is_behind = self._follower.is_behind and not has_failed
             while not is_behind and (
                 (delay := start_time + self._get_poll_interval(endpoint_index, has_failed) - time.monotonic())

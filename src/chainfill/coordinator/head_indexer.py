@@ -21,22 +21,27 @@ def build_head_records(
     """Return finished builders. `index` must hold all children below the gap, and is left without the new."""
     matcher = index.create_matcher(definition)
     child_sources = list_fingerprints(definition, gap.child_mask)
+    depth_masks = split_by_depth(definition, gap.child_mask)
     builders = []
 
     def add_builder(kind: RecordKind, source_mask: int, rows: LogBatch, children: Children | None) -> None:
         sources = list_fingerprints(definition, source_mask)
-        builder = RecordBuilder(kind, sources, gap.first_block, max_inline_bytes, has_block_counts=True)
+        # All records share one log entry, and those of children have two blobs at each depth.
+        share = 1 if kind is RecordKind.EVENTS else 2 * len(depth_masks)
+        builder = RecordBuilder(
+            kind, sources, gap.first_block, max_inline_bytes // share, has_block_counts=True
+        )
         builder.append(rows, gap.last_block, last_block_hash, children)
         builder.finish()
         builders.append(builder)
 
     try:
-        if gap.child_mask:
-            # Parents come before their children, so one pass per depth reaches the fixpoint.
-            for depth_mask in split_by_depth(definition, gap.child_mask):
-                index.add_children(child_sources, matcher.find_children(logs, depth_mask)[1], gap.last_block)
-            row_masks, children = matcher.find_children(logs, gap.child_mask)
-            add_builder(RecordKind.CHILDREN, gap.child_mask, logs.select(row_masks), children)
+        # Parents come before their children, so one pass per depth reaches the fixpoint. Each depth has its
+        # own record, because a repair of a record needs the children of the depth before it.
+        for depth_mask in depth_masks:
+            row_masks, children = matcher.find_children(logs, depth_mask)
+            index.add_children(child_sources, children, gap.last_block)
+            add_builder(RecordKind.CHILDREN, depth_mask, logs.select(row_masks), children)
         if gap.event_mask:
             add_builder(
                 RecordKind.EVENTS, gap.event_mask, logs.select(matcher.match(logs, gap.event_mask)), None

@@ -72,7 +72,10 @@ class Coordinator:
         if not hmac.compare_digest(credentials, f"Bearer {self._settings.secret}".encode()):
             raise web.HTTPUnauthorized
         socket = web.WebSocketResponse(max_msg_size=MAX_MESSAGE_BYTES, compress=False, timeout=0.1)
-        await socket.prepare(request)
+        try:
+            await socket.prepare(request)
+        except ConnectionError:
+            raise web.HTTPRequestTimeout from None  # The worker gave up while this process was paused.
         if self._dispatcher is not None:
             with contextlib.closing(Channel(socket, WORKER_DECODER)) as channel:
                 await self._dispatcher.serve_worker(channel)

@@ -2,13 +2,15 @@
 
 import asyncio
 import logging
+import random
 import time
 from collections.abc import Awaitable, Callable, Collection, Mapping
 from dataclasses import dataclass
 
 from chainfill.logs import LogBatch
 from chainfill.matching import Children
-from chainfill.metadata.records import RecordKind
+from chainfill.metadata.records import Record, RecordKind
+from chainfill.rpc.budget import Budget
 from chainfill.segments import ObjectStoreError
 from chainfill.segments.record_builder import RecordBuilder
 
@@ -22,8 +24,12 @@ AWAITED_AGE_SECONDS = 0.5
 OPEN_BYTES = 112 << 20
 UPLOAD_BYTES = 64 << 20
 MAX_INLINE_BYTES = 8 << 10
-RETRY_SECONDS = 0.5
-ERROR_SECONDS = 5.0
+MIN_WINDOW_BYTES = 1 << 20
+MAX_WINDOW_BYTES = 40 << 20
+"""Of the pending uploads, at most this much is being sent."""
+MIN_RETRY_SECONDS = 0.5
+MAX_RETRY_SECONDS = 4.0
+ERROR_SECONDS = 6.0
 
 
 @dataclass(frozen=True)
@@ -31,8 +37,10 @@ class SinkTarget:
     chain: str
     kind: RecordKind
     sources: tuple[str, ...]
-    save_record: Callable[[RecordBuilder], Awaitable[None]]
-    """Uploads and offers a finished builder. It is repeated after an `ObjectStoreError`."""
+    upload_record: Callable[[RecordBuilder], Awaitable[Record]]
+    """Repeated after an `ObjectStoreError`."""
+    offer_record: Callable[[Record], Awaitable[None]]
+    fetch_block_hash: Callable[[int], Awaitable[bytes]]
     is_single_record: bool = False
     has_block_counts: bool = False
 
@@ -41,6 +49,7 @@ class SinkPool:
     def __init__(self) -> None:
         self.sinks: set[RecordSink] = set()
         self._upload_bytes = 0
+        self._window = Budget(MAX_WINDOW_BYTES)
         self._has_room = asyncio.Event()
         self._has_room.set()
         self._error: tuple[float, str] | None = None
@@ -79,16 +88,32 @@ class SinkPool:
             self._has_room.set()
 
     async def save_record(self, builder: RecordBuilder, target: SinkTarget) -> None:
+        if builder.last_block_hash is None:
+            builder.last_block_hash = await target.fetch_block_hash(builder.last_block)
+        await target.offer_record(await self._upload_record(builder, target))
+
+    async def _upload_record(self, builder: RecordBuilder, target: SinkTarget) -> Record:
+        """An overloaded store times out, and immediate retries at full concurrency keep it overloaded."""
+        size, window, delay = builder.nbytes, self._window, MIN_RETRY_SECONDS
+        if size <= MAX_INLINE_BYTES:
+            size = 0
         while True:
+            if size:
+                await window.acquire(size)
             try:
-                await target.save_record(builder)
+                record = await target.upload_record(builder)
             except ObjectStoreError as error:
                 self.set_error(error)
-                await asyncio.sleep(RETRY_SECONDS)
+                window.capacity = max(MIN_WINDOW_BYTES, window.capacity // 2)
             else:
-                if builder.nbytes > MAX_INLINE_BYTES:
+                if size:
                     self._error = None
-                return
+                    window.capacity = min(MAX_WINDOW_BYTES, window.capacity + size // 4)
+                return record
+            finally:
+                window.release(size)
+            await asyncio.sleep(delay * random.uniform(0.5, 1))
+            delay = min(2 * delay, MAX_RETRY_SECONDS)
 
 
 class RecordSink:

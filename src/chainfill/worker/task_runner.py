@@ -145,13 +145,7 @@ class TaskRunner:
     ) -> AsyncGenerator[FetchedRange, None]:
         gate_mask = get_gate_mask(self._definition, kind, source_mask)
         frontiers: dict[int, int] = {}
-        target = SinkTarget(
-            self.task.chain,
-            kind,
-            list_fingerprints(self._definition, source_mask),
-            partial(self._save_record, frontiers),
-            is_single_record=bool(self.task.replaces),
-        )
+        target = self._create_target(kind, list_fingerprints(self._definition, source_mask), frontiers)
         with RecordSink(self._resources.sinks, group, target, self.task.first_block) as sink:
             async with contextlib.aclosing(ranges):
                 async for fetched in ranges:
@@ -192,14 +186,7 @@ class TaskRunner:
 
     async def _merge_records(self, group: asyncio.TaskGroup) -> None:
         records = self.task.replaces
-        target = SinkTarget(
-            self.task.chain,
-            records[0].kind,
-            records[0].sources,
-            partial(self._save_record, None),
-            is_single_record=True,
-            has_block_counts=self.task.keeps_block_counts,
-        )
+        target = self._create_target(records[0].kind, records[0].sources, {})
         with RecordSink(self._resources.sinks, group, target, records[0].first_block) as sink:
             for record in records:
                 if record.logs is not None:
@@ -217,16 +204,33 @@ class TaskRunner:
         rows = children.block_number <= record.last_block
         return Children(children.address[rows], children.block_number[rows], children.source_index[rows])
 
-    async def _save_record(self, frontiers: dict[int, int] | None, builder: RecordBuilder) -> None:
+    def _create_target(
+        self, kind: RecordKind, sources: tuple[str, ...], frontiers: dict[int, int]
+    ) -> SinkTarget:
+        return SinkTarget(
+            self.task.chain,
+            kind,
+            sources,
+            self._upload_record,
+            partial(self._offer_record, frontiers),
+            self._fetch_block_hash,
+            is_single_record=bool(self.task.replaces),
+            has_block_counts=self.task.keeps_block_counts,
+        )
+
+    async def _fetch_block_hash(self, block_number: int) -> bytes:
+        return (await self._client.get_finalized_header(block_number)).hash
+
+    async def _upload_record(self, builder: RecordBuilder) -> Record:
+        return await builder.save(self._resources.blobs, self._definition.key, self._view.object_generation)
+
+    async def _offer_record(self, frontiers: dict[int, int], record: Record) -> None:
         """`frontiers` maps the last block of each range to the frontier that filtered it."""
         task = self.task
-        if builder.last_block_hash is None:
-            builder.last_block_hash = (await self._client.get_finalized_header(builder.last_block)).hash
-        record = await builder.save(self._resources.blobs, self._definition.key, self._view.object_generation)
         # A range that was filtered too early caps the frontier of the whole record.
         short = [
             frontier
-            for block, frontier in (frontiers or {}).items()
+            for block, frontier in frontiers.items()
             if record.first_block <= block <= record.last_block and frontier < block
         ]
         frontier = min(short, default=record.last_block)
