@@ -20,7 +20,7 @@ from chainfill.settings import ProcessSettings
 
 START_TIMEOUT_SECONDS = 120.0
 """The first start on a machine compiles kernels."""
-IDLE_SECONDS = 900.0
+IDLE_SECONDS = 600.0
 MEMORY_POLL_SECONDS = 0.05
 MEMORY_OVERHEAD_MIB = 1536
 """For libraries and scan buffers, which DuckDB's own limit does not count."""

@@ -8,6 +8,7 @@ from typing import Any
 
 import duckdb
 import msgspec
+import pyarrow
 from duckdb.sqltypes import VARCHAR, DuckDBPyType
 
 from chainfill.config.model import ApiConfig
@@ -113,7 +114,7 @@ class QueryEngine:
             registered_name = f"{table.chain}:{table.name}"
             select = f"SELECT * FROM {quote_identifier(registered_name)}"
             if is_placeholder:
-                self._connection.register(registered_name, dataset.schema.empty_table())
+                self._connection.register(registered_name, pyarrow.Table.from_batches([], dataset.schema))
                 statements += [f"CREATE SCHEMA IF NOT EXISTS {schema}", f"CREATE TABLE {name} AS {select}"]
                 unions[table.name.lower()].append((table.name, f"SELECT * FROM {name}"))
             else:

@@ -1,5 +1,6 @@
 """The SQL process. It answers one query at a time, and exits when its input closes."""
 
+import gc
 import os
 import pickle
 import signal
@@ -14,13 +15,15 @@ import duckdb
 import msgspec
 import pyarrow
 
+from chainfill.abi import parse_signature
 from chainfill.metadata.chain_state import LayerKey
 from chainfill.metadata.records import Record
 from chainfill.query.refusals import InvalidRequestError
 from chainfill.query.sql import messages
 from chainfill.query.sql.engine import QueryEngine
-from chainfill.query.sql.scan import ScanGroup, ScanThreads, TableDataset
-from chainfill.query.sql.tables import list_tables
+from chainfill.query.sql.partitions import ReaderPool
+from chainfill.query.sql.scan import ScanGroup, TableDataset
+from chainfill.query.sql.tables import EventTable, TableDecoder, list_tables
 from chainfill.query.warm_up import warm_up
 from chainfill.segments import CorruptObjectError, MissingObjectError, ObjectStoreError
 
@@ -31,11 +34,17 @@ MAX_DEFAULT_THREADS = 16
 Layers = dict[str, dict[LayerKey, tuple[Record, ...]]]
 
 
+def _read_frame(source: BinaryIO) -> bytes:
+    header = source.read(messages.FRAME_HEADER.size)
+    if len(header) < messages.FRAME_HEADER.size:
+        os._exit(0)
+    return source.read(*messages.FRAME_HEADER.unpack(header))
+
+
 def _read_frames(source: BinaryIO, frames: SimpleQueue[bytes]) -> None:
     """Runs beside the query, so that the process ends with its parent whatever the query does."""
-    while len(header := source.read(messages.FRAME_HEADER.size)) == messages.FRAME_HEADER.size:
-        frames.put(source.read(*messages.FRAME_HEADER.unpack(header)))
-    os._exit(0)
+    while True:
+        frames.put(_read_frame(source))
 
 
 def _write_frame(sink: BinaryIO, payload: bytes) -> None:
@@ -52,8 +61,7 @@ def _answer_query(
         snapshot = replace(chain.snapshot, layers=dict(layers[definition.name]))
         for table in list_tables(definition):
             if table.name in chain.table_names:
-                pinned = None if chain.last_block is None else snapshot
-                datasets[table] = TableDataset(table, pinned, chain.last_block or 0, group)
+                datasets[table] = TableDataset(table, snapshot, chain.last_block, group)
     try:
         return engine.run_query(request.query, datasets)
     except InvalidRequestError as error:
@@ -72,20 +80,29 @@ def _answer_query(
         return messages.QueryFailure(str(cause))
 
 
+def _load_kernels() -> None:
+    """Load them once, before the readers are forked."""
+    warm_up()
+    event = parse_signature("Sample(uint256 number, string text)")
+    table = EventTable("chain", "table", "source", (event,), event)
+    TableDecoder(table, table.column_names, use_bignum=True)
+    gc.freeze()
+
+
 def main() -> None:
     os.nice(NICENESS)
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     # Whatever a library prints must not reach the pipe.
     sink = os.fdopen(os.dup(sys.stdout.fileno()), "wb")
     os.dup2(sys.stderr.fileno(), sys.stdout.fileno())
+    settings, config = pickle.loads(_read_frame(sys.stdin.buffer))
+    thread_count = config.sql_threads or min(pyarrow.cpu_count(), MAX_DEFAULT_THREADS)
+    _load_kernels()
+    readers = ReaderPool(settings, thread_count, [sys.stdin.fileno(), sink.fileno()])
     frames: SimpleQueue[bytes] = SimpleQueue()
     threading.Thread(target=_read_frames, args=(sys.stdin.buffer, frames), daemon=True).start()
-    settings, config = pickle.loads(frames.get())
-    thread_count = config.sql_threads or min(pyarrow.cpu_count(), MAX_DEFAULT_THREADS)
-    threads = ScanThreads(settings, thread_count)
     layers: Layers = defaultdict(dict)
     decoder = msgspec.msgpack.Decoder(messages.Request)
-    warm_up()
     engine = QueryEngine(config, thread_count)
     _write_frame(sink, b"")
     while True:
@@ -95,9 +112,9 @@ def main() -> None:
             if records := chain_layers.pop(request.key, ())[: request.kept_count] + request.records:
                 chain_layers[request.key] = records
             continue
-        group = ScanGroup(threads)
+        group = ScanGroup(readers)
         reply = _answer_query(request, layers, engine, group)
-        group.is_cancelled = True
+        group.has_ended.set()
         _write_frame(sink, msgspec.msgpack.encode(reply))
         engine.close()
         engine = QueryEngine(config, thread_count)

@@ -1,0 +1,149 @@
+"""The engine on stored chains, in this process."""
+
+import asyncio
+import json
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
+from random import Random
+from types import SimpleNamespace
+
+import duckdb
+import pytest
+from msgspec.structs import replace as replace_struct
+
+from chainfill.config import ApiConfig
+from chainfill.query.sql import partitions, scan
+from chainfill.query.sql.engine import QueryEngine
+from chainfill.query.sql.tables import EventTable, TableDecoder, list_tables
+from chainfill.settings import DirectoryLocation, ProcessSettings, SqliteLocation
+from tests.abi.generators import (
+    decode_with_reference,
+    encode_log,
+    generate_event,
+    generate_event_log,
+    generate_integer,
+)
+from tests.logs.builders import build_batch
+from tests.query.stored_chain import StoredChain, parse_definition
+
+SOURCES = """
+[sources.my-pool]
+events = [
+    "Swap(address indexed sender, int256 amount, (uint256 fee, uint8 tier) detail)",
+    "Swap(uint256 address, bool Address)",
+]
+chains.test.addresses = ["0x0000000000000000000000000000000000000000"]
+"""
+SENDERS = [f"0x{index:040x}" for index in range(0xA0, 0xC0)]
+
+
+@pytest.fixture
+def run_query(tmp_path):
+    settings = ProcessSettings(
+        "node",
+        "api",
+        SqliteLocation(tmp_path),
+        DirectoryLocation(tmp_path / "store"),
+        1,
+        "",
+        tmp_path,
+        tmp_path,
+    )
+    reader = partitions.PartitionReader(settings)
+    executor = ThreadPoolExecutor(1)
+    readers = SimpleNamespace(
+        count=3, submit=lambda task, _: executor.submit(asyncio.run, reader.read_partition(task))
+    )
+
+    def run(query, *chains):
+        group = scan.ScanGroup(readers)
+        datasets = {
+            table: scan.TableDataset(table, chain.snapshot, chain.snapshot.watermark, group)
+            for chain in chains
+            for table in list_tables(chain.definition)
+        }
+        return json.loads(QueryEngine(ApiConfig(), 2).run_query(query, datasets).rows)
+
+    return run
+
+
+async def store_swaps(directory, definition, row_count):
+    """Return the chain and its (sender, amount, fee) values. Most rows are in one block."""
+    random = Random(definition.name)
+    values = [
+        (random.choice(SENDERS), generate_integer(random, 256, True), generate_integer(random, 256, False))
+        for _ in range(row_count)
+    ]
+    event = definition.sources[0].events[0]
+    blocks = sorted(random.choice([50, 50, random.randrange(100)]) for _ in values)
+    logs = [
+        encode_log(event, [sender, amount, (fee, 1)], block_number=block, log_index=index)
+        for index, (block, (sender, amount, fee)) in enumerate(zip(blocks, values, strict=True))
+    ]
+    chain = StoredChain(directory, definition, 99)
+    for first in range(0, 100, 20):
+        await chain.add_record(
+            [log for log in logs if first <= log.block_number < first + 20], first, first + 19
+        )
+    return chain, values
+
+
+async def test_divided_scan_returns_every_row_once_and_in_order(tmp_path, run_query, monkeypatch):
+    monkeypatch.setattr(scan, "PARTITION_ROWS", 100)
+    monkeypatch.setattr(partitions, "MAX_PARTITION_BYTES", 1)
+    monkeypatch.setattr("chainfill.query.scan.BATCH_ROWS", 100)
+    chain, values = await store_swaps(tmp_path, parse_definition(SOURCES), 8000)
+    assert run_query("SELECT sender, amount, detail.fee FROM my_pool_Swap", chain) == [
+        list(map(str, row)) for row in values
+    ]
+    query = "SELECT sender, sum(amount), sum(abs(amount)), min(amount), max(detail.fee) FROM my_pool_Swap"
+    for senders in (SENDERS[:1], SENDERS[:3], SENDERS[:30]):
+        expected = []
+        for sender in senders:
+            amounts, fees = zip(*(row[1:] for row in values if row[0] == sender), strict=True)
+            expected.append(
+                list(map(str, [sender, sum(amounts), sum(map(abs, amounts)), min(amounts), max(fees)]))
+            )
+        assert run_query(f"{query} WHERE sender IN {tuple(senders)} GROUP BY 1 ORDER BY 1", chain) == expected
+    query = "SELECT count(*) FROM my_pool_Swap WHERE detail.fee > 1000 AND detail.tier = 1 AND amount <= -7"
+    assert run_query(query, chain) == [[sum(fee > 1000 and amount <= -7 for _, amount, fee in values)]]
+
+
+async def test_unqualified_table_spans_all_chains(tmp_path, run_query):
+    definition = parse_definition(SOURCES)
+    first, _ = await store_swaps(tmp_path, definition, 10)
+    second, _ = await store_swaps(tmp_path, replace_struct(definition, name="arb-one", version="2"), 20)
+    query = "SELECT chain, count(*) FROM {} GROUP BY 1 ORDER BY 1"
+    assert run_query(query.format("my_pool_swap"), first, second) == [["arb-one", 20], ["test", 10]]
+    table = list_tables(second.definition)[0]
+    assert run_query(query.format(table.qualified_name), first, second) == [["arb-one", 20]]
+
+
+def test_repeated_names_are_numbered():
+    first, second = list_tables(parse_definition(SOURCES))
+    assert (first.name, second.name) == ("my_pool_Swap", "my_pool_Swap_2")
+    assert second.argument_names == {"address_2": "address", "Address_3": "Address"}
+
+
+def test_duckdb_reads_every_type_as_eth_abi_decodes_it():
+    def format_value(value):
+        if isinstance(value, list):
+            return list(map(format_value, value))
+        if isinstance(value, dict):
+            return {name: format_value(item) for name, item in value.items()}
+        return str(value) if type(value) is int else value
+
+    random = Random(5)
+    connection = duckdb.connect()
+    for _ in range(60):
+        event = generate_event(random)
+        logs = [generate_event_log(random, event) for _ in range(5)]
+        table = EventTable("test", "t", "source", (event,), event)
+        decoder = TableDecoder(table, ["decode_error", *table.argument_names], use_bignum=True)
+        batch = build_batch([*logs, replace(logs[0], data=b"")])
+        *rows, last = connection.from_arrow(decoder.build_batch(batch, 0)).fetchall()
+        assert [format_value(list(row)) for row in rows] == [
+            [None, *decode_with_reference(event, log).values()] for log in logs
+        ]
+        if logs[0].data:
+            assert "too short" in last[0] and set(last[1:]) == {None}
