@@ -22,22 +22,21 @@ class EndpointView:
     """Since when the endpoint has shown another hash at a stored height in every poll."""
     seen_hashes: deque[bytes] = field(default_factory=lambda: deque(maxlen=64))
 
-    def observe(self, head: BlockHeader | None, now: float) -> None:
+    def observe(self, head: BlockHeader | None, is_outdated: bool, now: float) -> None:
+        """An endpoint that only catches up with outdated blocks does not advance, however fast it is."""
         self.has_been_polled = True
         if head is None:
             return
         # A load balancer that alternates between two stuck backends does not advance.
         if head.hash not in self.seen_hashes:
             self.seen_hashes.append(head.hash)
-            if self.head is not None:
+            if self.head is not None and not is_outdated:
                 self.advance_time = now
         self.head = head
 
     def is_outranked_by(self, other: "EndpointView") -> bool:
         if self.head is None or other.head is None or other.head.hash == self.head.hash:
             return False
-        if other.head.number < self.head.number and other.conflict_time is None:
-            return False  # It lags or syncs, however fast it advances.
         if other.advance_time > self.advance_time + ADVANCE_TOLERANCE_SECONDS:
             return True
         if self.advance_time > other.advance_time + ADVANCE_TOLERANCE_SECONDS:

@@ -133,7 +133,7 @@ class HeadFollower:
     def handle_observation(self, observation: Observation, is_following: bool) -> Steps[None]:
         state, head = self._state, observation.head
         view = self.views[observation.endpoint_index]
-        view.observe(head, observation.monotonic_time)
+        view.observe(head, head is not None and self._is_outdated(head), observation.monotonic_time)
         self.is_behind = False
         if head is None or observation.branch_epoch != state.branch_epoch:
             return
@@ -178,6 +178,16 @@ class HeadFollower:
             yield from self._extend(observation, headers, finalized)
         else:
             yield Commit([*self._advance_finality(finalized, []), report])
+
+    def _is_outdated(self, head: BlockHeader) -> bool:
+        tip = self._state.tip
+        if (
+            tip is not None
+            and head.number < tip.number
+            and self._state.get_block_hash(head.number) in (None, head.hash)
+        ):
+            return True
+        return head.hash in self._abandoned_hashes
 
     def _fetch_finalized(
         self, observation: Observation, is_following: bool

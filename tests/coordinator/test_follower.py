@@ -1,0 +1,141 @@
+"""Which endpoint the head follower believes, and when it confirms a branch."""
+
+import copy
+
+import pytest
+from msgspec.structs import replace
+
+from chainfill.coordinator.follower import DEFAULT_FINALITY_DEPTH, FetchHeaders, HeadFollower, Observation
+from chainfill.metadata.records import ProposeDefinition
+from tests.coordinator.model import DEFINITION, World
+
+
+class Poller:
+    """A live world whose follower polls two endpoints, each with its own list of blocks."""
+
+    def __init__(self):
+        self.world = World(seed=1)
+        self.world.run_until_live()
+        self.state = self.world.state
+        self.follower = HeadFollower(self.state, 2)
+        self.time = 0.0
+        self.finalized_header = None
+        for endpoint_index in (0, 1):
+            self.poll(endpoint_index, self.world.chain.blocks)
+
+    def fork(self, blocks, depth, length):
+        chain = copy.copy(self.world.chain)
+        chain.blocks = blocks[: len(blocks) - depth]
+        chain.mine(length)
+        return chain.blocks
+
+    def poll(self, endpoint_index, blocks, seconds=0.3):
+        """Return whether the poll confirmed blocks."""
+        self.time += seconds
+        self.world.chain.blocks, sequence = blocks, self.state.sequence
+        observation = Observation(
+            endpoint_index, blocks[-1].header, sequence, self.state.branch_epoch, self.time, 0
+        )
+        steps, result = self.follower.handle_observation(observation, is_following=True), None
+        try:
+            while True:
+                command = steps.send(result)
+                is_tag = command == FetchHeaders("finalized")
+                result = [self.finalized_header] if is_tag else self.world.execute(command)
+        except StopIteration:
+            return self.state.confirmation is not None and self.state.confirmation.after_sequence == sequence
+
+    def is_on(self, blocks):
+        return self.state.tip.hash == blocks[-1].header.hash
+
+
+@pytest.fixture
+def poller():
+    return Poller()
+
+
+def test_lower_head_neither_confirms_nor_rolls_back(poller):
+    blocks = poller.world.chain.blocks
+    for _ in range(20):
+        assert not poller.poll(0, blocks[:-3])
+    assert poller.is_on(blocks)
+    assert poller.poll(0, blocks)
+
+
+@pytest.mark.parametrize("fork_length", [1, 2, 6])
+def test_endpoint_stuck_on_a_fork_loses_to_one_that_advances(poller, fork_length):
+    blocks = poller.world.chain.blocks
+    stuck = poller.fork(blocks, 2, fork_length)
+    poller.poll(1, stuck)
+    poller.poll(1, stuck)
+    for _ in range(2):
+        blocks = poller.fork(blocks, 0, 1)
+        poller.poll(0, blocks, seconds=2.1)
+        poller.poll(0, blocks, seconds=1.6)
+    epoch = poller.state.branch_epoch
+
+    for _ in range(10):
+        assert not poller.poll(1, stuck)
+        blocks = poller.fork(blocks, 0, 1)
+        assert poller.poll(0, blocks)
+    assert (poller.is_on(blocks), poller.state.branch_epoch) == (True, epoch)
+
+
+def test_stopped_endpoint_cannot_confirm_a_branch_that_the_other_has_left(poller):
+    old = poller.world.chain.blocks
+    new = poller.fork(old, 3, 2)
+    poller.poll(0, new, seconds=3)
+    assert poller.state.confirmation is None
+    assert not poller.poll(1, old)
+    assert poller.poll(0, new)
+    assert poller.is_on(new)
+
+
+def test_lagging_backend_on_the_abandoned_branch_is_believed_only_if_it_insists(poller):
+    old = poller.world.chain.blocks
+    new = poller.fork(old, 3, 4)
+    poller.poll(0, new)
+    poller.poll(0, new)
+    for _ in range(10):
+        assert not poller.poll(0, old)
+        assert poller.poll(0, new)
+    assert poller.state.branch_epoch == 1
+
+    for _ in range(8):
+        poller.poll(0, old)
+    assert poller.is_on(old)
+
+
+def test_reorg_below_finality_is_rolled_back_with_a_reason(poller):
+    blocks = poller.fork(poller.world.chain.blocks, 30, 31)
+    finalized_block = poller.state.finalized_block
+    for _ in range(7):
+        poller.poll(0, blocks)
+    assert poller.state.rollbacks[-1].ancestor_block <= len(blocks) - 32
+    assert f"to {finalized_block}" in poller.state.rollbacks[-1].reason
+
+
+def test_depth_replaces_a_finalized_tag_only_if_it_has_never_worked(poller):
+    poller.world.commit([ProposeDefinition(replace(DEFINITION, finality_depth=None))])
+    blocks = poller.fork(poller.world.chain.blocks, 0, DEFAULT_FINALITY_DEPTH + 10)
+    for _ in range(20):
+        poller.poll(0, blocks, seconds=3)
+    assert poller.state.finalized_block == len(blocks) - 1 - DEFAULT_FINALITY_DEPTH
+
+    poller.finalized_header = blocks[-DEFAULT_FINALITY_DEPTH].header
+    poller.poll(0, blocks, seconds=3)
+    poller.finalized_header = None
+    poller.poll(0, poller.fork(blocks, 0, 10), seconds=3)
+    assert poller.state.finalized_block == len(blocks) - DEFAULT_FINALITY_DEPTH
+
+
+@pytest.mark.parametrize("is_on_abandoned_branch", [False, True])
+def test_lagging_endpoint_does_not_displace_one_that_waits_for_a_slow_block(poller, is_on_abandoned_branch):
+    old = poller.fork(poller.world.chain.blocks, 0, 5)
+    poller.poll(0, old)
+    new = poller.fork(old, 5 * is_on_abandoned_branch, 6)
+    poller.poll(0, new)
+    for lag in (4, 3, 2, 1):
+        assert not poller.poll(1, old[:-lag], seconds=3)
+        assert poller.poll(0, new)
+    assert poller.is_on(new)

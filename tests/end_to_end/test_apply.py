@@ -1,0 +1,121 @@
+"""`chainfill apply` changes the config of a running deployment and fetches only what is missing."""
+
+import re
+import subprocess
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+from chainfill.testbed.processes import CHAINFILL_COMMAND
+from chainfill.testbed.timeline import strip_finalized_label
+from chainfill.testbed.waiting import wait_until
+from tests.harness.ground_truth import assert_matches_ground_truth
+
+OLD_SOURCES = ["V2Factory", "V2Pair", "V3Factory", "V3Pool"]
+
+
+def remove_tables(config, *names):
+    tables = re.split(r"(?m)^(?=\[)", config)
+    return "".join(table for table in tables if not table.startswith(tuple(f"[{name}]" for name in names)))
+
+
+def apply_config(testbed, indexer, config, *arguments):
+    path = testbed.directory / "applied.toml"
+    path.write_text(config)
+    command = [*CHAINFILL_COMMAND, "apply", path, "--data-dir", indexer.data_directory, *arguments]
+    result = subprocess.run(command, capture_output=True, text=True, timeout=180)
+    assert result.returncode == 0, result.stderr
+    return result.stdout
+
+
+def test_adding_a_factory_keeps_other_sources_through_a_crash_and_a_reorg(testbed):
+    simulator = testbed.start_simulator("small", {"chain.block_time": 0.5})
+    chain, full_config = simulator.chain, simulator.config_path.read_text()
+    path = testbed.directory / "first.toml"
+    path.write_text(remove_tables(full_config, "sources.LendingProvider", "sources.LendingPool"))
+    indexer = testbed.start_cluster(path)
+    finalized_block = indexer.wait_for_head()["finalized_block"]
+    block_range = {"from_block": finalized_block - 200, "to_block": finalized_block}
+    expected_events = chain.list_events(source=OLD_SOURCES, **block_range)
+    is_finished = threading.Event()
+
+    def query_old_sources(client):
+        answer_count = 0
+        while not is_finished.wait(0.05):
+            events = client.list_events(source=OLD_SOURCES, **block_range)
+            assert list(map(strip_finalized_label, events)) == expected_events
+            assert client.get("events", source="V2Pair", to_block="watermark", order="desc", timeout=10)[
+                "events"
+            ]
+            answer_count += 1
+        return answer_count
+
+    chain.post("counters/reset")
+    chain.post(
+        "provider", stalls=[{"first_block": 9_000, "last_block": 9_000, "seconds": 3600, "target": "events"}]
+    )
+    with ThreadPoolExecutor() as executor:
+        readers = [executor.submit(query_old_sources, client) for client in indexer.get_clients()]
+        try:
+            assert "is backfilling" in apply_config(testbed, indexer, full_config)
+            wait_until(
+                lambda: chain.get("counters")["stalled_requests"], "the new source's fetch", timeout=60
+            )
+            indexer.signal_processes("coordinator")
+            indexer.signal_processes("worker")
+            chain.run_action("reorg", depth=10)
+            indexer.wait_for_status(lambda status: status["branch_epoch"] > 0, "the rollback")
+            chain.post("provider", stalls=[])
+            indexer.wait_for_head()
+        finally:
+            is_finished.set()
+        assert all(reader.result() > 0 for reader in readers)
+
+    assert_matches_ground_truth(indexer, chain)
+    # The crash repeats part of the new source. Either old pool source would exceed the bound by itself.
+    counts = chain.get("truth", to_block=finalized_block)["source_counts"]
+    served_count = chain.get("served", to_block=finalized_block)["events_served"]
+    assert counts["LendingPool"] <= served_count < min(counts["V2Pair"], counts["V3Pool"])
+
+
+def test_renaming_removing_and_restoring_sources_fetch_nothing(testbed):
+    simulator = testbed.start_simulator("small", {"chain.block_time": 0})
+    chain, config = simulator.chain, simulator.config_path.read_text()
+    indexer = testbed.start_indexer(simulator.config_path)
+    status = indexer.wait_for_paused_head(chain)
+    chain.post("counters/reset")
+
+    renamed = config.replace("[sources.V2Pair]", "[sources.Pair]").replace("reserve0", "balance0")
+    apply_config(testbed, indexer, renamed, "--wait")
+    indexer.wait_for_head()
+    [event] = indexer.api.get("events", source="Pair", event="Sync", limit=1, timeout=10)["events"]
+    assert set(event["args"]) == {"balance0", "reserve1"}
+
+    apply_config(testbed, indexer, remove_tables(config, "sources.V2Pair"), "--wait")
+    expected_count = status["event_count"] - chain.get("truth")["source_counts"]["V2Pair"]
+    indexer.wait_for_status(lambda status: status["event_count"] == expected_count, "the smaller count")
+
+    # The file is unchanged, so a restart keeps the applied config.
+    assert indexer.stop() == 0
+    assert indexer.start().wait_for_head()["event_count"] == expected_count
+
+    apply_config(testbed, indexer, config, "--wait")
+    indexer.wait_for_status(
+        lambda restored: restored["event_count"] == status["event_count"], "the full count"
+    )
+    assert_matches_ground_truth(indexer, chain)
+    assert chain.get("counters")["calls_by_method"].get("eth_getLogs", 0) == 0
+
+
+def test_adding_a_chain(testbed):
+    simulator = testbed.start_simulator("six-chains", {"chain.reorg_interval": 0}, scale=0.02)
+    config = simulator.config_path.read_text()
+    path = testbed.directory / "first.toml"
+    path.write_text(re.sub(r"(?m)^chains\.base = .*$", "", remove_tables(config, "chains.base")))
+    indexer = testbed.start_indexer(path)
+    indexer.wait_for_head()
+    assert indexer.get_clients("base")[0].get_status() is None
+
+    apply_config(testbed, indexer, config)
+
+    [base] = [chain for chain in simulator.chains if chain.chain == "base"]
+    assert_matches_ground_truth(indexer, base)

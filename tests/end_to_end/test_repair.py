@@ -1,0 +1,135 @@
+"""Wrong, missing or scattered stored data is replaced without a wrong answer in between."""
+
+import asyncio
+import subprocess
+
+import pytest
+
+from chainfill.cluster.data_directory import read_store_locations
+from chainfill.metadata.connect import open_metadata_store
+from chainfill.metadata.records import ObjectBlob
+from chainfill.metadata.replica import ChainReplica
+from chainfill.testbed.http import HttpError
+from chainfill.testbed.processes import CHAINFILL_COMMAND
+from chainfill.testbed.verification import GroundTruthMismatchError
+from chainfill.testbed.waiting import wait_until
+from tests.harness.ground_truth import assert_matches_ground_truth
+from tests.harness.scripted_chain import build_address, build_log
+
+FACTORY, CHILD, LATE_CHILD = map(build_address, range(3))
+CONFIG = """
+[chains.main]
+chain_id = 424242
+rpc_urls = ["{url}"]
+
+[sources.Factory]
+events = ["Created(address indexed child)"]
+chains.main = {{ addresses = ["{factory}"] }}
+
+[sources.Child]
+events = ["Ping()"]
+factories = [{{ source = "Factory", event = "Created", parameter = "child" }}]
+"""
+
+
+def run_repair(indexer, chain_name, first_block, last_block):
+    command = [*CHAINFILL_COMMAND, "repair", chain_name, "--data-dir", indexer.data_directory]
+    command += [f"--from-block={first_block}", f"--to-block={last_block}"]
+    return subprocess.run(command, capture_output=True, text=True, timeout=180)
+
+
+def read_state(indexer):
+    async def read_replica():
+        async with await open_metadata_store(read_store_locations(indexer.data_directory).metadata) as store:
+            replica = ChainReplica(store, "sim-424242")
+            await replica.synchronize()
+            return replica.state
+
+    return asyncio.run(read_replica())
+
+
+def test_repair_restores_logs_that_a_provider_dropped(testbed):
+    simulator = testbed.start_simulator("small,dropped-logs", {"chain.block_time": 0})
+    chain = simulator.chain
+    indexer = testbed.start_indexer(simulator.config_path)
+    watermark = indexer.wait_for_paused_head(chain)["watermark"]
+    with pytest.raises(GroundTruthMismatchError):
+        assert_matches_ground_truth(indexer, chain)
+
+    chain.post("provider", dropped_share=0)
+    result = run_repair(indexer, "sim", 0, watermark)
+
+    assert result.returncode == 0, result.stderr
+    assert_matches_ground_truth(indexer, chain)
+
+
+def test_repair_fetches_the_later_events_of_a_child_that_it_finds(testbed):
+    chain = testbed.start_scripted_chain(head_block=500, finality_depth=10)
+    chain.add_log(20, build_log(FACTORY, "Created(address)", [CHILD]))
+    for block_number, address in (30, CHILD), (300, LATE_CHILD), (495, LATE_CHILD):
+        chain.add_log(block_number, build_log(address, "Ping()"))
+    indexer = testbed.start_indexer(testbed.write_config(CONFIG.format(url=chain.url, factory=FACTORY)))
+    indexer.wait_for_head()
+    assert [event["block_number"] for event in indexer.api.list_events(timeout=10)] == [20, 30]
+
+    chain.add_log(100, build_log(FACTORY, "Created(address)", [LATE_CHILD]))
+    result = run_repair(indexer, "main", 100, 100)
+
+    assert result.returncode == 0, result.stderr
+    status = indexer.wait_for_status(lambda status: status["child_count"] == 2, "the second child")
+    assert [event["block_number"] for event in indexer.api.list_events(timeout=10)] == [20, 30, 100, 300, 495]
+    assert LATE_CHILD in str(status["last_error"])
+
+
+@pytest.mark.parametrize(
+    ("chain_name", "last_block", "message"), [("mis", 5, "Unknown chain"), ("sim", 99, "watermark")]
+)
+def test_repair_refuses_what_is_not_stored(testbed, chain_name, last_block, message):
+    simulator = testbed.start_simulator("tiny", {"chain.block_time": 0})
+    indexer = testbed.start_indexer(simulator.config_path)
+    indexer.wait_for_head()
+    result = run_repair(indexer, chain_name, 0, last_block)
+    assert (result.returncode, message in result.stderr) == (1, True)
+
+
+def test_lost_objects_are_fetched_again(testbed):
+    simulator = testbed.start_simulator("small,nested", {"chain.block_time": 0.5, "chain.child_count": 3000})
+    indexer = testbed.start_indexer(simulator.config_path)
+    indexer.wait_for_head()
+    assert indexer.stop() == 0
+    paths = [path for path in (indexer.data_directory / "objects").rglob("*.*") if path.is_file()]
+    assert {path.suffix for path in paths} == {".parquet", ".children"}
+    for path in [*paths, *(path for path in (indexer.data_directory / "cache").rglob("*") if path.is_file())]:
+        path.unlink()
+    simulator.chain.run_action("mine", blocks=100)
+    indexer.start()
+
+    def compare_with_ground_truth():
+        try:
+            return assert_matches_ground_truth(indexer, simulator.chain)
+        except (HttpError, OSError, EOFError):
+            return None
+
+    wait_until(compare_with_ground_truth, "all reads to succeed", timeout=240)
+
+
+def test_unfinalized_records_leave_the_metadata_store_and_can_still_be_rolled_back(testbed):
+    settings = {"chain.block_time": 0, "chain.finality_depth": 5_000, "chain.live_events_per_block": 100}
+    simulator = testbed.start_simulator("small", settings)
+    chain = simulator.chain
+    indexer = testbed.start_indexer(simulator.config_path)
+    first_head = indexer.wait_for_paused_head(chain)["watermark"]
+    chain.run_action("mine", blocks=2_000)
+    indexer.wait_for_paused_head(chain, timeout=240)
+
+    def find_merged_record():
+        records = read_state(indexer).records.values()
+        merged = (
+            record for record in records if record.has_block_counts and isinstance(record.logs, ObjectBlob)
+        )
+        return next((record for record in merged if record.last_block > first_head + 20), None)
+
+    record = wait_until(find_merged_record, "an unfinalized record in the object store", timeout=60)
+    wait_until(lambda: read_state(indexer).inline_bytes < 10 << 20, "the inline bytes to fall", timeout=60)
+    chain.run_action("reorg", depth=chain.get_status()["head_block"] - record.last_block + 10)
+    assert_matches_ground_truth(indexer, chain, timeout=240)

@@ -1,0 +1,22 @@
+import random
+
+from chainfill.metadata.coverage import MAX_BLOCK, BlockSet
+
+
+def test_block_set_agrees_with_a_set_of_numbers():
+    rng = random.Random(1)
+    blocks, expected = BlockSet(), set()
+    for _ in range(3000):
+        first_block = rng.randrange(80)
+        numbers = range(first_block, first_block + rng.randint(1, 12))
+        assert blocks.overlaps(numbers[0], numbers[-1]) == (not expected.isdisjoint(numbers))
+        if rng.random() < 0.5:
+            blocks.add(numbers[0], numbers[-1])
+            expected.update(numbers)
+        else:
+            blocks.remove(numbers[0], numbers[-1])
+            expected.difference_update(numbers)
+        assert [number for first, last in blocks for number in range(first, last + 1)] == sorted(expected)
+        candidates = set(range(rng.randrange(80), 100))
+        assert blocks.find_first_missing(min(candidates)) == min(candidates - expected)
+        assert blocks.find_first_present(min(candidates)) == min(candidates & expected, default=MAX_BLOCK + 1)
