@@ -1,0 +1,43 @@
+"""`chainfill verify`."""
+
+from typing import Annotated
+
+import typer
+
+from chainfill.cli.run import ConfigArgument
+from chainfill.cli.status import DEFAULT_API_URL, ApiKeyOption, ApiUrlOption
+
+
+def verify_events(
+    config_path: ConfigArgument,
+    chain: Annotated[str | None, typer.Option(help="Needed if the config has several chains.")] = None,
+    from_block: Annotated[int | None, typer.Option(min=0, help="Default: the lowest start block.")] = None,
+    to_block: Annotated[int | None, typer.Option(min=0, help="Default: the last finalized block.")] = None,
+    sample: Annotated[int | None, typer.Option(min=1, help="Check only this many random ranges.")] = None,
+    sample_blocks: Annotated[int, typer.Option(min=1, help="Blocks in each sampled range.")] = 20,
+    seed: Annotated[int | None, typer.Option(help="Repeat a sample.")] = None,
+    rpc_url: Annotated[
+        str | None, typer.Option(help="A second endpoint to compare with. ${NAME} reads the environment.")
+    ] = None,
+    receipts: Annotated[
+        bool, typer.Option("--receipts", help="Compare with block receipts, as is done without --rpc-url.")
+    ] = False,
+    url: ApiUrlOption = DEFAULT_API_URL,
+    api_key: ApiKeyOption = None,
+) -> None:
+    """Compare stored events with a second endpoint or with receipts. Exits with 1 if they differ."""
+    import asyncio
+
+    from chainfill.cli import verify_steps as steps
+    from chainfill.worker.verification import draw_sample
+
+    reference = steps.load_reference_chain(config_path, chain, rpc_url)
+    stored = steps.StoredChain(url, api_key, reference.definition)
+    first_block, last_block = stored.resolve_range(from_block, to_block)
+    ranges = [(first_block, last_block)]
+    if sample is not None:
+        ranges = draw_sample(first_block, last_block, sample, sample_blocks, seed)
+    report = asyncio.run(steps.compare_ranges(reference, stored, ranges, receipts or rpc_url is None))
+    steps.print_report(reference.definition.name, report)
+    if report.difference_count:
+        raise typer.Exit(1)

@@ -1,0 +1,155 @@
+"""The steps of `chainfill verify`, which reads the stored side through the HTTP API."""
+
+import asyncio
+from collections import defaultdict
+from collections.abc import Sequence
+from contextlib import closing
+from dataclasses import replace
+from pathlib import Path
+from urllib.parse import quote, urlencode
+
+import numpy as np
+import pyarrow as pa
+from rich.console import Console
+from rich.progress import Progress
+
+from chainfill.abi.renderer import restore_logs
+from chainfill.cli.api_requests import open_response, request_json
+from chainfill.config import load_config
+from chainfill.config.endpoints import build_endpoints
+from chainfill.config.model import ChainConfig, ChainDefinition, Config
+from chainfill.errors import ChainfillError
+from chainfill.logs import LogBatch
+from chainfill.matching import ChildSet, Matcher
+from chainfill.rpc.client import ChainClient, RpcTransport
+from chainfill.rpc.errors import RpcError
+from chainfill.rpc.local_permits import LocalPermitSource
+from chainfill.rpc.preflight import check_endpoints
+from chainfill.worker.verification import BlockRange, VerificationReport, Verifier
+
+CHILDREN_PAGE_SIZE = 10_000
+POLL_INTERVAL = 0.5
+STALL_TIMEOUT = 15.0
+
+
+class StoredChain:
+    def __init__(self, api_url: str, api_key: str | None, definition: ChainDefinition) -> None:
+        self._server = (api_url, api_key)
+        self._definition = definition
+        self._path = f"/v1/chains/{quote(definition.name, safe='')}"
+        self.status = request_json(*self._server, self._path)
+        if self.status["config_version"] != definition.version:
+            raise ChainfillError(
+                f"{api_url} serves config version {self.status['config_version']} of {definition.name}, "
+                f"but the file has version {definition.version}. Pass the config that the deployment runs."
+            )
+
+    def resolve_range(self, first_block: int | None, last_block: int | None) -> BlockRange:
+        finalized_block = self.status["finalized_block"]
+        if finalized_block is None:
+            raise ChainfillError(f"No finalized block of {self._definition.name} is stored yet.")
+        if first_block is None:
+            first_block = min(source.start_block for source in self._definition.sources)
+        last_block = finalized_block if last_block is None else last_block
+        if last_block > finalized_block:
+            raise ChainfillError(
+                f"--to-block {last_block} is above the last finalized block, {finalized_block}."
+            )
+        if first_block > last_block:
+            raise ChainfillError(
+                f"--from-block {first_block} is above the last block to check, {last_block}."
+            )
+        return first_block, last_block
+
+    def read_children(self, last_block: int) -> dict[str, ChildSet]:
+        addresses: dict[str, bytearray] = defaultdict(bytearray)
+        blocks: dict[str, list[int]] = defaultdict(list)
+        parameters = {"to_block": last_block, "limit": CHILDREN_PAGE_SIZE}
+        while any(source.factories for source in self._definition.sources):
+            page = request_json(*self._server, f"{self._path}/children?{urlencode(parameters)}")
+            for child in page["children"]:
+                addresses[child["source"]] += bytes.fromhex(child["address"][2:])
+                blocks[child["source"]].append(child["creation_block"])
+            if page["next_cursor"] is None:
+                break
+            parameters["cursor"] = page["next_cursor"]
+        child_sets = {source.fingerprint: ChildSet() for source in self._definition.sources}
+        for source in self._definition.sources:
+            rows = np.frombuffer(addresses[source.name], np.uint8).reshape(-1, 20)
+            child_sets[source.fingerprint].add(rows, np.array(blocks[source.name], np.int64))
+        return child_sets
+
+    def read_logs(self, first_block: int, last_block: int) -> LogBatch:
+        query = urlencode(
+            {"from_block": first_block, "to_block": last_block, "format": "arrow", "decode": "false"}
+        )
+        with open_response(*self._server, f"{self._path}/events?{query}") as response:
+            body = response.read()
+        return LogBatch.concatenate([restore_logs(batch) for batch in pa.ipc.open_stream(body) if len(batch)])
+
+
+def load_reference_chain(config_path: Path, chain_name: str | None, rpc_url: str | None) -> ChainConfig:
+    chains = load_config(config_path).chains
+    if chain_name is None and len(chains) == 1:
+        [chain_name] = chains
+    if chain_name is None or chain_name not in chains:
+        raise ChainfillError(f"--chain must be one of: {', '.join(chains)}.")
+    chain = chains[chain_name]
+    return chain if rpc_url is None else replace(chain, endpoints=build_endpoints(rpc_url, "--rpc-url"))
+
+
+async def compare_ranges(
+    chain: ChainConfig, stored: StoredChain, ranges: Sequence[BlockRange], uses_receipts: bool
+) -> VerificationReport:
+    name = chain.definition.name
+    await check_endpoints(Config({name: chain}))
+    matcher = Matcher(chain.definition, stored.read_children(ranges[-1][1]))
+
+    async def read_stored_logs(first_block: int, last_block: int) -> LogBatch:
+        return await asyncio.to_thread(stored.read_logs, first_block, last_block)
+
+    console = Console(stderr=True)
+    async with RpcTransport() as transport:
+        with (
+            closing(LocalPermitSource({name: chain})) as permits,
+            Progress(console=console, transient=True, disable=not console.is_terminal) as progress,
+        ):
+            head_block = stored.status["head_block"] or ranges[-1][1]
+            verifier = Verifier(ChainClient(chain, transport, permits), matcher, head_block, read_stored_logs)
+            bar = progress.add_task("Verifying", total=sum(last - first + 1 for first, last in ranges))
+            compare = verifier.compare_with_receipts if uses_receipts else verifier.compare_with_logs
+            task = asyncio.create_task(compare(ranges))
+            stalled_seconds = 0.0
+            try:
+                while not (await asyncio.wait([task], timeout=POLL_INTERVAL))[0]:
+                    progress.update(bar, completed=verifier.report.block_count)
+                    reason = permits.get_stall_reason(name)
+                    stalled_seconds = stalled_seconds + POLL_INTERVAL if reason else 0.0
+                    if stalled_seconds > STALL_TIMEOUT:
+                        raise RpcError(f"Cannot read the reference: {reason}")
+                await task
+            except ExceptionGroup as errors:
+                raise errors.exceptions[0] from None
+            finally:
+                task.cancel()
+                await asyncio.wait([task])
+    return verifier.report
+
+
+def print_report(chain_name: str, report: VerificationReport) -> None:
+    for difference in report.differences:
+        fields = f" ({', '.join(difference.fields)})" if difference.fields else ""
+        print(
+            f"{difference.kind}{fields}: block {difference.block_number}, log {difference.log_index} of "
+            f"transaction 0x{difference.transaction_hash.hex()}, address 0x{difference.address.hex()}"
+        )
+    if unlisted_count := report.difference_count - len(report.differences):
+        print(f"... and {unlisted_count:,} more")
+    print(
+        f"{chain_name}: {report.difference_count:,} differences in {report.event_count:,} events "
+        f"of {report.block_count:,} blocks."
+    )
+    if report.difference_count:
+        print("With rpc_urls set to an endpoint that has these events right, run:")
+        for first_block, last_block in report.list_repair_ranges():
+            print(f"  chainfill repair {chain_name} --from-block {first_block} --to-block {last_block}")
