@@ -128,7 +128,7 @@ async def _is_below_cap(
 
 
 async def _query_block(client: EndpointClient, header: BlockHeader, log_filter: LogFilter) -> CallResult:
-    [result] = await client.call([Call("eth_getLogs", (log_filter.build_block_query(header.hash),))])
+    [result] = await client.call([log_filter.build_block_call(header.hash)])
     _check_endpoint_failure(client, result)
     if result.failure is None and result.logs is None:
         raise client.build_error(f"eth_getLogs returned no array for block {header.number}")

@@ -90,6 +90,7 @@ class EndpointState:
             hedge_delay=max(MIN_HEDGE_DELAY, 1.5 * self._slow_latency),
             required_answers=trust.get_required_answers(),
             has_omitted_logs=trust.omission_count > 0,
+            canary=trust.get_canary(),
             max_log_count=values.max_log_count,
             max_anchored_log_count=trust.max_anchored_log_count,
             truncation_count=trust.truncation_count,

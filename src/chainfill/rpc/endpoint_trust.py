@@ -2,14 +2,20 @@
 
 import math
 
-from chainfill.rpc.permits import CallReport
+from chainfill.rpc.permits import CallReport, Canary
 
 ACCEPTED_RISK = 1e-9
 """The chance that all answers about one range omit its logs, once the endpoint is known to omit."""
+MIN_ANSWERS = 2
 MIN_ANSWERS_AFTER_OMISSION = 6
 MAX_ANSWERS = 64
-ANSWERS_BY_EVIDENCE = ((4, 8), (16, 4), (64, 3))
-"""(evidence below, answers required) for an endpoint with no known omission. Beyond them, 2."""
+ANSWERS_BY_EVIDENCE = ((4, 20), (8, 14), (16, 9), (32, 6), (64, 4), (128, 3))
+"""(evidence below, answers required) for an endpoint with no known omission. Beyond them, 2.
+
+An endpoint that omits in up to 60% of its answers passes that much evidence and then omits in that
+many answers with a probability below 1e-4.
+"""
+EMPTY_ANSWERS_PER_EVIDENCE = 16
 RECENT_WEIGHT = 1 / 32
 LAG_MEMORY_SECONDS = 600.0
 
@@ -25,6 +31,7 @@ class EndpointTrust:
         self.finalized_block: int | None = None
         self.head_time = -math.inf
         self.head_sample_count = 0
+        self._canary: Canary | None = None
         self._nonempty_count = 0
         self._empty_count = 0
         self._recent_omission_share = 0.0
@@ -35,11 +42,19 @@ class EndpointTrust:
     def lowest_head(self) -> int:
         return (self.head_block or 0) - self._lag
 
+    def get_canary(self) -> Canary | None:
+        """Return a log to ask for, for as long as more evidence would lower the required answers."""
+        is_useful = not self.omission_count and self._nonempty_count < ANSWERS_BY_EVIDENCE[-1][0]
+        return self._canary if is_useful else None
+
     def get_required_answers(self) -> int:
         if not self.omission_count:
-            # Only an answer that should have logs can expose an omission, so empty ones count for less.
-            evidence = self._nonempty_count + self._empty_count // 4
-            return next((answers for limit, answers in ANSWERS_BY_EVIDENCE if evidence < limit), 2)
+            # Only an answer that should have logs can expose an omission. Empty ones count only where
+            # the endpoint has shown no log that could be asked for.
+            evidence = self._nonempty_count
+            if self._canary is None:
+                evidence += self._empty_count // EMPTY_ANSWERS_PER_EVIDENCE
+            return next((answers for limit, answers in ANSWERS_BY_EVIDENCE if evidence < limit), MIN_ANSWERS)
         overall_share = (self.omission_count + 2) / (self.omission_count + self._nonempty_count + 4)
         share = min(0.9, max(overall_share, self._recent_omission_share))
         answers = math.ceil(math.log(ACCEPTED_RISK) / math.log(share))
@@ -50,6 +65,7 @@ class EndpointTrust:
             self._nonempty_count += 1
             self._recent_omission_share *= 1 - RECENT_WEIGHT
         self._empty_count += report.is_empty
+        self._canary = self._canary or report.canary
         if report.is_anchored:
             self.max_anchored_log_count = max(self.max_anchored_log_count, report.log_count)
         if report.lowest_log_block is not None and (

@@ -3,17 +3,27 @@
 Headers outlive logs, so a block with a bloom or with transactions, but without logs or receipts, is pruned.
 """
 
+from collections.abc import Sequence
 from enum import Enum
+from typing import NamedTuple
+
+import numpy as np
 
 from chainfill.logs import LogBatch
 from chainfill.rpc.endpoint_client import EndpointClient
 from chainfill.rpc.exchange import Call, CallResult
 from chainfill.rpc.headers import BlockHeader
 from chainfill.rpc.log_filter import LogFilter
-from chainfill.rpc.permits import Outcome
+from chainfill.rpc.permits import Canary, Outcome
+from chainfill.rpc.validation import drop_stray_logs
 
 SCAN_WIDTHS = (1, 32, 1_000)
-SAMPLE_COUNT = 24
+SAMPLE_COUNT = 16
+SURPRISING_BLOCK_COUNT = 8
+"""A gap is suspect if the density after it would put this many blocks with logs into it."""
+EXPECTED_BLOCK_COUNT = 12
+MAX_HEADER_COUNT = 1_000
+MAX_SEARCH_COUNT = 3
 EMPTY_ANSWER_COUNT = 12
 """Answers that must agree before a block counts as pruned: some providers answer `[]` at random."""
 PRUNED_ERROR_COUNT = 3
@@ -27,6 +37,16 @@ class _Verdict(Enum):
     RETAINED = 1
     PRUNED = 2
     UNKNOWN = 3
+
+
+class _VisibleLogs(NamedTuple):
+    first_block: int
+    density: float
+    """The share of the blocks from `first_block` on that have logs."""
+    logs: LogBatch | None
+
+
+_NOTHING_VISIBLE = _VisibleLogs(0, 0.0, None)
 
 
 async def find_history_start(client: EndpointClient, start_block: int, head_block: int) -> int:
@@ -53,37 +73,82 @@ async def find_history_start(client: EndpointClient, start_block: int, head_bloc
 
 
 async def _find_pruned_block(client: EndpointClient, start_block: int, head_block: int) -> int | None:
-    first_log_block = None
-    for width in SCAN_WIDTHS:
-        last_block = min(start_block + min(width, client.limits.max_range or width) - 1, head_block)
-        result = await _get_logs(client, _UNFILTERED, start_block, last_block)
-        if result.logs is not None and len(result.logs):
-            if await _examine_filtered(client, result.logs) is _Verdict.PRUNED:
-                return int(result.logs.block_number[0])
-            first_log_block = max(start_block, int(result.logs.block_number.min()))
-        if first_log_block is not None or result.failure is not None or last_block == head_block:
-            break
-
-    # Sample the blocks below the first visible log, the earliest most densely.
-    block_count = (head_block + 1 if first_log_block is None else first_log_block) - start_block
-    if first_log_block is None:
-        offsets = {int(block_count ** (index / SAMPLE_COUNT)) - 1 for index in range(SAMPLE_COUNT)}
-        offsets |= set(range(min(block_count, SAMPLE_COUNT)))
+    blocks = await _scan_blocks(client, start_block, head_block)
+    if blocks.logs is not None and await _examine_filtered(client, blocks.logs) is _Verdict.PRUNED:
+        return blocks.first_block
+    if (
+        blocks.logs is not None
+        and (blocks.first_block - start_block) * blocks.density < SURPRISING_BLOCK_COUNT
+    ):
+        sample = list(range(max(start_block, blocks.first_block - SAMPLE_COUNT // 4), blocks.first_block))
     else:
-        offsets = set(range(max(0, block_count - SAMPLE_COUNT // 6), block_count))
-    verdict, block = await _examine_blocks(client, sorted(start_block + offset for offset in offsets))
-    return block if verdict is _Verdict.PRUNED else None
+        block_count = head_block + 1 - start_block
+        offsets = {int(block_count ** (index / SAMPLE_COUNT)) - 1 for index in range(SAMPLE_COUNT)}
+        sample = sorted(start_block + offset for offset in offsets)
+    verdict, block = await _examine_blocks(client, sample)
+    if verdict is _Verdict.PRUNED:
+        return block
+
+    # Few blocks may have logs. Where the visible ones begin abruptly, look at enough blocks just below.
+    end_block = block if verdict is _Verdict.RETAINED else head_block
+    for _ in range(MAX_SEARCH_COUNT):
+        visible = blocks if blocks.density else await _search_visible_logs(client, start_block, end_block)
+        if (visible.first_block - start_block) * visible.density < SURPRISING_BLOCK_COUNT:
+            break
+        header_count = min(int(EXPECTED_BLOCK_COUNT / visible.density), MAX_HEADER_COUNT)
+        lowest_block = max(start_block, visible.first_block - header_count)
+        verdict, end_block = await _examine_blocks(client, list(range(lowest_block, visible.first_block)))
+        if verdict is not _Verdict.RETAINED:
+            return end_block if verdict is _Verdict.PRUNED else None
+        blocks = _NOTHING_VISIBLE
+    return None
+
+
+async def _search_visible_logs(client: EndpointClient, start_block: int, end_block: int) -> _VisibleLogs:
+    """Bisect for the lowest blocks that show logs."""
+    lowest = _NOTHING_VISIBLE
+    while start_block < end_block:
+        middle = (start_block + end_block) // 2
+        visible = await _scan_blocks(client, middle, end_block, SCAN_WIDTHS[-1:])
+        if not visible.density:
+            start_block = middle + SCAN_WIDTHS[-1]
+            continue
+        lowest = visible
+        end_block = middle if middle - start_block > SCAN_WIDTHS[-1] // 8 else start_block
+    return lowest
+
+
+async def _scan_blocks(
+    client: EndpointClient, first_block: int, end_block: int, widths: Sequence[int] = SCAN_WIDTHS
+) -> _VisibleLogs:
+    """Ask for all logs from `first_block` on, in ever wider ranges until there are some."""
+    for width in widths:
+        last_block = min(first_block + min(width, client.limits.max_range or width) - 1, end_block)
+        result = await _get_logs(client, _UNFILTERED, first_block, last_block)
+        if result.failure is not None:
+            is_dense = result.failure.outcome is Outcome.TOO_MANY_RESULTS
+            return _VisibleLogs(first_block, 1.0, None) if is_dense else _NOTHING_VISIBLE
+        logs = drop_stray_logs(result.logs or LogBatch.empty(), _UNFILTERED, first_block, last_block)
+        if len(logs):
+            numbers = np.unique(logs.block_number)
+            # The first block is no evidence of the density: the range was chosen to begin with it.
+            density = max(len(numbers) - 1, 0.5) / max(last_block - int(numbers[0]), width // 4, 1)
+            return _VisibleLogs(int(numbers[0]), density, logs)
+        if last_block == end_block:
+            break
+    return _NOTHING_VISIBLE
 
 
 async def _examine_blocks(client: EndpointClient, numbers: list[int]) -> tuple[_Verdict, int]:
     """Return the verdict on the lowest of `numbers` that allows one."""
     has_tried_receipts = False
-    for start in range(0, len(numbers), 4):
-        for header in filter(None, await client.get_headers(numbers[start : start + 4])):
+    batch_size = max(4, len(numbers) // 10)
+    for start in range(0, len(numbers), batch_size):
+        for header in filter(None, await client.get_headers(numbers[start : start + batch_size])):
             verdict = _Verdict.UNKNOWN
             if header.logs_bloom is not None:
                 verdict = await _examine_logs(client, header)
-            elif not has_tried_receipts and (header.has_transactions or start == 0):
+            elif not has_tried_receipts and (header.has_transactions or header.number in numbers[:2]):
                 has_tried_receipts = header.has_transactions
                 verdict = await _examine_receipts(client, header)
             if verdict is not _Verdict.UNKNOWN:
@@ -128,7 +193,12 @@ async def _examine_filtered(client: EndpointClient, logs: LogBatch) -> _Verdict:
         if result.failure is not None and result.failure.outcome is not Outcome.PRUNED:
             return _Verdict.UNKNOWN
         if result.logs is not None and len(result.logs):
-            client.report(omission_count=empty_count, lowest_log_block=block, log_count=1)
+            client.report(
+                omission_count=empty_count,
+                lowest_log_block=block,
+                log_count=1,
+                canary=Canary(block, logs.address[row].tobytes()),
+            )
             return _Verdict.RETAINED
     return _Verdict.PRUNED
 
@@ -136,9 +206,7 @@ async def _examine_filtered(client: EndpointClient, logs: LogBatch) -> _Verdict:
 async def _get_logs(
     client: EndpointClient, log_filter: LogFilter, first_block: int, last_block: int
 ) -> CallResult:
-    [result] = await client.call(
-        [Call("eth_getLogs", (log_filter.build_range_query(first_block, last_block),))]
-    )
+    [result] = await client.call([log_filter.build_range_call(first_block, last_block)])
     _check_endpoint_failure(client, result)
     return result
 

@@ -15,6 +15,7 @@ from chainfill.abi.model import Event
 from chainfill.config.model import Source
 from chainfill.logs import LogBatch
 from chainfill.matching import ChildSet
+from chainfill.rpc.exchange import Call
 
 MAX_BLOOM_CHECKED_ADDRESSES = 64
 
@@ -35,11 +36,13 @@ class LogFilter:
     def checksum(self) -> int:
         return zlib.crc32(msgspec.json.encode(self._conditions))
 
-    def build_range_query(self, first_block: int, last_block: int) -> dict[str, Any]:
-        return {"fromBlock": hex(first_block), "toBlock": hex(last_block), **self._conditions}
+    def build_range_call(self, first_block: int, last_block: int) -> Call:
+        return Call(
+            "eth_getLogs", ({"fromBlock": hex(first_block), "toBlock": hex(last_block), **self._conditions},)
+        )
 
-    def build_block_query(self, block_hash: bytes) -> dict[str, Any]:
-        return {"blockHash": f"0x{block_hash.hex()}", **self._conditions}
+    def build_block_call(self, block_hash: bytes) -> Call:
+        return Call("eth_getLogs", ({"blockHash": f"0x{block_hash.hex()}", **self._conditions},))
 
     def match(self, logs: LogBatch) -> NDArray[np.bool_]:
         """Return which rows satisfy the filter. Providers also send logs that don't."""

@@ -48,6 +48,13 @@ class PermitRequest(Struct, omit_defaults=True):
     is_topic_scan: bool = False
 
 
+class Canary(Struct, frozen=True, array_like=True):
+    """A log that the endpoint has served. Asking for it again tests whether the endpoint omits logs."""
+
+    block_number: int
+    address: bytes
+
+
 class EndpointLimits(Struct, frozen=True, omit_defaults=True):
     """What has been learned about one endpoint."""
 
@@ -67,9 +74,10 @@ class EndpointLimits(Struct, frozen=True, omit_defaults=True):
     has_accepted_topic_scan: bool = False
     hedge_delay: float = 3.0
 
-    required_answers: int = 8
+    required_answers: int = 20
     """Agreeing answers that prove a range empty when no log witnesses it."""
     has_omitted_logs: bool = False
+    canary: Canary | None = None
     max_log_count: int = 0
     """The most logs seen in one response. No hidden cap lies far below it."""
     max_anchored_log_count: int = 0
@@ -132,6 +140,7 @@ class CallReport(Struct, omit_defaults=True):
 
     log_count: int = 0
     lowest_log_block: int | None = None
+    canary: Canary | None = None
     is_anchored: bool = False
     is_empty: bool = False
     omission_count: int = 0

@@ -6,7 +6,7 @@
 3. From there it grows slowly, then faster, until the next refusal. That cycle lengthens while the
    estimates agree.
 4. If nothing is accepted after a pause, the allowance of a fixed window is spent. The pause doubles, and
-   the rate ramps up from a trickle.
+   the rate ramps up from a fraction of what it was.
 5. Isolated refusals, and those that persist although the rate has fallen, are noise and are discounted.
 
 See journal/rate-learning.md.
@@ -122,8 +122,10 @@ class RateLimiter:
         if self._refusal_score < (6.0 if has_noise else 2.5) and not is_explicit and retry_after <= 1:
             return
         if accepted_count == 0 and self._pause_sequence:
+            if self._pause == MIN_PAUSE and self.estimated_limit is not None:
+                self.estimated_limit *= 0.8
             self._pause = min(2 * self._pause, MAX_PAUSE)
-            self.rate = min(self.rate, RESTART_RATE)
+            self.rate = min(self.rate, max(self.rate / 8, RESTART_RATE))
         else:
             self._pause = MIN_PAUSE
             if not self._detect_noise(grant.rate, accepted_count):

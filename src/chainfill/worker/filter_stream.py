@@ -8,11 +8,11 @@ from chainfill.logs import LogBatch
 from chainfill.rpc.block_logs import fetch_block_logs
 from chainfill.rpc.client import ChainClient
 from chainfill.rpc.errors import InvalidResponseError, OversizedBlockError, RpcError
-from chainfill.rpc.exchange import Call, CallResult, Exchange, wait_before_retry
+from chainfill.rpc.exchange import CallResult, Exchange, wait_before_retry
 from chainfill.rpc.failures import Failure
 from chainfill.rpc.headers import build_header_call, is_block_missing
-from chainfill.rpc.log_filter import LogFilter
-from chainfill.rpc.permits import EndpointLimits, Outcome, QueryShape
+from chainfill.rpc.log_filter import LogFilter, pack_addresses
+from chainfill.rpc.permits import Canary, EndpointLimits, Outcome, QueryShape
 from chainfill.rpc.stall_tracker import StallTracker
 from chainfill.rpc.validation import drop_stray_logs, is_possibly_truncated, sort_logs
 from chainfill.worker.range_proof import SPARSE_LOG_COUNT, Answer, RangeProof, is_near_head
@@ -179,17 +179,19 @@ class FilterStream:
     async def _request_range(self, exchange: Exchange, query: QueryShape) -> Failure | bool:
         """Return the failure, or whether the block at the frontier has more logs than a response holds."""
         limits = exchange.limits
-        calls = [
-            Call("eth_getLogs", (self.log_filter.build_range_query(query.first_block, query.last_block),))
-        ]
+        calls = [self.log_filter.build_range_call(query.first_block, query.last_block)]
         last_block = min(query.last_block, self._get_last_block())
         density = self.sizer.forecast.density
         is_sparse = density is not None and density * query.block_count < SPARSE_LOG_COUNT / 4
         is_confirmation = is_sparse or self._answer_count > 0 or self._proof.next_block >= last_block
-        if (is_confirmation and self._proof.needs_header(last_block, limits)) or (
-            is_sparse and is_near_head(last_block, limits)
-        ):
+        needs_header = is_confirmation and self._proof.needs_header(last_block, limits)
+        needs_header |= is_sparse and is_near_head(last_block, limits)
+        if needs_header:
             calls.append(build_header_call(last_block))
+        canary = limits.canary if self._answer_count and self._proof.voter_mask else None
+        if canary is not None:
+            canary_filter = LogFilter(None, pack_addresses([canary.address]))
+            calls.append(canary_filter.build_range_call(canary.block_number, canary.block_number))
 
         exchange.report.query = query
         self._in_flight = exchange, query
@@ -197,12 +199,19 @@ class FilterStream:
         self._hedge_time = asyncio.get_running_loop().time() + hedge_delay
         self._wakeup.set()
         self.call_count += len(calls)
-        result, *headers = await exchange.send(calls, REQUEST_TIMEOUT)
+        result, *others = await exchange.send(calls, REQUEST_TIMEOUT)
 
+        if canary is not None and others[-1].logs is not None:
+            is_omitted = len(others[-1].logs) == 0
+            self._client.report(
+                exchange.permit.endpoint_index, log_count=int(not is_omitted), omission_count=int(is_omitted)
+            )
         if result.failure is not None:
             return result.failure
         try:
-            return self._record_answer(exchange, query, last_block, result, headers[0] if headers else None)
+            return self._record_answer(
+                exchange, query, last_block, result, others[0] if needs_header else None
+            )
         except InvalidResponseError as error:
             failure = Failure(Outcome.UNAVAILABLE, str(error))
             exchange.record_failure(failure)
@@ -229,6 +238,8 @@ class FilterStream:
         report.log_count, report.is_empty = log_count, log_count == 0
         if log_count:
             report.lowest_log_block = int(blocks[0])
+            if exchange.limits.required_answers > 2:
+                report.canary = Canary(report.lowest_log_block, logs.address[0].tobytes())
             report.is_anchored = report.lowest_log_block == proof.anchor_block == query.first_block
         is_missing = header is not None and is_block_missing(header)
         if is_missing:

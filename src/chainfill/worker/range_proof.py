@@ -16,6 +16,7 @@ from enum import Enum
 from typing import NamedTuple
 
 from chainfill.logs import LogBatch
+from chainfill.rpc.endpoint_trust import MIN_ANSWERS
 from chainfill.rpc.permits import EndpointLimits
 from chainfill.rpc.validation import is_possibly_truncated
 
@@ -59,7 +60,7 @@ class _Kind(Enum):
     SUSPECT = 0
     VOTE = 1
     SUFFICIENT = 2
-    """Enough by itself unless the endpoint is known to omit logs."""
+    """Enough by itself from an endpoint with a long record and no omission."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -179,7 +180,7 @@ class RangeProof:
             limits = limits_by_endpoint[answer.endpoint_index]
             if self.next_block < limits.history_start:
                 continue
-            is_sufficient = claim.kind is _Kind.SUFFICIENT and not limits.has_omitted_logs
+            is_sufficient = claim.kind is _Kind.SUFFICIENT and limits.required_answers == MIN_ANSWERS
             weight += 1.0 if is_sufficient else _get_vote_weight(claim, limits)
             voters.add(answer.endpoint_index)
             # A log after the gap shows as well as a header that the backend has the blocks.
@@ -197,6 +198,9 @@ def is_near_head(block_number: int, limits: EndpointLimits) -> bool:
 
 def _get_vote_weight(claim: _Claim, limits: EndpointLimits) -> float:
     answer_count = limits.required_answers
+    if not claim.is_tail and not limits.has_omitted_logs:
+        # The response has logs, so it is neither a random `[]` nor from a backend that lags.
+        answer_count = MIN_ANSWERS
     last_block = (claim.end >> _BLOCK_SHIFT) - 1
     if claim.is_tail and is_near_head(last_block, limits):
         if not claim.answer.has_header:
@@ -237,6 +241,8 @@ def _build_claims(answer: Answer, limits: EndpointLimits) -> list[_Claim]:
 def _is_tail_credible(answer: Answer, limits: EndpointLimits) -> bool:
     """Under a range cap, a sparse response that ends where its density suggests is not asked again."""
     log_count, last_log_block = len(answer.logs), int(answer.logs.block_number[-1])
+    if limits.truncation_count is not None:
+        return False
     if limits.max_range is None or log_count >= SPARSE_LOG_COUNT or is_near_head(answer.last_block, limits):
         return False
     density = log_count / (last_log_block - answer.first_block + 1)

@@ -1,0 +1,114 @@
+"""An in-process provider of one contract's logs, for the faults that the simulator does not have."""
+
+import random
+from bisect import bisect_left, bisect_right
+from contextlib import asynccontextmanager, closing
+
+from aiohttp import web
+from aiohttp.test_utils import RawTestServer
+
+from chainfill.abi import parse_signature
+from chainfill.config.model import ChainConfig, ChainDefinition, Endpoint, Source
+from chainfill.rpc.client import ChainClient, RpcTransport
+from chainfill.rpc.local_permits import LocalPermitSource
+
+EVENT = parse_signature("Ping()")
+ADDRESS = bytes(range(1, 21))
+SOURCE = Source("Contract", "0" * 16, (EVENT,), (ADDRESS,), False, 0, (), 0)
+DEFINITION = ChainDefinition("test", 1, "version", (SOURCE,))
+API_KEY = "secret-api-key"
+
+
+class RefusalError(Exception):
+    pass
+
+
+class FakeProvider:
+    """`corrupt(logs, first_block, last_block)` answers a range query, or raises `RefusalError`."""
+
+    def __init__(self, blocks, head_block, seed=1):
+        self.blocks = sorted(blocks)
+        self.head_block = head_block
+        self.random = random.Random(seed)
+        self.corrupt = lambda logs, first_block, last_block: logs
+        self.corrupt_block = lambda logs: logs
+        self.draw_head = lambda: self.head_block
+        self.pruned_before = 0
+        self.call_count = 0
+
+    def list_keys(self, first_block, last_block):
+        rows = range(bisect_left(self.blocks, first_block), bisect_right(self.blocks, last_block))
+        return [(self.blocks[row], row) for row in rows]
+
+    async def handle_request(self, request):
+        body = await request.json()
+        return web.json_response(
+            list(map(self._reply, body)) if isinstance(body, list) else self._reply(body)
+        )
+
+    def _reply(self, call):
+        self.call_count += 1
+        try:
+            return {"id": call["id"], "result": self._get_result(call["method"], *call["params"][:1])}
+        except RefusalError as error:
+            return {"id": call["id"], "error": {"code": -1, "message": str(error)}}
+
+    def _get_result(self, method, parameter=None):
+        head_block = self.draw_head()
+        if method == "eth_chainId":
+            return "0x1"
+        if method == "eth_getBlockByNumber":
+            number = head_block if parameter in ("latest", "finalized") else int(parameter, 16)
+            return self._format_header(number) if number <= head_block else None
+        if method == "eth_getBlockReceipts":
+            logs = self._list_logs(int(parameter, 16), int(parameter, 16))
+            return [{"transactionHash": format_hash(0), "logs": logs}] if logs else []
+        if "blockHash" in parameter:
+            number = int(parameter["blockHash"], 16)
+            return self.corrupt_block(self._list_logs(number, number))
+        first_block, last_block = int(parameter["fromBlock"], 16), int(parameter["toBlock"], 16)
+        return self.corrupt(
+            self._list_logs(first_block, min(last_block, head_block)), first_block, last_block
+        )
+
+    def _format_header(self, number):
+        has_logs = bool(self.list_keys(number, number))
+        return {
+            "number": hex(number),
+            "hash": format_hash(number),
+            "parentHash": format_hash(max(0, number - 1)),
+            "timestamp": hex(1_000 + number),
+            "logsBloom": "0x" + ("00" if not has_logs else "ff" * 255 + "fe").ljust(512, "0"),
+            "transactions": [format_hash(0)] * has_logs,
+        }
+
+    def _list_logs(self, first_block, last_block):
+        return [
+            {
+                "address": f"0x{ADDRESS.hex()}",
+                "topics": [f"0x{EVENT.topic0.hex()}"],
+                "data": "0x",
+                "blockNumber": hex(block),
+                "blockHash": format_hash(block),
+                "blockTimestamp": hex(1_000 + block),
+                "logIndex": hex(index),
+            }
+            for block, index in self.list_keys(max(first_block, self.pruned_before), last_block)
+        ]
+
+
+def format_hash(number):
+    return f"0x{number:064x}"
+
+
+def list_batch_keys(logs):
+    return list(zip(logs.block_number.tolist(), logs.log_index.tolist(), strict=True))
+
+
+@asynccontextmanager
+async def open_client(provider):
+    async with RawTestServer(provider.handle_request) as server, RpcTransport() as transport:
+        endpoint = Endpoint(str(server.make_url(f"/{API_KEY}")), "provider", max_requests_per_second=100_000)
+        chain = ChainConfig(DEFINITION, (endpoint,))
+        with closing(LocalPermitSource({"test": chain})) as permits:
+            yield ChainClient(chain, transport, permits), permits

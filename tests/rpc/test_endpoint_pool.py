@@ -1,0 +1,155 @@
+"""The pool's decisions, in simulated time."""
+
+from itertools import count
+
+import msgspec
+
+from chainfill.config.model import ChainConfig, Endpoint
+from chainfill.rpc.endpoint_pool import PERMIT_LIFETIME, PROBE_TIMEOUT, EndpointPool
+from chainfill.rpc.permits import HEAD_PRIORITY, CallReport, Outcome, PermitRequest, QueryShape
+from tests.rpc.fake_provider import DEFINITION
+
+
+def build_chain(name="test", endpoint_count=1, **options):
+    endpoints = tuple(
+        Endpoint(f"http://{name}/{index}", f"e{index}", **options) for index in range(endpoint_count)
+    )
+    return ChainConfig(msgspec.structs.replace(DEFINITION, name=name), endpoints)
+
+
+class Driver:
+    def __init__(self, *chains):
+        self.pool = EndpointPool({chain.definition.name: chain for chain in chains})
+        self.now = 0.0
+        self._tickets = count(1)
+        for chain in chains:
+            for index in range(len(chain.endpoints)):
+                self.report(
+                    chain=chain.definition.name,
+                    endpoint_index=index,
+                    is_probe=True,
+                    history_start=0,
+                    head_block=10**6,
+                )
+
+    def enqueue(self, priority=0, chain="test", **fields):
+        ticket = next(self._tickets)
+        self.pool.enqueue(ticket, PermitRequest(chain, priority, **fields), self.now)
+        return ticket
+
+    def collect_permits(self, permit_count=1):
+        permits = []
+        while True:
+            granted, next_time = self.pool.dispatch(self.now)
+            permits += granted
+            if len(permits) >= permit_count:
+                return permits
+            self.now = next_time
+
+    def acquire(self, priority=0, **fields):
+        self.enqueue(priority, **fields)
+        return self.collect_permits()[0]
+
+    def report(self, chain="test", endpoint_index=0, **fields):
+        self.pool.record_report(CallReport(chain, endpoint_index, **fields), self.now)
+
+    def finish(self, permit, outcome=Outcome.SUCCESS, **fields):
+        fields |= {"permit_id": permit.permit_id, "outcome": outcome, "call_count": 1}
+        self.report(endpoint_index=permit.endpoint_index, **fields)
+
+
+def test_head_goes_first_then_the_lowest_block():
+    driver = Driver(build_chain(max_requests_per_second=5))
+    tickets = [driver.enqueue(block) for block in (30, 10, 20)]
+    head_ticket = driver.enqueue(HEAD_PRIORITY, endpoint_index=0)
+    order = [permit.permit_id for permit in driver.collect_permits(4)]
+    assert order == [head_ticket, tickets[1], tickets[2], tickets[0]]
+
+
+def test_chains_of_one_account_share_its_rate_evenly():
+    options = {"account": "shared", "max_requests_per_second": 10}
+    driver = Driver(build_chain("low", **options), build_chain("high", **options))
+    low_tickets = {driver.enqueue(block, "low") for block in range(100)}
+    for block in range(100):
+        driver.enqueue(10**6 + block, "high")
+    permits = driver.collect_permits(100)
+    assert 9.5 < driver.now < 10.5
+    assert 48 <= sum(permit.permit_id in low_tickets for permit in permits) <= 52
+
+
+def test_a_cap_reaches_the_next_permit_and_survives_a_failover():
+    driver = Driver(build_chain())
+    driver.finish(driver.acquire(), Outcome.RANGE_TOO_WIDE, query=QueryShape(0, 9_999), stated_limit=2_000)
+    assert driver.acquire().limits.max_range == 2_000
+    successor = Driver(build_chain())
+    successor.pool.import_state(driver.pool.export_state(), 0.0)
+    assert successor.pool.get_range_cap("test") == 2_000
+
+
+def test_an_unrecognized_range_cap_is_found_and_a_false_one_is_refuted():
+    driver = Driver(build_chain())
+    driver.finish(driver.acquire(), query=QueryShape(0, 0))
+
+    def run_queries(true_cap):
+        refusal_count = 0
+        for _ in range(600):
+            permit = driver.acquire()
+            query = QueryShape(0, min(permit.limits.max_range or 50_000, 50_000) - 1)
+            is_refused = query.block_count > true_cap
+            refusal_count += is_refused
+            outcome = Outcome.UNKNOWN_ERROR if is_refused else Outcome.SUCCESS
+            driver.finish(permit, outcome, query=query, error_signature=7 * is_refused)
+        return refusal_count
+
+    assert run_queries(3_333) < 30
+    assert 3_200 <= driver.pool.get_range_cap("test") <= 3_333
+    run_queries(10**6)
+    assert driver.pool.get_range_cap("test") is None
+
+
+def test_a_failure_beside_successes_leaves_the_endpoint_healthy():
+    driver = Driver(build_chain())
+    for _ in range(10):
+        hanging, other = driver.acquire(), driver.acquire()
+        driver.now += 1
+        driver.finish(other, query=QueryShape(5, 9))
+        driver.finish(hanging, Outcome.TIMEOUT, query=QueryShape(0, 4))
+    assert driver.pool.describe_endpoints("test")[0].is_healthy
+
+
+def test_a_pruned_endpoint_serves_only_its_history():
+    driver = Driver(build_chain(endpoint_count=2))
+    driver.report(is_probe=True, history_start=500)
+    assert {driver.acquire(499).endpoint_index for _ in range(6)} == {1}
+    assert driver.acquire(500).endpoint_index == 0
+
+
+def test_stall_reason_names_range_endpoints_and_causes():
+    driver = Driver(build_chain(endpoint_count=2))
+    driver.report(is_probe=True, history_start=500)
+    driver.finish(driver.acquire(), Outcome.QUOTA_EXCEEDED, error="Payment Required")
+    driver.enqueue(10, last_block=99)
+    assert driver.pool.get_stall_reason("test", driver.now + 6) == (
+        "no endpoint can serve blocks 10-99 "
+        "(e0: its log history starts at about block 500; e1: Payment Required)"
+    )
+
+
+def test_lost_reports_leak_nothing():
+    chain = build_chain(endpoint_count=2)
+    driver = Driver(chain)
+    for _ in range(5):
+        driver.acquire(HEAD_PRIORITY, endpoint_index=0)
+    assert driver.acquire(HEAD_PRIORITY).endpoint_index == 1
+    driver.now += PERMIT_LIFETIME + 1
+    for index in (0, 1):
+        driver.report(endpoint_index=index, head_block=1)
+    assert driver.acquire().endpoint_index == 0
+
+
+def test_a_probe_whose_holder_died_is_handed_out_again():
+    driver = Driver()
+    driver.pool.update_chains({"test": build_chain()})
+    assert driver.acquire().probe_from_block == 0
+    assert driver.acquire().probe_from_block == 0
+    assert driver.now >= PROBE_TIMEOUT

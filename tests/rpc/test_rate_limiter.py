@@ -1,0 +1,50 @@
+"""Rate learning against modelled providers, in simulated time."""
+
+import pytest
+
+from chainfill.rpc.rate_limiter import RateLimiter
+from tests.rpc.rate_model import FixedWindow, TokenBucket, run_clients
+
+SECONDS = 120
+
+
+@pytest.mark.parametrize("retry_after", [0, 1])
+@pytest.mark.parametrize("rate", [25, 150, 600])
+@pytest.mark.parametrize(("provider_type", "min_share"), [(TokenBucket, 0.95), (FixedWindow, 0.84)])
+def test_learns_an_unknown_limit(provider_type, min_share, rate, retry_after):
+    result = run_clients(RateLimiter(), provider_type(rate), SECONDS, retry_after=retry_after)
+    assert result.accepted_count >= min_share * rate * SECONDS
+    assert result.refused_share < 0.02
+
+
+def test_ramps_to_thousands_of_calls_per_second():
+    limiter = RateLimiter()
+    run_clients(limiter, TokenBucket(1e9), 3)
+    assert limiter.rate > 3_000
+
+
+def test_never_exceeds_a_configured_rate():
+    assert 990 <= run_clients(RateLimiter(100), TokenBucket(1e9), 10).accepted_count <= 1_005
+
+
+def test_random_refusals_do_not_collapse_the_rate():
+    assert (
+        run_clients(RateLimiter(), TokenBucket(150), SECONDS, noise=0.01).accepted_count > 0.9 * 150 * SECONDS
+    )
+
+
+@pytest.mark.parametrize("new_rate", [20, 600])
+def test_follows_a_changed_limit(new_rate):
+    limiter, provider = RateLimiter(), TokenBucket(100)
+    run_clients(limiter, provider, 60)
+    provider.rate = provider.capacity = new_rate
+    run_clients(limiter, provider, 90, start=60)
+    result = run_clients(limiter, provider, 60, start=150)
+    assert result.accepted_count > 0.9 * new_rate * 60
+    assert result.refused_share < 0.02
+
+
+def test_retry_after_pauses_head_calls_too():
+    limiter = RateLimiter()
+    limiter.record_refusal(limiter.take(1, False, 0.0), 1, retry_after=30, now=1.0)
+    assert limiter.get_ready_time(is_head=True) == limiter.get_ready_time(is_head=False) == 31

@@ -1,0 +1,234 @@
+"""`RangeFetcher` against the simulator's dialects and faults, with nothing configured but the URLs."""
+
+import asyncio
+from contextlib import aclosing
+
+import pytest
+
+from chainfill.logs import LogBatch
+from chainfill.rpc.errors import AddressFilterRequiredError
+from chainfill.rpc.log_filter import build_head_filter
+from chainfill.simulator.digest import Digest, digest_logs
+from chainfill.simulator.profiles import DIALECT_PROFILES, FAULT_PROFILES
+from chainfill.testbed.http import request_json
+from tests.worker.fetch_driver import open_driver
+
+LARGE_BLOCK = 7_777
+CHAIN = {
+    "chain.block_time": 0,
+    "chain.event_count": 40_000,
+    "chain.child_count": 1_500,
+    "chain.large_blocks": [LARGE_BLOCK],
+    "chain.large_block_events": 3_000,
+}
+
+
+def get_settings(profiles):
+    known = DIALECT_PROFILES | FAULT_PROFILES
+    return {key: value for name in profiles.split(",") for key, value in known[name]["provider"].items()}
+
+
+class Providers:
+    """One simulator for all tests of the module, whose endpoints each test sets up anew."""
+
+    def __init__(self, simulator):
+        self.simulator = simulator
+        self.control = simulator.chain
+        self._defaults = self.control.post("provider", outage="none")
+
+    def configure(self, endpoint=None, **settings):
+        url = f"{self.control.url}/control/sim/provider"
+        request_json(url, {"endpoint": endpoint}, self._defaults | settings)
+        self.control.post("counters/reset", all=True)
+
+    def open_driver(self, **options):
+        return open_driver(self.simulator, **options)
+
+
+@pytest.fixture(scope="module")
+def one(module_testbed):
+    return Providers(module_testbed.start_simulator("small", CHAIN))
+
+
+@pytest.fixture(scope="module")
+def two(module_testbed):
+    arguments = ["--endpoint", "default", "--endpoint", "default"]
+    return Providers(module_testbed.start_simulator("small", CHAIN, name="two", arguments=arguments))
+
+
+@pytest.mark.parametrize(
+    "profiles",
+    [
+        *DIALECT_PROFILES,
+        "lagging",
+        "lagging-empty",
+        "lagging,split-batches",
+        "random-empty",
+        "hidden-cap",
+        "hidden-cap,no-receipts",
+        "hidden-cap,unordered,duplicates,removed-logs,stray-logs",
+        "stream-truncation",
+        "html-errors,cut-bodies,item-errors",
+        "geth,cut-bodies",
+        "silent-connections",
+        "address-required",
+        "no-batches,lagging",
+        "rate-limit",
+        "timestamps-number",
+    ],
+)
+async def test_backfill_is_exact(one, profiles):
+    one.configure(**get_settings(profiles))
+    async with one.open_driver() as driver:
+        driver.check_digest(await driver.backfill(task_blocks=2_500))
+
+
+@pytest.mark.parametrize("profiles", ["bad-hints", "wide-hints", "no-receipts", "unknown"])
+async def test_a_block_over_the_result_cap_is_fetched_whole(one, profiles):
+    one.configure(**get_settings(profiles) | {"max_results": 2_000})
+    async with one.open_driver() as driver:
+        driver.check_digest(await driver.backfill(7_000, 9_000), 7_000, 9_000)
+
+
+@pytest.mark.parametrize("log_index_form", ["log-index-per-transaction", "log-index-underflow"])
+async def test_odd_log_indexes_survive_truncation(testbed, log_index_form):
+    simulator = testbed.start_simulator(f"small,hidden-cap,{log_index_form}", CHAIN)
+    async with open_driver(simulator) as driver:
+        driver.check_digest(await driver.backfill())
+
+
+@pytest.mark.parametrize(
+    "profiles", ["timestamps-zero", "timestamps-absent,proxyd", "timestamps-absent,no-batches"]
+)
+async def test_headers_are_fetched_only_for_blocks_with_events(one, profiles):
+    one.configure(**get_settings(profiles) | {"requests_per_second": None})
+    blocks = {event["block_number"] for event in one.control.list_events(to_block=1_500)}
+    async with one.open_driver() as driver:
+        driver.check_digest(await driver.backfill(0, 1_500), 0, 1_500)
+    counters = one.control.get("counters")
+    assert len(blocks) <= counters["calls_by_method"]["eth_getBlockByNumber"] < min(len(blocks) + 50, 1_000)
+    assert "no-batches" in profiles or counters["http_requests"] < len(blocks) / 2
+
+
+@pytest.mark.parametrize(
+    "settings",
+    [
+        get_settings("pruned"),
+        get_settings("pruned-silent,zero-bloom,no-receipts"),
+        get_settings("stuck-fork"),
+        get_settings("quota"),
+        get_settings("address-required"),
+        get_settings("geth"),
+        {"outage": "http"},
+        {"outage": "silent"},
+        {"lag_blocks": 10_000, "lag_share": 1, "beyond_head": "empty"},
+    ],
+    ids=lambda settings: ",".join(settings),
+)
+async def test_a_second_endpoint_covers_for_the_first(two, settings):
+    two.configure()
+    two.configure(endpoint=0, **settings)
+    async with two.open_driver() as driver:
+        driver.check_digest(await driver.backfill(task_blocks=1_000))
+
+
+async def test_endpoints_share_the_load(two):
+    two.configure(latency_ms=20)
+    async with two.open_driver() as driver:
+        driver.check_digest(await driver.backfill(task_blocks=250))
+    counts = [two.control.get("counters", endpoint=index)["calls"] for index in (0, 1)]
+    assert min(counts) > max(counts) / 3
+
+
+async def test_a_range_that_hangs_does_not_hold_up_the_others(one):
+    one.configure(stalls=[{"first_block": 100, "last_block": 100, "seconds": 600}])
+    async with one.open_driver() as driver:
+        hanging = asyncio.create_task(driver.backfill(0, 999))
+        while one.control.get("counters")["stalled_requests"] < 3:
+            await asyncio.sleep(0.1)
+        driver.check_digest(await driver.backfill(2_000), 2_000)
+        assert driver.permits.describe_endpoints("sim")[0].is_healthy
+        assert not hanging.done()
+        one.configure()
+        driver.check_digest(await hanging, 0, 999)
+
+
+async def test_a_response_over_the_size_limit_is_split(one):
+    one.configure(gzip=True)
+    async with one.open_driver(max_response_bytes=1 << 20) as driver:
+        driver.check_digest(await driver.backfill(10_000), 10_000)
+
+
+async def test_split_tasks_cover_the_range_once(one):
+    one.configure(max_results=500, max_addresses=400)
+    async with one.open_driver() as driver:
+        pending, digests = [(8_000, driver.finalized_block)], {}
+        while pending:
+            first_block, last_block = pending.pop()
+            fetcher = driver.create_fetcher(first_block, last_block)
+            async with aclosing(aiter(fetcher)) as ranges:
+                async for fetched in ranges:
+                    digests[fetched.first_block] = digest_logs(fetched.logs)
+                    pending += filter(None, [fetcher.split()])
+            assert fetched.last_block == fetcher.last_block
+        assert fetcher.last_block - first_block < 5_000
+        driver.check_digest(sum((digests[block] for block in sorted(digests)), Digest()), 8_000)
+
+
+async def test_ungated_sources_keep_rows_of_unknown_contracts(one):
+    one.configure()
+    async with one.open_driver() as driver:
+        sources = driver.chain.definition.sources
+        ungated_mask = sum(1 << index for index, source in enumerate(sources) if source.factories)
+        fetcher = driver.create_fetcher(0, 5_000, ungated_mask)
+        logs = LogBatch.concatenate([fetched.logs async for fetched in fetcher])
+        assert (logs.source_mask == 0).any()
+        driver.check_digest(digest_logs(logs.select(logs.source_mask)), 0, 5_000)
+
+        one.configure(require_address=True)
+        with pytest.raises(AddressFilterRequiredError):
+            await anext(aiter(driver.create_fetcher(0, 5_000, ungated_mask)))
+        assert not driver.permits.allows_topic_scans("sim")
+
+
+async def test_creation_only_yields_the_creation_events(one):
+    one.configure()
+    async with one.open_driver() as driver:
+        fetcher = driver.create_fetcher(0, driver.finalized_block, creation_only=True)
+        logs = LogBatch.concatenate([fetched.logs async for fetched in fetcher])
+        creation_masks, children = driver.matcher.find_children(logs, driver.source_mask)
+    expected = {child["address"] for child in one.control.list_children(to_block=driver.finalized_block)}
+    assert {f"0x{address.tobytes().hex()}" for address in children.address} == expected
+    assert creation_masks.all()
+
+
+@pytest.mark.parametrize(
+    "profiles",
+    [
+        "geth",
+        "hidden-cap",
+        "hidden-cap,unordered,duplicates,stray-logs",
+        "address-required",
+        "zero-bloom",
+        "no-batches",
+    ],
+)
+async def test_block_logs_by_hash_are_exact(one, profiles):
+    one.configure(**get_settings(profiles))
+    first_block, last_block = LARGE_BLOCK - 5, LARGE_BLOCK + 5
+    async with one.open_driver() as driver:
+        headers = await driver.client.get_headers(range(first_block, last_block + 1), 0)
+        logs = await driver.client.get_block_logs(
+            headers, build_head_filter(driver.chain.definition.sources), 0
+        )
+        matched = logs.select(driver.matcher.match(logs, driver.source_mask))
+        driver.check_digest(digest_logs(matched), first_block, last_block)
+
+
+@pytest.mark.parametrize("profiles", ["finalized-error", "finalized-null", "unknown,finalized-error"])
+async def test_a_missing_header_is_none(one, profiles):
+    one.configure(**get_settings(profiles))
+    async with one.open_driver() as driver:
+        assert await driver.client.get_header("finalized", 0) is None
+        assert await driver.client.get_header(driver.head_block + 1, 0) is None
+        assert (await driver.client.get_header("latest", 0)).number == driver.head_block

@@ -1,0 +1,151 @@
+"""Faults with HTTP 200 that the simulator lacks, on chains that range from dense to almost empty."""
+
+import asyncio
+import random
+from contextlib import aclosing
+
+import pytest
+
+from chainfill.matching import Matcher
+from chainfill.worker.range_fetcher import RangeFetcher
+from tests.rpc.fake_provider import (
+    API_KEY,
+    DEFINITION,
+    FakeProvider,
+    RefusalError,
+    list_batch_keys,
+    open_client,
+)
+
+HEAD_BLOCK = 60_000
+TASK_BLOCKS = 12_000
+
+
+def create_provider(log_count, seed):
+    """Half of the logs are spread evenly, and half lie in a few bursts."""
+    generator = random.Random(seed)
+    bursts = [generator.randrange(HEAD_BLOCK - 50) for _ in range(5)]
+    blocks = [generator.randrange(HEAD_BLOCK + 1) for _ in range(log_count // 2)]
+    blocks += [generator.choice(bursts) + int(50 * generator.random() ** 4) for _ in range(log_count // 2)]
+    return FakeProvider(blocks, HEAD_BLOCK, seed)
+
+
+async def fetch_keys(client, first_block, last_block):
+    fetcher = RangeFetcher(client, Matcher(DEFINITION, {}), 1, 0, first_block, last_block, HEAD_BLOCK, None)
+    async with aclosing(aiter(fetcher)) as ranges:
+        return [key async for fetched in ranges for key in list_batch_keys(fetched.logs)]
+
+
+async def check_backfill(provider):
+    async with open_client(provider) as (client, _):
+        starts = range(0, HEAD_BLOCK, TASK_BLOCKS)
+        parts = await asyncio.gather(
+            *(fetch_keys(client, start, start + TASK_BLOCKS - 1) for start in starts)
+        )
+    assert [key for part in parts for key in part] == provider.list_keys(0, HEAD_BLOCK - 1)
+
+
+def corrupt(fault, logs, generator):
+    match fault:
+        case "prefix":
+            return logs[:137]
+        case "suffix":
+            return logs[-137:]
+        case "shuffled subset":
+            return generator.sample(logs, min(len(logs), 137))
+        case "cap on one backend":
+            return logs[:100] if generator.random() < 0.5 else logs
+        case "random prefix":
+            return logs[: generator.randrange(len(logs) + 1)] if generator.random() < 0.3 else logs
+        case "empty":
+            return [] if generator.random() < 0.4 else logs
+
+
+@pytest.mark.parametrize("max_range", [None, 3_000])
+@pytest.mark.parametrize("log_count", [40, 3_000])
+@pytest.mark.parametrize(
+    "fault", ["prefix", "suffix", "shuffled subset", "cap on one backend", "random prefix", "empty"]
+)
+async def test_partial_responses_leave_no_gap(fault, log_count, max_range, seed=1):
+    provider = create_provider(log_count, seed)
+
+    def corrupt_range(logs, first_block, last_block):
+        if last_block - first_block >= (max_range or HEAD_BLOCK + 1):
+            raise RefusalError("nope")
+        return corrupt(fault, logs, provider.random)
+
+    provider.corrupt = corrupt_range
+    if fault != "random prefix":  # One block cut at a random log can't be told from a smaller block.
+        provider.corrupt_block = lambda logs: corrupt(fault, logs, provider.random)
+    await check_backfill(provider)
+
+
+@pytest.mark.parametrize(
+    ("fault", "log_count", "seed"),
+    [
+        ("empty", 400, 21),
+        ("empty", 40, 33),
+        ("empty", 40, 35),
+        ("random prefix", 40, 51),
+        ("random prefix", 400, 1),
+    ],
+)
+async def test_an_endpoint_is_not_believed_after_a_few_lucky_answers(fault, log_count, seed):
+    await test_partial_responses_leave_no_gap(fault, log_count, 3_000, seed)
+
+
+@pytest.mark.parametrize("log_count", [40, 3_000])
+@pytest.mark.parametrize("lag", [3_000, 45_000])
+async def test_batches_split_among_lagging_backends_leave_no_gap(lag, log_count, seed=1):
+    provider = create_provider(log_count, seed)
+    provider.draw_head = lambda: HEAD_BLOCK - lag * (provider.random.random() < 0.4)
+    await check_backfill(provider)
+
+
+async def test_a_node_that_starts_syncing_again_is_waited_for():
+    provider = create_provider(400, seed=1)
+    async with open_client(provider) as (client, _):
+        assert await fetch_keys(client, 0, 9_999) == provider.list_keys(0, 9_999)
+        provider.head_block = 15_000
+        task = asyncio.create_task(fetch_keys(client, 10_000, 29_999))
+        done, _ = await asyncio.wait([task], timeout=1)
+        assert not done
+        provider.head_block = HEAD_BLOCK
+        assert await task == provider.list_keys(10_000, 29_999)
+
+
+async def wait_for_stall_reason(client, permits):
+    task = asyncio.create_task(fetch_keys(client, 0, HEAD_BLOCK))
+    async with asyncio.timeout(60):
+        while (reason := permits.get_stall_reason("test")) is None:
+            assert not task.done()
+            await asyncio.sleep(0.05)
+    return task, reason
+
+
+@pytest.mark.parametrize("log_count", [3_000, 100_000])
+async def test_history_that_is_pruned_without_any_error_stalls(log_count):
+    provider = create_provider(log_count, seed=1)
+    provider.pruned_before = 20_000
+    async with open_client(provider) as (client, permits):
+        task, reason = await wait_for_stall_reason(client, permits)
+        task.cancel()
+    assert reason.startswith("no endpoint can serve blocks 0-60000 (provider: its log history starts at")
+
+
+async def test_a_range_that_always_fails_is_named_without_the_api_key_and_resumes():
+    provider = create_provider(3_000, seed=1)
+
+    def refuse_block(logs, first_block, last_block):
+        if first_block <= 30_000 <= last_block:
+            raise RefusalError(f"internal error at /{API_KEY}")
+        return logs
+
+    provider.corrupt = refuse_block
+    async with open_client(provider) as (client, permits):
+        task, reason = await wait_for_stall_reason(client, permits)
+        assert "provider" in reason
+        assert "internal error at /***" in reason
+        provider.corrupt = lambda logs, *_: logs
+        assert await task == provider.list_keys(0, HEAD_BLOCK)
+        assert permits.get_stall_reason("test") is None
