@@ -11,6 +11,7 @@ import contextlib
 import multiprocessing
 import random
 import re
+import resource
 import secrets
 import signal
 import sys
@@ -38,12 +39,13 @@ MAX_CHECKED_SAMPLES = 300
 BLOCK_SECONDS = 2.0
 UNFILTERED_SHARE = 0.05
 CONNECT_SECONDS = 8.0
+LIGHT_CLIENT_RATE = 50
 
 
 def parse_options():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     add = parser.add_argument
-    add("--parts", nargs="+", choices=PARTS, default=PARTS)
+    add("--parts", nargs="*", choices=PARTS, default=PARTS)
     add("--mode", choices=["run", "cluster"], default="cluster")
     add("--scale", type=float, default=0.1, help="of the full chain; 0.1 is 200 million events")
     add("--seed", type=int, default=secrets.randbelow(2**31), help="default: a fresh one")
@@ -54,6 +56,7 @@ def parse_options():
     add("--seconds", type=float, default=30, help="of each measurement")
     add("--warmup-seconds", type=float, default=10, help="of lookups, reported separately")
     add("--faults", action="store_true", help="repeat the lookups, killing an API server and a storage node")
+    add("--overload-rate", type=float, help="also run a light client beside a heavy one at this rate")
     add("--subscribers", type=int, default=4000)
     add("--export-events", type=int, default=5_000_000)
     add("--client-processes", type=int, default=4)
@@ -117,21 +120,35 @@ class Benchmark:
         entries = self._indexer.list_processes("api") if self._indexer else []
         return sum(sum(psutil.Process(entry["pid"]).cpu_times()[:2]) for entry in entries)
 
-    def measure_lookups(self, title, rate, seconds, with_faults=False):
-        count, start_time = self._options.client_processes, time.time() + 3
-        cpu_seconds = self._get_api_cpu_seconds()
-        futures = [
+    def _start_lookups(self, process_count, rate, *arguments):
+        return [
             self._executor.submit(
                 generate_lookups,
                 self._chain_urls,
                 self._keys,
                 self._random.random(),
-                rate / count,
-                seconds,
-                start_time,
+                rate / process_count,
+                *arguments,
             )
-            for _ in range(count)
+            for _ in range(process_count)
         ]
+
+    def measure_overload(self):
+        """The server tells the two clients apart by their loopback addresses."""
+        options, start_time = self._options, time.time() + 3
+        clients = {
+            "Heavy": self._start_lookups(
+                options.client_processes, options.overload_rate, options.seconds, start_time
+            ),
+            "Light": self._start_lookups(1, LIGHT_CLIENT_RATE, options.seconds, start_time, "127.0.0.2"),
+        }
+        for name, futures in clients.items():
+            print(f"\n{name} client, while the heavy one sends {options.overload_rate:g} a second")
+            print_lookups([result for future in futures for result in future.result()[0]])
+
+    def measure_lookups(self, title, rate, seconds, with_faults=False):
+        start_time, cpu_seconds = time.time() + 3, self._get_api_cpu_seconds()
+        futures = self._start_lookups(self._options.client_processes, rate, seconds, start_time)
         time.sleep(start_time + seconds / 3 - time.time())
         if with_faults:
             self._indexer.signal_processes("api", "node2")
@@ -237,13 +254,15 @@ def run_benchmark(options, stack):
     indexer, chain = (None, SimulatorClient(options.simulator_url))
     if not options.api_url:
         indexer, chain = start_deployment(options, stack)
-    executor = ProcessPoolExecutor(options.client_processes, multiprocessing.get_context("spawn"))
+    executor = ProcessPoolExecutor(options.client_processes + 1, multiprocessing.get_context("spawn"))
     benchmark = Benchmark(options, indexer, chain, stack.enter_context(executor))
     if "lookups" in options.parts:
         if options.warmup_seconds:
             benchmark.measure_lookups("Cold caches", options.rate[0], options.warmup_seconds)
         for rate in options.rate:
             benchmark.measure_lookups("Mixed lookups", rate, options.seconds)
+    if options.overload_rate:
+        benchmark.measure_overload()
     if "streams" in options.parts:
         benchmark.measure_streams()
     if "exports" in options.parts:
@@ -257,6 +276,8 @@ def run_benchmark(options, stack):
 def main():
     options = parse_options()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
+    hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (min(hard_limit, 65_536), hard_limit))
     sys.stdout.reconfigure(line_buffering=True)
     print(f"seed {options.seed}")
     try:

@@ -115,8 +115,10 @@ class _Generator:
             if self._random.random() < SAMPLE_SHARE:
                 self.samples.append((parameters, block, body))
 
-    async def run(self, rate, seconds, start_time):
-        connector = aiohttp.TCPConnector(limit=0, limit_per_host=MAX_CONNECTIONS)
+    async def run(self, rate, seconds, start_time, source_host):
+        connector = aiohttp.TCPConnector(
+            limit=0, limit_per_host=MAX_CONNECTIONS, local_addr=source_host and (source_host, 0)
+        )
         timeout = aiohttp.ClientTimeout(REQUEST_TIMEOUT_SECONDS)
         async with (
             aiohttp.ClientSession(connector=connector, timeout=timeout) as session,
@@ -132,11 +134,11 @@ class _Generator:
                 tasks.create_task(self._send_request(session, kind, scheduled_time, start_time))
 
 
-def generate_lookups(chain_urls, keys, seed, rate, seconds, start_time):
+def generate_lookups(chain_urls, keys, seed, rate, seconds, start_time, source_host=None):
     """Run in a process of its own. Arrivals are a Poisson process."""
     gc.disable()
     generator = _Generator(chain_urls, keys, seed)
-    uvloop.run(generator.run(rate, seconds, start_time))
+    uvloop.run(generator.run(rate, seconds, start_time, source_host))
     return generator.results, generator.samples
 
 

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import gc
-import resource
 import time
 
 import aiohttp
@@ -49,6 +48,4 @@ async def _run_subscribers(chain_urls, addresses, first_block, end_time):
 def run_subscribers(chain_urls, addresses, first_block, end_time):
     """Return (block, log index, receive time) of each event, per subscriber. Address None is no filter."""
     gc.disable()
-    hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
-    resource.setrlimit(resource.RLIMIT_NOFILE, (min(hard_limit, 65_536), hard_limit))
     return uvloop.run(_run_subscribers(chain_urls, addresses, first_block, end_time))

@@ -2,7 +2,7 @@ import asyncio
 
 import pytest
 
-from chainfill.api.fair_queue import MIN_SHED_LENGTH, FairQueue
+from chainfill.api.fair_queue import MAX_QUEUE_LENGTH, MIN_SHED_LENGTH, STARTS_PER_ITERATION, FairQueue
 from chainfill.query.refusals import UnavailableError
 
 
@@ -57,3 +57,34 @@ async def test_cancellation_at_any_point_frees_the_slot(iteration_count):
     await asyncio.wait(tasks)
     async with queue.acquire("a"):
         assert (queue.running_count, queue.waiting_count) == (1, 0)
+
+
+async def test_standing_backlog_refuses_only_its_own_client_on_arrival():
+    queue, release = FairQueue(capacity=1, client_capacity=1, target_delay=60, max_delay=60), asyncio.Event()
+    tasks = asyncio.gather(*(hold_slot(queue, "heavy", release) for _ in range(MAX_QUEUE_LENGTH + 1)))
+    await asyncio.sleep(0)
+    with pytest.raises(UnavailableError):
+        queue.check_backlog("heavy")
+    queue.check_backlog("light")
+    release.set()
+    await tasks
+    queue.check_backlog("heavy")
+
+
+async def test_starts_per_iteration_stay_bounded_while_the_timer_fires():
+    queue, starts = FairQueue(capacity=100, client_capacity=100, target_delay=0.002, max_delay=60), []
+
+    async def send_requests():
+        while True:
+            async with queue.acquire("a"):
+                starts.append(None)
+
+    tasks = [asyncio.create_task(send_requests()) for _ in range(MIN_SHED_LENGTH)]
+    counts = []
+    for _ in range(2000):
+        await asyncio.sleep(0)
+        counts.append(len(starts))
+        starts.clear()
+    for task in tasks:
+        task.cancel()
+    assert max(counts) == STARTS_PER_ITERATION

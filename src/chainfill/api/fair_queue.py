@@ -8,11 +8,13 @@ from collections.abc import AsyncIterator
 
 from chainfill.query.refusals import UnavailableError
 
-STARTS_PER_ITERATION = 1
+STARTS_PER_ITERATION = 2
 """Between iterations the event loop reads the sockets. A backlog then waits here, where it can be
 reordered and refused, and not in the kernel's buffers."""
 MIN_SHED_LENGTH = 32
 """A shorter queue is a pause, not an overload."""
+MAX_QUEUE_LENGTH = 512
+OVERLOAD_MESSAGE = "The server is overloaded."
 
 
 class FairQueue:
@@ -29,6 +31,18 @@ class FairQueue:
         self.running_count = 0
         self.waiting_count = 0
 
+    def check_backlog(self, client: str) -> None:
+        """Refuse a request on arrival if its client's queue is not draining.
+
+        A refusal after parsing and queuing costs a third of an answer, which under heavy overload
+        leaves no time for answers.
+        """
+        queue = self._queues.get(client)
+        if queue and self.waiting_count > MIN_SHED_LENGTH:
+            is_delayed = time.monotonic() - queue[0][0] > self._target_delay / 2
+            if is_delayed or self.waiting_count >= MAX_QUEUE_LENGTH:
+                raise UnavailableError(OVERLOAD_MESSAGE)
+
     @contextlib.asynccontextmanager
     async def acquire(self, client: str) -> AsyncIterator[None]:
         admission: asyncio.Future[bool] = asyncio.get_running_loop().create_future()
@@ -37,7 +51,7 @@ class FairQueue:
         self._schedule_dispatch()
         try:
             if not await admission:
-                raise UnavailableError("The server is overloaded.")
+                raise UnavailableError(OVERLOAD_MESSAGE)
             yield
         finally:
             if admission.done() and not admission.cancelled() and admission.result():
@@ -98,4 +112,4 @@ class FairQueue:
             self._shed(queue, now)
             if not queue:
                 del self._queues[client]
-        self._dispatch()
+        self._schedule_dispatch()

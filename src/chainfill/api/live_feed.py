@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections import OrderedDict
+from collections import OrderedDict, deque
 from dataclasses import dataclass, field
 
 from chainfill.logs import LogBatch
@@ -19,6 +19,8 @@ STALE_GRACE_SECONDS = 0.4
 MAX_SHARED_BLOCKS = 128
 MAX_SHARED_ROWS = 10_000
 RETAINED_READS = 8
+WAKES_PER_ITERATION = 16
+"""Waking all subscribers at once would hold up the lookups for as long as the whole fan-out takes."""
 
 
 @dataclass
@@ -36,8 +38,9 @@ class LiveFeed:
         self._reader = reader
         self._scanner = scanner
         self._reads: OrderedDict[tuple[str, int, ScanRange], asyncio.Task[SharedRead]] = OrderedDict()
-        self.update = asyncio.Event()
-        """Set and replaced when subscribers have something to send. Take it before reading the state."""
+        self._waiters: deque[asyncio.Future[None]] = deque()
+        self.version = 0
+        """Rises when subscribers have something to send."""
         self.heartbeat_count = 0
         self.is_stale = False
         self.is_closed = False
@@ -47,7 +50,21 @@ class LiveFeed:
             await self._announce_updates()
         finally:
             self.is_closed = True
-            self.update.set()
+            await self._wake_subscribers()
+
+    async def wait_for_update(self, version: int) -> None:
+        if version == self.version:
+            waiter = asyncio.get_running_loop().create_future()
+            self._waiters.append(waiter)
+            await waiter
+
+    async def _wake_subscribers(self) -> None:
+        self.version += 1
+        for count in range(1, len(self._waiters) + 1):
+            if not (waiter := self._waiters.popleft()).cancelled():
+                waiter.set_result(None)
+            if count % WAKES_PER_ITERATION == 0 and not self.is_closed:
+                await asyncio.sleep(0)
 
     async def _announce_updates(self) -> None:
         reader = self._reader
@@ -73,8 +90,7 @@ class LiveFeed:
             )
             if summary != previous_summary:
                 previous_summary = summary
-                self.update.set()
-                self.update = asyncio.Event()
+                await self._wake_subscribers()
 
     async def _read_range(self, snapshot: Snapshot, scan_range: ScanRange) -> SharedRead:
         event_filter = build_event_filter(snapshot.definition)

@@ -16,6 +16,7 @@ logger = logging.getLogger(__name__)
 
 OPEN_ROUTES = frozenset({"/", "/dashboard/{name}", "/openapi.json", "/healthz", "/readyz"})
 """They reveal nothing about the data, so they need no key."""
+LOOKUP_ROUTES = frozenset(f"/v1/chains/{{chain}}/{name}" for name in ("events", "children", "rpc"))
 EXPOSED_HEADERS = "Retry-After, Chainfill-To-Block, Chainfill-Watermark, Chainfill-Config-Version"
 PREFLIGHT_HEADERS = {
     "Access-Control-Allow-Methods": "GET, POST",
@@ -33,6 +34,8 @@ async def _run_handler(request: web.Request, handler: Handler, route: str) -> tu
         if route not in OPEN_ROUTES:
             request[CLIENT] = client = access.authenticate(request)
             access.charge(client)
+            if route in LOOKUP_ROUTES:
+                request.app[CONTEXT].lookup_queue.check_backlog(client.name)
         return await handler(request), "ok"
     except (InvalidFilterError, ArgumentError) as error:
         return create_refusal_response(InvalidRequestError(str(error))), InvalidRequestError.code
@@ -44,9 +47,11 @@ async def _run_handler(request: web.Request, handler: Handler, route: str) -> tu
         if hdrs.ALLOW in error.headers:
             response.headers[hdrs.ALLOW] = error.headers[hdrs.ALLOW]
         return response, code
-    except ConnectionError:
-        raise
-    except Exception:
+    except Exception as error:
+        if isinstance(error, ConnectionError) and (
+            request.transport is None or request.transport.is_closing()
+        ):
+            return web.Response(status=web.HTTPBadRequest.status_code), "disconnected"
         logger.exception("%s %s failed", request.method, route)
         return create_error_response(500, "internal", "The server failed. Its log has the cause."), "internal"
 

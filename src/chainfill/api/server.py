@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import gc
+import socket
 
 import numpy as np
 from aiohttp import web
@@ -36,6 +37,9 @@ MAX_REQUEST_LINE_BYTES = 64 << 10
 """Room for 1,000 `address` parameters."""
 MAX_BODY_BYTES = 1 << 20
 LISTEN_BACKLOG = 4096
+ACCEPTS_PER_ITERATION = 32
+"""libuv accepts one connection per descriptor and loop iteration. With one descriptor, new clients of an
+overloaded server would wait for seconds in the kernel's backlog, ahead of the fair queue."""
 
 
 def create_application(context: Context) -> web.Application:
@@ -64,6 +68,8 @@ def warm_up() -> None:
     children.truncate(0)
     # Full collections would walk Numba's many long-lived objects and add to the slowest responses.
     gc.freeze()
+    # At the default of 700, every queued request survives enough collections to cause a full one.
+    gc.set_threshold(10_000)
 
 
 async def _follow_config(context: Context, active: ActiveConfig, is_loaded: asyncio.Event) -> None:
@@ -93,14 +99,15 @@ async def _publish_metrics(context: Context) -> None:
 
 
 async def _listen(runner: web.AppRunner, settings: ProcessSettings) -> None:
+    host, port = settings.bind_host, settings.port
+    family = socket.AF_INET6 if ":" in host else socket.AF_INET
     try:
-        await web.TCPSite(
-            runner, settings.bind_host, settings.port, reuse_port=True, backlog=LISTEN_BACKLOG
-        ).start()
+        listener = socket.create_server((host, port), family=family, reuse_port=True)
     except OSError as error:
-        raise ChainfillError(
-            f"The API cannot listen on {settings.bind_host}:{settings.port}: {error}"
-        ) from None
+        raise ChainfillError(f"The API cannot listen on {host}:{port}: {error}") from None
+    with listener:
+        for _ in range(ACCEPTS_PER_ITERATION):
+            await web.SockSite(runner, listener.dup(), backlog=LISTEN_BACKLOG).start()
 
 
 async def run_api(settings: ProcessSettings, config: Config) -> None:

@@ -163,7 +163,7 @@ class _Subscription:
 
     async def run(self) -> None:
         while not (self._chain.feed.is_closed or self._context.access.is_revoked(self._client)):
-            update = self._chain.feed.update
+            version = self._chain.feed.version
             snapshot = self._get_snapshot()
             self._follow_branch(snapshot)
             if self._messages:
@@ -177,7 +177,7 @@ class _Subscription:
                 self._add_status_messages(snapshot)
             await self._flush_messages()
             if not has_advanced:
-                await update.wait()
+                await self._chain.feed.wait_for_update(version)
 
 
 @routes.get("/v1/chains/{chain}/stream", allow_head=False)
@@ -202,10 +202,10 @@ async def stream_events(request: web.Request) -> web.StreamResponse:
         cursor = await chain.reader.wait_until_accepted(find_cursor, range_request.deadline)
         finalized_only = range_request.to_block == "finalized"
         subscription = _Subscription(request, chain, query, selection, cursor, finalized_only)
-        await subscription.response.prepare(request)
         try:
             # A config change can remove what the filter names. Reconnecting then gets the message.
             with contextlib.suppress(TimeoutError, ConnectionError, InvalidFilterError):
+                await subscription.response.prepare(request)
                 await subscription.run()
         finally:
             abort_connection(request)
