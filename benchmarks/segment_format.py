@@ -34,6 +34,7 @@ SIZE_TARGET_BYTES = 60
 SEGMENT_ROWS = 256 * 1024
 RESPONSE_ROWS = 9_000
 REPEATS = 7
+SAMPLED_CHUNKS = 40
 
 
 def measure_seconds(function: Callable[[], object]) -> float:
@@ -70,7 +71,7 @@ def print_column_sizes(segment: EncodedSegment) -> None:
     print("  " + ", ".join(f"{name} {size / segment.row_count:.1f}" for name, size in sizes.items()))
 
 
-def measure_segment(logs: LogBatch) -> tuple[float, float]:
+def measure_segment(logs: LogBatch) -> float:
     batches = [logs.slice(start, start + RESPONSE_ROWS) for start in range(0, len(logs), RESPONSE_ROWS)]
     segment = encode_segment(batches)
     assert LogBatch.concatenate(list(decode_segment(segment))) == logs
@@ -88,7 +89,7 @@ def measure_segment(logs: LogBatch) -> tuple[float, float]:
     lookup_us = measure_seconds(lambda: list(decode_segment(segment, [clause]))) / group_count * 1e6
     print_result("segment, with indexes", size, encode_ns, decode_ns, lookup_us)
     print_column_sizes(segment)
-    return size, encode_ns
+    return encode_ns
 
 
 def print_result(name: str, size: float, encode_ns: float, decode_ns: float, lookup_us: float) -> None:
@@ -160,6 +161,29 @@ def measure_alternative(logs: LogBatch, row_group_rows: int, order: str, has_wor
     )
 
 
+def read_segment_rows(source: SimulatedLogs, first_block: int, last_block: int) -> LogBatch:
+    batches: list[LogBatch] = []
+    for batch in source.iterate_batches(first_block, last_block):
+        batches.append(batch)
+        if sum(map(len, batches)) >= SEGMENT_ROWS:
+            break
+    return LogBatch.concatenate(batches).slice(0, SEGMENT_ROWS)
+
+
+def estimate_chain_size(source: SimulatedLogs) -> float:
+    """Return bytes per event, from the first segments of evenly spaced chunks, weighted by density."""
+    sizes, densities = [], []
+    chunk_size = source.definition.chunk_size
+    for first_block in range(0, source.last_block, max(chunk_size, source.last_block // SAMPLED_CHUNKS)):
+        if len(
+            logs := read_segment_rows(source, first_block, min(first_block + chunk_size, source.last_block))
+        ):
+            block_count = logs.block_number[-1] - first_block + 1 if len(logs) == SEGMENT_ROWS else chunk_size
+            sizes.append(len(encode_segment([logs]).data) / len(logs))
+            densities.append(len(logs) / block_count)
+    return float(np.average(sizes, weights=densities))
+
+
 def read_recorded_logs(path: Path) -> LogBatch:
     """Accepts a JSON-RPC response, a batch of them, or a list of {request, response}."""
     document = json.loads(path.read_text())
@@ -194,14 +218,11 @@ def main() -> int:
         return 0
 
     source = SimulatedLogs(arguments.seed, arguments.profile)
-    batches: list[LogBatch] = []
-    for batch in source.iterate_batches(source.last_block // 2, source.last_block):
-        batches.append(batch)
-        if sum(map(len, batches)) >= SEGMENT_ROWS:
-            break
-    logs = LogBatch.concatenate(batches).slice(0, SEGMENT_ROWS)
+    logs = read_segment_rows(source, source.last_block // 2, source.last_block)
     print(f"seed {arguments.seed}: {len(logs)} logs in {len(np.unique(logs.block_number))} blocks")
-    size, encode_ns = measure_segment(logs)
+    encode_ns = measure_segment(logs)
+    size = estimate_chain_size(source)
+    print(f"whole chain, estimated from a sample of its chunks: {size:.1f} bytes/log")
     if arguments.alternatives:
         for options in [
             (2048, "block", False),

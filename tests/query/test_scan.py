@@ -10,7 +10,7 @@ import pytest
 
 from chainfill.logs import LogBatch
 from chainfill.metadata.records import RecordKind, RemoveRecords
-from chainfill.query import merged_index, scan
+from chainfill.query import layer_scan, merged_index, scan
 from chainfill.query.filters import InvalidFilterError, build_event_filter
 from chainfill.query.scan import Scanner, ScanRange
 from chainfill.segments import BlobStore, CorruptObjectError, MissingObjectError
@@ -266,6 +266,17 @@ async def test_merged_index_answers_without_reading_other_segments(chain, entrie
 async def test_last_full_page_has_no_resume(chain, entries):
     pages = await chain.read_pages(build_event_filter(DEFINITION), ScanRange(300, 300), 2500)
     assert list(map(len, pages)) == [2500, 2500]
+
+
+async def test_page_ends_early_when_its_logs_are_large(tmp_path, monkeypatch):
+    monkeypatch.setattr(scan, "MAX_PAGE_DATA_BYTES", 1 << 20)
+    monkeypatch.setattr(layer_scan, "MAX_BATCH_DATA_BYTES", 1 << 20)
+    logs = [Log(block, data=bytes([block]) * 400_000, source_mask=1) for block in range(12)]
+    chain = StoredChain(tmp_path, DEFINITION, LAST_BLOCK)
+    await chain.add_record(logs, 0, LAST_BLOCK)
+    pages = await chain.read_pages(build_event_filter(DEFINITION), ScanRange(0, LAST_BLOCK), 100)
+    assert max(map(len, pages)) == 4
+    assert LogBatch.concatenate(pages) == build_batch(logs)
 
 
 async def test_unindexed_filter_stops_at_the_budget(chain, monkeypatch):

@@ -18,6 +18,7 @@ from chainfill.segments.reader import SegmentReader, is_segment
 
 MAX_UNMERGED_SEGMENTS = 16
 MAX_INLINE_RECORDS = 64
+INLINE_RECORDS_PER_TIME_SLICE = 16
 
 _get_first_block = attrgetter("first_block")
 _get_last_block = attrgetter("last_block")
@@ -73,11 +74,14 @@ class Span:
         self, reader: SegmentReader, clauses: Sequence[Clause]
     ) -> NDArray[np.bool_]:
         if self._inline_keys is None:
-            lists = [await reader.read_keys(get_logs(record)) for record in self.records]
+            lists = []
+            for count, record in enumerate(self.records, 1):
+                lists.append(await reader.read_keys(get_logs(record)))
+                if count % INLINE_RECORDS_PER_TIME_SLICE == 0:
+                    await asyncio.sleep(0)
             bounds = list(accumulate((entry.row_group_count for entry in lists), initial=0))
             self.group_starts, self.group_stops = bounds[:-1], bounds[1:]
             self._inline_keys = KeyLists.concatenate(lists)
-            await asyncio.sleep(0)
         return self._inline_keys.find_row_groups(clauses)
 
 
@@ -126,4 +130,4 @@ class LayerCatalog:
 
     @cached_property
     def untimed_records(self) -> list[Record]:
-        return [record for record in self.records if not record.first_timestamp]
+        return [record for record in self.records if not (record.first_timestamp and record.last_timestamp)]

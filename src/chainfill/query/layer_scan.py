@@ -170,7 +170,7 @@ class LayerScan:
             return False
         if group.first_block > self._last_block or group.first_block > record.last_block:
             return False
-        if self._filter.from_time is not None and group.last_timestamp < self._filter.from_time:
+        if self._filter.from_time is not None and 0 < group.last_timestamp < self._filter.from_time:
             return False
         if self._filter.to_time is not None and group.first_timestamp > self._filter.to_time:
             return False

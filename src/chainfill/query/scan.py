@@ -34,6 +34,8 @@ logger = logging.getLogger(__name__)
 
 PAGE_BUDGET = 500_000
 """The work, in decoded rows, that a page may spend beyond one row group per requested row."""
+MAX_PAGE_DATA_BYTES = 32 << 20
+"""A page ends early once its logs have this much data."""
 BATCH_ROWS = 16_384
 INDEX_POLL_INTERVAL = 0.5
 
@@ -151,13 +153,13 @@ class Scanner:
         limit: int,
         kind: RecordKind = RecordKind.EVENTS,
     ) -> Page:
-        """Return up to `limit` rows. Their masks name all sources that they match, filtered or not."""
+        """Return up to `limit` rows. The mask of an event has all sources that it matches, filtered or not."""
         scan = self._open_scan(snapshot, event_filter, scan_range, kind)
         budget = PAGE_BUDGET + limit * (READ_COST + 1)
         batches: list[LogBatch] = []
-        row_count = target_sum = 0
+        row_count = target_sum = data_size = 0
         while scan.progress is not None and row_count <= limit:
-            if scan.cost >= budget and scan.has_passed_start:
+            if (scan.cost >= budget or data_size >= MAX_PAGE_DATA_BYTES) and scan.has_passed_start:
                 break
             # One extra row tells whether there is a next page. The target allows for rejected rows.
             missing_count = limit + 1 - row_count
@@ -166,6 +168,7 @@ class Scanner:
             target_sum += row_target
             batches.append(await scan.read_batch(row_target, budget))
             row_count += len(batches[-1])
+            data_size += len(batches[-1].data)
             if row_count <= limit and scan.progress is not None:
                 await asyncio.sleep(0)
         resume = scan.progress
@@ -174,7 +177,7 @@ class Scanner:
         logs = LogBatch.concatenate(batches) if row_count else NO_LOGS
         if row_count > limit:
             resume = get_position(logs, limit - 1)
-        return Page(await scan.complete_masks(logs), resume)
+        return Page(await scan.complete_masks(logs) if kind is RecordKind.EVENTS else logs, resume)
 
     async def scan(
         self, snapshot: Snapshot, event_filter: EventFilter, scan_range: ScanRange
@@ -203,6 +206,12 @@ class Scanner:
                 logger.warning("cannot write the merged index: %s", error)
                 await asyncio.sleep(60 * INDEX_POLL_INTERVAL)
             else:
+                # A catalog keeps its runs open, and with them the disk space of those that were deleted.
+                self._catalogs = {
+                    key: catalog
+                    for key, catalog in self._catalogs.items()
+                    if catalog.locations is self._indexes[key[0]].locations
+                }
                 await asyncio.sleep(0 if has_worked else INDEX_POLL_INTERVAL)
 
     def get_index(self, snapshot: Snapshot) -> MergedIndex:
