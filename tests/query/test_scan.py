@@ -330,6 +330,16 @@ async def test_replaced_record_is_not_answered_from_its_run(chain, entries, monk
         await chain.merge_indexes()
 
 
+async def test_run_entries_of_a_removed_segment_are_skipped(chain, entries):
+    await chain.merge_indexes()
+    chain.commit(RemoveRecords((chain.snapshot.get_records(RecordKind.EVENTS, 120, 120)[0].id,)))
+    await chain.add_record([], 120, 179)
+    logs = [*select_logs(entries, 0, 119), *select_logs(entries, 180, LAST_BLOCK)]
+    event_filter = build_event_filter(DEFINITION, addresses=[format_hex(STABLE)])
+    expected = build_batch([log for log in logs if log.address == STABLE])
+    assert await chain.read_logs(event_filter, ScanRange(0, LAST_BLOCK)) == expected
+
+
 async def test_processes_share_one_merged_index(chain):
     scanners = [Scanner(BlobStore(chain.objects, chain.directory / "cache", 1 << 30)) for _ in range(3)]
     tasks = [asyncio.create_task(scanner.maintain_index(lambda: chain.snapshot)) for scanner in scanners]

@@ -153,7 +153,7 @@ class Scanner:
         limit: int,
         kind: RecordKind = RecordKind.EVENTS,
     ) -> Page:
-        """Return up to `limit` rows. The mask of an event has all sources that it matches, filtered or not."""
+        """Return up to `limit` rows. An event's mask has all sources that it matches, filtered or not."""
         scan = self._open_scan(snapshot, event_filter, scan_range, kind)
         budget = PAGE_BUDGET + limit * (READ_COST + 1)
         batches: list[LogBatch] = []

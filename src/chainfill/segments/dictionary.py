@@ -120,7 +120,7 @@ class DictionaryBuilder:
         return True
 
     def encode(self) -> tuple[bytes, list[int]]:
-        """Return the dictionary, which starts with the page offsets and ends with padding, and those offsets."""
+        """Return the dictionary, which ends with padding, and the page offsets with which it starts."""
         page_sizes = self.state[_PAGE_SIZES // 4 : _SLOTS // 4]
         offsets = np.cumsum([4 * (PAGE_COUNT + 1), *page_sizes.tolist()])
         output = np.zeros((offsets[-1] + WORD_SIZE) // 4 + 1, np.uint32)
