@@ -6,6 +6,7 @@ from pathlib import Path
 
 import pytest
 
+from chainfill.cluster.plans import get_default_worker_count
 from tests.harness.testbed import Harness
 
 REAL_DATA_DIRECTORY = Path(__file__).resolve().parents[2] / "shared" / "data"
@@ -47,3 +48,9 @@ def pytest_runtest_makereport(item):
             if isinstance(harness, Harness):
                 report.sections.extend(harness.read_logs().items())
     return report
+
+
+@pytest.hookimpl(optionalhook=True)
+def pytest_xdist_auto_num_workers():
+    """xdist ignores the CPU affinity and quota, and one test's cluster keeps several cores busy."""
+    return max(2, get_default_worker_count() // 2)

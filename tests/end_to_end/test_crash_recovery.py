@@ -1,5 +1,8 @@
 """SIGKILL of every process in the middle of a backfill."""
 
+import time
+from bisect import bisect_left
+
 import pytest
 
 from tests.harness.ground_truth import assert_matches_ground_truth
@@ -22,6 +25,15 @@ def test_restart_gives_the_exact_result_without_fetching_committed_blocks_again(
     simulator = testbed.start_simulator("small", SETTINGS)
     chain = simulator.chain
     total_event_count = chain.get("truth")["event_count"]
+    # The last events are withheld until the crash, so that it cannot come after the end of the backfill.
+    head_block = SETTINGS["chain.block_count"]
+    withheld_block = bisect_left(
+        range(head_block),
+        0.85 * total_event_count,
+        key=lambda block: chain.get("truth", to_block=block)["event_count"],
+    )
+    stall = {"first_block": withheld_block, "last_block": head_block, "seconds": 600, "target": "events"}
+    chain.post("provider", stalls=[stall])
     indexer = testbed.start_indexer(simulator.config_path, mode, worker_count=2)
 
     def is_under_way(status):
@@ -31,6 +43,8 @@ def test_restart_gives_the_exact_result_without_fetching_committed_blocks_again(
     saved = indexer.wait_for_status(is_under_way, "a fifth of the events below the watermark")
     indexer.kill()
     assert saved["saved_event_count"] < 0.9 * total_event_count, "the backfill ended before the crash"
+    chain.post("provider", stalls=[])
+    time.sleep(1)  # The simulator finishes the requests of the dead workers.
     chain.post("counters/reset")
 
     indexer.start()
