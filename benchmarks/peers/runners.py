@@ -161,7 +161,7 @@ def run_cryo(run):
                 "blocks": [f"0:{run.workload.last_block + 1}"],
                 "topic0": ["0x" + shape.topic.hex()],
                 "inner_request_size": request_size,
-                "chunk_size": 16 * request_size,
+                "chunk_size": 64 * request_size,
                 "max_concurrent_chunks": 8,
                 "max_concurrent_requests": 32,
                 "compression": ["lz4"],
