@@ -46,7 +46,7 @@ def test_every_file_shape_gives_the_same_event(tmp_path, document, encoding):
         ('{"status": "0", "result": "Invalid API Key"}', "Invalid API Key"),
         ('{"result": [{"ABI": "Contract source code not verified"}]}', "not verified"),
         ('{"bytecode": "0x"}', "expected an ABI array"),
-        ('[{"type": "event", "name": "E", "inputs": [{"type": "uint9"}]}]', r"entry 0 \(event E\).*uint9"),
+        ('[{"type": "event", "name": "E", "inputs": [{"type": "uint9"}]}]', r"entry 0 \(event 'E'\).*uint9"),
         ('[{"type": "event", "name": "E"}]', "inputs"),
         pytest.param("[" * 100_000, "nested too deeply", id="deep"),
     ],

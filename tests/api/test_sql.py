@@ -118,7 +118,14 @@ async def test_wide_arithmetic_is_exact_or_refused(server, leader):
     query += " FROM Pool_Swap LIMIT 1"
     assert await fetch_rows(server, query) == [[16e19, 80.0, 0.0, [str(amounts[0])]]]
 
+    query = """
+        SELECT a > 1e18, a = 1e18, 1e18 < a, a BETWEEN -1.5e3 AND 1e18, a IN (1e18, 1e60), a::DOUBLE = 1e18
+        FROM (SELECT '1000000000000000001'::BIGNUM AS a)"""
+    assert await fetch_rows(server, query) == [[True, False, True, False, False, True]]
+
     for expression in (
+        "amount > 10 ** 18",
+        "(SELECT count(*) FROM Pool_Swap JOIN (SELECT 0.5e0 AS bound) ON amount > bound)",
         "amount * 2",
         "sum(amount) * sum(amount)",
         "amount // log_index",

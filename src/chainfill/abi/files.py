@@ -91,5 +91,5 @@ def _parse_entries(entries: list[Any]) -> Iterable[Event]:
                 parameters = [item.to_parameter() for item in declared.inputs]
                 yield build_event(declared.name, parameters, bool(declared.anonymous))
         except (AbiError, msgspec.ValidationError) as error:
-            name = f" (event {entry['name']})" if isinstance(entry, dict) and "name" in entry else ""
+            name = f" (event {entry['name']!r})" if isinstance(entry, dict) and "name" in entry else ""
             raise AbiError(f"entry {index}{name}: {error}") from None

@@ -1,17 +1,20 @@
 """Keeps arithmetic on 256-bit integers exact.
 
 DuckDB adds, subtracts, compares and sums BIGNUM values exactly. For other integer operations it
-converts them to DOUBLE without notice. The bound plan shows those conversions: `abs` is then replaced
-by an exact macro, and the others are refused in favour of the exact functions defined here.
+converts them to DOUBLE without notice. The bound plan shows those conversions: `abs` and constants such
+as 1e18 are then rewritten, and the rest is refused in favour of the exact functions defined here.
 """
 
 import re
 from collections.abc import Callable, Iterator
+from fractions import Fraction
 from typing import Any
 
 import duckdb
 
 from chainfill.query.refusals import InvalidRequestError
+
+MAX_REWRITES = 200
 
 _EXACT_FUNCTIONS = {
     **dict.fromkeys(["*", "multiply"], "bignum_multiply(a, b)"),
@@ -24,6 +27,7 @@ _INTEGER_TYPE = re.compile(r"BIGNUM|INTEGER_LITERAL|U?(TINY|SMALL|BIG|HUGE)INT|U
 _BIGNUM_CONSTANT = re.compile(
     rb"(?i)\d{39,}(?![\w.])|\d+\s*::\s*bignum\b|cast\s*\(\s*-?\d+\s+as\s+bignum\s*\)"
 )
+_EXPONENT_CONSTANT = re.compile(rb"-?\d{1,80}(\.\d{1,80})?[eE]\+?\d{1,2}")
 _WRITTEN_CAST = re.compile(rb"(?is)(::|(try_)?cast\b).*\b(double|precision|float8)\W*")
 
 
@@ -71,23 +75,42 @@ def walk_nodes(tree: Any) -> Iterator[dict[str, Any]]:
 
 
 def make_exact(query: str, get_plan: Callable[[str], Any]) -> str:
-    """Return `query` with exact `abs` calls, or refuse it if an integer operation would round."""
-    while True:
+    """Return `query` with exact `abs` calls and comparisons, or refuse it if it would round an integer."""
+    for _ in range(MAX_REWRITES):
         text = query.encode()
-        nodes = walk_nodes(get_plan(_hide_constants(query)))
-        if not (call := next((node for node in nodes if _is_rounded(node, text)), None)):
+        for node in walk_nodes(get_plan(_hide_constants(query))):
+            if operands := _find_rounding_operands(node, text):
+                is_comparison = _is_comparison(node)
+                query = (_fix_comparison(operands, text) if is_comparison else _fix_call(node, text)).decode()
+                break
+        else:
             return query
-        name, source = call["qname"]["path"][-1], _get_source(call, text)
-        if name != "abs" or not source.lower().startswith(b"abs"):
-            raise InvalidRequestError(
-                f"{source.decode(errors='replace')[:200] or name} would round a BIGNUM to a DOUBLE. "
-                f"For the exact result use {_EXACT_FUNCTIONS[name]}. To round, write a::DOUBLE."
-            )
-        # An expression in GROUP BY must stay equal to its copy in the select list.
-        text = re.sub(rb"(?<![\w.])" + re.escape(source), lambda match: b"bignum_" + match[0], text)
-        if text.decode() == query:
-            raise InvalidRequestError("abs would round a BIGNUM to a DOUBLE. Use bignum_abs(a).")
-        query = text.decode()
+    raise InvalidRequestError("The query would round BIGNUM values. Use bignum_abs and integer constants.")
+
+
+def _fix_call(call: dict[str, Any], text: bytes) -> bytes:
+    name, source = call["qname"]["path"][-1], _get_source(call, text)
+    if name != "abs" or not source.lower().startswith(b"abs"):
+        raise InvalidRequestError(
+            f"{source.decode(errors='replace')[:200] or name} would round a BIGNUM to a DOUBLE. "
+            f"For the exact result use {_EXACT_FUNCTIONS[name]}. To round, write a::DOUBLE."
+        )
+    # An expression in GROUP BY must stay equal to its copy in the select list.
+    return re.sub(rb"(?<![\w.])" + re.escape(source), lambda match: b"bignum_" + match[0], text)
+
+
+def _fix_comparison(operands: list[dict[str, Any]], text: bytes) -> bytes:
+    """Spell a constant such as 1e18 as an integer. The operands of a comparison all have one type."""
+    for operand in operands:
+        source = _get_source(operand, text)
+        if _EXPONENT_CONSTANT.fullmatch(source) and (value := Fraction(source.decode())).denominator == 1:
+            start, integer = operand["query_location"], b"%d" % value.numerator
+            text = text[:start] + integer + text[start + len(source) :]
+            # As in `_fix_call`, for a copy in the select list.
+            return re.sub(rb"([<>=]\s*)" + re.escape(source) + rb"(?![\w'])", rb"\g<1>" + integer, text)
+    raise InvalidRequestError(
+        "A comparison would round a BIGNUM to a DOUBLE. Compare it with an integer, or write a::DOUBLE."
+    )
 
 
 def _hide_constants(query: str) -> str:
@@ -104,15 +127,31 @@ def _get_source(node: dict[str, Any], text: bytes) -> bytes:
     return text[start : start + node.get("query_location_length", 0)]
 
 
-def _is_rounded(node: dict[str, Any], text: bytes) -> bool:
-    """Tell whether a call has only integer operands, and a BIGNUM among them was converted implicitly."""
-    if node.get("type") != "BOUND_FUNCTION" or node["qname"]["path"][-1] not in _EXACT_FUNCTIONS:
-        return False
-    if node["return_type"]["id"] != "DOUBLE":
-        return False
-    types = []
-    for operand in node["children"]:
-        if operand["type"] == "OPERATOR_CAST" and not _WRITTEN_CAST.fullmatch(_get_source(operand, text)):
-            operand = operand["children"][0]
-        types.append((operand.get("return_type") or operand["value"]["type"])["id"])
-    return "BIGNUM" in types and all(map(_INTEGER_TYPE.fullmatch, types))
+def _find_rounding_operands(node: dict[str, Any], text: bytes) -> list[dict[str, Any]]:
+    """Return the operands of an integer operation or a comparison that turns a BIGNUM into a DOUBLE."""
+    is_comparison = _is_comparison(node)
+    is_call = node.get("type") == "BOUND_FUNCTION" and node["qname"]["path"][-1] in _EXACT_FUNCTIONS
+    if not is_comparison and not is_call:
+        return []
+    converted = node.get("children") or [
+        node[key] for key in ("input", "lower", "upper", "left", "right") if key in node
+    ]
+    operands = [
+        item["children"][0]
+        if item["type"] == "OPERATOR_CAST" and not _WRITTEN_CAST.fullmatch(_get_source(item, text))
+        else item
+        for item in converted
+    ]
+    types = list(map(_get_type, operands))
+    if ("BIGNUM", "DOUBLE") not in zip(types, map(_get_type, converted), strict=True):
+        return []
+    return operands if is_comparison or all(map(_INTEGER_TYPE.fullmatch, types)) else []
+
+
+def _is_comparison(node: dict[str, Any]) -> bool:
+    """A join condition has `comparison` where an expression has `type`."""
+    return str(node.get("comparison") or node.get("type")).startswith("COMPARE_")
+
+
+def _get_type(expression: dict[str, Any]) -> str:
+    return str((expression.get("return_type") or expression.get("value", {}).get("type", {})).get("id"))

@@ -6,9 +6,9 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 from typing import Literal
 
-import duckdb
 import numpy as np
 import pyarrow as pa
+import pyarrow.parquet
 
 from chainfill.abi import EventRenderer
 from chainfill.abi.renderer import restore_logs
@@ -24,13 +24,12 @@ from chainfill.query.sql.tables import (
     quote_identifier,
 )
 
-DECODER_THREADS = 4
-WRITER_THREADS = 8
+DECODER_THREADS = 2
+CSV_WRITER_THREADS = 4
+ROW_GROUP_BYTES = 32 << 20
 
-_COPY_OPTIONS = {
-    "parquet": "FORMAT parquet, COMPRESSION snappy",
-    "csv": "FORMAT csv, HEADER, COMPRESSION none",
-}
+_REPETITIVE_COLUMNS = ["block_hash", "address", "chain", "source", "event", "decode_error"]
+_SORTED_COLUMNS = ["block_number", "block_timestamp"]
 
 Converter = Callable[[pa.RecordBatch], pa.RecordBatch]
 
@@ -43,23 +42,62 @@ def write_file(
 ) -> int:
     """Return the row count. With `table` each argument is a column, and without it `args` is JSON."""
     convert = _convert_mixed_events if table is None else _create_converter(table)
-    schema = convert(EventRenderer([]).to_arrow(LogBatch.empty(), -1)).schema
-    columns = [_format_csv_column(field, table) for field in schema] if file_format == "csv" else ["*"]
+    schema = convert(EventRenderer([]).to_arrow(LogBatch.empty(), -1, include_args=False)).schema
+    converted = _map_in_threads(convert, batches)
+    return (
+        _write_csv(converted, schema, table, path)
+        if file_format == "csv"
+        else _write_parquet(converted, schema, path)
+    )
+
+
+def _write_parquet(batches: Iterable[pa.RecordBatch], schema: pa.Schema, path: Path) -> int:
+    row_count = 0
+    options = {"use_dictionary": _REPETITIVE_COLUMNS, "write_statistics": _SORTED_COLUMNS}
+    with pyarrow.parquet.ParquetWriter(path, schema, **options) as writer, ThreadPoolExecutor(1) as executor:
+        write = executor.submit(lambda: None)
+        for row_group in _collect_row_groups(batches):
+            write.result()
+            write = executor.submit(writer.write_table, row_group)
+            row_count += len(row_group)
+        write.result()
+    return row_count
+
+
+def _collect_row_groups(batches: Iterable[pa.RecordBatch]) -> Iterator[pa.Table]:
+    group, byte_count = [], 0
+    for batch in batches:
+        group.append(batch)
+        byte_count += batch.get_total_buffer_size()
+        if byte_count >= ROW_GROUP_BYTES:
+            yield pa.Table.from_batches(group)
+            group, byte_count = [], 0
+    if group:
+        yield pa.Table.from_batches(group)
+
+
+def _write_csv(
+    batches: Iterable[pa.RecordBatch], schema: pa.Schema, table: EventTable | None, path: Path
+) -> int:
+    """pyarrow's CSV writer has no form for lists and structs, so DuckDB writes them as JSON."""
+    import duckdb
+
     failures: list[Exception] = []
 
-    def convert_batches() -> Iterator[pa.RecordBatch]:
+    def read_batches() -> Iterator[pa.RecordBatch]:
         try:
-            yield from _map_in_threads(convert, batches)
+            yield from batches
         except Exception as error:
             # DuckDB would keep only its text.
             failures.append(error)
             raise
 
-    with duckdb.connect(config={"threads": WRITER_THREADS, "temp_directory": ""}) as connection:
-        connection.register("events", pa.RecordBatchReader.from_batches(schema, convert_batches()))
+    columns = ", ".join(_format_csv_column(field, table) for field in schema)
+    with duckdb.connect(config={"threads": CSV_WRITER_THREADS, "temp_directory": ""}) as connection:
+        connection.register("events", pa.RecordBatchReader.from_batches(schema, read_batches()))
         try:
             connection.execute("SET enable_progress_bar = false")
-            statement = f"COPY (SELECT {', '.join(columns)} FROM events) TO ? ({_COPY_OPTIONS[file_format]})"
+            statement = f"COPY (SELECT {columns} FROM events) TO ? (FORMAT csv, HEADER)"
             return int(connection.execute(statement, [str(path.absolute())]).fetchall()[0][0])
         except duckdb.Error as error:
             raise failures[0] if failures else ChainfillError(f"Cannot write {path}: {error}") from None

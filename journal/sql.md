@@ -1,0 +1,64 @@
+# SQL
+
+## Problem
+
+Queries need exact 256-bit arithmetic, a sandbox, limits that hold, and 20 million events a second, without slowing
+lookups. Segments hold raw, packed logs of several sources, so DuckDB can't read them as typed tables by itself.
+
+## Exact integers
+
+| Option | Verdict |
+|---|---|
+| `DOUBLE`, `HUGEINT`, `DECIMAL(38)` | They round, or can't hold 256 bits. |
+| `BIGNUM`, passed as an Arrow extension type | Chosen. A sum costs 90 ns a value. But `abs`, `*`, `//`, `%` and `> 1e18` silently go through `DOUBLE`. |
+| Macros that overload `abs` and `*` for `BIGNUM` | Failed. Implicit casts sent `abs(n::DOUBLE)` and `n * n` to the `BIGNUM` overload. With an overload for every numeric type, `abs(sum(n))` was ambiguous and decimals became doubles. |
+| Look for implicit casts in the bound plan | Chosen. `abs` and exponent constants are rewritten, and the rest is refused with the exact form. |
+
+DuckDB can't serialize a plan that has an Arrow scan or a `BIGNUM` constant. So the check binds against empty tables,
+with such constants masked. It depends on the plan's JSON form, which is why DuckDB's minor version is pinned.
+
+## Scanning
+
+A table is a pyarrow dataset, so DuckDB hands over each scan's columns and predicate. The predicate is applied
+exactly by pyarrow. Its text is also matched for index lookups, where a miss costs only time.
+
+Top 10 pools over 40 million events, on a 32-core machine whose load average was 90 to 135:
+
+| Readers | Wall time | CPU time | Voluntary context switches |
+|---|---|---|---|
+| 1 thread | 11.3 s | 14.7 s | 2,707 |
+| 8 threads | 34.2 s | 48.9 s | 506,729 |
+| 8 forked processes | 2.6 s | 19.0 s | 8,851 in the parent |
+
+I expected threads to scale, since the kernels release the GIL. A row group takes several calls of tens of
+microseconds, and each release hands the GIL to another thread. With processes, the parent has one thread per reader
+that waits in a single `recv` per partition. Under a lighter load the same query took 1.7 s.
+
+Extrapolated to 200 million events and 16 readers, not measured: about 4 s for the top 10 pools, and 0.75 s for the
+daily volume of the busiest pool. A busy pool is in every row group, so that query grows with the store.
+
+## Isolation
+
+DuckDB's memory limit does not cover every allocation, and an interrupt is only cooperative. A separate process can be
+killed for time, memory or a disconnect. Starting one takes 1.3 to 1.8 s, so it is kept between queries. Each query
+gets a fresh database, which takes 60 ms to open and is therefore opened in advance. The API process sends only the
+records that changed since the last query, 256 at a time. Beside a running query, the p99 of 300 lookups was
+7.0 ms, against 7.2 ms without one.
+
+## Export
+
+The command reads the API's Arrow stream, so it has the API's guarantees and works from any machine.
+
+| Parquet writer, 2.5 million swaps | Wall time | CPU time |
+|---|---|---|
+| DuckDB, 4 threads, Snappy | 3.1 s | 8.8 s |
+| DuckDB, 4 threads, uncompressed | 2.7 s | 8.1 s |
+| pyarrow, 1 thread, Snappy, dictionaries on repetitive columns only | 3.4 s | 3.4 s |
+
+I chose DuckDB for its parallel writer, and it was barely faster at 2.6 times the CPU. With pyarrow the command
+writes 620,000 to 660,000 events a second, start-up included. That misses the target of 2 million. The next limit is
+the server: one API process streamed the swaps of one source at 0.8 to 0.9 million a second, since it scans and drops
+the source's other events. Reaching the target needs several block ranges in flight, with one writer each.
+
+pandas, Polars and DuckDB opened the Parquet file, and pandas and Polars the CSV and NDJSON files, with equal exact
+sums. That was a one-time check, since the tests don't depend on the first two.
