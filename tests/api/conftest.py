@@ -1,10 +1,12 @@
 import pytest
 
+from chainfill.api import responses
 from tests.api.deployment import Deployment
 
 
 @pytest.fixture
-async def deployment(tmp_path):
+async def deployment(tmp_path, monkeypatch):
+    monkeypatch.setattr(responses, "ROWS_PER_SLICE", 2)
     async with Deployment(tmp_path) as deployment:
         yield deployment
 

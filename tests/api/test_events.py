@@ -8,6 +8,7 @@ import pytest
 from chainfill.metadata import records
 from chainfill.metadata.active_config import apply_config
 from chainfill.metadata.repair_requests import list_repair_requests
+from chainfill.query.scan import Scanner
 from tests.api.deployment import SECRET
 from tests.api.scripted_leader import (
     FACTORY,
@@ -311,3 +312,19 @@ async def test_applied_config_takes_effect_without_interrupting_the_other_chain(
     await leader.mine_blocks(1)
     await subscriber.read_until("events", to_block=111)
     assert subscriber.events[-1]["source"] == "Token"
+
+
+async def test_page_that_a_reorg_overtakes_is_read_again(server, leader, monkeypatch):
+    read_page = Scanner.read_page
+
+    async def read_page_during_reorg(*arguments):
+        monkeypatch.setattr(Scanner, "read_page", read_page)
+        page = await read_page(*arguments)
+        await leader.reorganize(103, length=7)
+        await server.wait_for_status(branch_epoch=1)
+        return page
+
+    monkeypatch.setattr(Scanner, "read_page", read_page_during_reorg)
+    page = await server.get("events", from_block=100, timeout=30)
+    assert leader.state.branch_epoch == 1
+    assert page["events"] == leader.list_events(100)

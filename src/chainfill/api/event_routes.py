@@ -1,16 +1,18 @@
 """Pages of events and of children."""
 
 import asyncio
-from collections.abc import Callable
-from typing import Any, TypeVar
+from functools import partial
+from typing import Any
 
 import msgspec
 from aiohttp import web
 
+from chainfill.abi import EventRenderer
 from chainfill.api.context import CLIENT, CONTEXT
 from chainfill.api.export import export_events
 from chainfill.api.parameters import CHILD_PARAMETERS, EVENT_PARAMETERS, Query
-from chainfill.api.responses import create_json_response, join_json_array
+from chainfill.api.responses import create_json_response, encode_in_slices, join_json_array
+from chainfill.logs import LogBatch
 from chainfill.query.children import ChildPage
 from chainfill.query.cursors import encode_cursor
 from chainfill.query.positions import Position, get_block_end
@@ -18,15 +20,16 @@ from chainfill.query.refusals import InvalidRequestError
 from chainfill.query.snapshots import PinnedRange, Selection
 
 MAX_INLINE_ROWS = 1000
-"""Larger pages are rendered in a thread, so that they do not delay other requests."""
+"""Larger pages are rendered in a thread, by kernels that release the GIL."""
 
-ResultT = TypeVar("ResultT")
 
 routes = web.RouteTableDef()
 
 
-async def render_rows(row_count: int, render: Callable[[], ResultT]) -> ResultT:
-    return render() if row_count <= MAX_INLINE_ROWS else await asyncio.to_thread(render)
+async def _render_events(renderer: EventRenderer, logs: LogBatch, finalized_block: int) -> msgspec.Raw:
+    if len(logs) > MAX_INLINE_ROWS:
+        return join_json_array(await asyncio.to_thread(renderer.render_json, logs, finalized_block, b","))
+    return join_json_array(renderer.render_json(logs, finalized_block, b",") if len(logs) else b"")
 
 
 def _describe_page(
@@ -69,32 +72,29 @@ async def get_events(request: web.Request) -> web.StreamResponse:
             logs, resume = await context.scanner.read_page(
                 pinned.snapshot, selection.get_filter(definition), pinned.scan_range, limit
             )
-            events = b""
-            if len(logs):
-                events = await render_rows(
-                    len(logs), lambda: renderer.render_json(logs, pinned.finalized_block, b",")
-                )
+            events = await _render_events(renderer, logs, pinned.finalized_block)
         fields = _describe_page(query, selection, pinned, resume)
-        return create_json_response({"events": join_json_array(events), **fields})
+        return create_json_response({"events": events, **fields})
 
     return await chain.reader.read(range_request, selection, read_page)
 
 
 def _describe_children(
-    page: ChildPage, creation_events: bytes, pinned: PinnedRange
+    renderer: EventRenderer, pinned: PinnedRange, page: ChildPage, start: int, stop: int
 ) -> list[dict[str, object]]:
     sources = pinned.snapshot.definition.sources
-    events = msgspec.json.decode(join_json_array(creation_events), type=list[dict[str, msgspec.Raw]])
+    text = renderer.render_json(page.logs.slice(start, stop), pinned.finalized_block, b",")
+    events = msgspec.json.decode(join_json_array(text), type=list[dict[str, msgspec.Raw]])
     return [
         {
             **event,
-            "address": f"0x{address.tobytes().hex()}",
-            "source": sources[source_index].name,
+            "address": f"0x{page.address[row].tobytes().hex()}",
+            "source": sources[page.source_index[row]].name,
             "parent": event["address"],
             "parent_source": event["source"],
             "creation_block": event["block_number"],
         }
-        for event, address, source_index in zip(events, page.address, page.source_index.tolist(), strict=True)
+        for row, event in enumerate(events, start)
     ]
 
 
@@ -112,11 +112,8 @@ async def get_children(request: web.Request) -> web.Response:
             page = await context.child_lister.read_page(
                 pinned.snapshot, selection.get_filter(definition), pinned.scan_range, limit, chain.children
             )
-            children = await render_rows(
-                len(page.logs),
-                lambda: _describe_children(
-                    page, renderer.render_json(page.logs, pinned.finalized_block, b","), pinned
-                ),
+            children = await encode_in_slices(
+                len(page.logs), partial(_describe_children, renderer, pinned, page)
             )
         return create_json_response(
             {"children": children, **_describe_page(query, selection, pinned, page.resume)}

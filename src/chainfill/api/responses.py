@@ -2,12 +2,14 @@
 
 import asyncio
 import math
+from collections.abc import Callable, Sequence
 
 import msgspec
 from aiohttp import web
 
 from chainfill.query.refusals import RefusalError
 
+ROWS_PER_SLICE = 256
 WRITE_TIMEOUT_SECONDS = 30.0
 """A client that accepts no data for this long is disconnected."""
 
@@ -54,6 +56,21 @@ def create_refusal_response(error: RefusalError) -> web.Response:
 def join_json_array(items: bytes) -> msgspec.Raw:
     """Turn JSON values that are each followed by a comma into an array."""
     return msgspec.Raw(b"".join((b"[", memoryview(items)[:-1], b"]")))
+
+
+async def encode_in_slices(
+    row_count: int, build_items: Callable[[int, int], Sequence[object]]
+) -> msgspec.Raw:
+    """Return the JSON array of `build_items(start, stop)` over all rows, yielding between slices.
+
+    A thread would hold the GIL for 5 ms each time that a lookup on the event loop releases it.
+    """
+    parts = []
+    for start in range(0, row_count, ROWS_PER_SLICE):
+        if start:
+            await asyncio.sleep(0)
+        parts.append(msgspec.json.encode(build_items(start, min(start + ROWS_PER_SLICE, row_count)))[1:-1])
+    return msgspec.Raw(b"[%b]" % b",".join(parts))
 
 
 async def write_with_timeout(response: web.StreamResponse, data: bytes | memoryview) -> None:

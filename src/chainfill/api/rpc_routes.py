@@ -12,8 +12,7 @@ from msgspec import UNSET, Meta, Struct, UnsetType
 
 from chainfill.api.access import Client
 from chainfill.api.context import CLIENT, CONTEXT, Chain, Context
-from chainfill.api.event_routes import render_rows
-from chainfill.api.responses import RateLimitedError, create_json_response
+from chainfill.api.responses import RateLimitedError, create_json_response, encode_in_slices
 from chainfill.api.rpc_coverage import RpcFilter, check_coverage
 from chainfill.logs import LogBatch
 from chainfill.metadata.chain_state import Snapshot
@@ -100,7 +99,7 @@ def _decode_alternatives(value: str | list[str] | list[str | None] | None) -> li
     return [] if None in texts else [bytes.fromhex(text[2:]) for text in texts if text is not None]
 
 
-def _format_logs(logs: LogBatch) -> msgspec.Raw:
+def _format_logs(logs: LogBatch) -> list[_Log]:
     def format_column(column: np.ndarray[Any, Any]) -> list[str]:
         text, width = column.tobytes().hex(), 2 * column.shape[-1]
         return [f"0x{text[start : start + width]}" for start in range(0, len(text), width)]
@@ -119,8 +118,7 @@ def _format_logs(logs: LogBatch) -> msgspec.Raw:
             hex(timestamp) if timestamp else UNSET for timestamp in logs.block_timestamp.tolist()
         ],
     }
-    items = list(map(_Log, *(columns[name] for name in _Log.__struct_fields__ if name in columns)))
-    return msgspec.Raw(msgspec.json.encode(items))
+    return list(map(_Log, *(columns[name] for name in _Log.__struct_fields__ if name in columns)))
 
 
 class _Batch:
@@ -217,7 +215,7 @@ class _Batch:
                 logs = await self._scan_logs(snapshot, event_filter, ScanRange(first_block, last_block))
                 self._log_count += len(logs)
                 self._pinned_ranges[index] = pinned
-                return await render_rows(4 * len(logs), lambda: _format_logs(logs))
+                return await encode_in_slices(len(logs), lambda *rows: _format_logs(logs.slice(*rows)))
 
         return await reader.read(request, selection, read_logs)
 
