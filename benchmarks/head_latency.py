@@ -7,6 +7,7 @@ have delivered the new head's events, which must equal the ground truth.
 """
 
 import asyncio
+import itertools
 import json
 import random
 import re
@@ -64,16 +65,19 @@ async def measure_latencies(chain: SimulatorClient, api_urls: list[str], reorg_c
             group.create_task(reader.follow_stream(http, url, from_block))
             for reader, url in zip(readers, api_urls, strict=True)
         ]
-        for kind in ["block", "reorg"] * reorg_count:
+        for kind in itertools.cycle(latencies):
             await asyncio.sleep(generator.uniform(0.1, 0.7))
             depth = round(8 ** generator.random())
             fields = {"depth": depth, "length": depth + generator.getrandbits(1)} if kind == "reorg" else {}
             start = time.monotonic()
             head_block = chain.run_action("reorg" if fields else "mine", **fields)["head_block"]
-            last_event = chain.list_events(from_block=head_block)[-1]
-            async with asyncio.timeout(SAMPLE_TIMEOUT_SECONDS):
-                end = max(await asyncio.gather(*(reader.wait_for_event(last_event) for reader in readers)))
-            latencies[kind].append(end - start)
+            # A stream sends nothing for an empty block.
+            for last_event in chain.list_events(from_block=head_block)[-1:]:
+                async with asyncio.timeout(SAMPLE_TIMEOUT_SECONDS):
+                    times = await asyncio.gather(*(reader.wait_for_event(last_event) for reader in readers))
+                latencies[kind].append(max(times) - start)
+            if len(latencies["reorg"]) == reorg_count:
+                break
         for task in tasks:
             task.cancel()
     expected_events = chain.list_events(from_block=from_block)

@@ -84,11 +84,16 @@ class Node:
             supervisor = psutil.Process(int((self._state_directory / "pid").read_text()))
             if supervisor.environ().get("PROMISES_NODE") != str(self._state_directory):
                 return []
-            processes = [supervisor, *supervisor.children(recursive=True)]
+            if role is None:
+                return [supervisor, *supervisor.children(recursive=True)]
         except (FileNotFoundError, ProcessLookupError, psutil.NoSuchProcess):
             return []
-        role_pids = {entry["pid"] for entry in self._read_roles() if entry["role"] == role}
-        return [process for process in processes if role is None or process.pid in role_pids]
+        processes = []
+        for entry in self._read_roles():
+            with contextlib.suppress(psutil.NoSuchProcess):
+                if entry["role"] == role and supervisor in psutil.Process(entry["pid"]).parents():
+                    processes.append(psutil.Process(entry["pid"]))
+        return processes
 
     def pause(self, role=None):
         """Return the processes that were paused."""

@@ -10,7 +10,7 @@ import aiohttp
 from tests.promises.deployment import CLUSTER_SIZE, start_deployment
 from tests.promises.history import Audit, Fault
 from tests.promises.node import NODE_FAULTS
-from tests.promises.promises import Promise
+from tests.promises.promises import STALENESS_LIMIT_SECONDS, Promise
 from tests.promises.recorder import Workload, record_history
 
 START_TIMEOUT_SECONDS = 300
@@ -160,7 +160,13 @@ async def crash_after_backfill(scenario):
 async def pause_all_coordinators(scenario):
     """Nobody can roll the reorg back, so the API servers must stop answering by themselves."""
     await scenario.wait_for_head()
-    await scenario.run_with_reorg(scenario.inject_fault("pause", "coordinator", ALL_NODES, seconds=7), "deep")
+    with scenario.record_fault("pause coordinator", ALL_NODES):
+        for node in scenario.deployment.nodes:
+            assert node.pause("coordinator")
+        await scenario.chain.apply_action("deep")
+        await asyncio.sleep(STALENESS_LIMIT_SECONDS + 2)
+        for node in scenario.deployment.nodes:
+            node.resume("coordinator")
 
 
 async def resume_deposed_leader(scenario):
