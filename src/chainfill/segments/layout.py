@@ -130,6 +130,8 @@ class Footer:
         self.index = Part(*index)
 
     def get_row_group(self, index: int) -> RowGroup:
+        if index >= self.row_group_count:
+            raise IndexError(f"row group {index} of {self.row_group_count}")
         offset = FOOTER_HEADER.size + ROW_GROUP_ENTRY.size * index
         return RowGroup._make(ROW_GROUP_ENTRY.unpack_from(self.data, offset))
 
