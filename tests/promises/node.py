@@ -17,6 +17,7 @@ import psutil
 
 ROLES = ("metadata", "storage", "coordinator", "worker", "api")
 DISK_ROLES = ("metadata", "storage", "api")
+FILLER_FILE_NAME = "filler"
 
 
 def is_running(process):
@@ -60,6 +61,8 @@ class Node:
     def start(self):
         if self.list_processes():
             return
+        # A power loss may have interrupted `fill_disk`.
+        (self._disk_directory / FILLER_FILE_NAME).unlink(missing_ok=True)
         with (self._state_directory / "node.log").open("ab") as log_file:
             process = psutil.Popen(
                 self._settings["command"],
@@ -130,11 +133,16 @@ class Node:
         """Keep a crash-consistent copy for `replace_disk`, unless there is one."""
         directory, old_directory = self._get_directory(role), self._get_old_directory(role)
         if directory and not old_directory.exists():
+            copy_directory = self._disk_directory / "copy"
+            shutil.rmtree(copy_directory, ignore_errors=True)
             self.pause()
             try:
-                subprocess.run(["cp", "-a", "--sparse=always", directory, old_directory], check=True)
+                subprocess.run(["cp", "-a", "--sparse=always", directory, copy_directory], check=True)
             finally:
                 self.resume()
+            # A later power loss must not take from the copy what the node had made durable.
+            subprocess.run(["find", copy_directory, "-type", "f,d", "-exec", "sync", "{}", "+"], check=True)
+            copy_directory.rename(old_directory)
 
     def replace_disk(self, role, is_empty):
         """Restart on an empty disk or on the saved one. The removed disk becomes the saved one."""
@@ -142,6 +150,7 @@ class Node:
         if not directory or not (is_empty or old_directory.exists()):
             return False
         self.kill()
+        shutil.rmtree(self._disk_directory / "removed", ignore_errors=True)
         removed_directory = directory.rename(self._disk_directory / "removed")
         if not is_empty:
             old_directory.rename(directory)
@@ -153,7 +162,7 @@ class Node:
     @contextlib.contextmanager
     def fill_disk(self):
         assert self._disk_directory.is_mount(), f"{self._disk_directory} is not a file system of its own"
-        path = self._disk_directory / "filler"
+        path = self._disk_directory / FILLER_FILE_NAME
         try:
             with path.open("wb") as file:
                 size, step = 0, 1 << 34
