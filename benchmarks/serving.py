@@ -165,6 +165,9 @@ class Benchmark:
             cpu_seconds = self._get_api_cpu_seconds() - cpu_seconds
             print(f"  API CPU: {1000 * cpu_seconds / len(results):.2f} ms a lookup")
         print_lookups(results)
+        reorg_times = [reorg["time"] - start_time for reorg in self._chain.list_reorgs()]
+        steady = [r.latency for r in results if not any(0 <= r.start_seconds - t < 1 for t in reorg_times)]
+        print(f"  {'no reorg':<12}{len(steady):>8}  {format_latencies(steady)}  (none in the second before)")
         samples = self._random.sample(samples, min(len(samples), MAX_CHECKED_SAMPLES))
         differences = [text for item in samples if (text := check_sample(self._chain, *item, self._random))]
         if differences:

@@ -14,7 +14,7 @@ import contextlib
 import time
 from collections import deque
 from collections.abc import AsyncIterator, Awaitable, Callable, Collection
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import Generic, Literal, TypeVar
 
 import xxhash
@@ -392,4 +392,6 @@ class ChainReader:
             with contextlib.suppress(ReorgError):
                 await self.confirm(pinned.snapshot, pinned.last_block, request.deadline)
                 return result
+            # A slow read may have used up the timeout, and the new branch needs a moment.
+            request = replace(request, start_time=time.monotonic())
         raise StaleHeadError(f"The branch changed during each of {MAX_READ_ATTEMPTS} attempts to read it.")
