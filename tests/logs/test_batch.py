@@ -108,3 +108,20 @@ def test_from_bytes_detects_every_changed_byte_and_truncation(logs):
 def test_from_bytes_refuses_other_content():
     with pytest.raises(CorruptColumnsError, match="tag"):
         LogBatch.from_bytes(Children.empty().to_bytes())
+
+
+@pytest.mark.parametrize("batch_count", [0, 1, 2, 3, 7, 64])
+@pytest.mark.parametrize("is_sorted", [True, False])
+def test_merge_returns_each_log_of_any_batch_once(logs, batch_count, is_sorted):
+    random = Random(batch_count)
+    logs = [replace(log, transaction_index=random.choice([0, 1, 2**31, 2**32 - 1])) for log in logs]
+    parts = [random.sample(logs, random.randrange(60)) for _ in range(batch_count)]
+    batches = [build_batch(sorted(part, key=get_key) if is_sorted else part) for part in parts]
+    expected = sorted({get_key(log): log for part in parts for log in part}.values(), key=get_key)
+    assert LogBatch.merge(batches) == build_batch(expected)
+
+
+def test_take_refuses_columns_of_inconsistent_sizes(logs):
+    batch = build_batch(logs)
+    with pytest.raises(ValueError, match="inconsistent sizes"):
+        replace(batch, source_mask=batch.source_mask[:10]).take([50])

@@ -1,7 +1,12 @@
 """`LogBatch`: logs as NumPy columns."""
 
+import math
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
+from functools import cache
+from itertools import accumulate
+from operator import attrgetter
+from types import ModuleType
 from typing import Any
 
 import numpy as np
@@ -25,10 +30,12 @@ ROW_COLUMNS: dict[str, ColumnType] = {
     "source_mask": (np.uint64, ()),
 }
 """The columns that have one fixed-size value per log."""
+ROW_SIZES = tuple(np.dtype(dtype).itemsize * math.prod(shape) for dtype, shape in ROW_COLUMNS.values())
 
 _FORMAT_TAG = b"CFL1"
 _COLUMN_TYPES: list[ColumnType] = [*ROW_COLUMNS.values(), (np.int64, ()), (np.uint8, ())]
 _CONTENT_COLUMNS = ("block_hash", "transaction_hash", "address", "topic_count", "topics")
+_get_row_columns = attrgetter(*ROW_COLUMNS)
 
 
 class ConflictingLogsError(ChainfillError):
@@ -66,7 +73,7 @@ class LogBatch:
 
     @property
     def nbytes(self) -> int:
-        return sum(column.nbytes for column in self._get_columns())
+        return len(self) * (sum(ROW_SIZES) + 8) + 8 + int(self.data_offsets[-1])
 
     @staticmethod
     def empty() -> "LogBatch":
@@ -91,17 +98,8 @@ class LogBatch:
 
     def take(self, indexes: ArrayLike) -> "LogBatch":
         """Copy the rows at `indexes`, or those where a boolean `indexes` is true."""
-        # Deferred: importing Numba would slow every process that only reads the config.
-        from chainfill.logs.gather import gather_ranges
-
         rows = np.asarray(indexes)
-        rows = np.flatnonzero(rows) if rows.dtype == bool else rows.astype(np.int64, copy=False)
-        columns = {name: getattr(self, name).take(rows, axis=0) for name in ROW_COLUMNS}
-        starts = self.data_offsets[:-1].take(rows)
-        data_offsets = _compute_offsets(self.data_offsets[1:].take(rows) - starts)
-        data = np.empty(data_offsets[-1], np.uint8)
-        gather_ranges(self.data, starts, data_offsets, data)
-        return _build_batch(columns, data_offsets, data)
+        return _BatchTable([self]).take(rows.nonzero()[0] if rows.dtype == bool else rows)
 
     def slice(self, start: int, stop: int) -> "LogBatch":
         """Return a view of the rows `[start:stop]`."""
@@ -131,22 +129,25 @@ class LogBatch:
         A merged row has the union of the masks, and the timestamp of whichever copy knows it.
         Raises `ConflictingLogsError` if rows with one key differ in a hash, address, topic or data.
         """
-        blocks = self.block_number
-        positions = self.transaction_index.astype(np.uint64) << np.uint64(32) | self.log_index
-        same_block = blocks[1:] == blocks[:-1]
-        if ((blocks[1:] > blocks[:-1]) | (same_block & (positions[1:] > positions[:-1]))).all():
-            return self
+        return LogBatch.merge([self])
 
-        order = np.lexsort((positions, blocks))
-        blocks, positions = blocks[order], positions[order]
-        is_first = np.append(True, (blocks[1:] != blocks[:-1]) | (positions[1:] != positions[:-1]))
-        unique = self.take(order[is_first])
-        if len(unique) < len(self):
-            copies = self.take(order[~is_first])
-            unique_rows = (np.cumsum(is_first) - 1)[~is_first]
-            np.maximum.at(unique.block_timestamp, unique_rows, copies.block_timestamp)
-            np.bitwise_or.at(unique.source_mask, unique_rows, copies.source_mask)
-            _check_copies(unique.take(unique_rows), copies)
+    @staticmethod
+    def merge(batches: Sequence["LogBatch"]) -> "LogBatch":
+        """Return `concatenate(batches).sort_unique()`, copying each row once."""
+        batches = [batch for batch in batches if len(batch)] or [LogBatch.empty()]
+        if len(batches) == 1 and batches[0]._is_strictly_sorted():
+            return batches[0]
+        table = _BatchTable(batches)
+        blocks, positions, order = table.sort_rows().T
+        is_copy = np.zeros(len(order), np.bool_)
+        is_copy[1:] = (blocks[1:] == blocks[:-1]) & (positions[1:] == positions[:-1])
+        if not is_copy.any():
+            return table.take(order)
+        unique, copies = table.take(order[~is_copy]), table.take(order[is_copy])
+        unique_rows = (np.cumsum(~is_copy) - 1)[is_copy]
+        np.maximum.at(unique.block_timestamp, unique_rows, copies.block_timestamp)
+        np.bitwise_or.at(unique.source_mask, unique_rows, copies.source_mask)
+        _check_copies(unique.take(unique_rows), copies)
         return unique
 
     def to_bytes(self) -> bytes:
@@ -158,9 +159,54 @@ class LogBatch:
         *columns, data_offsets, log_data = deserialize_columns(_FORMAT_TAG, _COLUMN_TYPES, data)
         return _build_batch(dict(zip(ROW_COLUMNS, columns, strict=True)), data_offsets, log_data)
 
+    def _is_strictly_sorted(self) -> bool:
+        keys = self.block_number, self.transaction_index, self.log_index
+        return len(self) < 2 or _import_kernels().is_strictly_sorted(*keys)
+
     def _get_columns(self) -> list[NDArray[Any]]:
-        row_columns = [getattr(self, name) for name in ROW_COLUMNS]
-        return [*row_columns, self.data_offsets, self.data[: self.data_offsets[-1]]]
+        return [*_get_row_columns(self), self.data_offsets, self.data[: self.data_offsets[-1]]]
+
+
+@cache
+def _import_kernels() -> ModuleType:
+    """Deferred: importing Numba would slow every process that only reads the config."""
+    from chainfill.logs import gather
+
+    return gather
+
+
+class _BatchTable:
+    """The rows of several batches, indexed as if they were concatenated."""
+
+    def __init__(self, batches: Sequence[LogBatch]) -> None:
+        self._kernels = _import_kernels()
+        # The last row describes the output of `take`.
+        self._table = np.empty((len(batches) + 1, self._kernels.TABLE_WIDTH), np.int64)
+        self._starts = np.array([0, *accumulate(map(len, batches))], np.int64)
+        self._columns = [tuple(map(np.ascontiguousarray, batch._get_columns())) for batch in batches]
+        for index, columns in enumerate(self._columns):
+            if not self._kernels.describe_columns(self._table, index, columns):
+                raise ValueError(f"the columns of a batch of {len(columns[0])} rows have inconsistent sizes")
+
+    def sort_rows(self) -> NDArray[np.int64]:
+        """Return (block number, position in the block, index) of each row, in stable order."""
+        row_count = int(self._starts[-1])
+        entries = np.empty((2, row_count, 3), np.int64)
+        half: int = self._kernels.sort_rows(self._table[:-1], entries, np.empty(row_count + 2, np.int64))
+        sorted_entries: NDArray[np.int64] = entries[half]
+        return sorted_entries
+
+    def take(self, indexes: NDArray[Any]) -> LogBatch:
+        indexes = np.ascontiguousarray(indexes, np.int64)
+        row_count = len(indexes)
+        locations, data_offsets = np.empty((row_count, 2), np.int32), np.empty(row_count + 1, np.int64)
+        if not self._kernels.locate_rows(self._table, self._starts, indexes, locations, data_offsets):
+            raise IndexError(f"an index is out of range for {self._starts[-1]} rows")
+        columns = {name: np.empty((row_count, *shape), dtype) for name, (dtype, shape) in ROW_COLUMNS.items()}
+        data = np.empty(data_offsets[-1], np.uint8)
+        self._kernels.describe_columns(self._table, -1, (*columns.values(), data_offsets, data))
+        self._kernels.copy_rows(self._table, locations)
+        return _build_batch(columns, data_offsets, data)
 
 
 def _build_batch(

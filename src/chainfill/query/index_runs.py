@@ -23,9 +23,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from chainfill.jit import kernel
+from chainfill.logs.memory import subroutine
 from chainfill.segments.keys import Clause, KeyLists
 from chainfill.segments.layout import compute_checksum
-from chainfill.segments.memory import subroutine
 
 RUN_SUFFIX = ".run1"
 """Holds the version of this layout and of the keys, so that a release ignores the runs of another."""

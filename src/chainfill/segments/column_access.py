@@ -1,9 +1,6 @@
 """Subroutines that locate values in an encoded row group. `group` and `directory` are addresses."""
 
-from chainfill.segments import layout
-from chainfill.segments.encodings import read_deltas
-from chainfill.segments.layout import DIRECTORY_ENTRY_SIZE
-from chainfill.segments.memory import (
+from chainfill.logs.memory import (
     count_set_bits,
     get_bit_length,
     load8,
@@ -13,6 +10,9 @@ from chainfill.segments.memory import (
     store64,
     subroutine,
 )
+from chainfill.segments import layout
+from chainfill.segments.encodings import read_deltas
+from chainfill.segments.layout import DIRECTORY_ENTRY_SIZE
 from chainfill.segments.words import unpack_word
 
 

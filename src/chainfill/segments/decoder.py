@@ -10,21 +10,7 @@ from numpy.typing import NDArray
 from chainfill.jit import kernel
 from chainfill.logs import MAX_TOPIC_COUNT, LogBatch
 from chainfill.logs.batch import ROW_COLUMNS
-from chainfill.segments import layout
-from chainfill.segments.column_access import (
-    get_bit,
-    get_code_width,
-    get_field,
-    get_value_index,
-    index_bitmap,
-    locate_data,
-    read_word,
-)
-from chainfill.segments.dictionary import DictionaryPages
-from chainfill.segments.encodings import read_deltas, unpack_value
-from chainfill.segments.keys import ADDRESS_SIZE, Clause
-from chainfill.segments.layout import DIRECTORY_SIZE, SCRATCH_SLOT_SIZE
-from chainfill.segments.memory import (
+from chainfill.logs.memory import (
     WORD_SIZE,
     copy_bytes,
     fill_bytes,
@@ -39,6 +25,20 @@ from chainfill.segments.memory import (
     store64,
     subroutine,
 )
+from chainfill.segments import layout
+from chainfill.segments.column_access import (
+    get_bit,
+    get_code_width,
+    get_field,
+    get_value_index,
+    index_bitmap,
+    locate_data,
+    read_word,
+)
+from chainfill.segments.dictionary import DictionaryPages
+from chainfill.segments.encodings import read_deltas, unpack_value
+from chainfill.segments.keys import ADDRESS_SIZE, Clause
+from chainfill.segments.layout import DIRECTORY_SIZE, SCRATCH_SLOT_SIZE
 from chainfill.segments.selection import ALL_SOURCES, encode_clauses, select_rows
 from chainfill.segments.words import REFERENCE, REFERENCE_SIZE, get_packed_size, unpack_word
 

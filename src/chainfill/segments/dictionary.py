@@ -10,9 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from chainfill.jit import kernel
-from chainfill.segments.keys import ADDRESS_SIZE, get_page_number, hash_bytes, hash_value
-from chainfill.segments.layout import PAGE_COUNT, Footer, Part, scratch
-from chainfill.segments.memory import (
+from chainfill.logs.memory import (
     WORD_SIZE,
     compare_words,
     copy_bytes,
@@ -22,6 +20,8 @@ from chainfill.segments.memory import (
     store32,
     subroutine,
 )
+from chainfill.segments.keys import ADDRESS_SIZE, get_page_number, hash_bytes, hash_value
+from chainfill.segments.layout import PAGE_COUNT, Footer, Part, scratch
 from chainfill.segments.words import pack_word
 
 MAX_PAGE_OFFSET = 0xFFFF

@@ -10,12 +10,7 @@ from numpy.typing import NDArray
 
 from chainfill.jit import kernel
 from chainfill.logs import MAX_TOPIC_COUNT, LogBatch
-from chainfill.segments import layout, parquet
-from chainfill.segments.dictionary import DictionaryBuilder, find_references
-from chainfill.segments.encodings import pack_bits, write_deltas, write_varint
-from chainfill.segments.keys import ADDRESS_SIZE, hash_bytes, hash_value, may_hold_address
-from chainfill.segments.layout import DIRECTORY_ENTRY_SIZE, SCRATCH_SLOT_SIZE
-from chainfill.segments.memory import (
+from chainfill.logs.memory import (
     WORD_SIZE,
     compare_words,
     copy_bytes,
@@ -32,6 +27,11 @@ from chainfill.segments.memory import (
     store64,
     subroutine,
 )
+from chainfill.segments import layout, parquet
+from chainfill.segments.dictionary import DictionaryBuilder, find_references
+from chainfill.segments.encodings import pack_bits, write_deltas, write_varint
+from chainfill.segments.keys import ADDRESS_SIZE, hash_bytes, hash_value, may_hold_address
+from chainfill.segments.layout import DIRECTORY_ENTRY_SIZE, SCRATCH_SLOT_SIZE
 from chainfill.segments.words import PARTIAL_WORD, REFERENCE, REFERENCE_SIZE, pack_word
 
 _UNSORTED = -1

@@ -5,7 +5,7 @@ return the address after their output and may overwrite the 8 bytes that follow 
 8 bytes past their input.
 """
 
-from chainfill.segments.memory import (
+from chainfill.logs.memory import (
     copy_bytes,
     fill_bytes,
     get_bit_length,

@@ -7,9 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from chainfill.jit import kernel
-from chainfill.segments.encodings import MINIBLOCK_LENGTH, read_deltas, write_deltas
-from chainfill.segments.layout import MAX_KEYS_PER_ROW_GROUP, SOURCE_MASK
-from chainfill.segments.memory import (
+from chainfill.logs.memory import (
     WORD_SIZE,
     get_address,
     load32,
@@ -18,6 +16,8 @@ from chainfill.segments.memory import (
     shift_right,
     subroutine,
 )
+from chainfill.segments.encodings import MINIBLOCK_LENGTH, read_deltas, write_deltas
+from chainfill.segments.layout import MAX_KEYS_PER_ROW_GROUP, SOURCE_MASK
 
 ADDRESS_SIZE = 20
 

@@ -9,8 +9,8 @@ from collections.abc import Sequence
 from functools import lru_cache
 from typing import NamedTuple
 
+from chainfill.logs.memory import store8, store16, store32, subroutine
 from chainfill.segments.layout import SEGMENT_FORMAT_VERSION
-from chainfill.segments.memory import store8, store16, store32, subroutine
 from chainfill.segments.words import REFERENCE_SIZE
 
 MAGIC = b"PAR1"

@@ -6,6 +6,19 @@ import numpy as np
 from numpy.typing import NDArray
 
 from chainfill.jit import kernel
+from chainfill.logs.memory import (
+    WORD_SIZE,
+    count_trailing_zeros,
+    fill_bytes,
+    find_nonzero_bytes,
+    get_address,
+    load8,
+    load32,
+    load64,
+    store8,
+    store64,
+    subroutine,
+)
 from chainfill.segments import layout
 from chainfill.segments.column_access import (
     get_bit,
@@ -19,19 +32,6 @@ from chainfill.segments.column_access import (
 from chainfill.segments.encodings import read_deltas, unpack_value
 from chainfill.segments.keys import ADDRESS_SIZE, Clause, contains_key, get_page_number, hash_value
 from chainfill.segments.layout import DIRECTORY_SIZE, SCRATCH_SLOT_SIZE
-from chainfill.segments.memory import (
-    WORD_SIZE,
-    count_trailing_zeros,
-    fill_bytes,
-    find_nonzero_bytes,
-    get_address,
-    load8,
-    load32,
-    load64,
-    store8,
-    store64,
-    subroutine,
-)
 from chainfill.segments.words import REFERENCE, REFERENCE_SIZE, get_packed_size
 
 ALL_SOURCES = -1

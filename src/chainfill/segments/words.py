@@ -11,7 +11,7 @@
 avoids a mispredicted branch, so they read and overwrite up to 32 bytes past their input and output.
 """
 
-from chainfill.segments.memory import (
+from chainfill.logs.memory import (
     WORD_SIZE,
     copy_bytes,
     count_trailing_zeros,
