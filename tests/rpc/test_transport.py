@@ -64,6 +64,39 @@ async def test_responses_larger_than_the_budget_all_finish(monkeypatch):
     assert [len(response.replies[0].envelope["result"]) for response in responses] == [2_000_000] * 12
 
 
+async def post_slowly(pause_seconds, part_count, request_count=1):
+    body = build_body(2_000_000)
+    part_size = len(body) // part_count + 1
+
+    async def respond(request):
+        response = web.StreamResponse()
+        await response.prepare(request)
+        for start in range(0, len(body), part_size):
+            await response.write(body[start : start + part_size])
+            await asyncio.sleep(pause_seconds)
+        return response
+
+    async with RawTestServer(respond) as server, RpcTransport() as transport:
+        url = str(server.make_url("/"))
+        return await asyncio.gather(*(transport.post(url, b"{}", 30) for _ in range(request_count)))
+
+
+@pytest.mark.parametrize("budget_bytes", [1, 48 << 20])
+async def test_a_silent_body_times_out(monkeypatch, budget_bytes):
+    monkeypatch.setattr(transport_module, "BODY_IDLE_TIMEOUT", 0.2)
+    monkeypatch.setattr(transport_module, "RECEIVE_BUDGET_BYTES", budget_bytes)
+    with pytest.raises(TransportError) as error:
+        await post_slowly(20, part_count=2)
+    assert error.value.failure.outcome is Outcome.TIMEOUT
+
+
+async def test_neither_a_slow_body_nor_waiting_for_the_budget_times_out(monkeypatch):
+    monkeypatch.setattr(transport_module, "BODY_IDLE_TIMEOUT", 1.0)
+    monkeypatch.setattr(transport_module, "RECEIVE_BUDGET_BYTES", 500_000)
+    responses = await post_slowly(0.05, part_count=40, request_count=3)
+    assert [len(response.replies[0].envelope["result"]) for response in responses] == [2_000_000] * 3
+
+
 async def test_preflight_needs_one_reachable_endpoint_on_the_right_chain():
     with socket.socket() as unused:
         unused.bind(("127.0.0.1", 0))

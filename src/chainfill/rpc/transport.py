@@ -6,10 +6,12 @@ inflated into one buffer that the process reuses, and parsed at once. See journa
 
 import asyncio
 import ctypes
+import math
 import mmap
 import platform
 import time
 from collections.abc import Coroutine
+from contextlib import closing
 from dataclasses import dataclass
 from typing import Any, Self
 
@@ -23,6 +25,10 @@ from chainfill.rpc.permits import Outcome
 
 MAX_RESPONSE_BYTES = 64 << 20
 RECEIVE_BUDGET_BYTES = 48 << 20
+MIN_READ_AHEAD_BYTES = 512 << 10
+"""What aiohttp buffers before it pauses a socket: twice its read size."""
+READ_AHEAD_BYTES = 4 << 20
+"""The same for a large response while the budget has room, since each pause costs CPU time."""
 MERGE_BUDGET_LOGS = 320_000
 """Logs that the tasks of a process may hold while they merge the results of several filters."""
 INFLATE_STEP_BYTES = 256 << 10
@@ -72,6 +78,46 @@ class _Link:
             self._slow_sample_count += 1
 
 
+class _Reservation:
+    """The share of the receive budget that one body holds."""
+
+    def __init__(self, budget: Budget, overdraft: asyncio.Lock, content: aiohttp.StreamReader) -> None:
+        self._budget = budget
+        self._overdraft = overdraft
+        self._content = content
+        self._byte_count = 0
+        self._has_overdraft = self._has_read_ahead = False
+
+    def try_extend(self, byte_count: int) -> bool:
+        if self._has_overdraft:
+            return True
+        if not self._try_acquire(byte_count):
+            return False
+        is_large = self._byte_count >= MIN_READ_AHEAD_BYTES
+        has_room = self._budget.used < self._budget.capacity // 2
+        if is_large and has_room and not self._has_read_ahead and self._try_acquire(READ_AHEAD_BYTES):
+            self._raise_read_ahead()
+        return True
+
+    async def acquire_overdraft(self) -> None:
+        self._has_overdraft = await self._overdraft.acquire()
+        self._raise_read_ahead()
+
+    def close(self) -> None:
+        self._budget.release(self._byte_count)
+        if self._has_overdraft:
+            self._overdraft.release()
+
+    def _try_acquire(self, byte_count: int) -> bool:
+        is_acquired = self._budget.try_acquire(byte_count)
+        self._byte_count += byte_count * is_acquired
+        return is_acquired
+
+    def _raise_read_ahead(self) -> None:
+        self._has_read_ahead = True
+        self._content.set_read_chunk_size(READ_AHEAD_BYTES // 2)
+
+
 class RpcTransport:
     """One per process. Use it as an async context manager."""
 
@@ -93,7 +139,7 @@ class RpcTransport:
             headers={"Content-Type": "application/json", "User-Agent": "chainfill"},
             cookie_jar=aiohttp.DummyCookieJar(),
             auto_decompress=False,
-            read_bufsize=256 << 10,
+            read_bufsize=MIN_READ_AHEAD_BYTES // 2,
         )
         return self
 
@@ -129,27 +175,25 @@ class RpcTransport:
     async def _receive_body(self, response: aiohttp.ClientResponse, link: _Link) -> list[bytes]:
         """Once the budget is spent, one response at a time may finish. TCP holds back the others."""
         self._check_size(response.content_length or 0)
+        content, loop = response.content, asyncio.get_running_loop()
         chunks: list[bytes] = []
-        byte_count = budgeted_count = 0
-        has_overdraft = False
-        start_time = time.monotonic()
-        try:
-            while not response.content.at_eof():
-                async with asyncio.timeout(BODY_IDLE_TIMEOUT):
-                    chunk, _ = await response.content.readchunk()
-                chunks.append(chunk)
-                byte_count += len(chunk)
-                self._check_size(byte_count)
-                if has_overdraft or response.content.at_eof():
-                    continue
-                if self._receive_budget.try_acquire(len(chunk)):
-                    budgeted_count += len(chunk)
-                else:
-                    has_overdraft = await self._overdraft.acquire()
-        finally:
-            self._receive_budget.release(budgeted_count)
-            if has_overdraft:
-                self._overdraft.release()
+        byte_count = 0
+        start_time = timer_time = time.monotonic()
+        with closing(_Reservation(self._receive_budget, self._overdraft, content)) as reservation:
+            async with asyncio.timeout(BODY_IDLE_TIMEOUT) as idle_timer:
+                while not content.at_eof():
+                    chunk, _ = await content.readchunk()
+                    chunks.append(chunk)
+                    byte_count += len(chunk)
+                    self._check_size(byte_count)
+                    if not content.is_eof() and not reservation.try_extend(len(chunk)):
+                        idle_timer.reschedule(None)
+                        await reservation.acquire_overdraft()
+                        timer_time = -math.inf
+                    # Setting the timer for each chunk would cost as much as reading the chunk.
+                    if (now := time.monotonic()) - timer_time > BODY_IDLE_TIMEOUT / 20:
+                        timer_time = now
+                        idle_timer.reschedule(loop.time() + BODY_IDLE_TIMEOUT)
         if "Content-Encoding" not in response.headers:
             link.record_plain_response(byte_count, time.monotonic() - start_time)
         return chunks
