@@ -140,7 +140,8 @@ def test_lost_reports_leak_nothing():
     driver = Driver(chain)
     for _ in range(5):
         driver.acquire(HEAD_PRIORITY, endpoint_index=0)
-    assert driver.acquire(HEAD_PRIORITY).endpoint_index == 1
+    driver.now += 1
+    assert driver.acquire().endpoint_index == 1
     driver.now += PERMIT_LIFETIME + 1
     for index in (0, 1):
         driver.report(endpoint_index=index, head_block=1)

@@ -66,6 +66,7 @@ def two(module_testbed):
         "random-empty",
         "hidden-cap",
         "hidden-cap,no-receipts",
+        "hidden-cap,stray-logs",
         "hidden-cap,unordered,duplicates,removed-logs,stray-logs",
         "stream-truncation",
         "html-errors,cut-bodies,item-errors",
@@ -79,6 +80,12 @@ def two(module_testbed):
 )
 async def test_backfill_is_exact(one, profiles):
     one.configure(**get_settings(profiles))
+    async with one.open_driver() as driver:
+        driver.check_digest(await driver.backfill(task_blocks=2_500))
+
+
+async def test_stray_logs_in_every_truncated_response_neither_witness_nor_stall(one):
+    one.configure(hidden_result_cap=1_000, stray_share=1)
     async with one.open_driver() as driver:
         driver.check_digest(await driver.backfill(task_blocks=2_500))
 

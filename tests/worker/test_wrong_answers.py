@@ -7,12 +7,14 @@ from contextlib import aclosing
 import pytest
 
 from chainfill.matching import Matcher
+from chainfill.rpc.log_filter import build_head_filter
 from chainfill.worker.range_fetcher import RangeFetcher
 from tests.rpc.fake_provider import (
     API_KEY,
     DEFINITION,
     FakeProvider,
     RefusalError,
+    format_hash,
     list_batch_keys,
     open_client,
 )
@@ -149,3 +151,30 @@ async def test_a_range_that_always_fails_is_named_without_the_api_key_and_resume
         provider.corrupt = lambda logs, *_: logs
         assert await task == provider.list_keys(0, HEAD_BLOCK)
         assert permits.get_stall_reason("test") is None
+
+
+@pytest.mark.parametrize("fault", ["prefix", "suffix", "shuffled subset", "empty", "other branch"])
+async def test_head_blocks_are_complete_and_of_one_branch(fault):
+    provider = FakeProvider([block for block in range(40) for _ in range(block % 4 * 10)], 39)
+
+    def corrupt_range(logs, *_):
+        if fault == "other branch":
+            return [log | {"blockHash": format_hash(10**6)} for log in logs]
+        return corrupt(fault, logs, provider.random)
+
+    provider.corrupt = corrupt_range
+    if fault == "empty":
+        provider.corrupt_block = lambda logs: corrupt(fault, logs, provider.random)
+    async with open_client(provider) as (client, _):
+        headers = await client.get_headers(range(40), 0)
+        for window in (headers[:3], headers[3:6], headers[6:20], headers[20:]):
+            logs = await client.get_block_logs(window, build_head_filter(DEFINITION.sources), 0)
+            assert list_batch_keys(logs) == provider.list_keys(window[0].number, window[-1].number)
+            assert (logs.block_hash[:, 31] == logs.block_number).all()
+
+
+async def test_a_log_from_beyond_the_cut_is_no_witness():
+    provider = FakeProvider(range(HEAD_BLOCK), HEAD_BLOCK)
+    provider.corrupt = lambda logs, *_: logs[:333] + logs[-2:] if len(logs) > 400 else logs
+    async with open_client(provider) as (client, _):
+        assert await fetch_keys(client, 0, 4_999) == provider.list_keys(0, 4_999)

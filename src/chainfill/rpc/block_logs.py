@@ -13,10 +13,17 @@ from chainfill.rpc.exchange import Call, CallResult
 from chainfill.rpc.headers import BlockHeader
 from chainfill.rpc.log_filter import LogFilter
 from chainfill.rpc.permits import Outcome
-from chainfill.rpc.validation import drop_stray_logs, is_possibly_truncated, is_suspicious_count, sort_logs
+from chainfill.rpc.validation import (
+    drop_stray_logs,
+    is_possibly_truncated,
+    is_sequential,
+    is_suspicious_count,
+    sort_logs,
+)
 
-MAX_ANSWERS_WITHOUT_OMISSIONS = 3
+MAX_REPEATED_ANSWERS = 3
 CONCURRENT_BLOCK_COUNT = 8
+MIN_RANGE_QUERY_BLOCKS = 6
 
 _ENDPOINT_FAILURES = frozenset(
     {
@@ -34,8 +41,12 @@ _ENDPOINT_FAILURES = frozenset(
 async def fetch_block_logs(
     client: EndpointClient, headers: Sequence[BlockHeader], log_filter: LogFilter
 ) -> LogBatch:
-    """Return the sorted logs of `headers`, with timestamps. Raises `RpcError`."""
-    batches: list[LogBatch] = []
+    """Return the sorted logs of consecutive `headers`, with timestamps. Raises `RpcError`."""
+    batches = [await _fetch_witnessed_blocks(client, headers, log_filter)]
+    witnessed = batches[0].block_number
+    if len(witnessed):
+        # Its first and last blocks may be cut, so they are fetched again.
+        headers = [header for header in headers if not witnessed[0] < header.number < witnessed[-1]]
     for start in range(0, len(headers), CONCURRENT_BLOCK_COUNT):
         group = headers[start : start + CONCURRENT_BLOCK_COUNT]
         results = await asyncio.gather(
@@ -45,7 +56,7 @@ async def fetch_block_logs(
             if isinstance(result, BaseException):
                 raise result
             batches.append(result)
-    return LogBatch.concatenate(batches)
+    return sort_logs(LogBatch.concatenate(batches))
 
 
 async def fetch_receipt_logs(client: EndpointClient, header: BlockHeader) -> LogBatch | None:
@@ -59,8 +70,33 @@ async def fetch_receipt_logs(client: EndpointClient, header: BlockHeader) -> Log
     return None if result.logs is None else _validate(client, result.logs, header, LogFilter(None, None))
 
 
+async def _fetch_witnessed_blocks(
+    client: EndpointClient, headers: Sequence[BlockHeader], log_filter: LogFilter
+) -> LogBatch:
+    """Try one range query for many blocks. Return no logs unless it proves all between its first and last.
+
+    A log with the hash of its header shows that the node was on this branch up to that block.
+    """
+    block_count = min(len(headers), client.limits.max_range or len(headers))
+    if block_count < MIN_RANGE_QUERY_BLOCKS or not _is_filter_allowed(client, log_filter):
+        return LogBatch.empty()
+    first_block, last_block = headers[0].number, headers[block_count - 1].number
+    [result] = await client.call([log_filter.build_range_call(first_block, last_block)])
+    received = result.logs or LogBatch.empty()
+    requested = drop_stray_logs(received, log_filter, first_block, last_block)
+    indexes = requested.block_number - first_block
+    hashes = np.frombuffer(b"".join(header.hash for header in headers), np.uint8).reshape(-1, 32)
+    if (
+        not is_sequential(received, requested, client.limits)
+        or (requested.block_hash != hashes[indexes]).any()
+    ):
+        return LogBatch.empty()
+    timestamps = np.array([header.timestamp for header in headers], np.int64)
+    return replace(requested, block_timestamp=timestamps[indexes])
+
+
 async def _fetch_confirmed(client: EndpointClient, header: BlockHeader, log_filter: LogFilter) -> LogBatch:
-    """Ask again after an empty answer, unless the header agrees with it."""
+    """Check an empty answer, unless the header agrees with it."""
     empty_count = 0
     while not len(logs := await _fetch_untruncated(client, header, log_filter)):
         empty_count += 1
@@ -69,12 +105,17 @@ async def _fetch_confirmed(client: EndpointClient, header: BlockHeader, log_filt
             may_have_logs = header.has_transactions or limits.has_omitted_logs
         else:
             may_have_logs = log_filter.may_match_bloom(header.logs_bloom)
-        required_count = limits.required_answers
-        if not limits.has_omitted_logs:
-            required_count = min(required_count, MAX_ANSWERS_WITHOUT_OMISSIONS)
-        if not may_have_logs or empty_count >= required_count:
+        if not may_have_logs or empty_count >= limits.required_answers:
             return logs
-    if empty_count:
+        if empty_count == 1 and limits.required_answers > MAX_REPEATED_ANSWERS:
+            # Receipts with any log at all are no random `[]`, so one call replaces many.
+            receipt_logs = await fetch_receipt_logs(client, header)
+            if receipt_logs is not None and len(receipt_logs):
+                logs = drop_stray_logs(receipt_logs, log_filter, header.number, header.number)
+                break
+            if receipt_logs is not None and header.logs_bloom is None and not limits.has_omitted_logs:
+                return logs
+    if empty_count and len(logs):
         client.report(omission_count=empty_count)
     return replace(logs, block_timestamp=np.full(len(logs), header.timestamp, np.int64))
 

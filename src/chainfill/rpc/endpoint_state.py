@@ -90,6 +90,7 @@ class EndpointState:
             hedge_delay=max(MIN_HEDGE_DELAY, 1.5 * self._slow_latency),
             required_answers=trust.get_required_answers(),
             has_omitted_logs=trust.omission_count > 0,
+            has_sent_stray_logs=trust.has_sent_stray_logs,
             canary=trust.get_canary(),
             max_log_count=values.max_log_count,
             max_anchored_log_count=trust.max_anchored_log_count,
@@ -177,7 +178,9 @@ class EndpointState:
             return
         if report.outcome is Outcome.RATE_LIMITED and now - self.last_success_time < MAX_BACKOFF:
             return
-        self._failure_count += UNHEALTHY_FAILURE_COUNT if report.outcome is Outcome.QUOTA_EXCEEDED else 1
+        has_never_answered = report.outcome is Outcome.TIMEOUT and self.trust.head_block is None
+        is_conclusive = has_never_answered or report.outcome is Outcome.QUOTA_EXCEEDED
+        self._failure_count += UNHEALTHY_FAILURE_COUNT if is_conclusive else 1
         self._has_failed_query |= report.query is not None
         if not self.is_healthy:
             self._retry_time = now + self.get_backoff()

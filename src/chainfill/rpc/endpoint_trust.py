@@ -23,6 +23,7 @@ LAG_MEMORY_SECONDS = 600.0
 class EndpointTrust:
     def __init__(self) -> None:
         self.omission_count = 0
+        self.has_sent_stray_logs = False
         self.max_anchored_log_count = 0
         self.truncation_count: int | None = None
         self.lowest_log_block: int | None = None
@@ -64,6 +65,7 @@ class EndpointTrust:
         if report.log_count:
             self._nonempty_count += 1
             self._recent_omission_share *= 1 - RECENT_WEIGHT
+        self.has_sent_stray_logs |= report.has_stray_logs
         self._empty_count += report.is_empty
         self._canary = self._canary or report.canary
         if report.is_anchored:

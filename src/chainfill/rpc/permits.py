@@ -77,6 +77,7 @@ class EndpointLimits(Struct, frozen=True, omit_defaults=True):
     required_answers: int = 20
     """Agreeing answers that prove a range empty when no log witnesses it."""
     has_omitted_logs: bool = False
+    has_sent_stray_logs: bool = False
     canary: Canary | None = None
     max_log_count: int = 0
     """The most logs seen in one response. No hidden cap lies far below it."""
@@ -143,6 +144,7 @@ class CallReport(Struct, omit_defaults=True):
     canary: Canary | None = None
     is_anchored: bool = False
     is_empty: bool = False
+    has_stray_logs: bool = False
     omission_count: int = 0
     """Earlier answers of the endpoint that proved to lack logs."""
     truncation_count: int | None = None

@@ -68,7 +68,8 @@ class RateLimiter:
 
     def take(self, call_count: int, is_head: bool, now: float) -> Grant:
         floor = max(now - BURST_SECONDS, self._resume_time)
-        grant = Grant(now, self.rate, self._next_time >= now - BURST_SECONDS / 3, self._sequence)
+        was_paced = max(self._next_time, self.get_ready_time(is_head)) >= now - BURST_SECONDS / 3
+        grant = Grant(now, self.rate, was_paced, self._sequence)
         self._sequence += call_count
         self._paced_count += call_count * grant.was_paced
         self._next_time = max(self._next_time, floor) + call_count / self.rate

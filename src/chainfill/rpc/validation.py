@@ -3,11 +3,14 @@
 import numpy as np
 
 from chainfill.logs import ConflictingLogsError, LogBatch
+from chainfill.rpc.endpoint_trust import MIN_ANSWERS
 from chainfill.rpc.errors import InvalidResponseError
 from chainfill.rpc.log_filter import LogFilter
 from chainfill.rpc.permits import EndpointLimits
 
 MIN_HIDDEN_CAP = 16
+MAX_STRAY_LOG_COUNT = 8
+SURPRISING_GAP_LOG_COUNT = 12
 
 
 def drop_stray_logs(logs: LogBatch, log_filter: LogFilter, first_block: int, last_block: int) -> LogBatch:
@@ -31,6 +34,24 @@ def sort_logs(logs: LogBatch) -> LogBatch:
             f"the logs of block {logs.block_number[is_conflict.argmax()]} have two hashes"
         )
     return logs
+
+
+def is_sequential(received: LogBatch, requested: LogBatch, limits: EndpointLimits) -> bool:
+    """Whether a response that was cut is still a run of consecutive logs. `requested` lacks its stray logs.
+
+    An endpoint that adds logs from outside the request may also add one from beyond the cut.
+    """
+    if len(requested) < len(received) or limits.has_sent_stray_logs:
+        return False
+    blocks = requested.block_number
+    if (blocks[1:] < blocks[:-1]).any():
+        return False
+    # Before the endpoint is known for that, such a log shows as one of a few after a long gap.
+    body, tail = blocks[:-MAX_STRAY_LOG_COUNT], blocks[-MAX_STRAY_LOG_COUNT - 1 :]
+    if len(body) < MIN_HIDDEN_CAP or limits.required_answers == MIN_ANSWERS:
+        return True
+    density = len(body) / (body[-1] - body[0] + 1)
+    return bool((np.diff(tail).max() - 1) * density < SURPRISING_GAP_LOG_COUNT)
 
 
 def is_possibly_truncated(log_count: int, limits: EndpointLimits, margin: float = 0.25) -> bool:

@@ -3,10 +3,12 @@
 import asyncio
 import math
 from collections.abc import Callable
+from enum import Enum
 
 from chainfill.logs import LogBatch
 from chainfill.rpc.block_logs import fetch_block_logs
 from chainfill.rpc.client import ChainClient
+from chainfill.rpc.endpoint_trust import MIN_ANSWERS
 from chainfill.rpc.errors import InvalidResponseError, OversizedBlockError, RpcError
 from chainfill.rpc.exchange import CallResult, Exchange, wait_before_retry
 from chainfill.rpc.failures import Failure
@@ -14,14 +16,23 @@ from chainfill.rpc.headers import build_header_call, is_block_missing
 from chainfill.rpc.log_filter import LogFilter, pack_addresses
 from chainfill.rpc.permits import Canary, EndpointLimits, Outcome, QueryShape
 from chainfill.rpc.stall_tracker import StallTracker
-from chainfill.rpc.validation import drop_stray_logs, is_possibly_truncated, sort_logs
-from chainfill.worker.range_proof import SPARSE_LOG_COUNT, Answer, RangeProof, is_near_head
-from chainfill.worker.range_sizer import RangeSizer
+from chainfill.rpc.validation import drop_stray_logs, is_possibly_truncated, is_sequential, sort_logs
+from chainfill.worker.range_proof import SPARSE_LOG_COUNT, Answer, RangeProof, is_near_head, may_be_truncated
+from chainfill.worker.range_sizer import WITNESS_LOG_COUNT, RangeSizer
 
 REQUEST_TIMEOUT = 120.0
 MAX_CONCURRENT_ATTEMPTS = 3
 MAX_HEDGE_GROWTH = 8
+MAX_PROMPT_RETRIES = 16
+"""An endpoint that keeps lacking a block or omitting logs is then asked only slowly."""
 MAX_OVERLAP_SHARE = 1 / 16
+
+
+class _Step(Enum):
+    CONTINUE = 1
+    BACK_OFF = 2
+    FETCH_SINGLE_BLOCK = 3
+    """The block at the frontier has more logs than a response holds."""
 
 
 class FilterRefusedError(Exception):
@@ -57,6 +68,7 @@ class FilterStream:
         self._hedge_time = math.inf
         self._hedge_count = 0
         self._answer_count = 0
+        self._rejected_count = 0
         self._has_missed_block = False
         self._wakeup = asyncio.Event()
         self._in_flight: tuple[Exchange, QueryShape] | None = None
@@ -67,7 +79,7 @@ class FilterStream:
         """Return the logs of the next blocks, and advance `next_block`. Raises `FilterRefusedError`."""
         with self._stall:
             await self._run_attempts()
-        self._failed_endpoints = self._hedge_count = self._answer_count = 0
+        self._failed_endpoints = self._hedge_count = self._answer_count = self._rejected_count = 0
         last_block = min(self._proof.next_block - 1, self._get_last_block())
         logs = self._pending.slice_blocks(self.next_block, last_block)
         # A copy, so that these few rows don't keep the whole response in memory.
@@ -123,30 +135,21 @@ class FilterStream:
         next_block = self._proof.next_block
         request = self._client.build_request(next_block, self._get_last_block(), 1, avoided_endpoints)
         request.is_topic_scan = self.log_filter.addresses is None
-        failure = None
         with await self._client.open_exchange(request) as exchange:
-            needs_single_block = self._check_filter(exchange.limits)
-            query = QueryShape(next_block, next_block)
-            if not needs_single_block:
-                query = self._choose_range(exchange.limits)
-                outcome = await self._request_range(exchange, query)
-                if isinstance(outcome, Failure):
-                    failure = outcome
-                    needs_single_block = self._handle_failure(exchange, query, failure)
-                else:
-                    needs_single_block = outcome
+            if self._needs_receipts(exchange.limits):
+                step = _Step.FETCH_SINGLE_BLOCK
+            else:
+                step = await self._request_range(exchange, self._choose_range(exchange.limits))
         if self._in_flight is not None and self._in_flight[0] is exchange:
             self._in_flight, self._hedge_time = None, math.inf
-        if needs_single_block:
+        if step is _Step.FETCH_SINGLE_BLOCK:
             await self._fetch_single_block(exchange)
-        elif failure is not None and failure.outcome not in (
-            Outcome.TOO_MANY_RESULTS,
-            Outcome.RANGE_TOO_WIDE,
-        ):
-            await wait_before_retry(self.sizer.failure_count, failure.retry_after)
+        elif step is _Step.BACK_OFF:
+            failure_count = max(self.sizer.failure_count, self._rejected_count - MAX_PROMPT_RETRIES)
+            await wait_before_retry(failure_count, exchange.report.retry_after)
 
-    def _check_filter(self, limits: EndpointLimits) -> bool:
-        """Return whether the endpoint can serve the filter only from receipts."""
+    def _needs_receipts(self, limits: EndpointLimits) -> bool:
+        """Whether the endpoint can serve the filter only from receipts. Raises `FilterRefusedError`."""
         is_scan_refused = self.log_filter.addresses is None and limits.requires_address
         if self.log_filter.address_count > limits.max_addresses or (
             is_scan_refused and self._is_scan_avoidable
@@ -176,8 +179,7 @@ class FilterStream:
             last_block = max(task_end, min(last_block, task_end + margin, ceiling))
         return QueryShape(first_block, last_block, self.log_filter.address_count, self.log_filter.checksum)
 
-    async def _request_range(self, exchange: Exchange, query: QueryShape) -> Failure | bool:
-        """Return the failure, or whether the block at the frontier has more logs than a response holds."""
+    async def _request_range(self, exchange: Exchange, query: QueryShape) -> _Step:
         limits = exchange.limits
         calls = [self.log_filter.build_range_call(query.first_block, query.last_block)]
         last_block = min(query.last_block, self._get_last_block())
@@ -207,7 +209,7 @@ class FilterStream:
                 exchange.permit.endpoint_index, log_count=int(not is_omitted), omission_count=int(is_omitted)
             )
         if result.failure is not None:
-            return result.failure
+            return self._handle_failure(exchange, query, result.failure)
         try:
             return self._record_answer(
                 exchange, query, last_block, result, others[0] if needs_header else None
@@ -215,7 +217,7 @@ class FilterStream:
         except InvalidResponseError as error:
             failure = Failure(Outcome.UNAVAILABLE, str(error))
             exchange.record_failure(failure)
-            return failure
+            return self._handle_failure(exchange, query, failure)
 
     def _record_answer(
         self,
@@ -224,40 +226,56 @@ class FilterStream:
         last_block: int,
         result: CallResult,
         header: CallResult | None,
-    ) -> bool:
+    ) -> _Step:
         if result.logs is None:
             raise InvalidResponseError("eth_getLogs returned no array")
         requested = drop_stray_logs(result.logs, self.log_filter, query.first_block, query.last_block)
         logs = sort_logs(requested)
         self._merge_pending(logs)
-        blocks, log_count = logs.block_number, len(logs)
-        proof, report, endpoint_index = self._proof, exchange.report, exchange.permit.endpoint_index
-
-        start_block = proof.next_block
         self._answer_count += 1
-        report.log_count, report.is_empty = log_count, log_count == 0
-        if log_count:
-            report.lowest_log_block = int(blocks[0])
-            if exchange.limits.required_answers > 2:
-                report.canary = Canary(report.lowest_log_block, logs.address[0].tobytes())
-            report.is_anchored = report.lowest_log_block == proof.anchor_block == query.first_block
-        is_missing = header is not None and is_block_missing(header)
-        if is_missing:
-            report.missing_block = last_block
-            self._record_failure(exchange, query, f"it does not have block {last_block}")
+        endpoint_index = exchange.permit.endpoint_index
+        lacks_header = header is not None and is_block_missing(header)
         answer = Answer(
             logs,
             query.first_block,
             last_block,
             endpoint_index,
             len(result.logs),
-            is_ordered=logs is requested
-            or bool((requested.block_number[1:] >= requested.block_number[:-1]).all()),
-            has_header=header is not None and header.failure is None and not is_missing,
-            is_last_resort=bool(proof.voter_mask >> endpoint_index & 1),
-            lacks_header=is_missing,
+            is_sequential=is_sequential(result.logs, requested, exchange.limits),
+            has_header=header is not None and header.failure is None and not lacks_header,
+            is_last_resort=bool(self._proof.voter_mask >> endpoint_index & 1),
+            lacks_header=lacks_header,
         )
-        for refutation in proof.add_answer(answer, self._client.limits):
+        exchange.report.has_stray_logs = len(requested) < len(result.logs)
+        start_block, vote_count = self._proof.next_block, self._proof.vote_count
+        self._prove(exchange, query, answer)
+        has_progressed = self._proof.next_block > start_block
+        self._measure(query, logs, exchange.limits, has_progressed)
+
+        if has_progressed:
+            return _Step.CONTINUE
+        is_vote = self._proof.vote_count > vote_count
+        if len(logs) and not lacks_header and not is_vote and may_be_truncated(answer, exchange.limits):
+            # The response may be truncated and is not even a vote, so the same request must not be repeated.
+            if logs.block_number[-1] <= start_block:
+                return _Step.FETCH_SINGLE_BLOCK
+            self.sizer.limit_block_count(query.block_count // 2)
+        self._rejected_count = 0 if is_vote else self._rejected_count + 1
+        return _Step.BACK_OFF if self._rejected_count > MAX_PROMPT_RETRIES else _Step.CONTINUE
+
+    def _prove(self, exchange: Exchange, query: QueryShape, answer: Answer) -> None:
+        """Add `answer` to the proof, and tell the pool what it shows about the endpoints."""
+        logs, report = answer.logs, exchange.report
+        report.log_count, report.is_empty = len(logs), len(logs) == 0
+        if len(logs):
+            report.lowest_log_block = int(logs.block_number[0])
+            report.is_anchored = report.lowest_log_block == self._proof.anchor_block == query.first_block
+            if exchange.limits.required_answers > MIN_ANSWERS:
+                report.canary = Canary(report.lowest_log_block, logs.address[0].tobytes())
+        if answer.lacks_header:
+            report.missing_block = answer.last_block
+            self._record_failure(exchange, query, f"it does not have block {answer.last_block}")
+        for refutation in self._proof.add_answer(answer, self._client.limits):
             is_truncation = refutation.truncation_count is not None
             self._client.report(
                 refutation.endpoint_index,
@@ -265,28 +283,25 @@ class FilterStream:
                 truncation_count=refutation.truncation_count,
                 is_truncation_disruptive=is_truncation and not refutation.is_prefix,
             )
-            if not is_truncation and refutation.endpoint_index == endpoint_index:
+            if not is_truncation and refutation.endpoint_index == answer.endpoint_index:
                 self._record_failure(exchange, query, "its responses omit logs")
 
-        has_progressed = proof.next_block > start_block
-        is_full = is_possibly_truncated(log_count, exchange.limits)
+    def _measure(
+        self, query: QueryShape, logs: LogBatch, limits: EndpointLimits, has_progressed: bool
+    ) -> None:
         first_block, last_block = query.first_block, query.last_block
-        if is_full and log_count * (last_block - blocks[-1] + blocks[0] - first_block) > 20 * (
-            blocks[-1] - blocks[0] + 1
-        ):
-            first_block, last_block = int(blocks[0]), int(blocks[-1])  # The rest was probably cut off.
-        if log_count or has_progressed:
-            self.sizer.forecast.record_logs(blocks, first_block, last_block)
+        if len(logs):
+            self.sizer.bytes_per_log = logs.nbytes / len(logs)
+            lowest_block, highest_block = int(logs.block_number[0]), int(logs.block_number[-1])
+            expected_count = len(logs) * query.block_count / (highest_block - lowest_block + 1)
+            if (
+                is_possibly_truncated(len(logs), limits)
+                and expected_count > len(logs) + 2 * WITNESS_LOG_COUNT
+            ):
+                first_block, last_block = lowest_block, highest_block  # The rest was probably cut off.
+        if len(logs) or has_progressed:
+            self.sizer.forecast.record_logs(logs.block_number, first_block, last_block)
         self.sizer.record_answer(query.block_count, has_progressed)
-        if log_count:
-            self.sizer.bytes_per_log = logs.nbytes / log_count
-        if has_progressed or not is_full:
-            return False
-        if blocks[-1] <= start_block:
-            return True
-        if blocks[0] == blocks[-1] or not answer.is_ordered:
-            self.sizer.limit_block_count(query.block_count // 2)
-        return False
 
     def _merge_pending(self, logs: LogBatch) -> None:
         """Add `logs` to those received earlier. The usual overlap costs no copy of the response."""
@@ -303,15 +318,16 @@ class FilterStream:
                 logs = LogBatch.concatenate([merged, logs.slice(len(overlap), len(logs))])
         self._pending = logs
 
-    def _handle_failure(self, exchange: Exchange, query: QueryShape, failure: Failure) -> bool:
-        """Return whether the block at the frontier is too large for `eth_getLogs`."""
+    def _handle_failure(self, exchange: Exchange, query: QueryShape, failure: Failure) -> _Step:
         is_too_large = self.sizer.record_failure(failure, query, exchange.limits)
         if failure.outcome is Outcome.UNKNOWN_BLOCK:
             exchange.report.missing_block = query.last_block
             self._has_missed_block = True
         if not is_too_large or failure.outcome is Outcome.UNKNOWN_ERROR:
             self._record_failure(exchange, query, failure.message)
-        return is_too_large and query.block_count == 1
+        if not is_too_large:
+            return _Step.BACK_OFF
+        return _Step.FETCH_SINGLE_BLOCK if query.block_count == 1 else _Step.CONTINUE
 
     def _record_failure(self, exchange: Exchange, query: QueryShape, cause: str) -> None:
         self._failed_endpoints = 1 << exchange.permit.endpoint_index

@@ -27,7 +27,7 @@ __all__ = ["FetchHint", "FetchedRange", "RangeFetcher"]
 
 logger = logging.getLogger(__name__)
 
-REPLAN_GAIN = 0.9
+REPLAN_GAIN = 0.95
 """A task changes its plan when the other one costs at most this share of the calls."""
 MIN_SPLIT_CALLS_PER_FILTER = 6
 UNBUDGETED_FILTER_COUNT = 2
@@ -307,7 +307,7 @@ class RangeFetcher:
     def _has_cheaper_plan(self) -> bool:
         # The filters of the current plan have already fetched about one response each.
         remaining_calls = self._estimate_calls(self._plan) - self._plan.filter_count + 1
-        return self._estimate_calls(self._choose_plan()) + 1 < REPLAN_GAIN * remaining_calls
+        return self._estimate_calls(self._choose_plan()) + 1.5 < REPLAN_GAIN * remaining_calls
 
     def _estimate_merge_logs(self) -> int:
         plan = self._plan

@@ -16,9 +16,9 @@ from enum import Enum
 from typing import NamedTuple
 
 from chainfill.logs import LogBatch
-from chainfill.rpc.endpoint_trust import MIN_ANSWERS
+from chainfill.rpc.endpoint_trust import MAX_ANSWERS, MIN_ANSWERS
 from chainfill.rpc.permits import EndpointLimits
-from chainfill.rpc.validation import is_possibly_truncated
+from chainfill.rpc.validation import MAX_STRAY_LOG_COUNT, is_possibly_truncated, is_suspicious_count
 
 SPARSE_LOG_COUNT = 8
 """With fewer logs in a response, resuming at its last log would waste over 12% of the calls."""
@@ -40,7 +40,7 @@ class Answer(NamedTuple):
     last_block: int
     endpoint_index: int
     raw_log_count: int = 0
-    is_ordered: bool = True
+    is_sequential: bool = True
     has_header: bool = False
     """The same batch returned the header of the last block."""
     is_last_resort: bool = False
@@ -103,6 +103,10 @@ class RangeProof:
         return min(starts) >> _BLOCK_SHIFT if starts else None
 
     @property
+    def vote_count(self) -> int:
+        return len(self._get_open_claims())
+
+    @property
     def voter_mask(self) -> int:
         """The endpoints that claim that the gap at the frontier is empty."""
         return sum({1 << claim.answer.endpoint_index for claim in self._get_open_claims()})
@@ -124,7 +128,7 @@ class RangeProof:
         ]
         if len(logs):
             first, last = _get_position(logs, 0), _get_position(logs, -1)
-            is_contiguous = answer.is_ordered or not _is_truncated_unordered(answer, limits)
+            is_contiguous = not _is_arbitrary_subset(answer, limits)
             self._spans += [(first, last)] if is_contiguous else [(first, first), (last, last)]
         refutations = self._remove_refuted_claims()
         self._advance(limits_by_endpoint)
@@ -150,7 +154,7 @@ class RangeProof:
         for claim in self._claims:
             if any(claim.start < position < claim.end for position in positions):
                 truncation_count = claim.log_count if claim.kind is _Kind.SUSPECT else None
-                is_prefix = claim.is_tail and claim.answer.is_ordered
+                is_prefix = claim.is_tail and claim.answer.is_sequential
                 refutations[id(claim.answer)] = Refutation(
                     claim.answer.endpoint_index, truncation_count, is_prefix
                 )
@@ -167,8 +171,8 @@ class RangeProof:
                 break
             self._frontier = frontier
         anchors = [(end, end) for _, end in self._spans if end <= frontier]
-        self._spans = [span for span in self._spans if span[1] > frontier] + sorted(anchors)[-1:]
-        self._claims = [claim for claim in self._claims if claim.end > frontier]
+        self._spans = list({span for span in self._spans if span[1] > frontier}) + sorted(anchors)[-1:]
+        self._claims = [claim for claim in self._claims if claim.end > frontier][-4 * MAX_ANSWERS :]
 
     def _count_votes(self, limits_by_endpoint: Mapping[int, EndpointLimits]) -> int:
         """Return the furthest position up to which the claims at the frontier suffice."""
@@ -194,6 +198,13 @@ class RangeProof:
 
 def is_near_head(block_number: int, limits: EndpointLimits) -> bool:
     return block_number > limits.lowest_head - LAG_HORIZON
+
+
+def may_be_truncated(answer: Answer, limits: EndpointLimits) -> bool:
+    counts = (len(answer.logs), answer.raw_log_count)
+    return any(is_possibly_truncated(count, limits) for count in counts) or _is_arbitrary_subset(
+        answer, limits
+    )
 
 
 def _get_vote_weight(claim: _Claim, limits: EndpointLimits) -> float:
@@ -222,9 +233,9 @@ def _build_claims(answer: Answer, limits: EndpointLimits) -> list[_Claim]:
     if not log_count:
         return [whole]
 
-    if not answer.is_ordered and _is_truncated_unordered(answer, limits):
+    if _is_arbitrary_subset(answer, limits):
         head_kind = tail_kind = _Kind.SUSPECT
-    elif is_possibly_truncated(log_count, limits) or is_possibly_truncated(answer.raw_log_count, limits):
+    elif may_be_truncated(answer, limits):
         is_below_suffix_cap = (
             log_count < 0.75 * limits.max_anchored_log_count and limits.truncation_count is None
         )
@@ -249,10 +260,16 @@ def _is_tail_credible(answer: Answer, limits: EndpointLimits) -> bool:
     return density * (answer.last_block - last_log_block) <= MAX_UNSURPRISING_LOG_COUNT
 
 
-def _is_truncated_unordered(answer: Answer, limits: EndpointLimits) -> bool:
-    """An unordered response that was cut is an arbitrary subset, and proves no span."""
-    return is_possibly_truncated(len(answer.logs), limits, margin=0.02) or is_possibly_truncated(
-        answer.raw_log_count, limits, margin=-1.0
+def _is_arbitrary_subset(answer: Answer, limits: EndpointLimits) -> bool:
+    """A response that is not sequential and was cut proves no span."""
+    if answer.is_sequential:
+        return False
+    log_count = len(answer.logs)
+    margin = max(0.02, MAX_STRAY_LOG_COUNT / max(limits.max_log_count, 1))
+    if limits.truncation_count is not None and log_count >= limits.truncation_count - MAX_STRAY_LOG_COUNT > 0:
+        return True
+    return is_possibly_truncated(log_count, limits, margin) or is_suspicious_count(
+        answer.raw_log_count, limits
     )
 
 
