@@ -53,7 +53,8 @@ async def install_package(spec: str) -> Path:
         return prefix / "bin"
     try:
         prefix.mkdir(parents=True, exist_ok=True)
-        with (prefix / ".lock").open("w") as lock_file:
+        # One lock for all packages, because they share the download cache.
+        with (prefix.parent / ".lock").open("w") as lock_file:
             await asyncio.to_thread(fcntl.flock, lock_file, fcntl.LOCK_EX)
             if not marker.exists():
                 logger.info("Installing %s from conda-forge into %s", spec, prefix)
@@ -62,7 +63,7 @@ async def install_package(spec: str) -> Path:
                 process = await asyncio.create_subprocess_exec(*command, stderr=subprocess.PIPE)
                 _, error_output = await process.communicate()
                 if process.returncode != 0:
-                    cause = error_output.decode(errors="replace").strip()
+                    cause = error_output.decode(errors="replace").strip() or f"exit code {process.returncode}"
                     raise InstallationError(f"Cannot install {spec} from conda-forge: {cause}")
                 marker.touch()
     except OSError as error:
@@ -83,7 +84,10 @@ async def _solve_and_install(spec: str, prefix: str) -> None:
         )
         await rattler.install(records, prefix, cache_dir=cache_directory, show_progress=False)
     except Exception as error:  # The errors of rattler have no common base class.
-        sys.exit(str(error))
+        print(error, file=sys.stderr, flush=True)
+        os._exit(1)
+    # The threads of rattler outlive the call, so the interpreter must not shut down under them.
+    os._exit(0)
 
 
 if __name__ == "__main__":

@@ -41,6 +41,8 @@ QUORUM_TIMEOUT_SECONDS = 1.0
 CALL_TIMEOUT_SECONDS = 3.0
 OVERDUE_SECONDS = 5.0
 MAINTENANCE_INTERVAL_SECONDS = 20.0
+STOP_TIMEOUT_SECONDS = 1.0
+"""Enough to hand over the Raft leadership. etcd keeps trying for seconds if the others stop too."""
 QUOTA_BYTES = 4 << 30
 MIN_DEFRAGMENTED_BYTES = 128 << 20
 
@@ -76,7 +78,7 @@ class EtcdMember:
         """Set once the member has been a voter in a quorum."""
         self.spec = ProcessSpec(
             f"{plan.name}/metadata", Role.METADATA, plan.name, self._directory,
-            self._start, self._monitor, self._log_path,
+            self._start, self._monitor, self._log_path, STOP_TIMEOUT_SECONDS,
         )  # fmt: skip
         reports.reporters[Role.METADATA] = self._get_report
 
@@ -273,7 +275,8 @@ class EtcdMember:
         environment = {
             # A certificate proves the secret. Matching it to the source address would fail behind NAT.
             "ETCD_EXPERIMENTAL_PEER_SKIP_CLIENT_SAN_VERIFICATION": "true",
-            "GOMAXPROCS": "4",
+            # Idle Go threads spin. One is enough for the few clients of a cluster on one machine.
+            "GOMAXPROCS": "1" if plan.peer_socket_directory else "4",
         }
         write_certificates(plan)
         working_directory = plan.peer_socket_directory or plan.runtime_directory

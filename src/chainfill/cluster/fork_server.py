@@ -140,7 +140,7 @@ async def _check_endpoints(config: Config, is_required: bool) -> None:
 def _load_role(role: Role) -> EntryPoint:
     """Import the modules of `role` and load its kernels."""
     notice = threading.Timer(
-        COMPILATION_NOTICE_SECONDS, logger.info, ["Compiling the %s's kernels, once per installation", role]
+        COMPILATION_NOTICE_SECONDS, logger.info, ["Compiling kernels; later starts load them from a cache"]
     )
     notice.start()
     try:

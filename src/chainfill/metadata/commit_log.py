@@ -21,6 +21,7 @@ MAX_PAYLOAD_BYTES = 1 << 20
 PART_BYTES = 1 << 19
 """Small enough that a part delays concurrent appends by only milliseconds."""
 PAGE_ENTRY_COUNT = 64
+MIN_PAGE_ENTRY_COUNT = 4
 PAGE_PART_COUNT = 4
 RETAINED_ENTRY_COUNT = 256
 RETRY_INTERVAL_SECONDS = 0.05
@@ -61,6 +62,7 @@ class CommitLog:
         self._prefix = f"{LOG_PREFIX}{name}/"
         self._head_key = self._prefix + "head"
         self._manifest_key = self._prefix + "checkpoint"
+        self._page_entry_count = MIN_PAGE_ENTRY_COUNT
 
     async def append(self, leadership: Leadership, sequence: int, payload: bytes) -> None:
         """Commit entry `sequence`, which must follow the last one.
@@ -81,14 +83,19 @@ class CommitLog:
         end_key = get_prefix_range(self._prefix + "entry/")[1]
         while True:
             start_key = self._get_entry_key(last_sequence + 1)
-            items = await self._store.get_range(start_key, end_key, PAGE_ENTRY_COUNT)
+            limit = self._page_entry_count
+            # Entries differ 10,000-fold in size, and etcd can't send a page of many large ones in time.
+            self._page_entry_count = max(MIN_PAGE_ENTRY_COUNT, limit // 4)
+            items = await self._store.get_range(start_key, end_key, limit)
+            if sum(len(payload) for _, payload in items) < MAX_PAYLOAD_BYTES:
+                self._page_entry_count = min(PAGE_ENTRY_COUNT, 2 * limit)
             if items and items[0][0] != start_key:
                 tail = await self._read_checkpoint()
                 last_sequence = tail.checkpoint_sequence
                 continue
             tail.entries.extend(enumerate((payload for _, payload in items), last_sequence + 1))
             last_sequence += len(items)
-            if len(items) < PAGE_ENTRY_COUNT:
+            if len(items) < limit:
                 return tail
 
     async def wait_for_entries(self, after_sequence: int, timeout: float) -> None:

@@ -8,8 +8,9 @@ import asyncio
 import contextlib
 import itertools
 import logging
+import random
 import time
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 
 import msgspec
 
@@ -23,10 +24,11 @@ LEADER_KEY = ELECTION_PREFIX + "leader"
 HEARTBEAT_KEY = ELECTION_PREFIX + "heartbeat"
 
 HEARTBEAT_INTERVAL_SECONDS = 0.25
-POLL_INTERVAL_SECONDS = 0.1
+RETRY_INTERVAL_SECONDS = 0.1
 TAKEOVER_SECONDS = 1.5
 RECOVERY_SECONDS = 0.6
 """After an outage of the store, the time that the leader gets for its next heartbeat."""
+WATCH_SECONDS = 1.0
 RENEWAL_TIMEOUT_SECONDS = 3.0
 
 
@@ -66,7 +68,7 @@ class Leadership:
                     if time.monotonic() - renewal_time > RENEWAL_TIMEOUT_SECONDS:
                         logger.warning("Cannot renew the leadership of term %d: %s", self.term, error)
                         return
-                    await asyncio.sleep(POLL_INTERVAL_SECONDS)
+                    await asyncio.sleep(RETRY_INTERVAL_SECONDS)
                 else:
                     renewal_time = time.monotonic()
                     await asyncio.sleep(HEARTBEAT_INTERVAL_SECONDS)
@@ -87,6 +89,27 @@ async def get_leader(store: MetadataStore) -> Leader | None:
     record = await store.get(LEADER_KEY)
     leader = None if record is None else _leader_decoder.decode(record)
     return None if leader is None or leader.has_resigned else leader
+
+
+async def wait_for_leader(
+    store: MetadataStore, after_term: int, is_suspect: Callable[[], bool] = lambda: True
+) -> Leader:
+    """Return the first leader of a later term. A watch spares etcd the polls of all workers."""
+    successors: list[Leader] = []
+
+    def is_successor(record: bytes) -> bool:
+        leader = _leader_decoder.decode(record)
+        if leader.term > after_term and not leader.has_resigned:
+            successors.append(leader)
+        return bool(successors)
+
+    while not successors:
+        await store.wait_for_value(LEADER_KEY, is_successor, WATCH_SECONDS * random.uniform(1, 2))
+        if not successors and is_suspect():
+            with contextlib.suppress(MetadataUnavailableError):
+                if (record := await store.get(LEADER_KEY)) is not None:
+                    is_successor(record)
+    return successors[-1]
 
 
 async def acquire_leadership(store: MetadataStore, node: str, url: str) -> Leadership:
@@ -110,4 +133,5 @@ async def acquire_leadership(store: MetadataStore, node: str, url: str) -> Leade
                     return leadership
         except MetadataUnavailableError:
             takeover_time = max(takeover_time, time.monotonic() + RECOVERY_SECONDS)
-        await asyncio.sleep(POLL_INTERVAL_SECONDS)
+        remaining_seconds = max(takeover_time - time.monotonic(), RETRY_INTERVAL_SECONDS / 2)
+        await asyncio.sleep(min(HEARTBEAT_INTERVAL_SECONDS, remaining_seconds))

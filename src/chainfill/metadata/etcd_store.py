@@ -3,12 +3,17 @@
 A paused member accepts connections and never answers, so a timeout would cost seconds. Reads are hedged
 instead, and the member that answers first gets the later calls. A write is sent only once, because a
 delayed copy could undo a later write; while it is pending, hedged reads show whether to keep waiting.
+
+Under overload this must not add load. So the delays follow the observed latency, and a call that is no
+longer needed still runs to its end: cancelling it would close its connection and cost a TLS handshake.
 """
 
 import asyncio
 import contextlib
+import statistics
 import time
 from base64 import b64decode
+from collections import deque
 from collections.abc import AsyncGenerator, Mapping, Sequence
 from typing import Any
 
@@ -16,21 +21,17 @@ from chainfill.metadata.etcd_client import EtcdCallError, EtcdClient
 from chainfill.metadata.store import MetadataStore, MetadataUnavailableError, OutcomeUnknownError
 from chainfill.settings import EtcdLocation
 
-HEDGE_DELAY_SECONDS = 0.2
-READ_TIMEOUT_SECONDS = 3.0
-WRITE_TIMEOUT_SECONDS = 5.0
+MIN_HEDGE_DELAY_SECONDS = 0.2
+MAX_HEDGE_DELAY_SECONDS = 2.0
+MIN_READ_TIMEOUT_SECONDS = 3.0
+CALL_TIMEOUT_SECONDS = 10.0
+LATENCY_SAMPLE_COUNT = 15
 ATTEMPTS_PER_MEMBER = 3
 """A leader change fails the reads in flight on every member, so one attempt each is too few."""
 
 
 class _ReplyTooLargeError(MetadataUnavailableError):
     """The JSON gateway of etcd 3.4 relays no reply above 4 MiB."""
-
-
-def _discard_task(task: asyncio.Future[Any]) -> None:
-    if task.done() and not task.cancelled():
-        task.exception()
-    task.cancel()
 
 
 class EtcdStore(MetadataStore):
@@ -43,6 +44,8 @@ class EtcdStore(MetadataStore):
         self._preference_changed = asyncio.Event()
         self._is_preferred_healthy = False
         self._raft_term = 0
+        self._calls: set[asyncio.Task[Any]] = set()
+        self._latencies: deque[float] = deque(maxlen=LATENCY_SAMPLE_COUNT)
 
     async def get_range(self, start: str, end: str, limit: int = 0) -> list[tuple[str, bytes]]:
         items: list[tuple[str, bytes]] = []
@@ -98,7 +101,28 @@ class EtcdStore(MetadataStore):
 
     async def close(self) -> None:
         await super().close()
+        for call in self._calls:
+            call.cancel()
+        await asyncio.gather(*self._calls, return_exceptions=True)
         await self._client.close()
+
+    def _start_call(self, url: str, method: str, request: Mapping[str, object]) -> asyncio.Task[Any]:
+        start_time = time.monotonic()
+
+        def finish_call(call: asyncio.Task[Any]) -> None:
+            self._calls.remove(call)
+            if not call.cancelled() and call.exception() is None:
+                self._latencies.append(time.monotonic() - start_time)
+
+        call = asyncio.create_task(self._client.call(url, method, request, CALL_TIMEOUT_SECONDS))
+        call.add_done_callback(finish_call)
+        self._calls.add(call)
+        return call
+
+    def _get_hedge_delay(self) -> float:
+        """The median ignores the few calls that a failover delays."""
+        latency = statistics.median_low(self._latencies) if self._latencies else 0.0
+        return min(max(4 * latency, MIN_HEDGE_DELAY_SECONDS), MAX_HEDGE_DELAY_SECONDS)
 
     def _encode_key(self, key: str) -> bytes:
         return self._prefix + key.encode()
@@ -113,31 +137,27 @@ class EtcdStore(MetadataStore):
         """Send a linearizable range request to more and more members, and return the first reply."""
         first_index = self._urls.index(self._preferred_url)
         queue = list(self._urls[first_index:] + self._urls[:first_index]) * ATTEMPTS_PER_MEMBER
-        deadline = time.monotonic() + READ_TIMEOUT_SECONDS
+        hedge_delay = self._get_hedge_delay()
+        timeout = max(MIN_READ_TIMEOUT_SECONDS, 4 * hedge_delay) if self._latencies else CALL_TIMEOUT_SECONDS
+        deadline = time.monotonic() + timeout
         pending: dict[asyncio.Task[Any], str] = {}
         errors: dict[str, str] = {}
-        try:
-            while (queue or pending) and time.monotonic() < deadline:
-                url = next((url for url in queue if url not in pending.values()), None)
-                if url is not None:
-                    queue.remove(url)
-                    pending[asyncio.create_task(self._client.call(url, "kv/range", request))] = url
-                done, _ = await asyncio.wait(
-                    pending, timeout=HEDGE_DELAY_SECONDS, return_when=asyncio.FIRST_COMPLETED
-                )
-                for task in done:
-                    url = pending.pop(task)
-                    try:
-                        return self._accept_reply(url, task.result())
-                    except EtcdCallError as error:
-                        if "received message larger than max" in str(error):
-                            raise _ReplyTooLargeError(str(error)) from error
-                        errors[url] = str(error)
-        finally:
-            for task in pending:
-                _discard_task(task)
+        while (queue or pending) and time.monotonic() < deadline:
+            url = next((url for url in queue if url not in pending.values()), None)
+            if url is not None:
+                queue.remove(url)
+                pending[self._start_call(url, "kv/range", request)] = url
+            done, _ = await asyncio.wait(pending, timeout=hedge_delay, return_when=asyncio.FIRST_COMPLETED)
+            for task in done:
+                url = pending.pop(task)
+                try:
+                    return self._accept_reply(url, task.result())
+                except EtcdCallError as error:
+                    if "received message larger than max" in str(error):
+                        raise _ReplyTooLargeError(str(error)) from error
+                    errors[url] = str(error)
         self._is_preferred_healthy = False
-        errors |= {url: f"etcd at {url}: no reply in {READ_TIMEOUT_SECONDS:g} s" for url in pending.values()}
+        errors |= {url: f"etcd at {url}: no reply in {timeout:.0f} s" for url in pending.values()}
         raise MetadataUnavailableError("; ".join(errors.values()))
 
     def _accept_reply(self, url: str, reply: Any) -> Any:
@@ -151,25 +171,24 @@ class EtcdStore(MetadataStore):
 
     async def _write(self, request: Mapping[str, object]) -> Any:
         url = self._preferred_url
-        call = asyncio.create_task(self._client.call(url, "kv/txn", request, WRITE_TIMEOUT_SECONDS))
+        call = self._start_call(url, "kv/txn", request)
         failover = asyncio.create_task(self._wait_for_failover(url, self._raft_term))
         try:
             await asyncio.wait((call, failover), return_when=asyncio.FIRST_COMPLETED)
             if call.done():
                 return call.result()
-            raise EtcdCallError(url, "no reply to a write before the member or its leader was replaced")
+            raise EtcdCallError(url, "no reply to a write, and the member, its leader or the quorum is lost")
         finally:
-            _discard_task(call)
-            _discard_task(failover)
+            failover.cancel()
 
     async def _wait_for_failover(self, url: str, raft_term: int) -> None:
-        """Return once the member at `url` has stopped answering, or a new term may have dropped a write."""
-        while self._preferred_url == url and self._raft_term == raft_term:
-            await asyncio.sleep(HEDGE_DELAY_SECONDS)
-            with contextlib.suppress(MetadataUnavailableError):
+        """Return once `url` or the quorum has stopped answering, or a new term may have dropped a write."""
+        with contextlib.suppress(MetadataUnavailableError):
+            while self._preferred_url == url and self._raft_term == raft_term:
+                await asyncio.sleep(self._get_hedge_delay())
                 await self._probe()
         # A member that was only slow gets the time to finish.
-        await asyncio.sleep(HEDGE_DELAY_SECONDS / 2)
+        await asyncio.sleep(self._get_hedge_delay() / 2)
 
     async def _follow_key(self, key: str) -> AsyncGenerator[bytes | None, None]:
         reply = await self._read({"key": self._encode_key(key)})

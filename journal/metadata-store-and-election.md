@@ -1,0 +1,85 @@
+# The metadata store, its failover and the election
+
+Figures come from throwaway scripts on a shared 32-core virtual machine with a load average of 30 to 100, three
+etcd 3.4.16 members on loopback with mutual TLS. They are upper bounds rather than the hardware's.
+
+## Client: gRPC or the JSON gateway
+
+An earlier measurement gave 2.5 ms (gRPC, aetcd) against 3.0 ms (gateway, aiohttp) for a put, and 7,700 against 4,300
+puts a second. The commit log needs some tens of writes a second. gRPC would add a large library with its own
+threads to processes that are forked, and its client takes one endpoint, so failover is ours either way. We use the
+gateway.
+
+**What we had wrong:** that the gateway relays any reply. In 3.4.16 it refuses replies above 4 MiB ("received message
+larger than max"), which the shared test suite showed on a 12 MB range. A follower that was 64 large entries behind
+would have been stuck for good. `get_range` now shrinks its page on that error, and reads all pages at the revision of
+the first.
+
+| p50 / p99 in ms, 400-byte entries | etcd | SQLite |
+|---|---|---|
+| Append | 6.6 / 34 | 1.8 / 7.7 |
+| From the start of an append to a woken follower | 6.6 / 34 | 2.4 / 8.2 |
+| Read of the tail | 4.0 / 14 | 0.3 / 0.9 |
+| 50 MB checkpoint: write, read (seconds, one run) | 4.9, 0.95 | 0.72, 0.15 |
+
+## Failover past a paused member
+
+A paused member accepts connections and says nothing.
+
+- *A timeout, then the next member.* It must be longer than a slow fsync, so failover takes seconds. Not built.
+- *Hedge everything.* Fine for reads. A hedged write is a second copy that can land after a later write, and undo a
+  key's revocation, for example. Not built.
+- *Hedge reads, send a write once* (chosen). While a write is pending, a hedged read runs every 0.2 s. If another member
+  answers first, or the Raft term has changed (a follower forwards a proposal to the dead leader, and nobody tells it
+  that the proposal is lost), the write ends with an unknown outcome. The commit log resolves that by its sequence
+  number.
+
+Longest gap between two commits of a writer that never pauses:
+
+| Fault | Seconds, each run |
+|---|---|
+| Raft leader paused | 0.97, 0.73, 0.79, 0.78, 0.78 |
+| The member that the client uses paused | 0.95, 0.83, 0.68, 0.66, 0.71 |
+| Raft leader killed | 0.67, 0.79, 0.91, 0.70, 0.84 |
+| All three members killed | 0.76, 0.55, 1.13, 0.67 |
+
+Most of that is etcd's election timeout of 0.5 to 1 s.
+
+**What we had wrong:** a fixed hedge delay, and cancelling the calls that lost. With eight clusters on two cores, latency
+passed 0.2 s, every read was hedged, each cancellation closed a connection, and etcd logged 18,623 aborted TLS handshakes
+while the clusters stayed unavailable for minutes. The delay is now four times the median latency, and losers run to their
+end. One cluster with about a sixth of a core then aborted 59 handshakes in 45 s, against 284 before (one noisy run each). It
+still does not keep up with the head on that share. The gaps above did not change (0.56 to 1.0 s in 19 runs).
+
+## etcd's cost when idle
+
+Three members under a live cluster with one chain, 15 s each:
+
+| Setting | Cores | Reads a second |
+|---|---|---|
+| `GOMAXPROCS=4` | 0.52 | 66 |
+| `GOMAXPROCS=2` | 0.45 | 66 |
+| `GOMAXPROCS=1` (chosen for `chainfill cluster`) | 0.33 | 66 |
+| The same with `GOGC=400` | 0.33 | 66 |
+| `GOMAXPROCS=1`, and standbys poll every 0.25 s instead of 0.1 s | 0.28 | 54 |
+
+The rest is 50 ms Raft heartbeats, and requests that cross TLS twice inside the gateway. `chainfill node` keeps four threads,
+for hundreds of clients.
+
+## Change notification in SQLite
+
+Polling `PRAGMA data_version` trades idle CPU against latency, and Unix sockets limit the path to about 100 bytes, which
+a data directory can exceed. Each watcher owns a FIFO named after its key, and a writer sends a byte to those that
+match. That adds 0.6 ms to a commit and nothing when idle. A FIFO without a reader fails to open, so writers clean up
+after dead processes.
+
+## Election: leases or compare-and-swap
+
+etcd's leases have no SQLite equivalent, and a new Raft leader renews them all, which lengthens the failover in the case
+that matters most: one machine held both leaders. Compare-and-swap on a leader key with a heartbeat key works on both
+stores. Safety needs no timer, since each write compares the leader key.
+
+An outage of the store silences the heartbeat too, so a standby could depose a healthy leader at the moment that etcd
+returns. After a slow or failed read it therefore gives the leader 0.6 s more. With six network namespaces and the
+leading coordinator's machine cut off (it also ran etcd and Garage), the watermark moved again after 1.9, 1.9 and 2.1 s.
+Standbys then polled every 0.1 s; the present 0.25 s can add 0.15 s.
