@@ -4,6 +4,7 @@
 """
 
 import asyncio
+import time
 from typing import Generic, TypeVar
 
 import aiohttp
@@ -16,7 +17,9 @@ from chainfill.metadata.records import Record, RecordKind
 from chainfill.rpc.permits import CallReport, Permit, PermitRequest
 
 WORKER_PATH = "/v1/worker"
-HEARTBEAT_INTERVAL_SECONDS = 0.5
+IDLE_SECONDS = 0.75
+"""Any message shows that its sender is alive, so a heartbeat is due only after this much silence."""
+BATCH_DELAY_SECONDS = 0.03
 MAX_MESSAGE_BYTES = 256 << 20
 
 
@@ -187,7 +190,9 @@ class Channel(Generic[Incoming]):
     ) -> None:
         self._socket = socket
         self._decoder = decoder
+        self.receive_time = self.send_time = time.monotonic()
         self._outbox: list[Struct] = []
+        self._timer: asyncio.TimerHandle | None = None
         self._has_output = asyncio.Event()
         self._writer = asyncio.create_task(self._write_messages())
 
@@ -195,9 +200,16 @@ class Channel(Generic[Incoming]):
         self._outbox.append(message)
         self._has_output.set()
 
-    async def receive(self, timeout: float) -> list[Incoming]:
-        """Raise TimeoutError after `timeout` seconds of silence, and ConnectionError at the end."""
-        frame = await self._socket.receive(timeout)
+    def send_later(self, message: Struct) -> None:
+        """Send with the next other message, or after a short delay. A frame costs more than its content."""
+        self._outbox.append(message)
+        if self._timer is None:
+            self._timer = asyncio.get_running_loop().call_later(BATCH_DELAY_SECONDS, self._has_output.set)
+
+    async def receive(self) -> list[Incoming]:
+        """Raise ConnectionError at the end. The caller watches `receive_time` for silence."""
+        frame = await self._socket.receive()
+        self.receive_time = time.monotonic()
         if frame.type is not aiohttp.WSMsgType.BINARY:
             raise ConnectionResetError("the connection was closed")
         return self._decoder.decode(frame.data)
@@ -209,7 +221,11 @@ class Channel(Generic[Incoming]):
         try:
             while await self._has_output.wait():
                 self._has_output.clear()
+                if self._timer is not None:
+                    self._timer.cancel()
+                    self._timer = None
+                self.send_time = time.monotonic()
                 messages, self._outbox = self._outbox, []
                 await self._socket.send_bytes(msgspec.msgpack.encode(messages))
-        except ConnectionError:
+        except (ConnectionError, RuntimeError):  # uvloop raises the latter on a closed socket.
             pass  # `receive` reports it.

@@ -161,7 +161,7 @@ class ChainLeader:
                 await self.committer.commit(
                     lambda: [Rollback(ancestor, None, f"repair of {subject}", time.time())]
                 )
-        self.scheduler.repair_ids.intersection_update(state.records)
+        self.scheduler.drop_finished_repairs()
         if any(record_id in self.scheduler.repair_ids for record_id in self._repairs[request]):
             return False
         del self._repairs[request]

@@ -8,6 +8,7 @@ from chainfill.metadata.records import ObjectBlob, Record
 MERGED_ROW_COUNT = 256 * 1024
 MAX_MERGED_COUNTS = 8192
 """Records plus their row counts, which keeps the commit of a merge well under the size of a log entry."""
+LARGE_OBJECT_BYTES = 8 << 20
 MIN_OBJECT_COUNT = 4
 MIN_INLINE_COUNT = 128
 MIN_INLINE_BYTES = 2 << 20
@@ -35,6 +36,8 @@ def plan_merge(
 
     def get_group(record: Record) -> str | None:
         assert state.finalized_block is not None
+        if isinstance(record.logs, ObjectBlob) and (is_backfilling or record.logs.size > LARGE_OBJECT_BYTES):
+            return None
         if is_busy(record) or record.row_count > MERGED_ROW_COUNT // 2:
             return None
         if record.last_block > state.finalized_block:

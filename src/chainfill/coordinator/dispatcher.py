@@ -2,16 +2,15 @@
 
 import asyncio
 import contextlib
-import heapq
 import logging
 import time
 from collections import Counter
 from functools import partial
 
 from chainfill.coordinator.chain_leader import ChainLeader
-from chainfill.coordinator.sessions import WorkerSession
+from chainfill.coordinator.sessions import IdleQueue, WorkerSession
 from chainfill.protocol import (
-    HEARTBEAT_INTERVAL_SECONDS,
+    IDLE_SECONDS,
     AcquirePermit,
     AssignTask,
     CancelPermit,
@@ -37,10 +36,13 @@ logger = logging.getLogger(__name__)
 
 LEASE_SECONDS = 3.0
 """A worker that is silent for this long loses its tasks."""
-ADOPTION_SECONDS = 1.0
-"""A new leader gives workers this long to report the tasks that they kept running."""
+ADOPTION_SECONDS = 0.6
+MAX_ADOPTION_SECONDS = 3.0
+"""A new leader assigns nothing while workers keep arriving with the tasks that they still run."""
+HEARTBEAT_INTERVAL_SECONDS = 0.5
 MIN_TICK_SECONDS = 0.02
 SPLIT_INTERVAL_SECONDS = 0.1
+MAX_TASKS_PER_TICK = 200
 MAX_WAITING_PERMITS = 3
 """With more requests than this in the permit queue, the rate is the limit and more tasks gain nothing."""
 WAITING_BYTES_PER_WORKER = 256 << 20
@@ -53,10 +55,14 @@ class Dispatcher:
         self._permits = permits
         self._sessions: dict[str, WorkerSession] = {}
         self._owners: dict[str, WorkerSession] = {}
+        self._is_running = True
+        self._adoption_time = 0.0
         self._has_changes = asyncio.Event()
         self._sent_update_counts: dict[str, int] = {}
+        self._idle = {key: IdleQueue(key) for key in self._chains}
+        self._finished_counts: Counter[str] = Counter()
         self._split_times = dict.fromkeys(self._chains, 0.0)
-        self._connections: set[asyncio.Task[object]] = set()
+        self._connections: dict[asyncio.Task[object], Channel[WorkerMessage]] = {}
         for chain in chains.values():
             chain.on_change = self._has_changes.set
 
@@ -65,26 +71,34 @@ class Dispatcher:
 
     async def run(self) -> None:
         has_history = any(chain.state.tip is not None for chain in self._chains.values())
-        start_time = time.monotonic() + (ADOPTION_SECONDS if has_history else 0)
+        self._adoption_time = start_time = time.monotonic()
+        adoption_deadline = start_time + (MAX_ADOPTION_SECONDS if has_history else 0)
         heartbeat_time = 0.0
         try:
             while True:
                 now = time.monotonic()
                 is_heartbeat_due = now - heartbeat_time >= HEARTBEAT_INTERVAL_SECONDS
                 if is_heartbeat_due:
+                    # After a stall of its own, the leader has yet to read what the workers sent.
+                    if now - heartbeat_time < 3 * HEARTBEAT_INTERVAL_SECONDS:
+                        self._check_sessions(now)
                     heartbeat_time = now
-                    self._check_sessions(now)
+                    self._send_heartbeats(now)
+                    for queue in self._idle.values():
+                        queue.rebuild(self._sessions.values())
                 self._has_changes.clear()
                 is_throttled = False
+                is_adopting = now < min(self._adoption_time + ADOPTION_SECONDS, adoption_deadline)
                 for chain in self._chains.values():
                     self._update_workers(chain, is_heartbeat_due)
-                    is_throttled |= now < start_time or self._assign_tasks(chain, now, is_heartbeat_due)
+                    is_throttled |= is_adopting or self._assign_tasks(chain, now, is_heartbeat_due)
                 await asyncio.sleep(MIN_TICK_SECONDS)
                 if not is_throttled:
                     with contextlib.suppress(TimeoutError):
                         async with asyncio.timeout(SPLIT_INTERVAL_SECONDS):
                             await self._has_changes.wait()
         finally:
+            self._is_running = False
             for connection in self._connections:
                 connection.cancel()
 
@@ -92,24 +106,25 @@ class Dispatcher:
         """Handle one connection until it ends, falls silent or the leadership ends."""
         connection = asyncio.current_task()
         assert connection is not None
-        self._connections.add(connection)
+        self._connections[connection] = channel
         permit_tasks: dict[int, asyncio.Task[None]] = {}
         session = None
         try:
             while session is None or self._sessions.get(session.name) is session:
-                for message in await channel.receive(LEASE_SECONDS):
+                for message in await channel.receive():
                     if isinstance(message, Hello):
                         session = self._open_session(message, channel)
-                    elif session is not None:
+                    elif session is not None and self._sessions.get(session.name) is session:
                         self._handle_message(session, message, permit_tasks)
-        except (TimeoutError, ConnectionError) as error:
-            if session is not None and session.task_chains:
-                cause = "is silent" if isinstance(error, TimeoutError) else "disconnected"
+        except ConnectionError:
+            pass
+        finally:
+            if session is not None and session.task_chains and self._is_running:
+                cause = "is silent" if connection.cancelling() else "disconnected"
                 logger.warning(
                     "Worker %s %s; releasing %d tasks", session.name, cause, len(session.task_chains)
                 )
-        finally:
-            self._connections.discard(connection)
+            del self._connections[connection]
             for permit_task in permit_tasks.values():
                 permit_task.cancel()
             if session is not None:
@@ -120,6 +135,7 @@ class Dispatcher:
             self._close_session(self._sessions[hello.name])
         session = self._sessions[hello.name] = WorkerSession(hello, channel)
         for task in hello.tasks:
+            self._adoption_time = time.monotonic()
             chain = self._chains.get(task.chain)
             if chain is not None and chain.scheduler.adopt_task(task):
                 self._bind_task(session, chain, task)
@@ -128,6 +144,7 @@ class Dispatcher:
         return session
 
     def _close_session(self, session: WorkerSession) -> None:
+        session.capacity = 0
         for task_id in list(session.task_chains):
             self._release_task(task_id)
         if self._sessions.get(session.name) is session:
@@ -150,11 +167,13 @@ class Dispatcher:
                 chain = self._chains[session.task_chains[task_id]]
                 chain.scheduler.update_task(message)
                 if not chain.scheduler.leases[task_id].is_fetching:
-                    session.fetching_tasks[chain.key].discard(task_id)
+                    self._free_slot(session, chain.key, task_id)
                 self._has_changes.set()
             case Heartbeat(capacity, error):
                 if capacity > session.capacity:
                     self._has_changes.set()
+                    for queue in self._idle.values():
+                        queue.add(session)
                 session.capacity = capacity
                 session.set_error(error)
             case Offer() if message.chain in self._chains:
@@ -176,24 +195,38 @@ class Dispatcher:
         session.channel.send(GrantPermit(message.request_id, permit))
 
     def _check_sessions(self, now: float) -> None:
-        """Send heartbeats, and move tasks away from workers that can't save while others can."""
+        """Take tasks from workers that are silent, or can't save while others can."""
+        for connection, channel in self._connections.items():
+            if now - channel.receive_time > LEASE_SECONDS:
+                connection.cancel()
         failing = [
             session
             for session in self._sessions.values()
             if session.error and now - session.error_time > LEASE_SECONDS
         ]
         is_outage = len(failing) == len(self._sessions)
-        heartbeat = LeaderHeartbeat(
-            {name: chain.list_awaited_blocks() for name, chain in self._chains.items()}
-        )
-        for session in self._sessions.values():
-            session.channel.send(heartbeat)
         if not is_outage:
             for task_id in [task_id for session in failing for task_id in session.task_chains]:
                 self._cancel_task(task_id)
         for chain in self._chains.values():
             is_blocked = is_outage and failing and chain.scheduler.leases
             chain.worker_error = f"no worker can save segments: {failing[0].error}" if is_blocked else None
+
+    def _send_heartbeats(self, now: float) -> None:
+        awaited = {key: chain.list_awaited_blocks() for key, chain in self._chains.items()}
+        recipients = {
+            session for session in self._sessions.values() if now - session.channel.send_time > IDLE_SECONDS
+        }
+        for key, chain in self._chains.items():
+            for block in {block for _, block in awaited[key]}:
+                recipients.update(
+                    self._owners[task_id]
+                    for task_id, lease in chain.scheduler.leases.items()
+                    if lease.task.first_block <= block <= lease.task.last_block
+                )
+        heartbeat = LeaderHeartbeat(awaited)
+        for session in recipients:
+            session.channel.send(heartbeat)
 
     def _update_workers(self, chain: ChainLeader, is_heartbeat_due: bool) -> None:
         """Cancel obsolete tasks, and send new children to the tasks that wait for them."""
@@ -220,34 +253,27 @@ class Dispatcher:
             or any(map(chain.scheduler.has_unleased_blocks, chain.state.definitions))
         ):
             return False
-        # Least loaded first.
-        idle = [
-            (len(session.task_chains), name)
-            for name, session in self._sessions.items()
-            if session.count_idle_slots(chain.key) > 0
-        ]
-        heapq.heapify(idle)
-        if idle and considers_merges and (task := chain.lease_merge()) is not None:
-            self._assign_task(self._sessions[heapq.heappop(idle)[1]], chain, task)
+        idle, scheduler = self._idle[chain.key], chain.scheduler
+        finished_count = self._finished_counts.pop(chain.key, 0)
+        if considers_merges and (session := idle.peek()) and (task := chain.lease_merge()):
+            self._assign_task(session, chain, task)
         waiting_count = self._permits.get_waiting_count(chain.name)
-        # Growth by a quarter per tick finds the concurrency that fills the rate without far exceeding it.
-        budget = max(2, len(chain.scheduler.leases) // 4) if waiting_count == 0 else 1
-        if waiting_count >= MAX_WAITING_PERMITS and chain.scheduler.leases:
+        if waiting_count >= max(MAX_WAITING_PERMITS, len(scheduler.leases) // 50) and scheduler.leases:
             return True
-        while idle and budget:
+        # Growth by a quarter per tick finds the concurrency that fills the rate without far exceeding it.
+        growth = max(2, len(scheduler.leases) // 4) if waiting_count == 0 else 1 + len(scheduler.leases) // 50
+        for _ in range(min(finished_count + growth, MAX_TASKS_PER_TICK)):
+            if (session := idle.peek()) is None:
+                return False
             task = chain.lease_task(WAITING_BYTES_PER_WORKER * len(self._sessions))
             if task is None:
                 if waiting_count == 0 and now - self._split_times[chain.key] >= SPLIT_INTERVAL_SECONDS:
                     self._split_times[chain.key] = now
-                    for task_id in chain.scheduler.choose_splits(len(idle)):
+                    for task_id in scheduler.choose_splits(len(idle)):
                         self._owners[task_id].channel.send(SplitTask(task_id))
                 return False
-            budget -= 1
-            session = self._sessions[heapq.heappop(idle)[1]]
             self._assign_task(session, chain, task)
-            if session.count_idle_slots(chain.key) > 0:
-                heapq.heappush(idle, (len(session.task_chains), session.name))
-        return bool(idle)
+        return True
 
     def _assign_task(self, session: WorkerSession, chain: ChainLeader, task: Task) -> None:
         self._bind_task(session, chain, task)
@@ -266,8 +292,14 @@ class Dispatcher:
     def _release_task(self, task_id: str, is_finished: bool = False) -> None:
         session = self._owners.pop(task_id)
         chain = self._chains[session.task_chains.pop(task_id)]
-        session.fetching_tasks[chain.key].discard(task_id)
+        self._free_slot(session, chain.key, task_id)
         chain.scheduler.release_task(task_id, is_finished)
+
+    def _free_slot(self, session: WorkerSession, chain_key: str, task_id: str) -> None:
+        if task_id in session.fetching_tasks[chain_key]:
+            session.fetching_tasks[chain_key].remove(task_id)
+            self._idle[chain_key].add(session)
+            self._finished_counts[chain_key] += 1
         self._has_changes.set()
 
 

@@ -15,15 +15,18 @@ class Timeline(NamedTuple):
     source_bit: int
     start_block: int
     claimed: tuple[BlockSet, ...]
+    memo: BlockSet
+    """Runs already found claimed. Records and leases alternate thousands of times in a large cluster."""
 
     def find_unclaimed(self, block_number: int) -> int:
-        while True:
-            candidate = block_number
-            for blocks in self.claimed:
+        previous, candidate = -1, block_number
+        while candidate != previous:
+            previous = candidate
+            for blocks in (self.memo, *self.claimed):
                 candidate = blocks.find_first_missing(candidate)
-            if candidate == block_number:
-                return candidate
-            block_number = candidate
+        if candidate > block_number:
+            self.memo.add(block_number, candidate - 1)
+        return candidate
 
     def find_claimed(self, block_number: int) -> int:
         return min(blocks.find_first_present(block_number) for blocks in self.claimed)
@@ -37,7 +40,10 @@ class Gap(NamedTuple):
 
 
 def list_timelines(
-    definition: ChainDefinition, kinds: Iterable[RecordKind], coverages: Sequence[Coverage]
+    definition: ChainDefinition,
+    kinds: Iterable[RecordKind],
+    coverages: Sequence[Coverage],
+    memo: Coverage | None = None,
 ) -> list[Timeline]:
     return [
         Timeline(
@@ -45,6 +51,7 @@ def list_timelines(
             1 << index,
             source.start_block,
             tuple(coverage.get_blocks(kind, source.fingerprint) for coverage in coverages),
+            BlockSet() if memo is None else memo.get_blocks(kind, source.fingerprint),
         )
         for kind in kinds
         for index, source in enumerate(definition.sources)

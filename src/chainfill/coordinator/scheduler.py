@@ -90,6 +90,8 @@ class Scheduler:
         self._state = state
         self._create_id = create_id
         self._leased = Coverage()
+        self._memo = Coverage()
+        self._removal_count = 0
         self._replaced_ids: set[str] = set()
         self._discovery = _Measurements()
         self._data = _Measurements()
@@ -100,6 +102,9 @@ class Scheduler:
 
     def is_busy(self, record: Record) -> bool:
         return record.id in self._replaced_ids or record.id in self.repair_ids
+
+    def drop_finished_repairs(self) -> None:
+        self.repair_ids = {record_id for record_id in self.repair_ids if record_id in self._state.records}
 
     def lease_task(self, limits: ProviderLimits, max_waiting_bytes: int) -> Task | None:
         """Lease the most urgent range that can be fetched now."""
@@ -130,7 +135,8 @@ class Scheduler:
         if any(record.id in self._replaced_ids for record in task.replaces):
             return False
         if any(
-            blocks.overlaps(task.first_block, task.last_block) for blocks in self._get_sets(task, definition)
+            blocks.overlaps(task.first_block, task.last_block)
+            for blocks in _get_sets(self._leased, task, definition)
         ):
             return False
         self._add_lease(task, definition)
@@ -140,8 +146,7 @@ class Scheduler:
         lease = self.leases[status.task_id]
         if status.last_block < lease.task.last_block:
             self._split_count += lease.is_splitting
-            for blocks in self._get_sets(lease.task, lease.definition):
-                blocks.remove(status.last_block + 1, lease.task.last_block)
+            self._release_blocks(lease, status.last_block + 1)
             lease.task = msgspec.structs.replace(lease.task, last_block=status.last_block)
         self.waiting_bytes += status.waiting_bytes - lease.status.waiting_bytes
         # A refused split is not requested again until the task has moved.
@@ -158,8 +163,7 @@ class Scheduler:
         task = lease.task
         self.waiting_bytes -= lease.status.waiting_bytes
         self._replaced_ids.difference_update(record.id for record in task.replaces)
-        for blocks in self._get_sets(task, lease.definition):
-            blocks.remove(task.first_block, task.last_block)
+        self._release_blocks(lease, task.first_block)
         if is_finished and not task.replaces:
             measurements = self._get_measurements(task.event_mask)
             measurements.longest_span = max(measurements.longest_span, task.last_block - task.first_block + 1)
@@ -276,7 +280,7 @@ class Scheduler:
         return last_block if last_block - first_block < span * 1.25 else first_block + span - 1
 
     def _lease_repair(self) -> Task | None:
-        self.repair_ids.intersection_update(self._state.records)
+        self.drop_finished_repairs()
         for record_id in self.repair_ids - self._replaced_ids:
             record = self._state.records[record_id]
             definition, mask = max(
@@ -323,17 +327,19 @@ class Scheduler:
     def _add_lease(self, task: Task, definition: ChainDefinition) -> None:
         self.leases[task.id] = Lease(task, definition, TaskStatus(task.id, task.first_block, task.last_block))
         self._replaced_ids.update(record.id for record in task.replaces)
-        for blocks in self._get_sets(task, definition):
+        for blocks in _get_sets(self._leased, task, definition):
             blocks.add(task.first_block, task.last_block)
 
-    def _get_sets(self, task: Task, definition: ChainDefinition) -> Iterator[BlockSet]:
-        if not task.replaces:
-            for kind, mask in (RecordKind.EVENTS, task.event_mask), (RecordKind.CHILDREN, task.child_mask):
-                for source in select_sources(definition, mask):
-                    yield self._leased.get_blocks(kind, source.fingerprint)
+    def _release_blocks(self, lease: Lease, first_block: int) -> None:
+        for coverage in (self._leased, self._memo):
+            for blocks in _get_sets(coverage, lease.task, lease.definition):
+                blocks.remove(first_block, lease.task.last_block)
 
     def _list_timelines(self, definition: ChainDefinition, *kinds: RecordKind) -> list[Timeline]:
-        return list_timelines(definition, kinds, (self._state.coverage, self._leased))
+        coverage = self._state.coverage
+        if self._removal_count != coverage.removal_count:
+            self._removal_count, self._memo = coverage.removal_count, Coverage()
+        return list_timelines(definition, kinds, (coverage, self._leased), self._memo)
 
     def _get_measurements(self, event_mask: int) -> _Measurements:
         return self._data if event_mask else self._discovery
@@ -351,3 +357,10 @@ def _get_record_mask(definition: ChainDefinition, record: Record) -> int:
     return sum(
         1 << index for index, source in enumerate(definition.sources) if source.fingerprint in record.sources
     )
+
+
+def _get_sets(coverage: Coverage, task: Task, definition: ChainDefinition) -> Iterator[BlockSet]:
+    if not task.replaces:
+        for kind, mask in (RecordKind.EVENTS, task.event_mask), (RecordKind.CHILDREN, task.child_mask):
+            for source in select_sources(definition, mask):
+                yield coverage.get_blocks(kind, source.fingerprint)

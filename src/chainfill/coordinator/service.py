@@ -31,7 +31,7 @@ logger = logging.getLogger(__name__)
 
 ENDPOINT_STATE_KEY = "endpoints"
 PROGRESS_INTERVAL_SECONDS = 1.0
-STANDBY_INTERVAL_SECONDS = 0.5
+STANDBY_INTERVAL_SECONDS = 1.0
 
 
 class Coordinator:
@@ -74,7 +74,7 @@ class Coordinator:
         socket = web.WebSocketResponse(max_msg_size=MAX_MESSAGE_BYTES, compress=False, timeout=0.1)
         try:
             await socket.prepare(request)
-        except ConnectionError:
+        except (ConnectionError, RuntimeError):
             raise web.HTTPRequestTimeout from None  # The worker gave up while this process was paused.
         if self._dispatcher is not None:
             with contextlib.closing(Channel(socket, WORKER_DECODER)) as channel:

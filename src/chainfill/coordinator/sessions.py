@@ -1,12 +1,14 @@
 """The leader's side of one worker's connection."""
 
+import heapq
+import itertools
 import time
 from collections import defaultdict
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 
-from chainfill.metadata.chain_state import ChainState
-from chainfill.metadata.coverage import Coverage
-from chainfill.metadata.records import RecordKind
+from chainfill.metadata.chain_state import ChainState, slice_layer
+from chainfill.metadata.records import Record, RecordKind
 from chainfill.protocol import ChainUpdate, Channel, Hello, WorkerMessage
 
 
@@ -17,7 +19,7 @@ class _KnownState:
     branch_epoch: int = 0
     object_generation: int = -1
     versions: set[str] = field(default_factory=set)
-    children: Coverage = field(default_factory=Coverage)
+    frontiers: dict[str, int] = field(default_factory=dict)
 
 
 class WorkerSession:
@@ -34,9 +36,7 @@ class WorkerSession:
         """By chain. A task that only waits for a frontier or a commit takes no slot."""
         self._known: defaultdict[str, _KnownState] = defaultdict(_KnownState)
         for chain, loaded in hello.loaded_children.items():
-            self._known[chain].branch_epoch = loaded.branch_epoch
-            for fingerprint, frontier in loaded.frontiers.items():
-                self._known[chain].children.get_blocks(RecordKind.CHILDREN, fingerprint).add(0, frontier)
+            self._known[chain] = _KnownState(loaded.branch_epoch, frontiers=loaded.frontiers)
 
     def set_error(self, error: str | None) -> None:
         if self.error is None:
@@ -51,22 +51,26 @@ class WorkerSession:
         known = self._known[chain]
         ancestor = state.get_ancestor(known.branch_epoch)
         if ancestor is not None:
-            known.children.truncate(ancestor)
-        first_block = min(known.children.get_frontier(definition, -1) for definition in state.definitions) + 1
-        # Records above every frontier open no gate yet.
-        frontiers = (
-            state.coverage.get_prefix_end(RecordKind.CHILDREN, source)
+            known.frontiers = {key: min(end, ancestor) for key, end in known.frontiers.items()}
+        # Records above a gap open no gate yet, so each frontier says what has been sent.
+        ranges = {
+            source.fingerprint: (
+                known.frontiers.get(source.fingerprint, source.start_block - 1) + 1,
+                min(last_block, state.coverage.get_prefix_end(RecordKind.CHILDREN, source)),
+            )
             for definition in state.definitions
             for source in definition.sources
             if source.factories
-        )
-        last_block = min(last_block, max(frontiers, default=-1))
-        records = (
-            state.get_records(RecordKind.CHILDREN, first_block, last_block)
-            if first_block <= last_block
-            else []
-        )
-        records = [record for record in records if not known.children.contains(record)]
+        }
+        ranges = {key: (first, last) for key, (first, last) in ranges.items() if first <= last}
+        records: list[Record] = []
+        for (kind, sources), layer in state.layers.items():
+            needed = [ranges[key] for key in sources if key in ranges] if kind is RecordKind.CHILDREN else []
+            if needed:
+                records += slice_layer(
+                    layer, min(first for first, _ in needed), max(last for _, last in needed)
+                )
+        known.frontiers.update((key, last) for key, (_, last) in ranges.items())
         definitions = [
             definition for definition in state.definitions if definition.version not in known.versions
         ]
@@ -83,5 +87,35 @@ class WorkerSession:
             )
             known.branch_epoch, known.object_generation = state.branch_epoch, state.object_generation
             known.versions.update(definition.version for definition in definitions)
-            for record in records:
-                known.children.add(record)
+
+
+class IdleQueue:
+    """The sessions with a free slot for one chain, least loaded first. Entries may be outdated."""
+
+    def __init__(self, chain: str) -> None:
+        self._chain = chain
+        self._heap: list[tuple[int, int, WorkerSession]] = []
+        self._order = itertools.count()
+
+    def __len__(self) -> int:
+        return len({session for _, _, session in self._heap if session.count_idle_slots(self._chain) > 0})
+
+    def add(self, session: WorkerSession) -> None:
+        heapq.heappush(self._heap, (len(session.task_chains), next(self._order), session))
+
+    def rebuild(self, sessions: Iterable[WorkerSession]) -> None:
+        self._heap = []
+        for session in sessions:
+            if session.count_idle_slots(self._chain) > 0:
+                self.add(session)
+
+    def peek(self) -> WorkerSession | None:
+        while self._heap:
+            task_count, _, session = self._heap[0]
+            is_idle = session.count_idle_slots(self._chain) > 0
+            if is_idle and task_count >= len(session.task_chains):
+                return session
+            heapq.heappop(self._heap)
+            if is_idle:
+                self.add(session)
+        return None

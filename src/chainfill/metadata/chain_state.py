@@ -62,7 +62,7 @@ class RollbackEntry(Struct, frozen=True, array_like=True):
     depth: int
 
 
-def _slice_layer(layer: Sequence[Record], first_block: int, last_block: int) -> Sequence[Record]:
+def slice_layer(layer: Sequence[Record], first_block: int, last_block: int) -> Sequence[Record]:
     start = bisect_left(layer, first_block, key=_get_last_block)
     return layer[start : bisect_right(layer, last_block, key=_get_first_block)]
 
@@ -70,7 +70,7 @@ def _slice_layer(layer: Sequence[Record], first_block: int, last_block: int) -> 
 def _find_records(
     layers: Mapping[LayerKey, Sequence[Record]], kind: RecordKind, first_block: int, last_block: int
 ) -> list[Record]:
-    slices = [_slice_layer(layer, first_block, last_block) for key, layer in layers.items() if key[0] is kind]
+    slices = [slice_layer(layer, first_block, last_block) for key, layer in layers.items() if key[0] is kind]
     slices = [records for records in slices if records]
     if len(slices) == 1:
         return list(slices[0])
@@ -117,7 +117,7 @@ class Snapshot:
             if kind is RecordKind.EVENTS:
                 mask = sum(1 << index for index, source in enumerate(sources) if source in selected)
                 total += sum(count for bits, count in self.row_counts[key].items() if bits & mask)
-                for record in _slice_layer(layer, last_block + 1, MAX_BLOCK):
+                for record in slice_layer(layer, last_block + 1, MAX_BLOCK):
                     total -= sum(entry.count for entry in record.row_counts if entry.source_mask & mask)
         return total
 

@@ -60,6 +60,7 @@ class Coverage:
 
     def __init__(self) -> None:
         self._sets: defaultdict[tuple[RecordKind, str], BlockSet] = defaultdict(BlockSet)
+        self.removal_count = 0
 
     def get_blocks(self, kind: RecordKind, fingerprint: str) -> BlockSet:
         return self._sets[kind, fingerprint]
@@ -72,6 +73,7 @@ class Coverage:
             blocks.add(record.first_block, record.last_block)
 
     def remove(self, record: Record) -> None:
+        self.removal_count += 1
         for blocks in self._get_record_sets(record):
             blocks.remove(record.first_block, record.last_block)
 

@@ -24,7 +24,8 @@ logger = logging.getLogger(__name__)
 
 MAX_REPORT_AGE_SECONDS = 4.0
 """The promise is 5 seconds; the rest is left for sending the response."""
-READ_INTERVAL_SECONDS = 0.25
+READ_INTERVAL_SECONDS = 0.5
+RETRY_SECONDS = 0.2
 
 _entry_decoder = msgspec.msgpack.Decoder(list[Mutation])
 
@@ -53,7 +54,7 @@ class ChainReplica:
                 if is_available:
                     logger.warning("Cannot read the commit log of chain %s: %s", self._chain_key, error)
                 is_available = False
-                await asyncio.sleep(READ_INTERVAL_SECONDS)
+                await asyncio.sleep(RETRY_SECONDS)
 
     async def synchronize(self) -> None:
         """Apply every entry that was committed before this call. Concurrent calls are safe."""

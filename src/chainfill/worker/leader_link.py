@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import logging
+import random
 import time
 from collections.abc import Callable, Sequence
 from typing import Any
@@ -11,9 +12,10 @@ from typing import Any
 import aiohttp
 from msgspec import Struct
 
-from chainfill.metadata.election import Leader, get_leader
-from chainfill.metadata.store import MetadataStore, MetadataUnavailableError
+from chainfill.metadata.election import Leader, wait_for_leader
+from chainfill.metadata.store import MetadataStore
 from chainfill.protocol import (
+    IDLE_SECONDS,
     LEADER_DECODER,
     MAX_MESSAGE_BYTES,
     WORKER_PATH,
@@ -26,14 +28,17 @@ from chainfill.protocol import (
     OfferResult,
     ReportCall,
 )
-from chainfill.rpc.permits import CallReport, Permit, PermitRequest
+from chainfill.rpc.permits import CallReport, Outcome, Permit, PermitRequest
 
 logger = logging.getLogger(__name__)
 
-RETRY_SECONDS = 0.1
-CONNECT_TIMEOUT_SECONDS = 1.0
-SUSPICION_SECONDS = 0.8
-"""After this much silence the worker asks the metadata store whether there is a new leader."""
+MIN_RETRY_SECONDS = 0.05
+MAX_RETRY_SECONDS = 0.5
+CLOSE_SECONDS = 0.1
+CONNECT_TIMEOUT_SECONDS = 5.0
+WATCH_SECONDS = 1.0
+SUSPICION_SECONDS = 1.5
+"""After this much silence the worker reads who leads, in case its watch has missed an election."""
 SILENCE_SECONDS = 5.0
 
 
@@ -61,6 +66,14 @@ class LeaderLink:
         if self._channel is not None:
             self._channel.send(message)
 
+    @property
+    def is_idle(self) -> bool:
+        return self._channel is not None and time.monotonic() - self._channel.send_time > IDLE_SECONDS
+
+    def send_later(self, message: Struct) -> None:
+        if self._channel is not None:
+            self._channel.send_later(message)
+
     def reconnect(self) -> None:
         """Start a new session, in which the leader sends all that the worker has not loaded."""
         self._must_reconnect = True
@@ -75,7 +88,8 @@ class LeaderLink:
         return permit
 
     def report(self, report: CallReport) -> None:
-        self.send(ReportCall(report))
+        # A refusal must slow the other workers down at once.
+        (self.send_later if report.outcome is Outcome.SUCCESS else self.send)(ReportCall(report))
 
     async def offer(self, offer: Offer) -> str | None:
         """Return None once the record is committed, or the reason of its refusal."""
@@ -84,14 +98,25 @@ class LeaderLink:
 
     async def run(self) -> None:
         async with aiohttp.ClientSession(headers={"Authorization": f"Bearer {self._secret}"}) as session:
+            leader = await wait_for_leader(self._store, after_term=0)
             while True:
-                try:
-                    leader = await get_leader(self._store)
-                    if leader is not None:
-                        await self._run_session(session, leader)
-                except (MetadataUnavailableError, aiohttp.ClientError, OSError) as error:
-                    logger.debug("No connection to the leader: %r", error)
-                await asyncio.sleep(RETRY_SECONDS)
+                async with asyncio.TaskGroup() as group:
+                    connecting = group.create_task(self._stay_connected(session, leader))
+                    leader = await wait_for_leader(self._store, leader.term, self._is_silent)
+                    connecting.cancel()
+
+    def _is_silent(self, seconds: float = SUSPICION_SECONDS) -> bool:
+        return self._channel is None or time.monotonic() - self._channel.receive_time > seconds
+
+    async def _stay_connected(self, session: aiohttp.ClientSession, leader: Leader) -> None:
+        delay = MIN_RETRY_SECONDS
+        while True:
+            try:
+                await self._run_session(session, leader)
+            except (aiohttp.ClientError, OSError) as error:
+                logger.debug("No connection to the leader: %r", error)
+            await asyncio.sleep(delay * random.uniform(1, 2))
+            delay = min(1.5 * delay, MAX_RETRY_SECONDS)
 
     async def _request(self, key: int | str, message: Struct) -> Any:
         future = asyncio.get_running_loop().create_future()
@@ -107,7 +132,7 @@ class LeaderLink:
             socket = await session.ws_connect(
                 leader.url + WORKER_PATH,
                 max_msg_size=MAX_MESSAGE_BYTES,
-                timeout=aiohttp.ClientWSTimeout(ws_close=RETRY_SECONDS),
+                timeout=aiohttp.ClientWSTimeout(ws_close=CLOSE_SECONDS),
             )
         self._channel = channel = Channel(socket, LEADER_DECODER)
         self._must_reconnect = False
@@ -117,40 +142,36 @@ class LeaderLink:
             for message, future in self._requests.values():
                 if not future.done():
                     channel.send(message)
-            await self._receive_messages(channel, leader)
+            async with asyncio.TaskGroup() as group:
+                receiver = group.create_task(self._receive_messages(channel))
+                watcher = group.create_task(self._watch_session())
+                await asyncio.wait([receiver, watcher], return_when=asyncio.FIRST_COMPLETED)
+                receiver.cancel()
+                watcher.cancel()
         finally:
             self._channel = None
             channel.close()
             # A paused leader never drains the socket.
             with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(RETRY_SECONDS):
+                async with asyncio.timeout(CLOSE_SECONDS):
                     await socket.close()
 
-    async def _receive_messages(self, channel: Channel[LeaderMessage], leader: Leader) -> None:
-        receive_time, timeout = time.monotonic(), SUSPICION_SECONDS
-        while not self._must_reconnect:
-            try:
-                messages = await channel.receive(timeout)
-            except TimeoutError:
-                if time.monotonic() - receive_time > SILENCE_SECONDS or await self._is_replaced(leader):
-                    return
-                timeout = 2 * RETRY_SECONDS
-                continue
-            receive_time, timeout = time.monotonic(), SUSPICION_SECONDS
-            for message in messages:
-                match message:
-                    case GrantPermit(request_id, permit):
-                        self._resolve(request_id, permit)
-                    case OfferResult(record_id, refusal):
-                        self._resolve(record_id, refusal)
-                    case _:
-                        self._handle_message(message)
+    async def _receive_messages(self, channel: Channel[LeaderMessage]) -> None:
+        with contextlib.suppress(ConnectionError):
+            while True:
+                for message in await channel.receive():
+                    match message:
+                        case GrantPermit(request_id, permit):
+                            self._resolve(request_id, permit)
+                        case OfferResult(record_id, refusal):
+                            self._resolve(record_id, refusal)
+                        case _:
+                            self._handle_message(message)
 
-    async def _is_replaced(self, leader: Leader) -> bool:
-        try:
-            return await get_leader(self._store) != leader
-        except MetadataUnavailableError:
-            return False
+    async def _watch_session(self) -> None:
+        """Return when the session should end."""
+        while not self._must_reconnect and not self._is_silent(SILENCE_SECONDS):
+            await asyncio.sleep(WATCH_SECONDS)
 
     def _resolve(self, key: int | str, result: object) -> None:
         if key in self._requests and not (future := self._requests[key][1]).done():

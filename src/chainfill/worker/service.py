@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import time
 from functools import partial
+from pathlib import Path
 
 from chainfill.config.model import Config
 from chainfill.errors import ChainfillError, get_first_error
@@ -43,7 +44,6 @@ from chainfill.worker.warm_up import warm_up
 __all__ = ["run_worker", "warm_up"]
 
 TICK_SECONDS = 0.25
-HEARTBEAT_SECONDS = 0.75
 MIN_CAPACITY = 3
 MAX_CAPACITY = 32
 BUSY_CPU_SHARE = 0.9
@@ -72,22 +72,22 @@ class Worker:
         self._views: dict[str, ChainView] = {}
         self._runners: dict[str, tuple[TaskRunner, asyncio.Task[None]]] = {}
         self._capacity = MIN_CAPACITY
+        self._sent_heartbeat: Heartbeat | None = None
 
     async def run(self) -> None:
         self._group.create_task(self._link.run())
         self._group.create_task(self._follow_config())
-        wall_time, cpu_time, heartbeat_time = time.monotonic(), time.process_time(), 0.0
-        sent = None
+        wall_time, cpu_time = time.monotonic(), _read_runnable_seconds()
         while True:
             await asyncio.sleep(TICK_SECONDS)
-            now, cpu_now = time.monotonic(), time.process_time()
+            now, cpu_now = time.monotonic(), _read_runnable_seconds()
             self._adjust_capacity((cpu_now - cpu_time) / (now - wall_time))
             wall_time, cpu_time = now, cpu_now
             self._sinks.flush_due({})
             heartbeat = self._build_heartbeat()
-            if heartbeat != sent or now - heartbeat_time >= HEARTBEAT_SECONDS:
+            if heartbeat != self._sent_heartbeat or self._link.is_idle:
                 self._link.send(heartbeat)
-                sent, heartbeat_time = heartbeat, now
+                self._sent_heartbeat = heartbeat
 
     async def _follow_config(self) -> None:
         while True:
@@ -101,12 +101,14 @@ class Worker:
 
     def _adjust_capacity(self, cpu_share: float) -> None:
         """Take more tasks while provider latency leaves the CPU idle; fewer tasks give larger segments."""
-        if cpu_share > BUSY_CPU_SHARE or self._sinks.is_full:
+        if self._sinks.has_filled():
+            self._capacity = max(MIN_CAPACITY, self._capacity * 2 // 3)
+        elif cpu_share > BUSY_CPU_SHARE:
             self._capacity = max(MIN_CAPACITY, self._capacity - 1)
         elif cpu_share < IDLE_CPU_SHARE:
             fetching_count = sum(runner.is_fetching for runner, _ in self._runners.values())
             if fetching_count >= self._capacity:
-                self._capacity = min(MAX_CAPACITY, self._capacity + self._capacity // 2)
+                self._capacity = min(MAX_CAPACITY, self._capacity + 1 + self._capacity // 4)
 
     def _build_heartbeat(self) -> Heartbeat:
         return Heartbeat(0 if self._sinks.is_full else self._capacity, self._sinks.get_error())
@@ -115,7 +117,8 @@ class Worker:
         runners = [runner for runner, _ in self._runners.values()]
         loaded = {name: view.start_session() for name, view in self._views.items()}
         hello = Hello(self._settings.name, self._settings.node, [runner.task for runner in runners], loaded)
-        return [hello, self._build_heartbeat(), *(runner.get_status() for runner in runners)]
+        self._sent_heartbeat = self._build_heartbeat()
+        return [hello, self._sent_heartbeat, *(runner.get_status() for runner in runners)]
 
     def _handle_message(self, message: LeaderMessage) -> None:
         match message:
@@ -163,6 +166,15 @@ class Worker:
         await self._handle_store_error(chain, error)
         if isinstance(error, MissingObjectError | CorruptObjectError):
             self._link.reconnect()
+
+
+def _read_runnable_seconds() -> float:
+    """Return the time that the event loop has run or waited for a core: more tasks help with neither."""
+    try:
+        running_ns, waiting_ns, _ = Path("/proc/thread-self/schedstat").read_bytes().split()
+    except FileNotFoundError:
+        return time.thread_time()
+    return (int(running_ns) + int(waiting_ns)) / 1e9
 
 
 async def run_worker(settings: ProcessSettings, config: Config) -> None:

@@ -21,11 +21,11 @@ SEGMENT_AGE_SECONDS = 10.0
 """Bounds the work that a crash loses."""
 AWAITED_AGE_SECONDS = 0.5
 """For the record that the watermark or a frontier waits for."""
-OPEN_BYTES = 112 << 20
-UPLOAD_BYTES = 64 << 20
+OPEN_BYTES = 80 << 20
+UPLOAD_BYTES = 40 << 20
 MAX_INLINE_BYTES = 8 << 10
 MIN_WINDOW_BYTES = 1 << 20
-MAX_WINDOW_BYTES = 40 << 20
+MAX_WINDOW_BYTES = 32 << 20
 """Of the pending uploads, at most this much is being sent."""
 MIN_RETRY_SECONDS = 0.5
 MAX_RETRY_SECONDS = 4.0
@@ -50,6 +50,7 @@ class SinkPool:
         self.sinks: set[RecordSink] = set()
         self._upload_bytes = 0
         self._window = Budget(MAX_WINDOW_BYTES)
+        self._has_filled = False
         self._has_room = asyncio.Event()
         self._has_room.set()
         self._error: tuple[float, str] | None = None
@@ -57,6 +58,11 @@ class SinkPool:
     @property
     def is_full(self) -> bool:
         return not self._has_room.is_set()
+
+    def has_filled(self) -> bool:
+        """Tell whether pending uploads have stopped the fetching since the last call."""
+        has_filled, self._has_filled = self._has_filled, self.is_full
+        return has_filled
 
     def get_error(self) -> str | None:
         return self._error[1] if self._error and time.monotonic() - self._error[0] < ERROR_SECONDS else None
@@ -84,6 +90,7 @@ class SinkPool:
         self._upload_bytes += size
         if self._upload_bytes > UPLOAD_BYTES:
             self._has_room.clear()
+            self._has_filled = True
         else:
             self._has_room.set()
 

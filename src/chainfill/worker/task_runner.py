@@ -133,7 +133,7 @@ class TaskRunner:
                 # The task was sized from the density nearby, which may have been far lower.
                 while fetcher.remaining_calls > self.task.max_calls and self.split():
                     pass
-                self._resources.link.send(self.get_status())
+                self._resources.link.send_later(self.get_status())
                 yield fetched
 
     async def _run_stage(

@@ -1,0 +1,229 @@
+"""Load a real coordinator and etcd with SIMULATED workers and the metadata of 20 billion events.
+
+The workers speak the real protocol, but fetch nothing: their records name event objects that do not exist.
+The child lists are real objects. They first fill most of the store at once, and then take a permit for each
+call at a fixed pace while the leader's CPU time is measured. Last, the leader is paused to time a failover.
+
+    python benchmarks/coordinator.py --workers 1000 --calls-per-second 2000
+"""
+
+import argparse
+import asyncio
+import multiprocessing
+import signal
+import tempfile
+import time
+from pathlib import Path
+
+import numpy as np
+import psutil
+import uvloop
+
+from chainfill.cluster.data_directory import read_process_token, read_store_locations
+from chainfill.matching import Children
+from chainfill.metadata.connect import open_metadata_store
+from chainfill.metadata.election import get_leader
+from chainfill.metadata.object_keys import build_object_key
+from chainfill.metadata.records import ObjectBlob, Record, RecordKind, RowCount
+from chainfill.metadata.replica import ChainReplica
+from chainfill.protocol import (
+    AssignTask,
+    ChainUpdate,
+    Heartbeat,
+    Hello,
+    LoadedChildren,
+    Offer,
+    TaskFinished,
+    TaskStatus,
+)
+from chainfill.rpc.permits import CallReport, PermitRequest, QueryShape
+from chainfill.segments import BlobStore, ObjectStore
+from chainfill.segments.record_builder import create_id, list_fingerprints
+from chainfill.testbed.indexer import Indexer
+from chainfill.testbed.simulator import Simulator
+from chainfill.worker.leader_link import LeaderLink
+
+BLOCK_COUNT = 200_000_000
+EVENTS_PER_BLOCK = 110
+CHILD_COUNT = 2_000_000
+BLOCKS_PER_CALL = 86
+BLOCKS_PER_RECORD = 2_400
+FILLED_SHARE = 0.9
+TASKS_PER_WORKER = 4
+PROCESS_COUNT = 4
+CHAIN_KEY = "sim-424242"
+
+
+class SimulatedWorker:
+    def __init__(self, name, store, token, blobs, call_seconds, call_counts):
+        self.name, self.blobs, self.call_seconds, self.call_counts = name, blobs, call_seconds, call_counts
+        self.link = LeaderLink(store, token, self.start_session, self.handle_message)
+        self.definition = None
+        self.tasks, self.frontiers = {}, {}
+
+    def start_session(self):
+        tasks, loaded = (
+            [task for task, _ in self.tasks.values()],
+            {CHAIN_KEY: LoadedChildren(0, self.frontiers)},
+        )
+        return [Hello(self.name, "simulated", tasks, loaded), Heartbeat(TASKS_PER_WORKER, None)]
+
+    def handle_message(self, message):
+        if isinstance(message, ChainUpdate):
+            self.definition = self.definition or message.definitions[0]
+            for record in message.child_records[-1:]:
+                self.frontiers.update((source, record.last_block) for source in record.sources if source)
+        elif isinstance(message, AssignTask):
+            self.tasks[message.task.id] = (message.task, asyncio.create_task(self.run_task(message.task)))
+
+    async def send_heartbeats(self):
+        while True:
+            if self.link.is_idle:
+                self.link.send(Heartbeat(TASKS_PER_WORKER, None))
+            await asyncio.sleep(0.5)
+
+    async def run_task(self, task):
+        step = BLOCKS_PER_RECORD if task.event_mask else BLOCKS_PER_RECORD * 100
+        for first_block in range(task.first_block, task.last_block + 1, step):
+            last_block = min(first_block + step - 1, task.last_block)
+            if task.event_mask and first_block > FILLED_SHARE * BLOCK_COUNT:
+                for block_number in range(first_block, last_block, BLOCKS_PER_CALL):
+                    await self.make_call(task, block_number)
+            elif task.event_mask:
+                self.link.send_later(
+                    TaskStatus(task.id, last_block, task.last_block, 1, 0, 48 / (20 * step), 1, b"")
+                )
+            record = await self.build_record(task, first_block, last_block)
+            await self.link.offer(
+                Offer(task.chain, task.definition_version, task.branch_epoch, last_block, record)
+            )
+        del self.tasks[task.id]
+        self.link.send(TaskFinished(task.id))
+
+    async def make_call(self, task, block_number):
+        query = QueryShape(block_number, block_number + BLOCKS_PER_CALL, 0)
+        request = PermitRequest("sim", block_number, last_block=query.last_block)
+        while (permit := await self.link.acquire(request)).probe_from_block is not None:
+            self.link.report(CallReport("sim", 0, permit.permit_id, is_probe=True, history_start=0))
+        await asyncio.sleep(self.call_seconds * np.random.uniform(0.5, 1.5))
+        self.link.report(
+            CallReport("sim", 0, permit.permit_id, call_count=1, latency=0.1, query=query, log_count=9500)
+        )
+        self.link.send_later(
+            TaskStatus(task.id, block_number, task.last_block, 1, 0, 1 / BLOCKS_PER_CALL, 1, b"")
+        )
+        self.call_counts[0] += 1
+
+    async def build_record(self, task, first_block, last_block):
+        record_id, block_count = create_id(), last_block - first_block + 1
+        mask, children = task.event_mask or task.child_mask, None
+        if not task.event_mask:
+            count = round(block_count * CHILD_COUNT / BLOCK_COUNT)
+            addresses = np.random.default_rng().integers(0, 256, (count, 20), np.uint8)
+            data = Children(addresses, np.full(count, first_block), np.ones(count, np.uint8)).to_bytes()
+            children = await self.blobs.put_bytes(build_object_key(CHAIN_KEY, 0, record_id, "children"), data)
+        row_count = block_count * EVENTS_PER_BLOCK // 6
+        return Record(
+            record_id,
+            RecordKind.EVENTS if task.event_mask else RecordKind.CHILDREN,
+            first_block,
+            last_block,
+            bytes(32),
+            list_fingerprints(self.definition, mask),
+            ObjectBlob(
+                build_object_key(CHAIN_KEY, 0, record_id, "parquet"), 14_000_000, 1 << 63, 9_000, 1 << 63
+            ),
+            children,
+            tuple(RowCount(last_block, 1 << index, row_count) for index in range(6)),
+            first_timestamp=1_700_000_000,
+            last_timestamp=1_700_000_000,
+        )
+
+
+async def run_workers(data_directory, names, call_seconds, call_counts):
+    locations, token = read_store_locations(data_directory), read_process_token(data_directory)
+    store = await open_metadata_store(locations.metadata)
+    blobs = BlobStore(ObjectStore.open(locations.objects), data_directory / "benchmark-cache", 1 << 28)
+    async with asyncio.TaskGroup() as group:
+        for name in names:
+            worker = SimulatedWorker(name, store, token, blobs, call_seconds, call_counts)
+            group.create_task(worker.link.run())
+            group.create_task(worker.send_heartbeats())
+            await asyncio.sleep(0.01)
+
+
+def run_worker_process(*arguments):
+    uvloop.run(run_workers(*arguments))
+
+
+async def measure(indexer, counters, seconds):
+    async with await open_metadata_store(read_store_locations(indexer.data_directory).metadata) as store:
+        replica = ChainReplica(store, CHAIN_KEY)
+
+        def count_calls():
+            return sum(counter[0] for counter in counters)
+
+        while count_calls() < 20_000:
+            await asyncio.sleep(1)
+        leader = await get_leader(store)
+        process = psutil.Process(indexer.list_processes("coordinator", leader.node)[0]["pid"])
+        start_time, start_cpu, start_calls = time.monotonic(), sum(process.cpu_times()[:2]), count_calls()
+        await asyncio.sleep(seconds)
+        elapsed = time.monotonic() - start_time
+        print(f"calls per second:    {(count_calls() - start_calls) / elapsed:.0f}")
+        print(f"leader CPU:          {(sum(process.cpu_times()[:2]) - start_cpu) / elapsed:.2f} cores")
+        print(f"leader memory:       {process.memory_info().rss >> 20} MiB")
+        print(f"leader term:         {leader.term}")
+
+        start_time = time.monotonic()
+        await replica.synchronize()
+        print(f"cold load of state:  {time.monotonic() - start_time:.1f} s")
+        state = replica.state
+        event_count = state.get_snapshot(state.definition).saved_event_count
+        print(f"records:             {len(state.records)} for {event_count / 1e9:.1f} billion events")
+        sizes = [path.stat().st_size for path in indexer.data_directory.rglob("snap/db")]
+        print(f"etcd database:       {max(sizes) >> 20} MiB")
+
+        process.suspend()
+        start_time = time.monotonic()
+        await asyncio.sleep(0.5)
+        await replica.synchronize()
+        record_count = len(replica.state.records)
+        while len(replica.state.records) == record_count:
+            await replica.log.wait_for_entries(replica.state.sequence, 0.1)
+            await replica.synchronize()
+        print(f"failover to commit:  {time.monotonic() - start_time:.1f} s")
+        process.resume()
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("--workers", type=int, default=1000)
+    parser.add_argument("--calls-per-second", type=float, default=2000, help="of all workers together")
+    parser.add_argument("--seconds", type=float, default=20)
+    options = parser.parse_args()
+    call_seconds = options.workers * TASKS_PER_WORKER / options.calls_per_second
+    settings = {"chain.block_count": BLOCK_COUNT, "chain.event_count": 1000, "chain.block_time": 0}
+    context = multiprocessing.get_context("spawn")
+    with (
+        tempfile.TemporaryDirectory() as directory,
+        Simulator(Path(directory), "small", settings) as simulator,
+        Indexer(simulator.config_path, Path(directory), "cluster", worker_count=0).start() as indexer,
+    ):
+        # The API servers would find the event objects missing and ask for their repair.
+        indexer.signal_processes("api", signal_number=signal.SIGSTOP)
+        counters = [context.RawArray("q", 1) for _ in range(PROCESS_COUNT)]
+        names = [f"worker{index}" for index in range(options.workers)]
+        for index, counter in enumerate(counters):
+            arguments = (indexer.data_directory, names[index::PROCESS_COUNT], call_seconds, counter)
+            context.Process(target=run_worker_process, args=arguments, daemon=True).start()
+        try:
+            asyncio.run(asyncio.wait_for(measure(indexer, counters, options.seconds), 400))
+        finally:
+            for child in multiprocessing.active_children():
+                child.kill()
+            indexer.signal_processes("api")
+
+
+if __name__ == "__main__":
+    main()
