@@ -34,7 +34,6 @@ ROW_SIZES = tuple(np.dtype(dtype).itemsize * math.prod(shape) for dtype, shape i
 
 _FORMAT_TAG = b"CFL1"
 _COLUMN_TYPES: list[ColumnType] = [*ROW_COLUMNS.values(), (np.int64, ()), (np.uint8, ())]
-_CONTENT_COLUMNS = ("block_hash", "transaction_hash", "address", "topic_count", "topics")
 _get_row_columns = attrgetter(*ROW_COLUMNS)
 
 
@@ -137,18 +136,7 @@ class LogBatch:
         batches = [batch for batch in batches if len(batch)] or [LogBatch.empty()]
         if len(batches) == 1 and batches[0]._is_strictly_sorted():
             return batches[0]
-        table = _BatchTable(batches)
-        blocks, positions, order = table.sort_rows().T
-        is_copy = np.zeros(len(order), np.bool_)
-        is_copy[1:] = (blocks[1:] == blocks[:-1]) & (positions[1:] == positions[:-1])
-        if not is_copy.any():
-            return table.take(order)
-        unique, copies = table.take(order[~is_copy]), table.take(order[is_copy])
-        unique_rows = (np.cumsum(~is_copy) - 1)[is_copy]
-        np.maximum.at(unique.block_timestamp, unique_rows, copies.block_timestamp)
-        np.bitwise_or.at(unique.source_mask, unique_rows, copies.source_mask)
-        _check_copies(unique.take(unique_rows), copies)
-        return unique
+        return _BatchTable(batches).merge()
 
     def to_bytes(self) -> bytes:
         return serialize_columns(_FORMAT_TAG, _COLUMN_TYPES, self._get_columns())
@@ -188,13 +176,22 @@ class _BatchTable:
             if not self._kernels.describe_columns(self._table, index, columns):
                 raise ValueError(f"the columns of a batch of {len(columns[0])} rows have inconsistent sizes")
 
-    def sort_rows(self) -> NDArray[np.int64]:
-        """Return (block number, position in the block, index) of each row, in stable order."""
-        row_count = int(self._starts[-1])
+    def merge(self) -> LogBatch:
+        kernels, row_count = self._kernels, int(self._starts[-1])
         entries = np.empty((2, row_count, 3), np.int64)
-        half: int = self._kernels.sort_rows(self._table[:-1], entries, np.empty(row_count + 2, np.int64))
-        sorted_entries: NDArray[np.int64] = entries[half]
-        return sorted_entries
+        order = np.empty(row_count + 2, np.int64)
+        half = kernels.sort_rows(self._table[:-1], entries, order)
+        copies = entries[1 - half]
+        unique_count = kernels.drop_copies(entries[half], order, copies)
+        logs = self.take(order[:unique_count])
+        row, column = kernels.merge_copies(self._table, self._starts, copies[: row_count - unique_count])
+        if row >= 0:
+            column_name = [*ROW_COLUMNS, "data_offsets", "data"][column]
+            raise ConflictingLogsError(
+                f"two logs with block_number {logs.block_number[row]}, transaction_index "
+                f"{logs.transaction_index[row]} and log_index {logs.log_index[row]} differ in {column_name}"
+            )
+        return logs
 
     def take(self, indexes: NDArray[Any]) -> LogBatch:
         indexes = np.ascontiguousarray(indexes, np.int64)
@@ -219,26 +216,3 @@ def _compute_offsets(lengths: NDArray[np.int64]) -> NDArray[np.int64]:
     offsets = np.zeros(len(lengths) + 1, np.int64)
     np.cumsum(lengths, out=offsets[1:])
     return offsets
-
-
-def _check_copies(left: LogBatch, right: LogBatch) -> None:
-    """Raise unless each row of `left` has the content of the same row of `right`."""
-    for name in _CONTENT_COLUMNS:
-        _check_no_difference(left, name, getattr(left, name) != getattr(right, name))
-    _check_no_difference(left, "data", left.data_offsets[1:] != right.data_offsets[1:])
-    different_bytes = np.flatnonzero(left.data != right.data)
-    if len(different_bytes):
-        row = left.data_offsets.searchsorted(different_bytes[0], "right") - 1
-        raise _build_conflict_error(left, int(row), "data")
-
-
-def _check_no_difference(logs: LogBatch, column_name: str, is_different: NDArray[np.bool_]) -> None:
-    if is_different.any():
-        raise _build_conflict_error(logs, int(np.nonzero(is_different)[0][0]), column_name)
-
-
-def _build_conflict_error(logs: LogBatch, row: int, column_name: str) -> ConflictingLogsError:
-    return ConflictingLogsError(
-        f"two logs with block_number {logs.block_number[row]}, transaction_index "
-        f"{logs.transaction_index[row]} and log_index {logs.log_index[row]} differ in {column_name}"
-    )

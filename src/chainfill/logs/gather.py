@@ -8,13 +8,17 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from chainfill.logs.batch import ROW_SIZES
-from chainfill.logs.intrinsics import inline_subroutine, nonallocating_kernel
-from chainfill.logs.memory import copy_bytes, get_address, load32, load64, prefetch
+from chainfill.logs.batch import ROW_COLUMNS, ROW_SIZES
+from chainfill.logs.intrinsics import inline_subroutine, nonallocating_kernel, subroutine
+from chainfill.logs.memory import copy_bytes, get_address, load8, load32, load64, prefetch, store64
 
 TABLE_WIDTH = len(ROW_SIZES) + 3
 """The addresses of the row columns, of `data_offsets` and of `data`, then the row count."""
 _DATA_OFFSETS, _DATA, _ROW_COUNT = range(len(ROW_SIZES), TABLE_WIDTH)
+_BLOCK_NUMBER, _TIMESTAMP, _TRANSACTION_INDEX, _LOG_INDEX, _FIRST_CONTENT_COLUMN, _SOURCE_MASK = map(
+    list(ROW_COLUMNS).index,
+    ("block_number", "block_timestamp", "transaction_index", "log_index", "block_hash", "source_mask"),
+)
 _PREFETCH_BYTES = 1024
 _ENTRY_SIZE = 24
 
@@ -66,11 +70,7 @@ def locate_rows(
             index += starts[batch_count]
         if not 0 <= index < starts[batch_count]:
             return False
-        batch, width = 0, batch_count
-        while width > 1:
-            half = width >> 1
-            batch += half * (starts[batch + half] <= index)
-            width -= half
+        batch = _find_batch(starts, index)
         row = index - starts[batch]
         locations[position, 0], locations[position, 1] = batch, row
         offsets = table[batch, _DATA_OFFSETS] + 8 * row
@@ -139,9 +139,10 @@ def sort_rows(table: NDArray[np.int64], entries: NDArray[np.int64], runs: NDArra
     index = run_count = 0
     for batch in range(len(table)):
         for row in range(table[batch, _ROW_COUNT]):
-            entries[0, index, 0] = load64(table[batch, 0] + 8 * row)
-            transaction_index = load32(table[batch, 2] + 4 * row) - (1 << 31)  # So that it fits an int64.
-            entries[0, index, 1] = transaction_index << 32 | load32(table[batch, 3] + 4 * row)
+            entries[0, index, 0] = load64(table[batch, _BLOCK_NUMBER] + 8 * row)
+            # The offset keeps the position within an int64.
+            transaction_index = load32(table[batch, _TRANSACTION_INDEX] + 4 * row) - (1 << 31)
+            entries[0, index, 1] = transaction_index << 32 | load32(table[batch, _LOG_INDEX] + 4 * row)
             entries[0, index, 2] = index
             entry = get_address(entries.ctypes.data) + _ENTRY_SIZE * index
             if index == 0 or _is_before(entry, entry - _ENTRY_SIZE):
@@ -170,3 +171,65 @@ def sort_rows(table: NDArray[np.int64], entries: NDArray[np.int64], runs: NDArra
 def _is_before(entry: int, other: int) -> bool:
     is_same_block = load64(entry) == load64(other)
     return (load64(entry) < load64(other)) | is_same_block & (load64(entry + 8) < load64(other + 8))
+
+
+@nonallocating_kernel
+def drop_copies(entries: NDArray[np.int64], order: NDArray[np.int64], copies: NDArray[np.int64]) -> int:
+    """Write the index of the first of `entries` with each key to `order`, and return how many there are.
+
+    Each other entry gets a row of `copies`: its index, and the position in `order` of the first.
+    """
+    count = 0
+    for row in range(len(entries)):
+        if row and (entries[row, 1] == entries[row - 1, 1]) & (entries[row, 0] == entries[row - 1, 0]):
+            copies[row - count, 0], copies[row - count, 1] = entries[row, 2], count - 1
+        else:
+            order[count] = entries[row, 2]
+            count += 1
+    return count
+
+
+@nonallocating_kernel
+def merge_copies(
+    table: NDArray[np.int64], starts: NDArray[np.int64], copies: NDArray[np.int64]
+) -> tuple[int, int]:
+    """Add the masks and timestamps of `copies` to the last batch of `table`.
+
+    Returns the first (row of that batch, column) in which a copy differs, or (-1, -1).
+    """
+    for position in range(len(copies)):
+        batch = _find_batch(starts, copies[position, 0])
+        row, target_row = copies[position, 0] - starts[batch], copies[position, 1]
+        for column in range(_FIRST_CONTENT_COLUMN, _SOURCE_MASK):
+            size = ROW_SIZES[column]
+            if _is_different(table[batch, column] + size * row, table[-1, column] + size * target_row, size):
+                return target_row, column
+        offsets, target = table[batch, _DATA_OFFSETS] + 8 * row, table[-1, _DATA_OFFSETS] + 8 * target_row
+        size = load64(offsets + 8) - load64(offsets)
+        if size != load64(target + 8) - load64(target) or _is_different(
+            table[batch, _DATA] + load64(offsets), table[-1, _DATA] + load64(target), size
+        ):
+            return target_row, _DATA
+        target = table[-1, _TIMESTAMP] + 8 * target_row
+        store64(target, max(load64(target), load64(table[batch, _TIMESTAMP] + 8 * row)))
+        target = table[-1, _SOURCE_MASK] + 8 * target_row
+        store64(target, load64(target) | load64(table[batch, _SOURCE_MASK] + 8 * row))
+    return -1, -1
+
+
+@subroutine
+def _is_different(left: int, right: int, size: int) -> bool:
+    difference = 0
+    for offset in range(size):
+        difference |= load8(left + offset) ^ load8(right + offset)
+    return difference != 0
+
+
+@inline_subroutine
+def _find_batch(starts: NDArray[np.int64], index: int) -> int:
+    batch, width = 0, len(starts) - 1
+    while width > 1:
+        half = width >> 1
+        batch += half * (starts[batch + half] <= index)
+        width -= half
+    return batch
