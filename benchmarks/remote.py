@@ -2,11 +2,13 @@
 
     python benchmarks/remote.py watch  --api URL... --simulator URL [--start-time UNIX] [--csv FILE]
     python benchmarks/remote.py verify --api URL... --simulator URL... --to-block N [--shard 2/8]
+    python benchmarks/remote.py lookups --api URL... --simulator URL [--count 200] [--threads 4]
 
 `watch` samples the watermark until an indexed query is answered at the head. `verify` compares digests
 of block ranges with the ground truth; processes with the same --to-block and --ranges and the shards
-0/N to N-1/N cover each block once. Both print one line of JSON per chain last. An API key is read from
-CHAINFILL_API_KEY.
+0/N to N-1/N cover each block once. `lookups` times pools, wallets and transaction hashes when they are first
+asked for (cold) and again (warm), and checks a sample. All print their results last, as lines of JSON.
+An API key is read from CHAINFILL_API_KEY.
 """
 
 import argparse
@@ -17,6 +19,8 @@ import os
 import sys
 import time
 from pathlib import Path
+
+from remote_lookups import measure_lookups
 
 from chainfill.errors import ChainfillError
 from chainfill.testbed.api_client import ApiClient
@@ -37,7 +41,7 @@ def parse_shard(text):
 def parse_options():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     add = parser.add_argument
-    add("command", choices=["watch", "verify"])
+    add("command", choices=["watch", "verify", "lookups"])
     add("--api", nargs="+", required=True, metavar="URL")
     add("--simulator", nargs="+", required=True, metavar="URL", help="instances of one chain")
     add("--chain", nargs="+", help="default: all")
@@ -48,7 +52,8 @@ def parse_options():
     add("--to-block", type=int, help="verify: default is the API's finalized block")
     add("--ranges", type=int, default=1024, help="verify: number of ranges, over all shards")
     add("--shard", type=parse_shard, default="0/1", metavar="INDEX/COUNT", help="verify")
-    add("--threads", type=int, default=4, help="verify: ranges in progress at once")
+    add("--threads", type=int, default=4, help="verify, lookups: requests in progress at once")
+    add("--count", type=int, default=200, help="lookups: keys of each kind")
     options = parser.parse_args()
     if options.shard.step > 1 and options.to_block is None:
         parser.error("--shard needs --to-block, so that all shards split the same blocks")
@@ -115,11 +120,21 @@ def verify_chains(options, chains):
         print(json.dumps(figures))
 
 
+def time_lookups(options, chains):
+    for chain in chains:
+        simulator = SimulatorClient(options.simulator[0], chain)
+        for figures in measure_lookups(
+            get_clients(options, chain), simulator, options.count, options.threads
+        ):
+            print(json.dumps(figures), flush=True)
+
+
 def main():
     options = parse_options()
     chains = options.chain or [client.chain for client in list_simulated_chains(options.simulator[0])]
     try:
-        (watch_backfill if options.command == "watch" else verify_chains)(options, chains)
+        commands = {"watch": watch_backfill, "verify": verify_chains, "lookups": time_lookups}
+        commands[options.command](options, chains)
     except ChainfillError as error:
         sys.exit(f"error: {error}")
 
