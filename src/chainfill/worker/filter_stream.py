@@ -131,15 +131,22 @@ class FilterStream:
                 self.sizer.limit_block_count(query.block_count // 2)
 
     async def _make_attempt(self) -> None:
-        avoided_endpoints = self._failed_endpoints | self._proof.voter_mask
+        if self._proof.needs_other_endpoint:
+            avoided_endpoints = self._proof.voter_mask
+        else:
+            avoided_endpoints = self._failed_endpoints or self._proof.voter_mask
         next_block = self._proof.next_block
         request = self._client.build_request(next_block, self._get_last_block(), 1, avoided_endpoints)
         request.is_topic_scan = self.log_filter.addresses is None
         with await self._client.open_exchange(request) as exchange:
+            is_avoided = avoided_endpoints >> exchange.permit.endpoint_index & 1
+            is_last_resort = bool(is_avoided) and self._proof.needs_other_endpoint
             if self._needs_receipts(exchange.limits):
                 step = _Step.FETCH_SINGLE_BLOCK
             else:
-                step = await self._request_range(exchange, self._choose_range(exchange.limits))
+                step = await self._request_range(
+                    exchange, self._choose_range(exchange.limits), is_last_resort
+                )
         if self._in_flight is not None and self._in_flight[0] is exchange:
             self._in_flight, self._hedge_time = None, math.inf
         if step is _Step.FETCH_SINGLE_BLOCK:
@@ -179,7 +186,7 @@ class FilterStream:
             last_block = max(task_end, min(last_block, task_end + margin, ceiling))
         return QueryShape(first_block, last_block, self.log_filter.address_count, self.log_filter.checksum)
 
-    async def _request_range(self, exchange: Exchange, query: QueryShape) -> _Step:
+    async def _request_range(self, exchange: Exchange, query: QueryShape, is_last_resort: bool) -> _Step:
         limits = exchange.limits
         calls = [self.log_filter.build_range_call(query.first_block, query.last_block)]
         last_block = min(query.last_block, self._get_last_block())
@@ -212,7 +219,7 @@ class FilterStream:
             return self._handle_failure(exchange, query, result.failure)
         try:
             return self._record_answer(
-                exchange, query, last_block, result, others[0] if needs_header else None
+                exchange, query, last_block, result, others[0] if needs_header else None, is_last_resort
             )
         except InvalidResponseError as error:
             failure = Failure(Outcome.UNAVAILABLE, str(error))
@@ -226,6 +233,7 @@ class FilterStream:
         last_block: int,
         result: CallResult,
         header: CallResult | None,
+        is_last_resort: bool,
     ) -> _Step:
         if result.logs is None:
             raise InvalidResponseError("eth_getLogs returned no array")
@@ -243,7 +251,7 @@ class FilterStream:
             len(result.logs),
             is_sequential=is_sequential(result.logs, requested, exchange.limits),
             has_header=header is not None and header.failure is None and not lacks_header,
-            is_last_resort=bool(self._proof.voter_mask >> endpoint_index & 1),
+            is_last_resort=is_last_resort,
             lacks_header=lacks_header,
         )
         exchange.report.has_stray_logs = len(requested) < len(result.logs)
@@ -310,7 +318,7 @@ class FilterStream:
         if len(pending):
             overlap = logs.slice_blocks(0, int(pending.block_number[-1]))
             try:
-                merged = sort_logs(LogBatch.concatenate([pending, overlap]))
+                merged = sort_logs(pending, overlap)
             except InvalidResponseError:
                 self._restart()  # Either response may be the wrong one.
                 raise

@@ -264,11 +264,15 @@ class RangeFetcher:
         parts = [
             batch.slice_blocks(first_block, last_block) for lane in self._lanes for batch in lane.batches
         ]
-        logs = sort_logs(LogBatch.concatenate(parts)) if len(parts) > 1 else LogBatch.concatenate(parts)
+        logs = sort_logs(*parts) if len(parts) > 1 else LogBatch.concatenate(parts)
         if len(logs) and last_block < self.last_block:
             last_block = int(logs.block_number[-1])
         for lane in self._lanes:
-            lane.batches = [batch for batch in lane.batches if batch.block_number[-1] > last_block]
+            lane.batches = [
+                _drop_blocks(batch, last_block)
+                for batch in lane.batches
+                if batch.block_number[-1] > last_block
+            ]
         self._planner.record_range(logs, last_block - first_block + 1)
         if self._matcher.definition.block_timestamps:
             logs, header_count = await add_timestamps(self._client, logs)
@@ -317,3 +321,9 @@ class RangeFetcher:
         block_count = min(self.last_block - self._next_block + 1, limits.max_range or 1 << 62)
         response_logs = plan.filter_count * min(limits.max_results, plan.max_results)
         return int(min(response_logs, self._planner.total_density * block_count))
+
+
+def _drop_blocks(logs: LogBatch, last_block: int) -> LogBatch:
+    """Free the rows through `last_block` once they are enough to be worth a copy of the others."""
+    is_kept = logs.block_number > last_block
+    return logs if is_kept[len(logs) // 3] else logs.take(is_kept)

@@ -10,6 +10,7 @@ A faulty provider returns a contiguous part of the true result: a prefix, a suff
 See journal/completeness-witnesses.md.
 """
 
+from collections import Counter
 from collections.abc import Mapping
 from dataclasses import dataclass, replace
 from enum import Enum
@@ -28,6 +29,7 @@ LAG_HORIZON = 20_000
 MIN_HEAD_SAMPLE_COUNT = 24
 ANSWERS_WITH_UNKNOWN_LAG = 6
 ANSWERS_WITHIN_LAG = 32
+ABSTENTION_REFUTATION_COUNT = 16
 
 _BLOCK_SHIFT = 65
 """A position orders the start of a block before its logs, and its logs by transaction index and log index."""
@@ -84,6 +86,8 @@ class RangeProof:
         self._endpoint_count = endpoint_count
         self._spans: list[tuple[int, int]] = []
         self._claims: list[_Claim] = []
+        self._refutation_counts: Counter[int] = Counter()
+        """By endpoint, since the frontier last moved."""
 
     @property
     def next_block(self) -> int:
@@ -108,8 +112,16 @@ class RangeProof:
 
     @property
     def voter_mask(self) -> int:
-        """The endpoints that claim that the gap at the frontier is empty."""
-        return sum({1 << claim.answer.endpoint_index for claim in self._get_open_claims()})
+        """The endpoints that claim that the gap at the frontier is empty, or that evidently can't tell."""
+        voters = {claim.answer.endpoint_index for claim in self._get_open_claims()}
+        return sum(1 << index for index in voters | self._get_abstainers())
+
+    @property
+    def needs_other_endpoint(self) -> bool:
+        """Whether all votes come from endpoints that may be pruned at the frontier."""
+        claims = self._get_open_claims()
+        is_known = any(not claim.is_before_known_history or claim.answer.is_last_resort for claim in claims)
+        return bool(claims) and not is_known and self.voter_mask.bit_count() < self._endpoint_count
 
     def needs_header(self, last_block: int, limits: EndpointLimits) -> bool:
         """Whether a vote on the gap at the frontier would be of no use without a header."""
@@ -131,6 +143,7 @@ class RangeProof:
             is_contiguous = not _is_arbitrary_subset(answer, limits)
             self._spans += [(first, last)] if is_contiguous else [(first, first), (last, last)]
         refutations = self._remove_refuted_claims()
+        self._refutation_counts.update(refutation.endpoint_index for refutation in refutations)
         self._advance(limits_by_endpoint)
         return refutations
 
@@ -139,6 +152,11 @@ class RangeProof:
         if block_number == self.next_block:
             self._frontier = _get_block_start(block_number + 1)
             self._advance(limits_by_endpoint)
+
+    def _get_abstainers(self) -> set[int]:
+        return {
+            index for index, count in self._refutation_counts.items() if count >= ABSTENTION_REFUTATION_COUNT
+        }
 
     def _get_open_claims(self) -> list[_Claim]:
         return [
@@ -170,6 +188,7 @@ class RangeProof:
             if frontier == self._frontier:
                 break
             self._frontier = frontier
+            self._refutation_counts.clear()
         anchors = [(end, end) for _, end in self._spans if end <= frontier]
         self._spans = list({span for span in self._spans if span[1] > frontier}) + sorted(anchors)[-1:]
         self._claims = [claim for claim in self._claims if claim.end > frontier][-4 * MAX_ANSWERS :]
@@ -177,7 +196,7 @@ class RangeProof:
     def _count_votes(self, limits_by_endpoint: Mapping[int, EndpointLimits]) -> int:
         """Return the furthest position up to which the claims at the frontier suffice."""
         weight = 0.0
-        voters = set()
+        voters = self._get_abstainers()
         has_witness = has_history = False
         for claim in sorted(self._get_open_claims(), key=lambda claim: -claim.end):
             answer = claim.answer
