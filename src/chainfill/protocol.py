@@ -157,6 +157,8 @@ class GrantPermit(Struct, frozen=True, tag=14):
 class LeaderHeartbeat(Struct, frozen=True, tag=15):
     awaited_blocks: dict[str, list[tuple[RecordKind, int]]]
     """By chain, the first missing block of each timeline. A record that starts there is saved early."""
+    idle_seconds: float
+    """The leader's `IDLE_SECONDS`. It grows with the number of workers, and their timeouts with it."""
 
 
 WorkerMessage = (

@@ -344,7 +344,7 @@ class World:
         match command:
             case FetchHeaders(numbers):
                 return [self.chain.get_header(number) for number in numbers]
-            case IndexBlocks(_, gap, headers):
+            case IndexBlocks(definition, gap, headers):
                 assert [header.number for header in headers] == list(
                     range(gap.first_block, gap.last_block + 1)
                 )
@@ -355,7 +355,7 @@ class World:
                 return [
                     self.build_record(
                         kind,
-                        list_fingerprints(DEFINITION, mask),
+                        list_fingerprints(definition, mask),
                         gap.first_block,
                         headers[-1],
                         select_logs(logs, kind, mask, children),

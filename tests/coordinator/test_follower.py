@@ -1,13 +1,15 @@
 """Which endpoint the head follower believes, and when it confirms a branch."""
 
 import copy
+from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
 
+from chainfill.config import parse_config
 from chainfill.coordinator.follower import DEFAULT_FINALITY_DEPTH, FetchHeaders, HeadFollower, Observation
 from chainfill.metadata.records import ProposeDefinition
-from tests.coordinator.model import DEFINITION, World
+from tests.coordinator.model import CONFIG, DEFINITION, World
 
 
 class Poller:
@@ -139,3 +141,16 @@ def test_lagging_endpoint_does_not_displace_one_that_waits_for_a_slow_block(poll
         assert not poller.poll(1, old[:-lag], seconds=3)
         assert poller.poll(0, new)
     assert poller.is_on(new)
+
+
+@pytest.mark.parametrize("blocks_per_poll", [1, 3])
+def test_pending_definition_catches_up_although_every_poll_finds_new_blocks(poller, blocks_per_poll):
+    config = CONFIG + '[sources.Added]\nevents = ["Ping()"]\n'
+    config += f'chains.test = {{ addresses = "*", start_block = {poller.state.base_block + 1} }}'
+    pending = parse_config(config, Path()).chains["test"].definition
+    poller.world.commit([ProposeDefinition(pending)])
+    blocks = poller.world.chain.blocks
+    for _ in range(3):
+        blocks = poller.fork(blocks, 0, blocks_per_poll)
+        assert poller.poll(0, blocks)
+    assert poller.state.get_watermark(pending) == poller.state.get_watermark(DEFINITION) == len(blocks) - 1

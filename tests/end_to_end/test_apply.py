@@ -5,10 +5,13 @@ import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
+
 from chainfill.testbed.processes import CHAINFILL_COMMAND
 from chainfill.testbed.timeline import strip_finalized_label
 from chainfill.testbed.waiting import wait_until
 from tests.harness.ground_truth import assert_matches_ground_truth
+from tests.harness.scripted_chain import RpcError, build_address, build_log
 
 OLD_SOURCES = ["V2Factory", "V2Pair", "V3Factory", "V3Pool"]
 
@@ -119,3 +122,25 @@ def test_adding_a_chain(testbed):
 
     [base] = [chain for chain in simulator.chains if chain.chain == "base"]
     assert_matches_ground_truth(indexer, base)
+
+
+@pytest.mark.parametrize("keeps_failing_endpoint", [False, True])
+def test_running_tasks_move_to_an_applied_endpoint(testbed, keeps_failing_endpoint):
+    failing, working = (testbed.start_scripted_chain(head_block=500, finality_depth=10) for _ in range(2))
+    contract = build_address("contract")
+    working.add_log(20, build_log(contract, "Ping()"))
+
+    def refuse_logs(_log_filter):
+        raise RpcError("monthly capacity limit exceeded")
+
+    failing._eth_getlogs = refuse_logs
+    config = failing.format_config("main")
+    config += f'[sources.Contract]\nevents = ["Ping()"]\nchains.main = {{ addresses = ["{contract}"] }}\n'
+    indexer = testbed.start_indexer(testbed.write_config(config))
+    indexer.wait_for_status(lambda status: status["stall_reason"], "the stall")
+
+    urls = [failing.url] * keeps_failing_endpoint + [working.url]
+    apply_config(testbed, indexer, config.replace(failing.url, '", "'.join(urls)))
+
+    indexer.wait_for_watermark(500, timeout=60)
+    assert [event["block_number"] for event in indexer.api.list_events(to_block=490)] == [20]

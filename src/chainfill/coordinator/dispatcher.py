@@ -40,6 +40,7 @@ ADOPTION_SECONDS = 0.6
 MAX_ADOPTION_SECONDS = 3.0
 """A new leader assigns nothing while workers keep arriving with the tasks that they still run."""
 HEARTBEAT_INTERVAL_SECONDS = 0.5
+MAX_HEARTBEATS_PER_SECOND = 400
 MIN_TICK_SECONDS = 0.02
 SPLIT_INTERVAL_SECONDS = 0.1
 MAX_TASKS_PER_TICK = 200
@@ -214,8 +215,9 @@ class Dispatcher:
 
     def _send_heartbeats(self, now: float) -> None:
         awaited = {key: chain.list_awaited_blocks() for key, chain in self._chains.items()}
+        idle_seconds = IDLE_SECONDS + len(self._sessions) / MAX_HEARTBEATS_PER_SECOND
         recipients = {
-            session for session in self._sessions.values() if now - session.channel.send_time > IDLE_SECONDS
+            session for session in self._sessions.values() if now - session.channel.send_time > idle_seconds
         }
         for key, chain in self._chains.items():
             for block in {block for _, block in awaited[key]}:
@@ -224,7 +226,7 @@ class Dispatcher:
                     for task_id, lease in chain.scheduler.leases.items()
                     if lease.task.first_block <= block <= lease.task.last_block
                 )
-        heartbeat = LeaderHeartbeat(awaited)
+        heartbeat = LeaderHeartbeat(awaited, idle_seconds)
         for session in recipients:
             session.channel.send(heartbeat)
 

@@ -22,7 +22,7 @@ from chainfill.settings import ProcessSettings
 CONFIG_KEY = "config/active"
 NODE_KEY_PREFIX = "config/nodes/"
 _NONCE_BYTES = _TAG_BYTES = 16
-WATCH_SECONDS = 5.0
+WATCH_SECONDS = 15.0
 RETRY_SECONDS = 0.2
 
 

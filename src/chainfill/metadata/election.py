@@ -8,9 +8,8 @@ import asyncio
 import contextlib
 import itertools
 import logging
-import random
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Awaitable, Callable, Mapping
 
 import msgspec
 
@@ -28,7 +27,7 @@ RETRY_INTERVAL_SECONDS = 0.1
 TAKEOVER_SECONDS = 1.5
 RECOVERY_SECONDS = 0.6
 """After an outage of the store, the time that the leader gets for its next heartbeat."""
-WATCH_SECONDS = 1.0
+WATCH_SECONDS = 60.0
 RENEWAL_TIMEOUT_SECONDS = 3.0
 
 
@@ -92,24 +91,33 @@ async def get_leader(store: MetadataStore) -> Leader | None:
 
 
 async def wait_for_leader(
-    store: MetadataStore, after_term: int, is_suspect: Callable[[], bool] = lambda: True
+    store: MetadataStore, after_term: int, wait_before_read: Callable[[], Awaitable[None]]
 ) -> Leader:
     """Return the first leader of a later term. A watch spares etcd the polls of all workers."""
-    successors: list[Leader] = []
+    successor: asyncio.Future[Leader] = asyncio.get_running_loop().create_future()
 
-    def is_successor(record: bytes) -> bool:
-        leader = _leader_decoder.decode(record)
-        if leader.term > after_term and not leader.has_resigned:
-            successors.append(leader)
-        return bool(successors)
+    def accept_record(record: bytes | None) -> bool:
+        leader = None if record is None else _leader_decoder.decode(record)
+        if leader and leader.term > after_term and not leader.has_resigned and not successor.done():
+            successor.set_result(leader)
+        return successor.done()
 
-    while not successors:
-        await store.wait_for_value(LEADER_KEY, is_successor, WATCH_SECONDS * random.uniform(1, 2))
-        if not successors and is_suspect():
+    async def poll_leader() -> None:
+        while True:
+            await wait_before_read()
             with contextlib.suppress(MetadataUnavailableError):
-                if (record := await store.get(LEADER_KEY)) is not None:
-                    is_successor(record)
-    return successors[-1]
+                accept_record(await store.get(LEADER_KEY))
+
+    async def watch_leader() -> None:
+        while not successor.done():
+            await store.wait_for_value(LEADER_KEY, accept_record, WATCH_SECONDS)
+
+    async with asyncio.TaskGroup() as group:
+        tasks = [group.create_task(poll_leader()), group.create_task(watch_leader())]
+        await successor
+        for task in tasks:
+            task.cancel()
+    return successor.result()
 
 
 async def acquire_leadership(store: MetadataStore, node: str, url: str) -> Leadership:

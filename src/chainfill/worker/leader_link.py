@@ -23,6 +23,7 @@ from chainfill.protocol import (
     CancelPermit,
     Channel,
     GrantPermit,
+    LeaderHeartbeat,
     LeaderMessage,
     Offer,
     OfferResult,
@@ -37,9 +38,9 @@ MAX_RETRY_SECONDS = 0.5
 CLOSE_SECONDS = 0.1
 CONNECT_TIMEOUT_SECONDS = 5.0
 WATCH_SECONDS = 1.0
-SUSPICION_SECONDS = 1.5
+SUSPICION_INTERVALS = 2
 """After this much silence the worker reads who leads, in case its watch has missed an election."""
-SILENCE_SECONDS = 5.0
+SILENCE_INTERVALS = 7
 
 
 class LeaderLink:
@@ -60,6 +61,7 @@ class LeaderLink:
         self._requests: dict[int | str, tuple[Struct, asyncio.Future[Any]]] = {}
         self._request_ids = itertools.count()
         self._must_reconnect = False
+        self._idle_seconds = IDLE_SECONDS
 
     def send(self, message: Struct) -> None:
         """Send a message that may be lost."""
@@ -98,15 +100,22 @@ class LeaderLink:
 
     async def run(self) -> None:
         async with aiohttp.ClientSession(headers={"Authorization": f"Bearer {self._secret}"}) as session:
-            leader = await wait_for_leader(self._store, after_term=0)
+            leader = await wait_for_leader(self._store, 0, self._wait_for_silence)
             while True:
                 async with asyncio.TaskGroup() as group:
                     connecting = group.create_task(self._stay_connected(session, leader))
-                    leader = await wait_for_leader(self._store, leader.term, self._is_silent)
+                    leader = await wait_for_leader(self._store, leader.term, self._wait_for_silence)
                     connecting.cancel()
 
-    def _is_silent(self, seconds: float = SUSPICION_SECONDS) -> bool:
+    def _is_silent(self, interval_count: int = SUSPICION_INTERVALS) -> bool:
+        seconds = interval_count * self._idle_seconds
         return self._channel is None or time.monotonic() - self._channel.receive_time > seconds
+
+    async def _wait_for_silence(self) -> None:
+        while True:
+            await asyncio.sleep(self._idle_seconds * random.uniform(1, 2))
+            if self._is_silent():
+                return
 
     async def _stay_connected(self, session: aiohttp.ClientSession, leader: Leader) -> None:
         delay = MIN_RETRY_SECONDS
@@ -165,12 +174,15 @@ class LeaderLink:
                             self._resolve(request_id, permit)
                         case OfferResult(record_id, refusal):
                             self._resolve(record_id, refusal)
+                        case LeaderHeartbeat(idle_seconds=idle_seconds):
+                            self._idle_seconds = idle_seconds
+                            self._handle_message(message)
                         case _:
                             self._handle_message(message)
 
     async def _watch_session(self) -> None:
         """Return when the session should end."""
-        while not self._must_reconnect and not self._is_silent(SILENCE_SECONDS):
+        while not self._must_reconnect and not self._is_silent(SILENCE_INTERVALS):
             await asyncio.sleep(WATCH_SECONDS)
 
     def _resolve(self, key: int | str, result: object) -> None:

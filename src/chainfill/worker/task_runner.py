@@ -169,6 +169,13 @@ class TaskRunner:
         """Every child that these logs announce must be known, or discovery was given an incomplete answer."""
         if not child_source_mask:
             return
+        parent_mask = get_parent_mask(self._definition, child_source_mask)
+        if not parent_mask & ~self.task.event_mask:
+            # The masks already tell the parents' few rows, which saves matching all rows again.
+            parent_rows = (logs.source_mask & np.uint64(parent_mask)).nonzero()[0]
+            if not len(parent_rows):
+                return
+            logs = logs.take(parent_rows)
         children = self._matcher.find_children(logs, child_source_mask)[1]
         creation_blocks = np.empty(len(children), np.int64)
         for index in np.unique(children.source_index):

@@ -7,6 +7,7 @@ import msgspec
 from chainfill.config import parse_config
 from chainfill.logs import LogBatch
 from chainfill.matching import Children, ChildSet, Matcher
+from chainfill.rpc.log_filter import match_topics
 from chainfill.rpc.log_parser import parse_response
 from chainfill.segments import SegmentWriter
 
@@ -42,6 +43,7 @@ def warm_up() -> None:
     batch = parse_response(bytearray(msgspec.json.encode({"id": 1, "result": logs})))[0].logs
     assert batch is not None
     batch = LogBatch.from_bytes(LogBatch.concatenate([batch, batch]).sort_unique().to_bytes())
+    match_topics(batch.sort_unique(), [bytes(32)])
     child_set = ChildSet()
     matcher = Matcher(definition, {definition.sources[1].fingerprint: child_set})
     children = Children.from_bytes(matcher.find_children(batch, 0b10)[1].to_bytes())
