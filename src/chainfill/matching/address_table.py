@@ -49,7 +49,8 @@ def create_table(min_capacity: int) -> AddressTable:
 
 def view_words(address: NDArray[np.uint8]) -> AddressWords:
     # A read-only array would compile a second specialization of each kernel.
-    return np.require(address, np.uint8, ["C", "W"]).view(np.uint32).reshape(len(address), _WORD_COUNT)
+    words = np.ascontiguousarray(address, np.uint8).view(np.uint32).reshape(len(address), _WORD_COUNT)
+    return words if words.flags.writeable else words.copy()
 
 
 @inline_subroutine

@@ -8,9 +8,11 @@ from numpy.typing import NDArray
 
 from chainfill.config.model import Source
 from chainfill.logs import MAX_TOPIC_COUNT
-from chainfill.logs.intrinsics import nonallocating_kernel
+from chainfill.logs.intrinsics import nonallocating_kernel, prefetch_row
 
 _WORD_COUNT = 4
+_PREFETCH_ROWS = 24
+"""Topics have left the cache by the time that they are matched, and each row takes two cache lines."""
 
 
 class EventTable(NamedTuple):
@@ -58,6 +60,7 @@ def match_events(
     """Set `masks` to the sources that declare each row's event. `topics` has one row of words per log."""
     slot_mask = len(table.slots) - 1
     for row in range(len(masks)):
+        prefetch_row(topics, row + _PREFETCH_ROWS)
         slot_index = np.int64(topics[row, 0]) & slot_mask
         while table.slots[slot_index]:
             difference = np.uint64(0)
@@ -67,3 +70,17 @@ def match_events(
                 break
             slot_index = slot_index + 1 & slot_mask
         masks[row] = table.source_masks[table.slots[slot_index], min(topic_count[row], MAX_TOPIC_COUNT)]
+
+
+@nonallocating_kernel
+def match_topic_prefixes(
+    prefixes: NDArray[np.uint64], topics: NDArray[np.uint64], is_match: NDArray[np.bool_]
+) -> None:
+    """Set `is_match` where a row's first word is in `prefixes`, which is sorted and not empty."""
+    for row in range(len(is_match)):
+        prefetch_row(topics, row + _PREFETCH_ROWS)
+        index, width = 0, len(prefixes)
+        while width > 1:
+            index += (width >> 1) * (prefixes[index + (width >> 1)] <= topics[row, 0])
+            width -= width >> 1
+        is_match[row] = prefixes[index] == topics[row, 0]

@@ -143,7 +143,17 @@ def _add_child_matches(
 
 
 def _find_rows(masks: NDArray[np.uint64], source_mask: int) -> NDArray[np.int64]:
-    return np.flatnonzero((masks & np.uint64(source_mask)) != 0)
+    rows = np.empty(len(masks), np.int64)
+    return rows[: _list_rows(masks, np.uint64(source_mask), rows)]
+
+
+@nonallocating_kernel
+def _list_rows(masks: NDArray[np.uint64], source_mask: np.uint64, rows: NDArray[np.int64]) -> int:
+    count = 0
+    for row in range(len(masks)):
+        rows[count] = row
+        count += masks[row] & source_mask != 0
+    return count
 
 
 def _filter_event_rows(

@@ -15,6 +15,7 @@ from chainfill.abi.model import Event
 from chainfill.config.model import Source
 from chainfill.logs import LogBatch
 from chainfill.matching import ChildSet
+from chainfill.matching.event_table import match_topic_prefixes
 from chainfill.rpc.exchange import Call
 
 MAX_BLOOM_CHECKED_ADDRESSES = 64
@@ -106,9 +107,11 @@ def pack_addresses(addresses: Iterable[bytes]) -> NDArray[np.uint8]:
 
 def match_topics(logs: LogBatch, topics: Sequence[bytes]) -> NDArray[np.bool_]:
     """Compare the first 8 bytes, which tell hashes apart. The matcher has the last word on what is stored."""
-    prefixes = np.frombuffer(b"".join(topic[:8] for topic in topics), np.uint64)
-    first_topics = np.ascontiguousarray(logs.topics.reshape(len(logs), 128).view(np.uint64)[:, 0])
-    return np.isin(first_topics, prefixes, kind="sort")
+    is_match = np.zeros(len(logs), np.bool_)
+    if len(logs) and topics:
+        prefixes = np.array(sorted(int.from_bytes(topic[:8], "little") for topic in topics), np.uint64)
+        match_topic_prefixes(prefixes, logs.topics.reshape(len(logs), 128).view(np.uint64), is_match)
+    return is_match
 
 
 def _is_in_bloom(value: bytes, bloom: bytes) -> bool:
