@@ -6,6 +6,7 @@ Its logs are needed anyway, so it wastes no call. See journal/range-sizing.md.
 """
 
 import math
+from functools import lru_cache
 
 import numpy as np
 from msgspec import Struct
@@ -17,7 +18,7 @@ ERROR_WEIGHT = 0.1
 MIN_MEASURED_LOG_COUNT = 300
 SMOOTHING_LOG_COUNT = 25
 MIN_PILOT_LOG_COUNT = 30
-RATIO_DECAY = 0.7
+RATIO_DECAY = 0.85
 SIBLING_MARGIN = 1.15
 
 
@@ -127,6 +128,7 @@ def get_best_fill(error: float) -> float:
     return min(MAX_FILL, math.exp(-_get_z_score(error) * error))
 
 
+@lru_cache(maxsize=256)  # The planner asks about the same few errors for each plan that it compares.
 def estimate_call_ratio(error: float) -> float:
     """Estimate the calls, refused ones included, per full response's worth of logs."""
     refusal_share = math.erfc(-math.log(get_best_fill(error)) / max(error, 0.005) / math.sqrt(2)) / 2

@@ -231,9 +231,9 @@ class Planner:
         """Measure all kept logs of a range."""
         self._range_count += 1
         stride = len(logs) // SAMPLE_ROW_COUNT + 1
-        sample = logs.take(np.arange(0, len(logs), stride))
-        masks = sample.source_mask
+        masks = logs.source_mask[::stride]
         if self._ungated_mask:
+            sample = logs.take(np.arange(0, len(logs), stride))
             masks = masks | self._matcher.match_events(sample, self._ungated_mask)
         weight = _get_weight(max(len(logs), self.total_density * block_count))
         for demand in self._demands:
@@ -242,12 +242,12 @@ class Planner:
         total_density = max(self.total_density, MIN_DENSITY)
         self._decoy_ratios |= {key: density / total_density for key, density in self._decoy_densities.items()}
         self._decoy_densities.clear()
-        if len(sample) >= SAMPLE_ROW_COUNT // 4:
-            prefixes = sample.topics.reshape(-1, 128).view(np.uint64)[:, 0]
+        if len(masks) >= SAMPLE_ROW_COUNT // 4:
+            prefixes = logs.topics.reshape(-1, 128).view(np.uint64)[::stride, 0]
             counts = dict(zip(*map(np.ndarray.tolist, np.unique(prefixes, return_counts=True)), strict=True))
             for topic in self._topics:
                 count = counts.get(int.from_bytes(topic[:8], "little"), 0)
-                _blend(self._topic_shares, topic, count / len(sample), 0.2)
+                _blend(self._topic_shares, topic, count / len(masks), 0.2)
 
     def _add_pilots(self, plan: Plan, limits: EndpointLimits) -> Iterator[Plan]:
         """Yield `plan` with a pilot in one of its groups."""
