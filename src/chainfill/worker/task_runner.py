@@ -123,8 +123,9 @@ class TaskRunner:
                 ranges = spool.read_ranges(partial(self._view.wait_for_frontier, definition, gate_mask))
             ranges = self._run_stage(group, kind, mask, ranges)
         async with contextlib.aclosing(ranges):
-            async for _ in ranges:
-                pass
+            # Here and in each stage, the variable would hold a response during the next request.
+            async for fetched in ranges:
+                del fetched
 
     async def _fetch_ranges(self, fetcher: RangeFetcher) -> AsyncGenerator[FetchedRange, None]:
         async with contextlib.aclosing(aiter(fetcher)) as ranges:
@@ -135,6 +136,7 @@ class TaskRunner:
                     pass
                 self._resources.link.send_later(self.get_status())
                 yield fetched
+                del fetched
 
     async def _run_stage(
         self,
@@ -158,6 +160,7 @@ class TaskRunner:
                         self._check_discovery(rows, gate_mask)
                     await sink.append(rows, fetched.last_block, fetched.last_block_hash, children)
                     yield fetched
+                    del fetched, rows
 
     def _select_events(self, logs: LogBatch) -> LogBatch:
         task = self.task
@@ -251,4 +254,5 @@ async def _fill_spool(ranges: AsyncGenerator[FetchedRange, None], spool: Spool) 
     async with contextlib.aclosing(ranges):
         async for fetched in ranges:
             spool.put(fetched)
+            del fetched
     spool.finish()
