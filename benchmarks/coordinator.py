@@ -142,14 +142,14 @@ class SimulatedWorker:
 
 async def run_workers(data_directory, names, call_seconds, call_counts):
     locations, token = read_store_locations(data_directory), read_process_token(data_directory)
-    store = await open_metadata_store(locations.metadata)
     blobs = BlobStore(ObjectStore.open(locations.objects), data_directory / "benchmark-cache", 1 << 28)
     async with asyncio.TaskGroup() as group:
         for name in names:
+            store = await open_metadata_store(locations.metadata)
             worker = SimulatedWorker(name, store, token, blobs, call_seconds, call_counts)
             group.create_task(worker.link.run())
             group.create_task(worker.send_heartbeats())
-            await asyncio.sleep(0.01)
+            await asyncio.sleep(0.02)
 
 
 def run_worker_process(*arguments):

@@ -8,6 +8,7 @@ import asyncio
 import contextlib
 import itertools
 import logging
+import random
 import time
 from collections.abc import Awaitable, Callable, Mapping
 
@@ -28,6 +29,7 @@ TAKEOVER_SECONDS = 1.5
 RECOVERY_SECONDS = 0.6
 """After an outage of the store, the time that the leader gets for its next heartbeat."""
 WATCH_SECONDS = 60.0
+MAX_POLL_BACKOFF_SECONDS = 16
 RENEWAL_TIMEOUT_SECONDS = 3.0
 
 
@@ -103,10 +105,16 @@ async def wait_for_leader(
         return successor.done()
 
     async def poll_leader() -> None:
+        # The retries of many workers, each with its TLS handshakes, can keep an overloaded etcd down.
+        backoff = 1
         while True:
             await wait_before_read()
-            with contextlib.suppress(MetadataUnavailableError):
+            try:
                 accept_record(await store.get(LEADER_KEY))
+                backoff = 1
+            except MetadataUnavailableError:
+                backoff = min(2 * backoff, MAX_POLL_BACKOFF_SECONDS)
+                await asyncio.sleep(random.uniform(0, backoff))
 
     async def watch_leader() -> None:
         while not successor.done():

@@ -1,0 +1,30 @@
+# One leader for 1,000 workers
+
+## The design
+
+Every provider call needs a permit from the leader. The alternative was to give each worker a share of the rate.
+That needs no message per call, but 300 workers would each have to learn the caps, a share of a 50-call limit is
+one call in six seconds, and neither the head nor the lowest block could be put first. It was not built.
+
+`benchmarks/coordinator.py` drives a real leader and etcd with simulated workers. Each item below is what its
+profile showed next.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| 0.5 ms of leader CPU per call with 7 workers | Four WebSocket frames a call, each with a system call, a wake-up and a receive timer | Reports and statuses ride on the next permit request; silence is checked twice a second, not per receive |
+| About 100 tasks a second at most | The pace of assignments ignored the tasks that had just finished | Finished tasks are replaced in the next tick |
+| 17% in the search for an idle worker | A scan of all sessions in each tick | A heap that is checked lazily |
+| 60% in the search for the lowest gap, then lost leadership | Records and leases alternate thousands of times, and each search walked them all | A memo of the runs already found claimed |
+| 45% in sending children | A coverage set per worker, updated for each record | Only the gap-free prefix is useful, so one frontier per source says what was sent |
+| 45% in `_lease_repair` with no repair pending | `set.intersection_update(dict)` iterates over the dict of 80,000 records | Iterate over the set |
+| A new leader never settled | 1,000 workers gave up on a handshake after 1 s and retried, and a stalled leader then took them all for silent | 5 s timeout with backoff; no silence check right after the leader's own stall |
+| etcd stopped answering at a failover | Each worker polled for the leader four times a second | A watch, with a poll whose interval grows with the cluster |
+
+Wrong guess: when a cold reader timed out, pages of 64 large log entries were blamed, and the page size was made
+adaptive. The real cause was the polling above. The adaptive page stayed, since entries do differ 10,000-fold.
+
+## Tasks per worker
+
+A worker takes more tasks while its CPU is idle. Measured by process time, it also looked idle when it was waiting
+for a core beside Garage, grew to 32 tasks, cut small segments and reached 577-653 MiB. It now counts run-queue
+time as busy, and shrinks when uploads back up.
