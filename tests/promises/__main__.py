@@ -1,6 +1,7 @@
 """The promise checker's commands. docs/guarantees.md shows how they combine."""
 
 import asyncio
+import gc
 import json
 import random
 import signal
@@ -53,6 +54,7 @@ def check_directory(directory: Path, example_count: int = 5):
     """Check a recorded history. Exits with 1 on a violation."""
     from tests.promises.checks import check_history
 
+    gc.disable()  # It would walk the millions of rows of the ground truth again and again.
     report = check_history(directory)
     print(report.format(example_count))
     raise typer.Exit(1 if report.violations else 0)

@@ -240,8 +240,9 @@ class Checker:
         expected_rows = {
             block: self._tree.list_rows(block, interface, filters, start, stop)
             for block in self._tree.list_blocks(get_last_block(stop))
+            if self._provider.get_last_canonical_time(block, exchange.received) > -math.inf
         }
-        require(expected_rows, Promise.RANGE, f"block {get_last_block(stop)} never existed")
+        require(expected_rows, Promise.RANGE, f"block {get_last_block(stop)} did not exist yet")
         blocks = [block for block, expected in expected_rows.items() if expected == rows]
         if not blocks:
             raise self._describe_difference(rows, expected_rows)
