@@ -259,10 +259,15 @@ class HeadFollower:
         yield Commit(mutations + self._advance_finality(finalized, headers))
         if failure is not None:
             raise failure
+        if work is not None and work[0] is state.definition:
+            # On a fast chain every poll has new blocks, which would starve the pending definition.
+            work = self._find_gap(tip_number, len(headers))
+            if work is not None and work[0] is state.pending_definition:
+                yield Commit([AddRecord(record) for record in (yield from self._index_gap(*work, []))])
         has_more_headers = tip_number < min(observation.head.number, self._get_end_block())
         self.is_behind = has_more_headers or self._find_gap(tip_number) is not None
 
-    def _find_gap(self, tip_number: int) -> tuple[ChainDefinition, Gap] | None:
+    def _find_gap(self, tip_number: int, new_block_count: int = 0) -> tuple[ChainDefinition, Gap] | None:
         state = self._state
         assert state.base_block is not None
         for definition in filter(self.can_index, state.definitions):
@@ -270,7 +275,7 @@ class HeadFollower:
             first_block = self._find_first_missing(definition)
             step_size = self._step_size
             if definition is state.pending_definition:
-                step_size = min(step_size, PENDING_BLOCKS_PER_STEP)
+                step_size = min(step_size, PENDING_BLOCKS_PER_STEP) + new_block_count
             last_block = min(tip_number, first_block + step_size - 1, _get_end_block(definition))
             if first_block <= last_block:
                 timelines = [timeline._replace(start_block=0) for timeline in timelines]

@@ -35,6 +35,12 @@ MAX_LIVE_POLL_SECONDS = 0.9
 """With several endpoints each is polled less often, but one alone must still keep the head fresh."""
 IDLE_POLL_SECONDS = 2.0
 BACKFILL_POLL_SECONDS = 10.0
+MIN_FAILED_STEP_COUNT = 2
+FAILING_POLL_SECONDS = 60.0
+"""For an endpoint that shows the head but can't serve its blocks, while another one can take over.
+
+Each of its steps holds up the other endpoints, and its head may outrank theirs in every poll.
+"""
 STALL_SECONDS = 5.0
 MAX_INLINE_BLOB_BYTES = 256 << 10
 MAX_INLINE_CHAIN_BYTES = 32 << 20
@@ -71,6 +77,8 @@ class HeadDriver:
         self._last_error: str | None = None
         self._success_time = time.monotonic()
         self._doubt_time = float("-inf")
+        self._failure_counts = [0] * len(chain.endpoints)
+        """Consecutive failed polls of each endpoint."""
 
     def request_poll(self) -> None:
         """A worker has seen something that the stored branch may explain."""
@@ -90,6 +98,8 @@ class HeadDriver:
         return definition is not None and self._follower.can_index(definition) and not self._has_backlog()
 
     def _get_poll_interval(self, endpoint_index: int, has_failed: bool) -> float:
+        if self._failure_counts[endpoint_index] >= MIN_FAILED_STEP_COUNT and 0 in self._failure_counts:
+            return FAILING_POLL_SECONDS
         if self._state.tip is None or self._is_following():
             return min(LIVE_POLL_SECONDS * len(self._chain.endpoints), MAX_LIVE_POLL_SECONDS)
         has_conflict = self._follower.views[endpoint_index].conflict_time is not None
@@ -116,6 +126,9 @@ class HeadDriver:
                     endpoint_index, head, sequence, epoch, time.monotonic(), time.time()
                 )
                 has_failed = not await self._handle_observation(observation) or head is None
+                failure_count = self._failure_counts[endpoint_index]
+                # An unanswered poll holds nobody up, so it never delays the next one.
+                self._failure_counts[endpoint_index] = 1 if head is None else (failure_count + 1) * has_failed
                 if head is not None:
                     self._follower.record_step(time.monotonic() - observation.monotonic_time, has_failed)
                 is_behind = self._follower.is_behind and not has_failed
