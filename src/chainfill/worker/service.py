@@ -6,7 +6,7 @@ import time
 from functools import partial
 from pathlib import Path
 
-from chainfill.config.model import Config
+from chainfill.config.model import Config, Endpoint
 from chainfill.errors import ChainfillError, get_first_error
 from chainfill.metadata.active_config import ActiveConfig
 from chainfill.metadata.connect import open_metadata_store
@@ -90,8 +90,19 @@ class Worker:
                 self._sent_heartbeat = heartbeat
 
     async def _follow_config(self) -> None:
+        """Permits name endpoints by index, so a task can't go on with the endpoints that it started with."""
         while True:
+            previous = self._list_endpoints()
             await self._active.wait_for_change()
+            current = self._list_endpoints()
+            for task_id, (runner, task) in list(self._runners.items()):
+                if current.get(runner.task.chain) != previous.get(runner.task.chain):
+                    task.cancel()
+                    del self._runners[task_id]
+                    self._link.send(TaskFinished(task_id, "the endpoints of its chain have changed"))
+
+    def _list_endpoints(self) -> dict[str, tuple[Endpoint, ...]]:
+        return {chain.definition.key: chain.endpoints for chain in self._active.config.chains.values()}
 
     def _get_view(self, chain_key: str) -> ChainView:
         if chain_key not in self._views:
@@ -136,13 +147,10 @@ class Worker:
                 self._link.send(runner.get_status())
 
     def _start_task(self, task: Task) -> None:
-        chains = (
-            chain for chain in self._active.config.chains.values() if chain.definition.key == task.chain
-        )
-        if (chain := next(chains, None)) is None:
+        if (endpoints := self._list_endpoints().get(task.chain)) is None:
             self._link.send(TaskFinished(task.id, f"the config of chain {task.chain} has not arrived yet"))
             return
-        runner = TaskRunner(task, self._views[task.chain], chain.endpoints, self._resources)
+        runner = TaskRunner(task, self._views[task.chain], endpoints, self._resources)
         self._runners[task.id] = (runner, self._group.create_task(self._run_task(runner)))
 
     async def _run_task(self, runner: TaskRunner) -> None:
