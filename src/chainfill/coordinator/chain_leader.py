@@ -5,6 +5,7 @@ import logging
 import time
 from collections import deque
 from collections.abc import Callable
+from itertools import pairwise
 
 import msgspec
 
@@ -24,6 +25,7 @@ from chainfill.metadata.records import (
     ObjectBlob,
     ProposeDefinition,
     RecordKind,
+    RemoveRecords,
     Rollback,
     SetStallReason,
 )
@@ -234,7 +236,17 @@ class ChainLeader:
             reached is not None and (reached >= required or reached == pending.end_block)
         )
 
+    def _transfer_repairs(self, merged_ids: tuple[str, ...], record_id: str) -> None:
+        """A merge that was under way when a repair began has copied the rows that need it."""
+        for record_ids in (self.scheduler.repair_ids, *self._repairs.values()):
+            if not record_ids.isdisjoint(merged_ids):
+                record_ids.add(record_id)
+
     def _handle_commit(self, mutations: list[Mutation]) -> None:
+        for removal, addition in pairwise(mutations):
+            if isinstance(removal, RemoveRecords) and len(removal.ids) > 1:
+                assert isinstance(addition, AddRecord)
+                self._transfer_repairs(removal.ids, addition.record.id)
         for mutation in mutations:
             match mutation:
                 case AddRecord(record) if record.kind is RecordKind.EVENTS:
