@@ -183,6 +183,17 @@ def test_invalid_config_is_refused_with_file_key_and_cause(load, old, new, messa
     assert "SECRET" not in str(failure.value)
 
 
+def test_config_that_the_metadata_store_cannot_hold_is_refused(load):
+    def list_addresses(count):
+        return CHAIN + FACTORY.replace(
+            FACTORY_ADDRESS, '","'.join(f"0x{index:040x}" for index in range(count))
+        )
+
+    assert len(load(list_addresses(45_000)).chains["base"].definition.sources[0].addresses) == 45_000
+    with pytest.raises(ConfigError, match=r"46,000 addresses .* the limit is 1,000,000"):
+        load(list_addresses(46_000))
+
+
 def test_import_loads_no_heavy_library():
     code = "import sys, chainfill.config; print({'numba', 'numpy', 'pyarrow', 'eth_abi'} & set(sys.modules))"
     assert subprocess.check_output([sys.executable, "-c", code], text=True).strip() == "set()"

@@ -4,6 +4,8 @@ import re
 import tomllib
 from pathlib import Path
 
+import msgspec
+
 from chainfill.config.endpoints import build_endpoints
 from chainfill.config.errors import ConfigError
 from chainfill.config.graph import build_definition
@@ -12,6 +14,8 @@ from chainfill.config.schema import ChainTable, RootTable, convert_table
 from chainfill.config.sources import declare_sources
 
 MAX_CONFIG_FILE_SIZE = 64 << 20
+MAX_STORED_CONFIG_SIZE = 1_000_000
+"""The validated config is one value in the metadata store, and a chain's part is one commit log entry."""
 
 _NAME = re.compile(r"[A-Za-z0-9_][A-Za-z0-9_-]{0,63}")
 
@@ -52,7 +56,19 @@ def parse_config(text: str, base_directory: Path) -> Config:
         )
         for name, table in tables.items()
     }
+    _check_size(chains)
     return Config(chains, convert_table(root.api, ApiConfig, "api"))
+
+
+def _check_size(chains: dict[str, ChainConfig]) -> None:
+    size = len(msgspec.msgpack.encode(chains))
+    if size > MAX_STORED_CONFIG_SIZE:
+        sources = (source for chain in chains.values() for source in chain.definition.sources)
+        raise ConfigError(
+            f"sources: their events and {sum(len(source.addresses) for source in sources):,} addresses take "
+            f"{size:,} bytes, and the limit is {MAX_STORED_CONFIG_SIZE:,} (about 45,000 addresses); "
+            'use `factories` or addresses = "*" for more contracts'
+        )
 
 
 def check_name(name: str, key: str) -> None:
