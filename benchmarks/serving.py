@@ -1,4 +1,4 @@
-"""Measure lookups, streams and exports while the head is live, and check the answers.
+"""Measure lookups, streams, SQL and exports while the head is live, and check the answers.
 
 It backfills a fresh simulated chain first, and a second chain keeps backfilling during the measurements.
 With --api-url and --simulator-url it measures a running deployment instead.
@@ -8,6 +8,7 @@ With --api-url and --simulator-url it measures a running deployment instead.
 
 import argparse
 import contextlib
+import math
 import multiprocessing
 import random
 import re
@@ -26,20 +27,24 @@ import psutil
 import pyarrow
 from serving_lookups import KINDS, check_sample, collect_keys, generate_lookups
 from serving_streams import run_subscribers
+from sql import measure_file_exports, measure_queries
 
 from chainfill.errors import ChainfillError
+from chainfill.segments.disk_cache import measure_directory
 from chainfill.testbed.api_client import ApiClient
 from chainfill.testbed.http import open_response
 from chainfill.testbed.indexer import Indexer
 from chainfill.testbed.simulator import Simulator, SimulatorClient
 from chainfill.testbed.waiting import wait_until
 
-PARTS = ("lookups", "streams", "exports")
+PARTS = ("lookups", "streams", "exports", "sql", "files")
+REPEAT_COUNT = 3
 MAX_CHECKED_SAMPLES = 300
 BLOCK_SECONDS = 2.0
 UNFILTERED_SHARE = 0.05
 CONNECT_SECONDS = 8.0
 LIGHT_CLIENT_RATE = 50
+STEADY_CACHE_GROWTH_BYTES = 20e6
 
 
 def parse_options():
@@ -51,14 +56,14 @@ def parse_options():
     add("--seed", type=int, default=secrets.randbelow(2**31), help="default: a fresh one")
     add("--workers", type=int, default=4)
     add("--api-processes", type=int, default=5, help="per node")
-    add("--cache-gib", type=float, default=4, help="per node")
+    add("--cache-gib", type=float, help="default: the indexer's")
     add("--rate", type=float, nargs="+", default=[5000], help="lookups a second, one measurement each")
     add("--seconds", type=float, default=30, help="of each measurement")
-    add("--warmup-seconds", type=float, default=10, help="of lookups, reported separately")
+    add("--warmup-seconds", type=float, default=10, help="of lookups as the backfill ends")
     add("--faults", action="store_true", help="repeat the lookups, killing an API server and a storage node")
     add("--overload-rate", type=float, help="also run a light client beside a heavy one at this rate")
     add("--subscribers", type=int, default=4000)
-    add("--export-events", type=int, default=5_000_000)
+    add("--export-events", type=int, default=20_000_000)
     add("--client-processes", type=int, default=4)
     add("--api-url", action="append", help="a running API server (repeatable)")
     add("--simulator-url", help="its simulator")
@@ -70,9 +75,8 @@ def parse_options():
     return options
 
 
-def start_deployment(options, stack):
-    """Return the indexer at the head of the main chain, and that chain's simulator."""
-    directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="chainfill-benchmark-")))
+def start_deployment(options, directory, stack):
+    """Return the started indexer and the main chain's simulator."""
     main = stack.enter_context(
         Simulator(directory, "full", seed=options.seed, scale=options.scale, node_count=4)
     )
@@ -82,9 +86,10 @@ def start_deployment(options, stack):
     second_text = second.config_path.read_text().replace("chains.sim", "chains.second")
     second_text = re.sub(r'(\[sources\.|source = ")', r"\1Second", second_text)
     main.config_path.write_text(f"{main.config_path.read_text()}\n{second_text}")
-    arguments = [f"--api-processes={options.api_processes}", f"--cache-gib={options.cache_gib}"]
+    arguments = [f"--api-processes={options.api_processes}"]
+    arguments += [f"--cache-gib={options.cache_gib}"] if options.cache_gib else []
     indexer = Indexer(main.config_path, directory, options.mode, options.workers, arguments=arguments)
-    stack.enter_context(indexer).start().wait_for_head(timeout=7200)
+    stack.enter_context(indexer).start()
     return indexer, main.chain
 
 
@@ -113,8 +118,24 @@ class Benchmark:
         self._chain_urls = [client.chain_url for client in self._clients]
         self._random = random.Random(options.seed)
         self._keys = collect_keys(chain, self._random)
-        status = self._clients[0].get_status()
+        status = indexer.wait_for_head(timeout=7200) if indexer else self._clients[0].get_status()
+        self._live_time = time.time()
         print(f"{status['event_count']} events, {status['child_count']} children, state {status['state']}")
+
+    def wait_for_cache(self):
+        """Wait until the cache has stopped growing."""
+        sizes = [-math.inf]
+        while True:
+            sizes.append(
+                sum(size for _, size, _ in measure_directory(self._indexer.data_directory / "cache"))
+            )
+            if sizes[-1] - sizes[-2] < STEADY_CACHE_GROWTH_BYTES:
+                break
+            time.sleep(2)
+        seconds = time.time() - self._live_time
+        print(
+            f"  the cache is steady at {sizes[-1] / 1e9:.1f} GB, at most {seconds:.0f} s after the backfill"
+        )
 
     def _get_api_cpu_seconds(self):
         entries = self._indexer.list_processes("api") if self._indexer else []
@@ -243,7 +264,7 @@ class Benchmark:
         print(f"\nExport of {expected_count} events on one connection, events a second in three runs")
         for parameters in ({"format": "ndjson"}, {"format": "arrow"}, {"format": "arrow", "decode": "false"}):
             rates = []
-            for _ in range(3):
+            for _ in range(REPEAT_COUNT):
                 start_time = time.monotonic()
                 if (count := self._count_exported_events(**bounds, **parameters)) != expected_count:
                     raise ChainfillError(f"the export with {parameters} has {count} events")
@@ -255,13 +276,16 @@ class Benchmark:
 
 def run_benchmark(options, stack):
     indexer, chain = (None, SimulatorClient(options.simulator_url))
+    directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="chainfill-benchmark-")))
     if not options.api_url:
-        indexer, chain = start_deployment(options, stack)
+        indexer, chain = start_deployment(options, directory, stack)
     executor = ProcessPoolExecutor(options.client_processes + 1, multiprocessing.get_context("spawn"))
     benchmark = Benchmark(options, indexer, chain, stack.enter_context(executor))
+    if "lookups" in options.parts and options.warmup_seconds:
+        benchmark.measure_lookups("Cold caches", options.rate[0], options.warmup_seconds)
+    if indexer:
+        benchmark.wait_for_cache()
     if "lookups" in options.parts:
-        if options.warmup_seconds:
-            benchmark.measure_lookups("Cold caches", options.rate[0], options.warmup_seconds)
         for rate in options.rate:
             benchmark.measure_lookups("Mixed lookups", rate, options.seconds)
     if options.overload_rate:
@@ -270,6 +294,11 @@ def run_benchmark(options, stack):
         benchmark.measure_streams()
     if "exports" in options.parts:
         benchmark.measure_exports()
+    url = (options.api_url or indexer.api_urls)[0]
+    if "sql" in options.parts:
+        measure_queries(url, REPEAT_COUNT)
+    if "files" in options.parts:
+        measure_file_exports(url, directory, options.export_events, REPEAT_COUNT)
     if options.faults:
         benchmark.measure_lookups(
             "Survivors, after the kills", options.rate[0], options.seconds, with_faults=True

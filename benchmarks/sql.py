@@ -94,40 +94,47 @@ def measure_export(url, path, first_block, last_block, expected_count):
     path.unlink()
 
 
+def measure_queries(url, repeat_count):
+    to_block = request_json(f"{url}/v1/chains/sim")["finalized_block"]
+
+    def measure(label, query, repeat_count=repeat_count):
+        return measure_query(url, label, query, to_block, repeat_count)
+
+    measure("first rows (the first run starts the SQL process)", "FROM V3Pool_Swap LIMIT 10")
+    ((swap_count,),) = measure("count of all swaps", f"SELECT count(*) FROM ({VOLUMES})", 1)
+    measure(f"top 10 pools over {swap_count:,} swaps", TOP_POOLS)
+    pools = measure(
+        "swaps per pool", "SELECT address, count(*) FROM V3Pool_Swap GROUP BY 1 ORDER BY 2 DESC", 1
+    )
+    for rank in (0, 9, len(pools) // 2):
+        address, count = pools[rank]
+        rows = measure(
+            f"daily volume of pool {rank + 1}, {count:,} swaps", DAILY_VOLUME.format(address=address)
+        )
+        assert sum(row[2] for row in rows) == count
+        if rank:
+            check_volume(url, address, to_block, rows)
+
+
+def measure_file_exports(url, directory, event_count, repeat_count):
+    to_block = request_json(f"{url}/v1/chains/sim")["finalized_block"]
+    query = f"SELECT min(#1), max(#1) FROM (SELECT block_number FROM V3Pool_Swap LIMIT {event_count})"
+    ((first_block, last_block),) = measure_query(url, "range", query, to_block, 1)
+    query = f"SELECT count(*) FROM V3Pool_Swap WHERE block_number BETWEEN {first_block} AND {last_block}"
+    ((count,),) = measure_query(url, "count in a block range", query, to_block, 1)
+    for suffix in ("parquet", "ndjson", "csv"):
+        for _ in range(repeat_count):
+            measure_export(url, directory / f"swaps.{suffix}", first_block, last_block, count)
+
+
 def main():
     options = parse_options()
     with contextlib.ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="chainfill-benchmark-")))
         url = options.api_url or start_indexer(options, directory, stack)
-        status = request_json(f"{url}/v1/chains/sim")
-        to_block = status["finalized_block"]
-        print(f"{status['event_count']:,} events, seed {options.seed}")
-
-        def measure(label, query, repeat_count=options.repeats):
-            return measure_query(url, label, query, to_block, repeat_count)
-
-        measure("first rows (the first run starts the SQL process)", "FROM V3Pool_Swap LIMIT 10")
-        ((swap_count,),) = measure("count of all swaps", f"SELECT count(*) FROM ({VOLUMES})", 1)
-        measure(f"top 10 pools over {swap_count:,} swaps", TOP_POOLS)
-        pools = measure(
-            "swaps per pool", "SELECT address, count(*) FROM V3Pool_Swap GROUP BY 1 ORDER BY 2 DESC", 1
-        )
-        for rank in (0, 9, len(pools) // 2):
-            address, count = pools[rank]
-            rows = measure(
-                f"daily volume of pool {rank + 1}, {count:,} swaps", DAILY_VOLUME.format(address=address)
-            )
-            assert sum(row[2] for row in rows) == count
-            if rank:
-                check_volume(url, address, to_block, rows)
-
-        blocks = f"SELECT block_number FROM V3Pool_Swap LIMIT {options.export_events}"
-        ((first_block, last_block),) = measure("range", f"SELECT min(#1), max(#1) FROM ({blocks})", 1)
-        query = f"SELECT count(*) FROM V3Pool_Swap WHERE block_number BETWEEN {first_block} AND {last_block}"
-        ((count,),) = measure("count in a block range", query, 1)
-        for suffix in ("parquet", "ndjson", "csv"):
-            for _ in range(options.repeats):
-                measure_export(url, directory / f"swaps.{suffix}", first_block, last_block, count)
+        print(f"{request_json(f'{url}/v1/chains/sim')['event_count']:,} events, seed {options.seed}")
+        measure_queries(url, options.repeats)
+        measure_file_exports(url, directory, options.export_events, options.repeats)
 
 
 if __name__ == "__main__":

@@ -51,10 +51,11 @@ class ProcessSettings:
     replication_factor: int
     secret: str = field(repr=False)
     cache_directory: Path
-    """Shared by the processes of one node. Its content can be lost at any time."""
+    """Shared by the processes of one machine. Its content can be lost at any time."""
     scratch_directory: Path
     """Private to the process and empty when it starts."""
-    cache_bytes: int = 4 << 30
+    cache_bytes: int | None = None
+    """None sizes the cache by the free space of its disk."""
     bind_host: str = "127.0.0.1"
     advertised_host: str = "127.0.0.1"
     port: int = 0

@@ -45,7 +45,7 @@ def test_worker_and_api_machines_join_a_running_cluster(testbed):
     simulator = testbed.start_simulator("small", scale=0.2)
     cluster = NodeCluster(testbed, roles="metadata,storage,coordinator", config_path=simulator.config_path)
     cluster.start()
-    api_node = cluster.add_node("api").start()
+    api_node = cluster.add_node("api", "--api-processes=1").start()
     for node in cluster.peers:
         wait_until(lambda node=node: "coordinator" in list_roles(node), "a coordinator", START_TIMEOUT)
     processes = [node.list_processes() for node in cluster.peers]

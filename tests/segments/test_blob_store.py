@@ -1,6 +1,9 @@
 import asyncio
+import shutil
 from pathlib import Path
 from random import Random
+from types import SimpleNamespace
+from unittest.mock import create_autospec
 
 import pytest
 
@@ -143,3 +146,40 @@ async def test_index_is_read_whether_or_not_the_first_range_holds_it(
     for _ in range(2):
         footer, index = await blobs.read_index(blob)
         assert index == segment.data[footer.index.offset :][: footer.index.size]
+
+
+async def test_one_of_concurrent_fills_downloads_the_object(
+    cached_blobs, prefix, logs, tmp_path, monkeypatch
+):
+    blob = await cached_blobs.put_segment(prefix, encode_segment(logs))
+    await read_row_groups(cached_blobs, blob, [0])
+    assert not cached_blobs.cache.has_whole_object(blob)
+    other = BlobStore(cached_blobs.objects, tmp_path / "cache", 1 << 30)
+    monkeypatch.setattr(
+        blob_store.DiskCache,
+        "write",
+        write := create_autospec(blob_store.DiskCache.write, side_effect=blob_store.DiskCache.write),
+    )
+    await asyncio.gather(cached_blobs.fill_cache(blob), other.fill_cache(blob))
+    await other.fill_cache(blob)
+    assert write.call_count == 1
+    await cached_blobs.objects.delete([prefix])
+    assert await read_all_logs(other, blob) == logs
+
+
+async def test_default_cache_leaves_as_much_free_as_it_uses(garage, prefix, tmp_path, monkeypatch):
+    def count_used_bytes():
+        return sum(size for _, size, _ in measure_directory(tmp_path))
+
+    disk_bytes = 4_000_000
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: SimpleNamespace(free=disk_bytes - count_used_bytes()))
+    blobs = BlobStore(ObjectStore.open(garage), tmp_path, None)
+    for index in range(15):
+        await blobs.read_bytes(await blobs.put_bytes(f"{prefix}/{index}", Random(index).randbytes(200_000)))
+    assert 1_500_000 < count_used_bytes() <= 2_000_000
+    assert not blobs.cache.is_over_capacity()
+
+    disk_bytes = 2_000_000
+    assert blobs.cache.is_over_capacity()
+    blobs.cache.evict()
+    assert 0 < count_used_bytes() <= 1_000_000

@@ -18,6 +18,7 @@ from chainfill.api.request_metrics import RequestMetrics
 from chainfill.config.model import ApiConfig, ChainDefinition
 from chainfill.metadata.replica import ChainReplica
 from chainfill.metadata.store import MetadataStore
+from chainfill.query.cache_filler import maintain_cache
 from chainfill.query.child_index import ChildIndex
 from chainfill.query.children import ChildLister
 from chainfill.query.refusals import UnavailableError, UnknownChainError
@@ -38,6 +39,7 @@ class Chain:
         self.reader = ChainReader(ChainReplica(store, definition.key), definition)
         self.children = ChildIndex(blobs)
         self.feed = LiveFeed(self.reader, scanner)
+        self._blobs = blobs
         self._scanner = scanner
         self._renderers: dict[str, EventRenderer] = {}
         self._child_load: asyncio.Task[int | None] | None = None
@@ -47,6 +49,7 @@ class Chain:
             tasks.create_task(self.reader.run())
             tasks.create_task(self.feed.run())
             tasks.create_task(self._scanner.maintain_index(self.reader.get_active_snapshot))
+            tasks.create_task(maintain_cache(self._blobs, self.reader))
 
     def get_renderer(self, definition: ChainDefinition) -> EventRenderer:
         if definition.version not in self._renderers:
@@ -97,7 +100,7 @@ class Context:
     @functools.cached_property
     def shared_directory(self) -> Path:
         """For the API processes of one node."""
-        path = self.settings.cache_directory / "api"
+        path = self.settings.cache_directory / "api" / self.settings.node
         path.mkdir(parents=True, exist_ok=True)
         return path
 

@@ -15,7 +15,6 @@ if TYPE_CHECKING:
 
 DEFAULT_DATA_DIRECTORY = Path("chainfill-data")
 DEFAULT_PORT = 8080
-DEFAULT_CACHE_GIB = 4.0
 EXTERNAL_PANEL = "Existing stores"
 
 
@@ -30,12 +29,26 @@ WorkersOption = Annotated[
     int | None, typer.Option("--workers", min=0, help="Worker processes.", show_default="from the cores")
 ]
 ApiProcessesOption = Annotated[
-    int, typer.Option("--api-processes", min=1, help="API processes that share a node's port.")
+    int | None,
+    typer.Option(
+        "--api-processes",
+        min=1,
+        help="API processes that share a node's port.",
+        show_default="from the cores",
+    ),
 ]
 ApiBindOption = Annotated[
     str, typer.Option("--api-bind", help="Address of the API. Beyond loopback it requires API keys.")
 ]
-CacheOption = Annotated[float, typer.Option("--cache-gib", min=0.01, help="Disk cache of segments per node.")]
+CacheOption = Annotated[
+    float | None,
+    typer.Option(
+        "--cache-gib",
+        min=0.01,
+        help="Disk cache of segments and indexes.",
+        show_default="half of the free disk",
+    ),
+]
 LogFormatOption = Annotated[LogFormat, typer.Option("--log-format", help="Format of the log on stderr.")]
 StoresOnlyOption = Annotated[
     bool, typer.Option("--stores-only", help="Start only etcd and Garage, for `chainfill restore`.")
@@ -47,9 +60,9 @@ def run_embedded(
     data_directory: DataDirectoryOption = DEFAULT_DATA_DIRECTORY,
     port: Annotated[int, typer.Option(help="Port of the API.")] = DEFAULT_PORT,
     worker_count: WorkersOption = None,
-    api_process_count: ApiProcessesOption = 1,
+    api_process_count: ApiProcessesOption = None,
     api_bind_host: ApiBindOption = LOOPBACK_HOST,
-    cache_gib: CacheOption = DEFAULT_CACHE_GIB,
+    cache_gib: CacheOption = None,
     log_format: LogFormatOption = LogFormat.TEXT,
 ) -> None:
     """Index and serve on one machine, with SQLite and a directory as the stores."""
@@ -69,9 +82,9 @@ def run_cluster(
     ] = DEFAULT_PORT,
     worker_count: WorkersOption = None,
     node_count: Annotated[int, typer.Option("--nodes", min=1, max=MAX_LOCAL_NODE_COUNT, help="Nodes.")] = 3,
-    api_process_count: ApiProcessesOption = 1,
+    api_process_count: ApiProcessesOption = None,
     api_bind_host: ApiBindOption = LOOPBACK_HOST,
-    cache_gib: CacheOption = DEFAULT_CACHE_GIB,
+    cache_gib: CacheOption = None,
     log_format: LogFormatOption = LogFormat.TEXT,
     stores_only: StoresOnlyOption = False,
 ) -> None:
@@ -127,7 +140,7 @@ def run_node(
         ),
     ] = None,
     worker_count: WorkersOption = None,
-    api_process_count: ApiProcessesOption = 1,
+    api_process_count: ApiProcessesOption = None,
     api_bind_host: Annotated[
         str | None,
         typer.Option(
@@ -136,7 +149,7 @@ def run_node(
             show_default="--bind",
         ),
     ] = None,
-    cache_gib: CacheOption = DEFAULT_CACHE_GIB,
+    cache_gib: CacheOption = None,
     log_format: LogFormatOption = LogFormat.TEXT,
     stores_only: StoresOnlyOption = False,
     allow_missing_peers: Annotated[

@@ -29,6 +29,8 @@ INDEXER_ROLES = frozenset({Role.COORDINATOR, Role.WORKER, Role.API})
 MAX_REPLICATION_FACTOR = 3
 MAX_DEFAULT_LOCAL_WORKER_COUNT = 16
 MEMORY_BYTES_PER_WORKER = 1 << 30
+CORES_PER_API_PROCESS = 8
+"""On a machine that has other roles too. Each process follows the commit log and holds the children."""
 
 
 @dataclass(frozen=True)
@@ -36,13 +38,18 @@ class CommonOptions:
     data_directory: Path
     port: int
     worker_count: int | None
-    api_process_count: int
+    api_process_count: int | None
     api_bind_host: str
-    cache_gib: float
+    cache_gib: float | None
 
     @property
-    def cache_bytes(self) -> int:
-        return int(self.cache_gib * (1 << 30))
+    def cache_bytes(self) -> int | None:
+        return None if self.cache_gib is None else int(self.cache_gib * (1 << 30))
+
+    @property
+    def cache_directory(self) -> Path:
+        """The nodes of a local cluster share it, since a copy for each would fill their one disk."""
+        return self.data_directory / "cache"
 
 
 @dataclass(frozen=True)
@@ -72,13 +79,18 @@ class Deployment:
 
 
 def get_default_worker_count() -> int:
-    """Leave one core to the other roles, and stay within the memory and the container's CPU quota."""
+    """Leave one core to the other roles."""
+    return _count_processes(reserved_core_count=1)
+
+
+def _count_processes(reserved_core_count: int = 0) -> int:
+    """One per core, within the memory and the container's CPU quota."""
     core_count = len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
     quota_path = Path("/sys/fs/cgroup/cpu.max")
     if quota_path.exists() and (fields := quota_path.read_text().split())[0] != "max":
         core_count = min(core_count, int(fields[0]) // int(fields[1]))
     memory_bytes: int = psutil.virtual_memory().total
-    return max(1, min(core_count - 1, memory_bytes // MEMORY_BYTES_PER_WORKER))
+    return max(1, min(core_count - reserved_core_count, memory_bytes // MEMORY_BYTES_PER_WORKER))
 
 
 def plan_embedded(options: CommonOptions) -> Deployment:
@@ -90,7 +102,8 @@ def plan_embedded(options: CommonOptions) -> Deployment:
         stores=get_embedded_locations(options.data_directory),
         secret=load_local_secret(options.data_directory),
         worker_count=_get_local_worker_count(options),
-        api_process_count=options.api_process_count,
+        api_process_count=_get_api_process_count(options, CORES_PER_API_PROCESS),
+        cache_directory=options.cache_directory,
         cache_bytes=options.cache_bytes,
         coordinator_port=0,
         api_bind_host=_resolve_host("--api-bind", options.api_bind_host),
@@ -118,7 +131,8 @@ def plan_local_cluster(options: CommonOptions, node_count: int) -> Deployment:
             stores=stores,
             secret=secret,
             worker_count=len(range(index, worker_count, node_count)),
-            api_process_count=options.api_process_count,
+            api_process_count=_get_api_process_count(options, CORES_PER_API_PROCESS * node_count),
+            cache_directory=options.cache_directory,
             cache_bytes=options.cache_bytes,
             coordinator_port=peer.get_port(Service.COORDINATOR),
             api_bind_host=_resolve_host("--api-bind", options.api_bind_host),
@@ -156,7 +170,10 @@ def plan_node(options: CommonOptions, node: NodeOptions) -> Deployment:
         stores=stores,
         secret=node.secret,
         worker_count=get_default_worker_count() if options.worker_count is None else options.worker_count,
-        api_process_count=options.api_process_count,
+        api_process_count=_get_api_process_count(
+            options, 1 if roles == {Role.API} else CORES_PER_API_PROCESS
+        ),
+        cache_directory=options.cache_directory,
         cache_bytes=options.cache_bytes,
         coordinator_port=peer.get_port(Service.COORDINATOR),
         bind_host=bind_host,
@@ -180,6 +197,10 @@ def _get_local_worker_count(options: CommonOptions) -> int:
     if options.worker_count is not None:
         return options.worker_count
     return min(get_default_worker_count(), MAX_DEFAULT_LOCAL_WORKER_COUNT)
+
+
+def _get_api_process_count(options: CommonOptions, cores_per_process: int) -> int:
+    return options.api_process_count or max(1, _count_processes() // cores_per_process)
 
 
 def _choose_roles(

@@ -220,7 +220,7 @@ def _create_indexer_spec(plan: NodePlan, role: Role, name: str, forks: ForkClien
         objects=objects,
         replication_factor=plan.stores.replication_factor,
         secret=derive_process_token(plan.secret),
-        cache_directory=plan.directory / "cache",
+        cache_directory=plan.cache_directory,
         scratch_directory=plan.directory / "scratch" / name,
         cache_bytes=plan.cache_bytes,
         bind_host=plan.api_bind_host if role == Role.API else plan.bind_host,

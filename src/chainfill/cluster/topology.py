@@ -68,7 +68,8 @@ class NodePlan:
     secret: str = field(repr=False)
     worker_count: int
     api_process_count: int
-    cache_bytes: int
+    cache_directory: Path
+    cache_bytes: int | None
     coordinator_port: int
     """0 lets the operating system choose."""
     bind_host: str = LOOPBACK_HOST

@@ -21,7 +21,7 @@ Result = TypeVar("Result")
 
 MAX_COALESCED_GAP = 512 << 10
 """Parts this close are fetched in one request, which costs the store more than the bytes between them."""
-CONCURRENT_DOWNLOADS = 64
+CONCURRENT_DOWNLOADS = 32
 INDEX_SHARE = 0.11
 """The index and the metadata after it are usually within this last share of a segment."""
 MISSES_BEFORE_FILL = 5
@@ -48,7 +48,7 @@ def get_footer_part(blob: ObjectBlob) -> Part:
 class BlobStore:
     """Every byte that it returns has just passed a checksum that the record vouches for."""
 
-    def __init__(self, objects: ObjectStore, cache_directory: Path, cache_bytes: int) -> None:
+    def __init__(self, objects: ObjectStore, cache_directory: Path, cache_bytes: int | None) -> None:
         self.objects = objects
         self.cache = DiskCache(cache_directory, cache_bytes)
         self._download_slots = asyncio.Semaphore(CONCURRENT_DOWNLOADS)
@@ -121,7 +121,8 @@ class BlobStore:
             requests[-1].append(part)
             stop = part.offset + part.size
         if requests:
-            self._count_misses(blob, sum(len(request) <= 2 for request in requests))
+            if not self.objects.is_local:
+                self._count_misses(blob, sum(len(request) <= 2 for request in requests))
             downloads = await gather_or_cancel(self._download(blob, request, True) for request in requests)
             for request, download in zip(requests, downloads, strict=True):
                 results.update(zip(request, download, strict=True))
@@ -145,35 +146,53 @@ class BlobStore:
         return footer, await self.read_part(blob, footer.index, is_cached=False)
 
     async def _write_cache(self, blob: ObjectBlob, offset: int, data: bytes) -> None:
-        if self.objects.get_local_path(blob.key) is None:
+        if not self.objects.is_local:
             await asyncio.to_thread(self.cache.write, blob, offset, data)
 
     def _count_misses(self, blob: ObjectBlob, count: int) -> None:
         """Cache all of an object in the background once lookups keep missing it."""
-        if (
-            self.cache.used_bytes + CONCURRENT_FILLS * blob.size
-            > self.cache.capacity * MAX_FILLED_CACHE_SHARE
-        ):
+        if not self.has_room_to_fill(CONCURRENT_FILLS * blob.size):
             self._miss_counts.clear()
             return
         self._miss_counts[blob.checksum] += count
         is_due = self._miss_counts[blob.checksum] >= MISSES_BEFORE_FILL and blob.checksum not in self._fills
         if is_due and len(self._fills) < CONCURRENT_FILLS:
-            self._fills[blob.checksum] = asyncio.create_task(self._fill_cache(blob))
+            self._fills[blob.checksum] = asyncio.create_task(self._fill_after_misses(blob))
 
-    async def _fill_cache(self, blob: ObjectBlob) -> None:
+    async def _fill_after_misses(self, blob: ObjectBlob) -> None:
         try:
             # A reader that needs the object meets the same error and reports it.
-            with suppress(ObjectStoreError):
-                await self._download(blob, [Part(0, blob.size, blob.checksum)], is_cached=True)
+            with suppress(ObjectStoreError, OSError):
+                await self.fill_cache(blob)
         finally:
             del self._fills[blob.checksum], self._miss_counts[blob.checksum]
+
+    def has_room_to_fill(self, size: int) -> bool:
+        return self.cache.used_bytes + size <= self.cache.capacity * MAX_FILLED_CACHE_SHARE
+
+    async def fill_cache(self, blob: ObjectBlob) -> None:
+        """Cache all of an object, unless a process has done or is doing so.
+
+        It takes no download slot, since lookups that queue for one are served by its result.
+        """
+
+        def write_object(data: bytes) -> None:
+            if compute_checksum(data) != blob.checksum:
+                raise CorruptObjectError(blob.key, f"checksum mismatch in its {blob.size} bytes")
+            self.cache.write(blob, 0, data)
+
+        with self.cache.claim_fill(blob) as is_claimed:
+            if is_claimed:
+                await asyncio.to_thread(write_object, await self.objects.get_range(blob.key, 0, blob.size))
 
     async def _download(
         self, blob: ObjectBlob, parts: Sequence[Part | RowGroup], is_cached: bool
     ) -> list[bytes]:
         start, stop = parts[0].offset, parts[-1].offset + parts[-1].size
+        is_queued = self._download_slots.locked()
         async with self._download_slots:
+            if is_cached and is_queued and (results := self.read_local_parts(blob, parts)):
+                return results
             # A second read tells damage in transit from a damaged object.
             for _ in range(2):
                 data = await self.objects.get_range(blob.key, start, stop)

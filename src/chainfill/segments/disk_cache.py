@@ -2,14 +2,18 @@
 
 Each object has one sparse file, and a cached range sits at its offset in the object. Readers verify
 the checksum of every range. A hole, a torn write and a damaged range all fail that check and count as
-a miss, so the cache needs no locks, no journal and no fsync.
+a miss, so reads need no locks, no journal and no fsync. A file that is one byte longer than its
+object holds all of it.
 """
 
+import fcntl
 import logging
 import os
+import shutil
 import threading
 import time
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from chainfill.metadata.records import ObjectBlob
@@ -34,18 +38,54 @@ def measure_directory(directory: Path) -> list[tuple[float, int, str]]:
 
 
 class DiskCache:
-    def __init__(self, directory: Path, capacity: int) -> None:
-        self.capacity = capacity
+    def __init__(self, directory: Path, limit: int | None) -> None:
+        """Without `limit`, the cache leaves as many bytes free on its disk as it uses."""
+        self._directory = directory
+        self._limit = limit
         self.index_directory = directory / "index"
         """Its files count against `capacity`, but their owner evicts them."""
         self._object_directory = directory / "objects"
         self._object_prefix = f"{self._object_directory}/"
         self.used_bytes = 0
         """As of the last eviction, plus this process's writes since."""
+        self.capacity = self._measure_capacity()
         self._bytes_until_sweep = 0
         self._sweep_lock = threading.Lock()
         self._touched_paths: set[str] = set()
         self._touch_expiry = 0.0
+
+    def _measure_capacity(self) -> int:
+        if self._limit is not None:
+            return self._limit
+        with suppress(OSError):
+            self._directory.mkdir(parents=True, exist_ok=True)
+            return (self.used_bytes + shutil.disk_usage(self._directory).free) // 2
+        return 0
+
+    def is_over_capacity(self) -> bool:
+        """True once other files have taken the free space that the cache must leave."""
+        return self.used_bytes > self._measure_capacity()
+
+    def has_whole_object(self, blob: ObjectBlob) -> bool:
+        with suppress(OSError):
+            return os.stat(self.get_path(blob)).st_size > blob.size
+        return False
+
+    def count_missing_bytes(self, blob: ObjectBlob) -> int:
+        with suppress(OSError):
+            return max(0, blob.size - os.stat(self.get_path(blob)).st_blocks * 512)
+        return blob.size
+
+    @contextmanager
+    def claim_fill(self, blob: ObjectBlob) -> Iterator[bool]:
+        """Yield False if the object is cached whole or being downloaded. Raises `OSError`."""
+        self._object_directory.mkdir(parents=True, exist_ok=True)
+        with open(self.get_path(blob), "ab", buffering=0) as file:
+            is_locked = False
+            with suppress(BlockingIOError):
+                fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                is_locked = True
+            yield is_locked and not self.has_whole_object(blob)
 
     def get_path(self, blob: ObjectBlob) -> str:
         return f"{self._object_prefix}{blob.checksum:016x}-{blob.size}"
@@ -66,7 +106,8 @@ class DiskCache:
             self._object_directory.mkdir(parents=True, exist_ok=True)
             descriptor = os.open(self.get_path(blob), os.O_WRONLY | os.O_CREAT, 0o644)
             try:
-                os.pwrite(descriptor, data, offset)
+                if os.pwrite(descriptor, data, offset) == blob.size:
+                    os.ftruncate(descriptor, blob.size + 1)
             finally:
                 os.close(descriptor)
             with self._sweep_lock:
@@ -82,9 +123,12 @@ class DiskCache:
         """Delete the least recently used objects until there is room for the next writes."""
         files = sorted(measure_directory(self._object_directory))
         used_bytes = sum(size for _, size, _ in [*files, *measure_directory(self.index_directory)])
+        self.used_bytes = used_bytes
+        self.capacity = self._measure_capacity()
         for _, size, path in files:
             if used_bytes <= self.capacity - self.capacity // 8:
                 break
-            Path(path).unlink(missing_ok=True)
+            with suppress(OSError):
+                os.unlink(path)
             used_bytes -= size
         self.used_bytes = used_bytes

@@ -9,6 +9,10 @@ from chainfill.settings import DirectoryLocation, ObjectStoreLocation
 class ObjectStore(ABC):
     """Raises `MissingObjectError` for a key that does not exist, and `ObjectStoreError` otherwise."""
 
+    @property
+    def is_local(self) -> bool:
+        return self.get_local_path("key") is not None
+
     @staticmethod
     def open(location: ObjectStoreLocation) -> "ObjectStore":
         # Deferred: the implementations import this module, and only one of them needs obstore.
