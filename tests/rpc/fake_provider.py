@@ -34,6 +34,7 @@ class FakeProvider:
         self.corrupt_block = lambda logs: logs
         self.draw_head = lambda: self.head_block
         self.pruned_before = 0
+        self.receipts_refusal = None
         self.call_count = 0
 
     def list_keys(self, first_block, last_block):
@@ -61,6 +62,8 @@ class FakeProvider:
             number = head_block if parameter in ("latest", "finalized") else int(parameter, 16)
             return self._format_header(number) if number <= head_block else None
         if method == "eth_getBlockReceipts":
+            if self.receipts_refusal is not None:
+                raise RefusalError(self.receipts_refusal)
             logs = self._list_logs(int(parameter, 16), int(parameter, 16))
             return [{"transactionHash": format_hash(0), "logs": logs}] if logs else []
         if "blockHash" in parameter:

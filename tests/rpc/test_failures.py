@@ -74,7 +74,10 @@ TEXTS_BY_OUTCOME = {
     ],
     Outcome.PRUNED: ["pruned history unavailable: requested 5, earliest available 900"],
     Outcome.ADDRESS_REQUIRED: ["Please specify an address in your request"],
-    Outcome.UNSUPPORTED_METHOD: ["the method eth_getBlockReceipts does not exist/is not available"],
+    Outcome.UNSUPPORTED_METHOD: [
+        "the method eth_getBlockReceipts does not exist/is not available",
+        "Unsupported method: eth_getBlockReceipts",
+    ],
     Outcome.UNKNOWN_ERROR: ["operation declined", ""],
 }
 

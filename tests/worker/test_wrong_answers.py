@@ -178,3 +178,22 @@ async def test_a_log_from_beyond_the_cut_is_no_witness():
     provider.corrupt = lambda logs, *_: logs[:333] + logs[-2:] if len(logs) > 400 else logs
     async with open_client(provider) as (client, _):
         assert await fetch_keys(client, 0, 4_999) == provider.list_keys(0, 4_999)
+
+
+def test_receipts_refused_in_unknown_words_leave_the_endpoint_healthy():
+    provider = FakeProvider([5] * 20, HEAD_BLOCK)
+    provider.receipts_refusal = "no handler for this procedure"
+
+    async def fetch_block():
+        async with open_client(provider) as (client, permits):
+            headers = await client.get_headers([5], 0)
+            logs = await client.get_block_logs(headers, build_head_filter(DEFINITION.sources), 0)
+            return list_batch_keys(logs), permits.describe_endpoints("test")[0]
+
+    keys, endpoint = asyncio.run(fetch_block())
+    assert keys == provider.list_keys(5, 5)
+    assert (endpoint.is_healthy, endpoint.refused_count, endpoint.limits.supports_receipts) == (
+        True,
+        0,
+        False,
+    )

@@ -64,7 +64,9 @@ async def fetch_receipt_logs(client: EndpointClient, header: BlockHeader) -> Log
     if not client.limits.supports_receipts:
         return None
     [result] = await client.call([Call("eth_getBlockReceipts", (f"0x{header.hash.hex()}",))], _is_unsupported)
-    if _is_unsupported(result):
+    is_always_refused = result.failure is not None and result.failure.outcome is Outcome.UNKNOWN_ERROR
+    # Where only receipts can serve the head, a wrong guess would stall it.
+    if _is_unsupported(result) or (is_always_refused and not client.limits.requires_address):
         client.report(lacks_receipts=True)
     _check_endpoint_failure(client, result)
     return None if result.logs is None else _validate(client, result.logs, header, LogFilter(None, None))

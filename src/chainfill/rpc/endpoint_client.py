@@ -28,6 +28,7 @@ MAX_TIMEOUTS = 2
 FIRST_TIMEOUT = 1.5
 TIMEOUT_GROWTH = 6
 
+_LOG_METHODS = ("eth_getLogs", "eth_getBlockReceipts")
 _RETRIED_OUTCOMES = frozenset(
     {
         Outcome.RATE_LIMITED,
@@ -82,6 +83,9 @@ class EndpointClient:
                 batch_results = await exchange.send([calls[index] for index in indexes], timeout)
                 if all(result.failure is None or is_final(result) for result in batch_results):
                     exchange.report.outcome = Outcome.SUCCESS
+                elif exchange.report.outcome is Outcome.UNKNOWN_ERROR and calls[0].method in _LOG_METHODS:
+                    # It may refuse only this method or size, so it is no evidence of a failing endpoint.
+                    exchange.report.outcome = Outcome.CANCELLED
             retried = []
             for index, result in zip(indexes, batch_results, strict=True):
                 results[index] = result

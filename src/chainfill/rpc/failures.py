@@ -50,7 +50,8 @@ _PATTERNS = [
         (Outcome.QUERY_TOO_SLOW, r"timed? ?out"),
         (
             Outcome.UNSUPPORTED_METHOD,
-            r"method.{0,60}(not (found|exist|available|supported|allowed)|disabled)",
+            r"method.{0,60}(not (found|exist|available|supported|allowed)|disabled)"
+            r"|(unsupported|unknown) method",
         ),
         (Outcome.UNAVAILABLE, r"internal (server )?error|unavailable|bad gateway|no backend"),
     )

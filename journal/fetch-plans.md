@@ -1,0 +1,39 @@
+# Address lists against topic scans
+
+A topic scan is one filter, but returns the logs of unrelated contracts with the same events (decoys). Address lists return only
+what is needed, but 180,000 children take 33 lists under a 256 KB body cap, and each list needs a call per range. Figures are
+for the fetcher alone, seed 1, single runs.
+
+## The planner
+
+Each source is scanned or listed. Sources are ordered by decoys per address, and every prefix of that order is costed from the
+measured densities and the learned caps. An unmeasured source counts as free of decoys, so a scan is tried exactly when it could
+win, and its first response measures it. That measurement expires after 400 ranges. At equal calls a list wins, since it moves
+fewer bytes. A task changes plan when that saves 5% of its remaining calls.
+
+| Chain | Floor | Calls | Ratio |
+|---|---|---|---|
+| 3,000 children, 80% decoys | 401 | 499 | 1.24 |
+| The same with 1,000 addresses per filter | 401 | 516 | 1.29 |
+| 180,000 children, 5 million events, 20% decoys | 505 | 752 | 1.49 |
+| The same where scans are refused | 516 | 823 | 1.59 |
+| 180,000 children, 25 million events, 80% decoys | 2,520 | 3,349 | 1.33 |
+
+With 80% decoys a scan alone cannot get below 5. The rows with 180,000 children miss the target of 1.25: at 5 million events
+each list has only 15 full responses in the whole chain, and every task pays about 1.2 calls per list for its first guess and its
+last, partial response.
+
+## Memory
+
+Sorted output needs one response of every list at once: about 110 MB for 33 lists. Windows in which each list fits one response
+were rejected, since each window pays the partial responses again. Lists run as independent streams instead, and a task reserves
+their logs from a budget of 320,000 per process. So a worker runs one such task at a time, with 33 requests in flight. Beyond
+32 lists the responses shrink to fit, and the planner counts that cost.
+
+## What failed
+
+- All lists of a task started at once from the same stale density, and all were refused: 13 calls for one mistake. One list now
+  goes first, and the others adopt its measurement. Refusals fell from 89 to 48, though the total hardly moved (736 to 729).
+- A task restarted its plan to enlarge its reservation, which threw away a response of every list.
+- Two lists of equal size and range looked like the same query to the pool. When one was refused and the other accepted, a size
+  error was taken for a transient one. Queries now carry a checksum of their filter.

@@ -1,0 +1,41 @@
+# Learning a rate limit
+
+All workers share one limit that nobody configured. The leader's pool paces every call, so one controller sees all refusals.
+Figures come from `tests/rpc/rate_model.py`: 120 simulated seconds from a cold start, 100 ms latency, a limit of 150 calls a
+second. Each cell is the share of the limit that was used, then the share of the calls refused.
+
+| Provider | First version | Final |
+|---|---|---|
+| Token bucket, 1 s of burst | 1.00, 0.4% | 1.00, 0.4% |
+| The same with `Retry-After: 1` | 0.99, 0.6% | 0.99, 0.4% |
+| The same with 600 ms latency | 0.98, 3.5% | 0.99, 1.6% |
+| The same with 1% of calls refused at random | 0.22, 1.1% | 0.95 to 1.00, 1.7% |
+| Token bucket, 0.1 s of burst | 0.96, 0.2% | 0.93, 0.1% |
+| Token bucket, 10 s of burst | 1.07, 6.4% | 1.07, 2.1% |
+| Fixed window of 1 s | 0.94, 0.4% | 0.92, 0.5% |
+| The same with `Retry-After: 1` | 0.88, 0.4% | 0.87, 0.5% |
+| Fixed window of 60 s | 1.00, 57% | 1.00, 18% |
+
+At 5 calls a second about 2% are refused. With 10% random refusals only half of the limit is used.
+
+## The design
+
+Halving on each refusal would average 75% of the limit. But a bucket is empty at every refusal, so the calls accepted between
+two refusals give the limit almost exactly. The rate resumes at 95% of that and creeps up over a period that grows to 10 seconds
+or 200 calls. The bucket stores what the slow part leaves unused.
+
+Slow start adds 3 calls a second per accepted call, so a silent endpoint does not ramp. With 400 callers and 100 ms latency
+the real pool granted 52, 557, 3,337 and 3,982 permits in its first four seconds, at about 48 µs of CPU each, callers included.
+
+## What failed
+
+- **Counting successes as they are reported.** With high latency most accepted calls are still in flight when the refusal
+  arrives. The count now comes from the sequence number of the refused grant.
+- **Never lowering the estimate by more than 30%.** After a large burst allowance, slow start ends 25 times too high and took many
+  rounds of refusals to come down.
+- **A short period whenever two estimates differed by 25%.** With `Retry-After` the bucket refills during the pause, and the
+  estimate cycled between 150 and 270 forever, with 2.3% refused.
+- **Trusting a tiny estimate.** A refusal in the spent part of a fixed window measured 5 calls a second under a limit of 1,000,
+  and recovery took 48 seconds. Such a result now restarts slow start.
+- **Reacting to every refusal.** Random ones drove the rate to a fifth of the limit. Isolated refusals now raise a noise share, and
+  a cumulative sum reacts only to the excess.
