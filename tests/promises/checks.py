@@ -60,8 +60,8 @@ class Session:
     """The boundary between the rows that it has and those to come."""
     to_block: int | None = None
     """Set while a `next_cursor` is being followed."""
-    start_time: float = 0
-    """Of the request that fixed `to_block`."""
+    valid_time: float = 0
+    """`to_block` was canonical at this time or later."""
     blocks: list | None = None
     """The last blocks of the chains that agree with all its rows. None before the first answer."""
 
@@ -180,12 +180,12 @@ class Checker:
         session = self._get_session(exchange)
         to_block, is_first_page = response["to_block"], session.to_block is None
         if is_first_page:
-            session.start_time = exchange.sent
+            # A reorg that moves the end may be older than the first page, by as much as that may be stale.
+            is_finalized = to_block <= (response.get("finalized_block") or 0)
+            session.valid_time = -math.inf if is_finalized else exchange.sent - STALENESS_LIMIT_SECONDS
             self._check_range_end(exchange)
         elif to_block != session.to_block:
-            # The reorg may be older than the first page, by as much as that page may be stale.
-            start_time = session.start_time - STALENESS_LIMIT_SECONDS
-            is_replaced = self._provider.was_replaced(session.to_block, start_time, exchange.received)
+            is_replaced = self._provider.was_replaced(session.to_block, session.valid_time, exchange.received)
             require(is_replaced, Promise.RANGE, f"page 1 had to_block {session.to_block}")
             self._check_range_end(exchange)
         is_partial = bool(response.get("next_cursor") or response.get("aborted"))
