@@ -1,7 +1,17 @@
 """What the supervisor tells each process about its node and the stores."""
 
+import os
 from dataclasses import dataclass, field
 from pathlib import Path
+
+
+def count_usable_cores() -> int:
+    """Within the process's affinity and the container's CPU quota."""
+    core_count = len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
+    quota_path = Path("/sys/fs/cgroup/cpu.max")
+    if quota_path.exists() and (fields := quota_path.read_text().split())[0] != "max":
+        core_count = min(core_count, int(fields[0]) // int(fields[1]))
+    return max(1, core_count)
 
 
 @dataclass(frozen=True)

@@ -1,7 +1,6 @@
 """Turns the options of `run`, `cluster` and `node` into checked node plans."""
 
 import ipaddress
-import os
 import socket
 from collections.abc import Sequence
 from dataclasses import dataclass, field
@@ -23,7 +22,7 @@ from chainfill.cluster.topology import (
     get_connect_host,
 )
 from chainfill.errors import ChainfillError
-from chainfill.settings import EtcdLocation, S3Location
+from chainfill.settings import EtcdLocation, S3Location, count_usable_cores
 
 INDEXER_ROLES = frozenset({Role.COORDINATOR, Role.WORKER, Role.API})
 MAX_REPLICATION_FACTOR = 3
@@ -84,13 +83,9 @@ def get_default_worker_count() -> int:
 
 
 def _count_processes(reserved_core_count: int = 0) -> int:
-    """One per core, within the memory and the container's CPU quota."""
-    core_count = len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
-    quota_path = Path("/sys/fs/cgroup/cpu.max")
-    if quota_path.exists() and (fields := quota_path.read_text().split())[0] != "max":
-        core_count = min(core_count, int(fields[0]) // int(fields[1]))
+    """One per core, within the memory."""
     memory_bytes: int = psutil.virtual_memory().total
-    return max(1, min(core_count - reserved_core_count, memory_bytes // MEMORY_BYTES_PER_WORKER))
+    return max(1, min(count_usable_cores() - reserved_core_count, memory_bytes // MEMORY_BYTES_PER_WORKER))
 
 
 def plan_embedded(options: CommonOptions) -> Deployment:

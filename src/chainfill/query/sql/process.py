@@ -13,7 +13,6 @@ from typing import BinaryIO
 
 import duckdb
 import msgspec
-import pyarrow
 
 from chainfill.abi import parse_signature
 from chainfill.metadata.chain_state import LayerKey
@@ -26,6 +25,7 @@ from chainfill.query.sql.scan import ScanGroup, TableDataset
 from chainfill.query.sql.tables import EventTable, TableDecoder, list_tables
 from chainfill.query.warm_up import warm_up
 from chainfill.segments import CorruptObjectError, MissingObjectError, ObjectStoreError
+from chainfill.settings import count_usable_cores
 
 NICENESS = 15
 """Lookups and indexing get the CPU first."""
@@ -96,7 +96,7 @@ def main() -> None:
     sink = os.fdopen(os.dup(sys.stdout.fileno()), "wb")
     os.dup2(sys.stderr.fileno(), sys.stdout.fileno())
     settings, config = pickle.loads(_read_frame(sys.stdin.buffer))
-    thread_count = config.sql_threads or min(pyarrow.cpu_count(), MAX_DEFAULT_THREADS)
+    thread_count = config.sql_threads or min(count_usable_cores(), MAX_DEFAULT_THREADS)
     _load_kernels()
     readers = ReaderPool(settings, thread_count, [sys.stdin.fileno(), sink.fileno()])
     frames: SimpleQueue[bytes] = SimpleQueue()
