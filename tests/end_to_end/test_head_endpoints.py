@@ -20,6 +20,8 @@ def test_endpoint_that_is_always_ahead_but_serves_no_logs_does_not_stall_the_hea
 
     ahead._eth_getlogs = ahead._eth_getblockreceipts = refuse_call
     behind.add_log(101, build_log(CONTRACT, "Ping()"))
+    ahead.head_block = 110
+    indexer.wait_for_status(lambda status: status["head_block"] == 110, "the higher head")
 
     def mine_block(status):
         ahead.head_block, behind.head_block = behind.head_block + 11, behind.head_block + 1
