@@ -34,6 +34,7 @@ class FakeProvider:
         self.corrupt_block = lambda logs: logs
         self.draw_head = lambda: self.head_block
         self.pruned_before = 0
+        self.max_body_bytes = 1 << 20
         self.receipts_refusal = None
         self.call_count = 0
 
@@ -42,6 +43,8 @@ class FakeProvider:
         return [(self.blocks[row], row) for row in rows]
 
     async def handle_request(self, request):
+        if request.content_length > self.max_body_bytes:
+            return web.Response(status=500)
         body = await request.json()
         return web.json_response(
             list(map(self._reply, body)) if isinstance(body, list) else self._reply(body)
@@ -68,8 +71,12 @@ class FakeProvider:
             return [{"transactionHash": format_hash(0), "logs": logs}] if logs else []
         if "blockHash" in parameter:
             number = int(parameter["blockHash"], 16)
+            if number > head_block:
+                raise RefusalError("unknown block")
             return self.corrupt_block(self._list_logs(number, number))
         first_block, last_block = int(parameter["fromBlock"], 16), int(parameter["toBlock"], 16)
+        if f"0x{ADDRESS.hex()}" not in parameter.get("address", [f"0x{ADDRESS.hex()}"]):
+            return []
         return self.corrupt(
             self._list_logs(first_block, min(last_block, head_block)), first_block, last_block
         )

@@ -4,6 +4,7 @@ import asyncio
 import random
 from contextlib import aclosing
 
+import msgspec
 import pytest
 
 from chainfill.matching import Matcher
@@ -32,8 +33,8 @@ def create_provider(log_count, seed):
     return FakeProvider(blocks, HEAD_BLOCK, seed)
 
 
-async def fetch_keys(client, first_block, last_block):
-    fetcher = RangeFetcher(client, Matcher(DEFINITION, {}), 1, 0, first_block, last_block, HEAD_BLOCK, None)
+async def fetch_keys(client, first_block, last_block, definition=DEFINITION):
+    fetcher = RangeFetcher(client, Matcher(definition, {}), 1, 0, first_block, last_block, HEAD_BLOCK, None)
     async with aclosing(aiter(fetcher)) as ranges:
         return [key async for fetched in ranges for key in list_batch_keys(fetched.logs)]
 
@@ -197,3 +198,26 @@ def test_receipts_refused_in_unknown_words_leave_the_endpoint_healthy():
         0,
         False,
     )
+
+
+async def test_a_body_cap_that_answers_http_500_is_learned():
+    provider = create_provider(3_000, seed=1)
+    provider.max_body_bytes = 5_000
+    [source] = DEFINITION.sources
+    addresses = (*source.addresses, *(index.to_bytes(20) for index in range(300)))
+    definition = msgspec.structs.replace(
+        DEFINITION, sources=(msgspec.structs.replace(source, addresses=addresses),)
+    )
+    async with open_client(provider) as (client, permits):
+        assert await fetch_keys(client, 0, 9_999, definition) == provider.list_keys(0, 9_999)
+        assert 80 <= permits.describe_endpoints("test")[0].limits.max_addresses <= 110
+
+
+async def test_head_calls_get_past_a_backend_that_lags():
+    provider = FakeProvider(range(100), 99)
+    provider.draw_head = lambda: 10 if provider.random.random() < 0.2 else 99
+    async with open_client(provider) as (client, _):
+        headers = (await client.get_headers(range(20, 100), 0))[:70]
+        assert [header.number for header in headers] == list(range(20, 90))
+        logs = await client.get_block_logs(headers, build_head_filter(DEFINITION.sources), 0)
+    assert list_batch_keys(logs) == provider.list_keys(20, 89)

@@ -148,6 +148,10 @@ class EndpointCaps:
         if stated is not None:
             self.values.stated_results = stated
 
+    def limit_addresses(self, address_count: int, now: float) -> None:
+        self.values.max_addresses = address_count
+        self._reset_time = now + INFERRED_LIMIT_LIFETIME
+
     def require_address(self, now: float) -> None:
         self.values.requires_address = True
         self._reset_time = now + INFERRED_LIMIT_LIFETIME

@@ -24,6 +24,7 @@ from chainfill.rpc.permits import (
 from chainfill.rpc.transport import RpcTransport
 
 MAX_ATTEMPTS = 4
+MAX_HOLE_RETRIES = 8
 MAX_TIMEOUTS = 2
 FIRST_TIMEOUT = 1.5
 TIMEOUT_GROWTH = 6
@@ -35,6 +36,7 @@ _RETRIED_OUTCOMES = frozenset(
         Outcome.UNAVAILABLE,
         Outcome.TIMEOUT,
         Outcome.BATCH_TOO_LARGE,
+        Outcome.UNKNOWN_BLOCK,
         Outcome.UNKNOWN_ERROR,
     }
 )
@@ -127,6 +129,19 @@ class EndpointClient:
         return header
 
     async def get_headers(self, numbers: Sequence[int]) -> list[BlockHeader | None]:
+        headers = dict(zip(numbers, await self._request_headers(numbers), strict=True))
+        for _ in range(MAX_HOLE_RETRIES):
+            # A block that is missing below one that exists was asked of a backend that lags.
+            highest_block = max((number for number, header in headers.items() if header), default=-1)
+            holes = [
+                number for number, header in headers.items() if header is None and number < highest_block
+            ]
+            if not holes:
+                break
+            headers.update(zip(holes, await self._request_headers(holes), strict=True))
+        return [headers[number] for number in numbers]
+
+    async def _request_headers(self, numbers: Sequence[int]) -> list[BlockHeader | None]:
         results = await self.call([build_header_call(number) for number in numbers], is_block_missing)
         return [
             None if is_block_missing(result) else self._parse_header(result, number)

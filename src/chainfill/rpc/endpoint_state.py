@@ -121,6 +121,8 @@ class EndpointState:
             self.caps.limit_results(report.truncation_count)
         if report.requires_address:
             self.caps.require_address(now)
+        if report.address_limit is not None:
+            self.caps.limit_addresses(report.address_limit, now)
         if report.lacks_receipts:
             self.caps.disable_receipts(now)
         if report.outcome is Outcome.WRONG_CHAIN:

@@ -151,6 +151,7 @@ class CallReport(Struct, omit_defaults=True):
     is_truncation_disruptive: bool = False
     """The truncated response was no prefix, so queries must stay below `truncation_count`."""
     lacks_receipts: bool = False
+    address_limit: int | None = None
     requires_address: bool = False
     head_block: int | None = None
     finalized_block: int | None = None

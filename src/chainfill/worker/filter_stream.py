@@ -6,8 +6,10 @@ from collections.abc import Callable
 from enum import Enum
 
 from chainfill.logs import LogBatch
+from chainfill.rpc.address_probe import probe_address_limit
 from chainfill.rpc.block_logs import fetch_block_logs
 from chainfill.rpc.client import ChainClient
+from chainfill.rpc.endpoint_client import EndpointClient
 from chainfill.rpc.endpoint_trust import MIN_ANSWERS
 from chainfill.rpc.errors import InvalidResponseError, OversizedBlockError, RpcError
 from chainfill.rpc.exchange import CallResult, Exchange, wait_before_retry
@@ -18,7 +20,7 @@ from chainfill.rpc.permits import Canary, EndpointLimits, Outcome, QueryShape
 from chainfill.rpc.stall_tracker import StallTracker
 from chainfill.rpc.validation import drop_stray_logs, is_possibly_truncated, is_sequential, sort_logs
 from chainfill.worker.range_proof import SPARSE_LOG_COUNT, Answer, RangeProof, is_near_head, may_be_truncated
-from chainfill.worker.range_sizer import WITNESS_LOG_COUNT, RangeSizer
+from chainfill.worker.range_sizer import FAILURES_BEFORE_SHRINKING, WITNESS_LOG_COUNT, RangeSizer
 
 REQUEST_TIMEOUT = 120.0
 MAX_CONCURRENT_ATTEMPTS = 3
@@ -152,6 +154,14 @@ class FilterStream:
         if step is _Step.FETCH_SINGLE_BLOCK:
             await self._fetch_single_block(exchange)
         elif step is _Step.BACK_OFF:
+            if (
+                exchange.report.outcome is Outcome.UNAVAILABLE
+                and self.sizer.failure_count % FAILURES_BEFORE_SHRINKING == 0
+                and self.log_filter.address_count > max(1, exchange.limits.accepted_address_count)
+            ):
+                await probe_address_limit(
+                    self._select_endpoint(exchange), self.log_filter, self._proof.next_block
+                )
             failure_count = max(self.sizer.failure_count, self._rejected_count - MAX_PROMPT_RETRIES)
             await wait_before_retry(failure_count, exchange.report.retry_after)
 
@@ -182,7 +192,12 @@ class FilterStream:
             last_block = min(last_block, proof.next_log_block)
         if last_block > task_end:
             margin = min(margin, max(64, 2 * (task_end - first_block))) * (8 if proof.voter_mask else 1)
-            ceiling = task_end if self._has_missed_block else min(self._head_block, limits.lowest_head)
+            ceiling = (
+                min(self._head_block, limits.lowest_head)
+                if task_end < limits.lowest_head
+                else self._head_block
+            )
+            ceiling = task_end if self._has_missed_block else ceiling
             last_block = max(task_end, min(last_block, task_end + margin, ceiling))
         return QueryShape(first_block, last_block, self.log_filter.address_count, self.log_filter.checksum)
 
@@ -196,7 +211,8 @@ class FilterStream:
         needs_header = is_confirmation and self._proof.needs_header(last_block, limits)
         needs_header |= is_sparse and is_near_head(last_block, limits)
         if needs_header:
-            calls.append(build_header_call(last_block))
+            # Some backends answer `[]` for the whole range if they lack its last block.
+            calls.append(build_header_call(query.last_block))
         canary = limits.canary if self._answer_count and self._proof.voter_mask else None
         if canary is not None:
             canary_filter = LogFilter(None, pack_addresses([canary.address]))
@@ -204,6 +220,7 @@ class FilterStream:
 
         exchange.report.query = query
         self._in_flight = exchange, query
+        self._has_missed_block = False
         hedge_delay = limits.hedge_delay * min(2**self._hedge_count, MAX_HEDGE_GROWTH)
         self._hedge_time = asyncio.get_running_loop().time() + hedge_delay
         self._wakeup.set()
@@ -281,8 +298,9 @@ class FilterStream:
             if exchange.limits.required_answers > MIN_ANSWERS:
                 report.canary = Canary(report.lowest_log_block, logs.address[0].tobytes())
         if answer.lacks_header:
-            report.missing_block = answer.last_block
-            self._record_failure(exchange, query, f"it does not have block {answer.last_block}")
+            report.missing_block = query.last_block
+            self._has_missed_block = True
+            self._record_failure(exchange, query, f"it does not have block {query.last_block}")
         for refutation in self._proof.add_answer(answer, self._client.limits):
             is_truncation = refutation.truncation_count is not None
             self._client.report(
@@ -341,10 +359,14 @@ class FilterStream:
         self._failed_endpoints = 1 << exchange.permit.endpoint_index
         self._stall.record_failure(exchange.endpoint, query.first_block, query.last_block, cause)
 
+    def _select_endpoint(self, exchange: Exchange) -> EndpointClient:
+        client = self._client.select_endpoint(exchange.permit.endpoint_index, self._proof.next_block)
+        client.limits = exchange.limits
+        return client
+
     async def _fetch_single_block(self, exchange: Exchange) -> None:
         block_number = self._proof.next_block
-        client = self._client.select_endpoint(exchange.permit.endpoint_index, block_number)
-        client.limits = exchange.limits
+        client = self._select_endpoint(exchange)
         self.call_count += 3
         try:
             [header] = await client.get_headers([block_number])
