@@ -1,5 +1,6 @@
 import asyncio
 import json
+from unittest.mock import AsyncMock
 
 import aiohttp
 import pyarrow
@@ -7,7 +8,9 @@ import pytest
 
 from chainfill.metadata import records
 from chainfill.metadata.active_config import apply_config
+from chainfill.metadata.commit_log import CommitLog
 from chainfill.metadata.repair_requests import list_repair_requests
+from chainfill.metadata.store import MetadataUnavailableError
 from chainfill.query.scan import Scanner
 from tests.api.deployment import SECRET
 from tests.api.scripted_leader import (
@@ -252,6 +255,15 @@ async def test_missing_object_is_refused_and_reported(deployment, leader):
     assert {request.object_key for request in await list_repair_requests(deployment.store)} == {key}
 
 
+async def test_status_is_refused_until_the_commit_log_has_been_read(deployment, leader, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr(CommitLog, "read", AsyncMock(side_effect=MetadataUnavailableError("no quorum")))
+        server = await deployment.start_server()
+        for path in ("/v1/chains", "", "sources", "activity"):
+            assert (await server.get_error(path, 503))["code"] == "unavailable"
+    assert (await server.get(""))["watermark"] == 110
+
+
 async def test_old_config_answers_until_the_switch(deployment, server, leader):
     config = build_config(TOKEN_SOURCE_TEXT)
     restarted_server = await deployment.start_server(config)
@@ -264,7 +276,13 @@ async def test_old_config_answers_until_the_switch(deployment, server, leader):
     for api in (server, restarted_server):
         await api.wait_for_status(state="backfilling", watermark=110, saved_fraction=41 / 111)
         assert await api.list_items("events") == leader.list_events()
-        for parameters in ({"source": "Token"}, {"event": "Transfer"}, {"source": ["Pool", "Token"]}):
+        new_address = "0x" + config.chains["test"].definition.sources[-1].addresses[0].hex().upper()
+        for parameters in (
+            {"source": "Token"},
+            {"event": "Transfer"},
+            {"source": ["Pool", "Token"]},
+            {"address": new_address},
+        ):
             assert (await api.get_error("events", 503, timeout=0, **parameters))["watermark"] == 40
         assert await api.list_items("events", source="Token", to_block=40) == leader.list_events(
             0, 40, ["Token"]

@@ -15,12 +15,13 @@ from chainfill.query.children import ChildFilter, build_child_filter
 from chainfill.query.cursors import Cursor, decode_cursor
 from chainfill.query.filters import EventFilter, build_event_filter
 from chainfill.query.refusals import InvalidRequestError
-from chainfill.query.snapshots import DEFAULT_TIMEOUT_SECONDS, BlockTag, RangeRequest, Selection
+from chainfill.query.snapshots import DEFAULT_TIMEOUT_SECONDS, Anchor, BlockTag, RangeRequest, Selection
 
 DEFAULT_LIMIT = 100
 MAX_LIMIT = 10_000
 MAX_TIMEOUT_SECONDS = 300
 MAX_UNIX_TIME = 2**40
+MAX_BRANCH_EPOCH = 2**48
 ARGUMENT_PREFIX = "args."
 BLOCK_TAGS: tuple[BlockTag, ...] = get_args(BlockTag)
 
@@ -67,13 +68,21 @@ PARAMETERS = {
         "Seconds to wait for the range to become complete before refusing.",
         {"type": "number", "minimum": 0, "maximum": MAX_TIMEOUT_SECONDS, "default": DEFAULT_TIMEOUT_SECONDS},
     ),
+    "anchor_block": Parameter(
+        "Refuse with 409 if this block has been abandoned since `branch_epoch`.",
+        {"type": "integer", "minimum": 0},
+    ),
+    "branch_epoch": Parameter(
+        "From the chain's status. Goes with `anchor_block`.", {"type": "integer", "minimum": 0}
+    ),
     "format": _describe_choice("`json` is one page. The others stream the range.", "json", "ndjson", "arrow"),
     "decode": _describe_choice("With `format=arrow`, `false` leaves `args` null.", "true", "false"),
 }
 
 _COMMON = ("from_block", "to_block", "from_time", "to_time", "source", "address", "timeout")
+_ANCHOR = ("branch_epoch", "anchor_block")
 STREAM_PARAMETERS = (*_COMMON, "event", "transaction_hash")
-EVENT_PARAMETERS = (*STREAM_PARAMETERS, "order", "limit", "cursor", "format", "decode")
+EVENT_PARAMETERS = (*STREAM_PARAMETERS, "order", "limit", "cursor", "format", "decode", *_ANCHOR)
 CHILD_PARAMETERS = (*_COMMON, "parent", "order", "limit", "cursor")
 
 
@@ -195,19 +204,38 @@ class Query:
         def build_filter(definition: ChainDefinition) -> EventFilter:
             return build_event_filter(definition, events=events, transaction_hashes=hashes, **filters)
 
-        return Selection(build_filter, filters["sources"])
+        return Selection(build_filter, filters["sources"], filters["addresses"])
 
     def select_children(self) -> Selection[ChildFilter]:
         filters, parents = self._get_shared_filters(), self.get_values("parent")
         return Selection(
-            lambda definition: build_child_filter(definition, parents=parents, **filters), filters["sources"]
+            lambda definition: build_child_filter(definition, parents=parents, **filters),
+            filters["sources"],
+            parents,
         )
 
     def _get_cursor(self) -> Cursor | None:
         return decode_cursor(self._values["cursor"][0], self.digest) if "cursor" in self._values else None
 
+    def _get_anchor(self) -> Anchor | None:
+        if ("branch_epoch" in self._values) != ("anchor_block" in self._values):
+            raise InvalidRequestError("branch_epoch and anchor_block go together.")
+        if "branch_epoch" not in self._values:
+            return None
+        return Anchor(
+            self._get_integer("branch_epoch", 0, 0, MAX_BRANCH_EPOCH),
+            self._get_integer("anchor_block", 0, 0, MAX_BLOCK),
+        )
+
     def get_range_request(self) -> RangeRequest:
         first_block, to_block = self._get_integer("from_block", 0, 0, MAX_BLOCK), self._get_to_block()
         if isinstance(to_block, int) and first_block > to_block:
             raise InvalidRequestError(f"from_block ({first_block}) is above to_block ({to_block}).")
-        return RangeRequest(first_block, to_block, self.descending, self._get_cursor(), self._get_timeout())
+        return RangeRequest(
+            first_block,
+            to_block,
+            self.descending,
+            self._get_cursor(),
+            self._get_timeout(),
+            self._get_anchor(),
+        )

@@ -13,9 +13,9 @@ import asyncio
 import contextlib
 import time
 from collections import deque
-from collections.abc import AsyncIterator, Awaitable, Callable, Collection
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Sequence
 from dataclasses import dataclass, field, replace
-from typing import Generic, Literal, TypeVar
+from typing import Generic, Literal, NamedTuple, TypeVar
 
 import xxhash
 
@@ -24,7 +24,7 @@ from chainfill.metadata.chain_state import Snapshot
 from chainfill.metadata.records import ReportHead
 from chainfill.metadata.replica import MAX_REPORT_AGE_SECONDS, ChainReplica
 from chainfill.query.cursors import Cursor, encode_cursor
-from chainfill.query.filters import InvalidFilterError
+from chainfill.query.filters import InvalidFilterError, parse_hex_values
 from chainfill.query.positions import Position, ScanRange, get_block_end
 from chainfill.query.refusals import (
     IncompleteRangeError,
@@ -55,10 +55,14 @@ class Selection(Generic[FilterT]):
     """What a query names, which decides whether the active or the pending definition answers it."""
 
     def __init__(
-        self, build_filter: Callable[[ChainDefinition], FilterT], source_names: Collection[str] = ()
+        self,
+        build_filter: Callable[[ChainDefinition], FilterT],
+        source_names: Collection[str] = (),
+        addresses: Sequence[str] = (),
     ) -> None:
         """`build_filter` raises `InvalidFilterError` if the definition lacks something that is named."""
         self.source_names = source_names
+        self._addresses = addresses
         self._build_filter = build_filter
         self._filters: dict[str, FilterT] = {}
 
@@ -85,10 +89,26 @@ class Selection(Generic[FilterT]):
             if changed.isdisjoint(self.source_names):
                 with contextlib.suppress(InvalidFilterError):
                     self.get_filter(active)
-                    return active
+                    if self._find_declared_addresses(pending) <= self._find_declared_addresses(active):
+                        return active
         definition = pending or active
         self.get_filter(definition)
         return definition
+
+    def _find_declared_addresses(self, definition: ChainDefinition) -> set[bytes]:
+        """Return the query's addresses that `definition` lists. A newly listed one names a changed source."""
+        addresses = parse_hex_values("address", self._addresses, 20)
+        values = set(addresses.values if addresses else ())
+        return {
+            item for source in definition.sources if values for item in values.intersection(source.addresses)
+        }
+
+
+class Anchor(NamedTuple):
+    """Requests with the same anchor read the same branch through `block_number`, or are refused."""
+
+    branch_epoch: int
+    block_number: int
 
 
 @dataclass(frozen=True)
@@ -98,6 +118,7 @@ class RangeRequest:
     descending: bool = False
     cursor: Cursor | None = None
     timeout: float = DEFAULT_TIMEOUT_SECONDS
+    anchor: Anchor | None = None
     start_time: float = field(default_factory=time.monotonic)
 
     @property
@@ -299,7 +320,7 @@ class ChainReader:
 
     def check_epoch(self, branch_epoch: int) -> None:
         if branch_epoch > self.replica.state.branch_epoch:
-            raise UnavailableError(f"This server has not reached the cursor's branch epoch {branch_epoch}.")
+            raise UnavailableError(f"This server has not reached branch epoch {branch_epoch}.")
 
     def _check_cursor(self, cursor: Cursor, is_resumable: bool) -> None:
         """The refusal's cursor names the current epoch, so a second, deeper reorg is refused too."""
@@ -310,11 +331,14 @@ class ChainReader:
             resumed = cursor.move(get_block_end(ancestor_block), state.branch_epoch)
             raise ReorgError(ancestor_block, encode_cursor(resumed) if is_resumable else None)
 
-    def check_block(self, snapshot: Snapshot, block_number: int) -> None:
-        """Raise unless this block of `snapshot` may be sent now."""
-        ancestor_block = self.replica.state.get_ancestor(snapshot.branch_epoch)
+    def _check_branch(self, branch_epoch: int, block_number: int) -> None:
+        ancestor_block = self.replica.state.get_ancestor(branch_epoch)
         if ancestor_block is not None and ancestor_block < block_number:
             raise ReorgError(ancestor_block)
+
+    def check_block(self, snapshot: Snapshot, block_number: int) -> None:
+        """Raise unless this block of `snapshot` may be sent now."""
+        self._check_branch(snapshot.branch_epoch, block_number)
         if not self.replica.is_confirmed(block_number):
             raise self._create_stale_error(f"Block {block_number} is not finalized. It needs a branch")
 
@@ -331,6 +355,9 @@ class ChainReader:
         return self._definitions[cursor.config_version]
 
     def _try_pin(self, request: RangeRequest, selection: Selection[FilterT]) -> PinnedRange:
+        if request.anchor is not None:
+            self.check_epoch(request.anchor.branch_epoch)
+            self._check_branch(*request.anchor)
         cursor = request.cursor
         if cursor is None:
             definition = self.select_definition(selection)
