@@ -154,3 +154,14 @@ def test_pending_definition_catches_up_although_every_poll_finds_new_blocks(poll
         blocks = poller.fork(blocks, 0, blocks_per_poll)
         assert poller.poll(0, blocks)
     assert poller.state.get_watermark(pending) == poller.state.get_watermark(DEFINITION) == len(blocks) - 1
+
+
+def test_one_refusal_of_the_finalized_tag_does_not_finalize_by_depth(poller):
+    poller.world.commit([ProposeDefinition(replace(DEFINITION, finality_depth=None))])
+    finalized_block = poller.state.finalized_block
+    blocks = poller.fork(poller.world.chain.blocks, 0, 2 * DEFAULT_FINALITY_DEPTH)
+    poller.poll(0, blocks, seconds=3)
+    poller.finalized_header = blocks[finalized_block].header
+    for _ in range(20):
+        poller.poll(0, blocks, seconds=3)
+    assert poller.state.finalized_block == finalized_block

@@ -41,6 +41,8 @@ FINALITY_INTERVAL_SECONDS = 2.0
 BACKFILL_FINALITY_INTERVAL_SECONDS = 30.0
 FINALITY_TAG_GRACE_SECONDS = 600.0
 """A tag that has worked may fail for this long before the depth, which may be too shallow, replaces it."""
+MIN_FINALITY_TAG_FAILURES = 4
+"""A transient error looks like an unsupported tag, and finality can't be taken back."""
 INITIAL_BLOCKS_PER_STEP = 16
 MIN_TIMED_STEP_BLOCKS = 8
 """These are fetched concurrently, so on a slow provider fewer would not be quicker."""
@@ -203,15 +205,14 @@ class HeadFollower:
         if depth is None:
             try:
                 (header,) = yield FetchHeaders("finalized")
-                self._finality_error_count = 0
             except RpcError:
                 header = None
-                self._finality_error_count += 1
             if header is not None:
-                self._finality_tag_time = now
+                self._finality_tag_time, self._finality_error_count = now, 0
                 return header.number, header.hash
+            self._finality_error_count += 1
             if (
-                0 < self._finality_error_count < 3
+                self._finality_error_count < MIN_FINALITY_TAG_FAILURES
                 or now - self._finality_tag_time < FINALITY_TAG_GRACE_SECONDS
             ):
                 return None
