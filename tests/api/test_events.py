@@ -255,13 +255,13 @@ async def test_missing_object_is_refused_and_reported(deployment, leader):
     assert {request.object_key for request in await list_repair_requests(deployment.store)} == {key}
 
 
-async def test_status_is_refused_until_the_commit_log_has_been_read(deployment, leader, monkeypatch):
+async def test_status_is_refused_until_the_commit_log_has_been_read(deployment, server, monkeypatch):
     with monkeypatch.context() as patch:
         patch.setattr(CommitLog, "read", AsyncMock(side_effect=MetadataUnavailableError("no quorum")))
-        server = await deployment.start_server()
+        restarted_server = await deployment.start_server()
         for path in ("/v1/chains", "", "sources", "activity"):
-            assert (await server.get_error(path, 503))["code"] == "unavailable"
-    assert (await server.get(""))["watermark"] == 110
+            assert (await restarted_server.get_error(path, 503))["code"] == "unavailable"
+    assert (await restarted_server.get(""))["watermark"] == 110
 
 
 async def test_old_config_answers_until_the_switch(deployment, server, leader):
