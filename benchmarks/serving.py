@@ -8,6 +8,7 @@ With --api-url and --simulator-url it measures a running deployment instead.
 
 import argparse
 import contextlib
+import itertools
 import math
 import multiprocessing
 import random
@@ -19,7 +20,8 @@ import sys
 import tempfile
 import time
 from collections import Counter
-from concurrent.futures import ProcessPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -35,10 +37,12 @@ from chainfill.testbed.api_client import ApiClient
 from chainfill.testbed.http import open_response
 from chainfill.testbed.indexer import Indexer
 from chainfill.testbed.simulator import Simulator, SimulatorClient
+from chainfill.testbed.verification import split_blocks
 from chainfill.testbed.waiting import wait_until
 
 PARTS = ("lookups", "streams", "exports", "sql", "files")
 REPEAT_COUNT = 3
+EXPORT_CONNECTIONS = 4
 MAX_CHECKED_SAMPLES = 300
 BLOCK_SECONDS = 2.0
 UNFILTERED_SHARE = 0.05
@@ -63,7 +67,8 @@ def parse_options():
     add("--faults", action="store_true", help="repeat the lookups, killing an API server and a storage node")
     add("--overload-rate", type=float, help="also run a light client beside a heavy one at this rate")
     add("--subscribers", type=int, default=4000)
-    add("--export-events", type=int, default=20_000_000)
+    add("--export-events", type=int, default=5_000_000, help="over HTTP")
+    add("--file-events", type=int, default=20_000_000, help="for `chainfill export`")
     add("--client-processes", type=int, default=4)
     add("--api-url", action="append", help="a running API server (repeatable)")
     add("--simulator-url", help="its simulator")
@@ -247,8 +252,10 @@ class Benchmark:
         if self._indexer:
             print(f"  API CPU: {cpu_seconds / block_count / BLOCK_SECONDS:.2f} cores")
 
-    def _count_exported_events(self, **parameters):
-        with open_response(f"{self._chain_urls[0]}/events", parameters) as response:
+    def _count_exported_events(self, parameters, index, block_range):
+        url = self._chain_urls[index % len(self._chain_urls)]
+        parameters = {**parameters, "from_block": block_range[0], "to_block": block_range[1]}
+        with open_response(f"{url}/events", parameters) as response:
             if parameters["format"] == "arrow":
                 return sum(batch.num_rows for batch in pyarrow.ipc.open_stream(response))
             buffer, line_count = np.empty(1 << 20, np.uint8), 0
@@ -256,22 +263,27 @@ class Benchmark:
                 line_count += np.count_nonzero(buffer[:size] == ord("\n"))
             return line_count
 
+    def _time_export(self, parameters, blocks, connection_count, expected_count):
+        ranges = split_blocks(*blocks, 1 if connection_count == 1 else 8 * connection_count)
+        start_time = time.monotonic()
+        with ThreadPoolExecutor(connection_count) as executor:
+            counts = executor.map(
+                partial(self._count_exported_events, parameters), range(len(ranges)), ranges
+            )
+            if (count := sum(counts)) != expected_count:
+                raise ChainfillError(f"the export with {parameters} has {count} events")
+        return time.monotonic() - start_time
+
     def measure_exports(self):
         last_block = self._keys.last_block
         share = min(1, self._options.export_events / self._clients[0].get_status()["event_count"])
-        bounds = {"from_block": round(last_block * (1 - share)), "to_block": last_block}
-        expected_count = self._chain.get("truth", **bounds)["event_count"]
-        print(f"\nExport of {expected_count} events on one connection, events a second in three runs")
-        for parameters in ({"format": "ndjson"}, {"format": "arrow"}, {"format": "arrow", "decode": "false"}):
-            rates = []
-            for _ in range(REPEAT_COUNT):
-                start_time = time.monotonic()
-                if (count := self._count_exported_events(**bounds, **parameters)) != expected_count:
-                    raise ChainfillError(f"the export with {parameters} has {count} events")
-                rates.append(f"{count / (time.monotonic() - start_time):>10.0f}")
-            print(
-                f"  {' '.join(f'{name}={value}' for name, value in parameters.items()):<28}{''.join(rates)}"
-            )
+        blocks = round(last_block * (1 - share)), last_block
+        count = self._chain.get("truth", from_block=blocks[0], to_block=last_block)["event_count"]
+        print(f"\nExport of {count} events, events a second")
+        for name, connection_count in itertools.product(("ndjson", "arrow"), (1, EXPORT_CONNECTIONS)):
+            arguments = {"format": name}, blocks, connection_count, count
+            rates = [f"{count / self._time_export(*arguments):>10.0f}" for _ in range(REPEAT_COUNT)]
+            print(f"  {name:<7}{connection_count} connections{''.join(rates)}")
 
 
 def run_benchmark(options, stack):
@@ -298,7 +310,7 @@ def run_benchmark(options, stack):
     if "sql" in options.parts:
         measure_queries(url, REPEAT_COUNT)
     if "files" in options.parts:
-        measure_file_exports(url, directory, options.export_events, REPEAT_COUNT)
+        measure_file_exports(url, directory, options.file_events, REPEAT_COUNT)
     if options.faults:
         benchmark.measure_lookups(
             "Survivors, after the kills", options.rate[0], options.seconds, with_faults=True

@@ -189,6 +189,22 @@ async def test_cursor_works_on_another_server_until_a_reorg_cuts_its_pages(deplo
     assert low_page["events"] + rest == leader.list_events()
 
 
+@pytest.mark.parametrize("output_format", ["json", "ndjson"])
+async def test_request_is_refused_once_its_anchor_is_abandoned(server, leader, output_format):
+    await leader.reorganize(103, length=5)
+    await server.wait_for_status(branch_epoch=1, head_block=108)
+    query = {"format": output_format, "to_block": 50, "timeout": 0}
+    for branch_epoch, anchor_block in (0, 103), (1, 108):
+        async with server.request(
+            "events", branch_epoch=branch_epoch, anchor_block=anchor_block, **query
+        ) as response:
+            assert response.status == 200
+    error = await server.get_error("events", 409, branch_epoch=0, anchor_block=104, **query)
+    assert (error["code"], error["ancestor_block"]) == ("reorg", 103)
+    await server.get_error("events", 503, branch_epoch=2, anchor_block=50, **query)
+    await server.get_error("events", 400, branch_epoch=1, **query)
+
+
 async def test_pages_keep_their_to_block_and_poll_cursor_follows_the_chain(server, leader):
     first_page = await server.get("events", from_block=105, limit=10)
     await leader.mine_blocks(2)

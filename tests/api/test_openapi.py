@@ -19,6 +19,7 @@ EXAMPLES = {
     "parent": "0x" + "fa" * 20,
     "transaction_hash": "0x" + "00" * 32,
 }
+ANCHOR = {"branch_epoch": 0, "anchor_block": 100}
 
 
 def check_response(description, response_object, body):
@@ -52,8 +53,9 @@ async def test_described_parameters_are_accepted_and_responses_match(server, lea
         cases = [{}] + [
             {parameter["name"]: parameter["schema"].get("default") or EXAMPLES[parameter["name"]]}
             for parameter in item["get"]["parameters"]
-            if parameter["in"] == "query" and parameter["name"] not in ("cursor", "arguments")
+            if parameter["in"] == "query" and parameter["name"] not in ("cursor", "arguments", *ANCHOR)
         ]
+        cases += [ANCHOR] * path.endswith("/events")
         for parameters in cases:
             async with server.request(path.format(chain="test"), **parameters) as response:
                 assert response.status == 200, (path, parameters)

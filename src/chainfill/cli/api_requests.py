@@ -1,8 +1,10 @@
 """Blocking requests to an API server, for the commands that read its data."""
 
 import json
+import time
 from collections.abc import Iterator
 from contextlib import contextmanager
+from http import HTTPStatus
 from http.client import HTTPException, HTTPResponse
 from typing import Any
 from urllib.error import HTTPError, URLError
@@ -12,6 +14,23 @@ from chainfill.cli.status import ApiRequestError
 
 SILENCE_TIMEOUT_SECONDS = 1900
 """Above the longest time limit that a server can give a SQL query."""
+MAX_QUOTA_WAIT_SECONDS = 120
+
+
+def _send_within_quota(request: Request) -> HTTPResponse:
+    deadline = time.monotonic() + MAX_QUOTA_WAIT_SECONDS
+    while True:
+        try:
+            response: HTTPResponse = build_opener(ProxyHandler({})).open(
+                request, timeout=SILENCE_TIMEOUT_SECONDS
+            )
+        except HTTPError as error:
+            if error.code != HTTPStatus.TOO_MANY_REQUESTS or time.monotonic() > deadline:
+                raise
+            error.close()
+            time.sleep(1)
+        else:
+            return response
 
 
 @contextmanager
@@ -26,7 +45,7 @@ def open_response(
     if api_key:
         request.add_unredirected_header("Authorization", f"Bearer {api_key.strip()}")
     try:
-        with build_opener(ProxyHandler({})).open(request, timeout=SILENCE_TIMEOUT_SECONDS) as response:
+        with _send_within_quota(request) as response:
             yield response
     except HTTPError as error:
         raise ApiRequestError(_describe_refusal(api_url, error)) from None

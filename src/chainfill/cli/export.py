@@ -1,10 +1,14 @@
 """`chainfill export`."""
 
+import os
+import shutil
+import signal
 import sys
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import closing, contextmanager
 from enum import StrEnum
 from pathlib import Path
-from typing import IO, TYPE_CHECKING, Annotated, Any
+from typing import TYPE_CHECKING, Annotated, Any
 
 import typer
 
@@ -13,12 +17,8 @@ from chainfill.cli.status import DEFAULT_API_URL, ApiKeyOption, ApiUrlOption
 from chainfill.errors import ChainfillError
 
 if TYPE_CHECKING:
-    import pyarrow
-
     from chainfill.abi import Event
     from chainfill.query.sql.tables import EventTable
-
-COPY_BYTES = 1 << 20
 
 
 class FileFormat(StrEnum):
@@ -44,36 +44,36 @@ def export_events(
 ) -> None:
     """Write decoded events to a file. If they are all of one event, each argument is a column."""
     from tempfile import TemporaryDirectory
-    from urllib.parse import quote, urlencode
+    from urllib.parse import quote
 
-    from chainfill.cli.api_requests import open_response, request_json
+    from chainfill.cli.api_requests import request_json
+    from chainfill.cli.export_parts import PartedExport
 
     file_format = file_format or _infer_format(output)
     if output.exists() and not (overwrite and output.is_file()):
         raise ChainfillError(f"{output} exists. Choose another name, or pass --overwrite to replace a file.")
     chain = chain or _get_only_chain(request_json(url, api_key, "/v1/chains")["chains"])
     chain_path = f"/v1/chains/{quote(chain, safe='')}"
-    parameters = {"source": sources or [], "event": events or [], "address": addresses or []}
-    parameters |= {"from_block": [str(from_block)], "to_block": [to_block], "format": ["ndjson"]}
-    table = None
+    filters = {"source": sources or [], "event": events or [], "address": addresses or []}
+    export = PartedExport(url, api_key, chain_path, filters, from_block, to_block)
+    table, options = None, {"format": "ndjson"}
     if file_format is not FileFormat.NDJSON:
         listing = request_json(url, api_key, f"{chain_path}/sources")["sources"]
         table = _find_only_table(chain, listing, sources or (), events or ())
-        parameters |= {"format": ["arrow"], "decode": ["false" if table else "true"]}
+        options = {"format": "arrow", "decode": "false" if table else "true"}
     try:
         # The file gets its name only when it is complete.
         with (
             TemporaryDirectory(prefix=".chainfill-export-", dir=output.parent) as directory,
-            open_response(
-                url, api_key, f"{chain_path}/events?{urlencode(parameters, doseq=True)}"
-            ) as response,
+            _open_converter(table, file_format, export.concurrency) as convert,
+            closing(export.download_parts(Path(directory), options, convert)) as parts,
         ):
             path = Path(directory) / "events"
-            row_count = _write_file(response, table, path, file_format)
+            _concatenate_parts(parts, path, file_format)
             path.replace(output)
     except OSError as error:
         raise ChainfillError(f"Cannot write {output}: {error.strerror or error}") from None
-    last_block = response.headers["Chainfill-To-Block"]
+    row_count, last_block = export.row_count, export.last_block
     print(f"Wrote {row_count:,} events of {chain} through block {last_block} to {output}", file=sys.stderr)
 
 
@@ -119,25 +119,62 @@ def _restore_event(declaration: dict[str, Any]) -> "Event":
     return build_event(declaration["name"], parameters, anonymous=declaration["topic0"] is None)
 
 
-def _write_file(response: IO[bytes], table: "EventTable | None", path: Path, file_format: FileFormat) -> int:
+def _count_lines(path: Path) -> int:
+    with path.open("rb") as file:
+        return sum(chunk.count(b"\n") for chunk in iter(lambda: file.read(1 << 16), b""))
+
+
+@contextmanager
+def _open_converter(
+    table: "EventTable | None", file_format: FileFormat, process_count: int
+) -> Iterator[Callable[[Path], int]]:
+    """Decoding makes many short calls, which threads would serialize on the GIL."""
     if file_format is FileFormat.NDJSON:
-        row_count = 0
-        with path.open("wb") as file:
-            while chunk := response.read(COPY_BYTES):
-                file.write(chunk)
-                row_count += chunk.count(b"\n")
-        return row_count
+        yield _count_lines
+        return
 
-    from chainfill.query.sql.export import write_file
+    import multiprocessing
+    from concurrent.futures import BrokenExecutor, ProcessPoolExecutor
 
-    return write_file(
-        _read_batches(response), table, path, "csv" if file_format is FileFormat.CSV else "parquet"
-    )
+    from chainfill.cluster.processes import MALLOC_ENVIRONMENT
+
+    os.environ.update(MALLOC_ENVIRONMENT | os.environ)
+    context = multiprocessing.get_context("spawn")
+    with ProcessPoolExecutor(process_count, context, _prepare_converter) as executor:
+        try:
+            yield lambda path: executor.submit(_convert_part, path, table, file_format).result()
+        except BrokenExecutor:
+            raise ChainfillError("A process of the export was killed, perhaps for lack of memory.") from None
 
 
-def _read_batches(response: IO[bytes]) -> "Iterator[pyarrow.RecordBatch]":
-    import pyarrow
+def _prepare_converter() -> None:
+    import multiprocessing
+    from threading import Thread
 
-    yield from pyarrow.ipc.open_stream(response)
-    # Raises unless the final chunk arrives, which is the server's statement that the range is complete.
-    response.read()
+    def exit_with_parent() -> None:
+        if parent := multiprocessing.parent_process():
+            parent.join()
+            os._exit(1)
+
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    Thread(target=exit_with_parent, daemon=True).start()
+
+
+def _convert_part(path: Path, table: "EventTable | None", file_format: FileFormat) -> int:
+    from chainfill.query.sql.export import convert_part
+
+    return convert_part(path, table, "csv" if file_format is FileFormat.CSV else "parquet")
+
+
+def _concatenate_parts(parts: Iterable[Path], path: Path, file_format: FileFormat) -> None:
+    with path.open("wb") as output:
+        if file_format is FileFormat.PARQUET:
+            from chainfill.query.sql.parquet_concatenation import concatenate_parquet
+
+            concatenate_parquet(parts, output)
+            return
+        for index, part in enumerate(parts):
+            with part.open("rb") as source:
+                if index and file_format is FileFormat.CSV:
+                    source.readline()
+                shutil.copyfileobj(source, output)

@@ -80,7 +80,7 @@ def write_page_header(output: int, stop: int, value_count: int, encoding: int, i
     store16(output, 0)
 
 
-def _encode_varint(value: int) -> bytes:
+def encode_varint(value: int) -> bytes:
     output = b""
     while value > 0x7F:
         output += _CONTINUED_BYTES[value & 0x7F]
@@ -89,16 +89,16 @@ def _encode_varint(value: int) -> bytes:
 
 
 def _encode_integer(value: int) -> bytes:
-    return _encode_varint(value << 1)
+    return encode_varint(value << 1)
 
 
 def _encode_binary(value: bytes) -> bytes:
-    return _encode_varint(len(value)) + value
+    return encode_varint(len(value)) + value
 
 
 def _encode_list(element_type: int, elements: Sequence[bytes]) -> bytes:
     header = bytes([min(len(elements), 15) << 4 | element_type])
-    return b"".join([header, _encode_varint(len(elements)) if len(elements) >= 15 else b"", *elements])
+    return b"".join([header, encode_varint(len(elements)) if len(elements) >= 15 else b"", *elements])
 
 
 def _encode_schema() -> bytes:
@@ -168,6 +168,6 @@ def encode_file_metadata(
         _encode_list(0xC, row_groups),
         _encode_binary(b"chainfill version %d" % SEGMENT_FORMAT_VERSION),
         _encode_integer(32767),
-        _encode_varint(len(extension)),
+        encode_varint(len(extension)),
     )
     return metadata, extension + b"\0" + struct.pack("<I", len(metadata) + len(extension) + 1) + MAGIC

@@ -1,8 +1,6 @@
 """Writes the API's Arrow stream as a Parquet or CSV file with the columns of the SQL tables."""
 
-from collections import deque
 from collections.abc import Callable, Iterable, Iterator
-from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 from typing import Literal
 
@@ -24,14 +22,21 @@ from chainfill.query.sql.tables import (
     quote_identifier,
 )
 
-DECODER_THREADS = 2
-CSV_WRITER_THREADS = 4
-ROW_GROUP_BYTES = 32 << 20
+ROW_GROUP_BYTES = 64 << 20
 
 _REPETITIVE_COLUMNS = ["block_hash", "address", "chain", "source", "event", "decode_error"]
 _SORTED_COLUMNS = ["block_number", "block_timestamp"]
 
 Converter = Callable[[pa.RecordBatch], pa.RecordBatch]
+
+
+def convert_part(path: Path, table: EventTable | None, file_format: Literal["parquet", "csv"]) -> int:
+    """Replace a saved Arrow stream by a file of `file_format`, and return its row count."""
+    output_path = path.with_suffix(".converted")
+    with pa.memory_map(str(path)) as source:
+        row_count = write_file(pa.ipc.open_stream(source), table, output_path, file_format)
+    output_path.replace(path)
+    return row_count
 
 
 def write_file(
@@ -43,7 +48,7 @@ def write_file(
     """Return the row count. With `table` each argument is a column, and without it `args` is JSON."""
     convert = _convert_mixed_events if table is None else _create_converter(table)
     schema = convert(EventRenderer([]).to_arrow(LogBatch.empty(), -1, include_args=False)).schema
-    converted = _map_in_threads(convert, batches)
+    converted = map(convert, batches)
     return (
         _write_csv(converted, schema, table, path)
         if file_format == "csv"
@@ -54,13 +59,14 @@ def write_file(
 def _write_parquet(batches: Iterable[pa.RecordBatch], schema: pa.Schema, path: Path) -> int:
     row_count = 0
     options = {"use_dictionary": _REPETITIVE_COLUMNS, "write_statistics": _SORTED_COLUMNS}
-    with pyarrow.parquet.ParquetWriter(path, schema, **options) as writer, ThreadPoolExecutor(1) as executor:
-        write = executor.submit(lambda: None)
+    # On hex and decimal text, Zstandard takes the time of Snappy and halves the size.
+    compression = {"compression": "zstd", "compression_level": 1}
+    with pyarrow.parquet.ParquetWriter(
+        path, schema, write_page_index=False, **options, **compression
+    ) as writer:
         for row_group in _collect_row_groups(batches):
-            write.result()
-            write = executor.submit(writer.write_table, row_group)
+            writer.write_table(row_group)
             row_count += len(row_group)
-        write.result()
     return row_count
 
 
@@ -82,35 +88,15 @@ def _write_csv(
     """pyarrow's CSV writer has no form for lists and structs, so DuckDB writes them as JSON."""
     import duckdb
 
-    failures: list[Exception] = []
-
-    def read_batches() -> Iterator[pa.RecordBatch]:
-        try:
-            yield from batches
-        except Exception as error:
-            # DuckDB would keep only its text.
-            failures.append(error)
-            raise
-
     columns = ", ".join(_format_csv_column(field, table) for field in schema)
-    with duckdb.connect(config={"threads": CSV_WRITER_THREADS, "temp_directory": ""}) as connection:
-        connection.register("events", pa.RecordBatchReader.from_batches(schema, read_batches()))
+    with duckdb.connect(config={"threads": 1, "temp_directory": ""}) as connection:
+        connection.register("events", pa.RecordBatchReader.from_batches(schema, batches))
         try:
             connection.execute("SET enable_progress_bar = false")
             statement = f"COPY (SELECT {columns} FROM events) TO ? (FORMAT csv, HEADER)"
             return int(connection.execute(statement, [str(path.absolute())]).fetchall()[0][0])
         except duckdb.Error as error:
-            raise failures[0] if failures else ChainfillError(f"Cannot write {path}: {error}") from None
-
-
-def _map_in_threads(convert: Converter, batches: Iterable[pa.RecordBatch]) -> Iterator[pa.RecordBatch]:
-    with ThreadPoolExecutor(DECODER_THREADS) as executor:
-        futures: deque[Future[pa.RecordBatch]] = deque()
-        for batch in batches:
-            futures.append(executor.submit(convert, batch))
-            if len(futures) > 2 * DECODER_THREADS:
-                yield futures.popleft().result()
-        yield from (future.result() for future in futures)
+            raise ChainfillError(f"Cannot write {path}: {error}") from None
 
 
 def _create_converter(table: EventTable) -> Converter:
