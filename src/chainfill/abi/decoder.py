@@ -60,14 +60,14 @@ class Tokens(NamedTuple):
 
     def find_rows(self, token_indexes: Integers) -> Integers:
         """Return the row that each token belongs to."""
-        return np.repeat(np.arange(len(self.statuses)), np.diff(self.offsets))[token_indexes]
+        return np.arange(len(self.statuses)).repeat(self.offsets[1:] - self.offsets[:-1])[token_indexes]
 
 
 def decode_rows(program: Program, logs: LogBatch, rows: Integers, groups: Integers | None = None) -> Tokens:
     """Decode `logs` at `rows`. `groups` gives each row's group of events and defaults to the first."""
-    rows = np.require(rows, np.int64, ["C", "W"])
+    rows = np.array(rows, np.int64)
     groups = np.zeros(len(rows), np.int64) if groups is None else groups
-    if len(rows) and not 0 <= rows.min() <= rows.max() < len(logs):
+    if np.count_nonzero(rows.view(np.uint64) >= len(logs)):
         raise IndexError(f"rows are outside a batch of {len(logs)} logs")
     capacity = len(rows) * min(program.max_recorded_steps, 16) + 64
     tokens = Tokens(

@@ -38,7 +38,9 @@ def compare_argument(
     else:
         values = _build_sort_keys(words, parameter)
         bounds = _build_sort_keys(np.frombuffer(b"".join(operands), np.uint8).reshape(-1, 32), parameter)
-        if operator == "eq" or not operands:
+        if operator == "eq" and len(operands) == 1:
+            matches = values == bounds
+        elif operator == "eq" or not operands:
             matches = np.isin(values, bounds)
         else:
             bounds.sort()

@@ -26,6 +26,7 @@ from chainfill.jit import kernel
 from chainfill.logs.memory import subroutine
 from chainfill.segments.keys import Clause, KeyLists
 from chainfill.segments.layout import compute_checksum
+from chainfill.segments.reader import LruCache
 
 RUN_SUFFIX = ".run1"
 """Holds the version of this layout and of the keys, so that a release ignores the runs of another."""
@@ -34,6 +35,9 @@ MAX_ROW_GROUPS = 1 << 16
 MAX_ENTRIES = 1 << 31
 BUCKETS_PER_COPY = 256
 KEYS_PER_TIME_SLICE = 64
+MIN_CACHED_ENTRIES = 4096
+"""A bucket this long has a key that most row groups share, such as a source, an event or a busy pool."""
+CLAUSE_CACHE_BYTES = 1 << 20
 
 _DIRECTORY_SIZE = 8 * (BUCKET_COUNT + 1)
 _DIRECTORY_ENTRY = struct.Struct("<III")
@@ -67,9 +71,11 @@ def _probe_bucket(
 ) -> bool:
     if _compute_bucket_checksum(entries, key >> 16) != checksum:
         return False
+    first_entry = np.uint32(key << 16)
     for index in range(len(entries)):
-        if entries[index] >> 16 == key & 0xFFFF and entries[index] & 0xFFFF < len(is_candidate):
-            is_candidate[entries[index] & 0xFFFF] = True
+        group = np.uint32(entries[index] - first_entry)
+        if group < len(is_candidate):
+            is_candidate[group] = True
     return True
 
 
@@ -132,6 +138,7 @@ class Run:
         """Raises `CorruptRunError`, or `OSError` if the file cannot be opened."""
         self.path = path
         self.is_corrupt = False
+        self._common_clauses: LruCache[NDArray[np.bool_]] = LruCache(CLAUSE_CACHE_BYTES)
         self._descriptor = os.open(path, os.O_RDONLY)
         weakref.finalize(self, os.close, self._descriptor)
         self.size: int = os.fstat(self._descriptor).st_size
@@ -151,23 +158,36 @@ class Run:
 
     async def find_row_groups(self, clauses: Sequence[Clause]) -> NDArray[np.bool_]:
         """Mark the row groups that have a key of every clause. Raises `CorruptRunError`."""
-        is_candidate = np.ones(self.row_group_count, np.bool_)
+        is_candidate = None
         for clause in clauses:
-            has_key = np.zeros(self.row_group_count, np.bool_)
-            for count, key in enumerate(clause.keys.tolist(), 1):
-                self.mark_row_groups(key, has_key)
-                if count % KEYS_PER_TIME_SLICE == 0:
-                    await asyncio.sleep(0)
-            is_candidate &= has_key
-            if not is_candidate.any():
+            if is_candidate is not None and not np.count_nonzero(is_candidate):
                 break
-        return is_candidate
+            has_key = await self._probe_clause(clause)
+            is_candidate = has_key if is_candidate is None else is_candidate & has_key
+        return np.ones(self.row_group_count, np.bool_) if is_candidate is None else is_candidate
 
-    def mark_row_groups(self, key: int, has_key: NDArray[np.bool_]) -> None:
+    async def _probe_clause(self, clause: Clause) -> NDArray[np.bool_]:
+        """The result may be shared, so it must not be changed."""
+        keys = tuple(clause.keys.tolist())
+        if (has_key := self._common_clauses.get(keys)) is not None:
+            return has_key
+        has_key = np.zeros(self.row_group_count, np.bool_)
+        entry_count = 0
+        for count, key in enumerate(keys, 1):
+            entry_count += self.mark_row_groups(key, has_key)
+            if count % KEYS_PER_TIME_SLICE == 0:
+                await asyncio.sleep(0)
+        if entry_count >= MIN_CACHED_ENTRIES * len(keys):
+            self._common_clauses.put(keys, has_key, has_key.nbytes)
+        return has_key
+
+    def mark_row_groups(self, key: int, has_key: NDArray[np.bool_]) -> int:
+        """Return the number of entries that were read."""
         entry = self._read(self._directory_offset + 8 * (key >> 16), _DIRECTORY_ENTRY.size)
         start, checksum, stop = _DIRECTORY_ENTRY.unpack(entry)
         if not _probe_bucket(self._read_entries(start, stop), key, checksum, has_key):
             raise self._fail()
+        return int(stop - start)
 
     def _read_entries(self, start: int, stop: int) -> NDArray[np.uint32]:
         return np.frombuffer(self._read(4 * start, 4 * (stop - start)), np.uint32)

@@ -22,6 +22,7 @@ Result = TypeVar("Result")
 MAX_COALESCED_GAP = 512 << 10
 """Parts this close are fetched in one request, which costs the store more than the bytes between them."""
 CONCURRENT_DOWNLOADS = 32
+MAX_OPEN_FILES = 16
 INDEX_SHARE = 0.11
 """The index and the metadata after it are usually within this last share of a segment."""
 MISSES_BEFORE_FILL = 5
@@ -52,6 +53,7 @@ class BlobStore:
         self.objects = objects
         self.cache = DiskCache(cache_directory, cache_bytes)
         self._download_slots = asyncio.Semaphore(CONCURRENT_DOWNLOADS)
+        self._descriptors: dict[str, int] = {}
         self._miss_counts: Counter[int] = Counter()
         self._fills: dict[int, asyncio.Task[None]] = {}
 
@@ -88,23 +90,34 @@ class BlobStore:
 
         This reads on the calling thread: a hand-over to another costs more than a read of the page cache.
         """
-        local_path = self.objects.get_local_path(blob.key)
-        path = local_path or self.cache.get_path(blob)
         results = []
         try:
-            descriptor = os.open(path, os.O_RDONLY)
-            try:
-                for part in parts:
-                    results.append(data := os.pread(descriptor, part.size, part.offset))
-                    if compute_checksum(data) != part.checksum:
-                        return None
-            finally:
-                os.close(descriptor)
+            descriptor = self._descriptors.get(blob.key) or self._open_local_file(blob)
+            for part in parts:
+                results.append(data := os.pread(descriptor, part.size, part.offset))
+                if compute_checksum(data) != part.checksum:
+                    return None
         except OSError:
             return None
+        return results
+
+    def _open_local_file(self, blob: ObjectBlob) -> int:
+        """The descriptor lasts for one iteration of the event loop, so it does not hide a deletion."""
+        local_path = self.objects.get_local_path(blob.key)
+        path = local_path or self.cache.get_path(blob)
+        descriptor = os.open(path, os.O_RDONLY)
+        if not self._descriptors:
+            asyncio.get_running_loop().call_soon(self._close_local_files)
+        elif len(self._descriptors) >= MAX_OPEN_FILES:
+            self._close_local_files()
+        self._descriptors[blob.key] = descriptor
         if local_path is None:
             self.cache.mark_used(path)
-        return results
+        return descriptor
+
+    def _close_local_files(self) -> None:
+        while self._descriptors:
+            os.close(self._descriptors.popitem()[1])
 
     async def read_part(self, blob: ObjectBlob, part: Part, is_cached: bool = True) -> bytes:
         """`is_cached` is false for a part that will not be needed again."""
