@@ -1,4 +1,6 @@
 import json
+import sys
+from functools import partial
 
 import pytest
 from eth_utils.abi import event_abi_to_log_topic
@@ -51,7 +53,10 @@ def test_every_file_shape_gives_the_same_event(tmp_path, document, encoding):
         pytest.param("[" * 100_000, "nested too deeply", id="deep"),
     ],
 )
-def test_invalid_file_is_refused_with_its_path_and_cause(tmp_path, text, message):
+def test_invalid_file_is_refused_with_its_path_and_cause(tmp_path, text, message, request):
+    # A dependency of web3.py, which other tests import, raises the limit beyond the C stack.
+    request.addfinalizer(partial(sys.setrecursionlimit, sys.getrecursionlimit()))
+    sys.setrecursionlimit(1000)
     path = tmp_path / "abi.json"
     path.write_text(text)
     with pytest.raises(AbiError, match=f"abi.json.*{message}"):
