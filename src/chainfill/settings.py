@@ -45,6 +45,8 @@ class S3Location:
     region: str
     access_key_id: str | None = None
     secret_access_key: str | None = field(default=None, repr=False)
+    has_local_gateway: bool = False
+    """The first endpoint is on this machine. Otherwise requests are spread over all of them."""
 
 
 MetadataLocation = SqliteLocation | EtcdLocation
@@ -72,3 +74,12 @@ class ProcessSettings:
     """The listening port of a coordinator or an API server."""
     api_process_count: int = 1
     """The API processes of this node. They share `port` through SO_REUSEPORT."""
+
+
+def get_replica_timeout(storage_node_count: int) -> float:
+    """Return the seconds that Garage waits for a replica.
+
+    In a small cluster a paused node delays every write by this long. In a large one it delays few, while the
+    queues of all gateways together take longer to drain at a slow node.
+    """
+    return min(10.0, max(2.0, storage_node_count / 3))

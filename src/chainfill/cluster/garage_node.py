@@ -23,7 +23,7 @@ from chainfill.cluster.peer_reports import PeerReports, describe_failures
 from chainfill.cluster.processes import MALLOC_ENVIRONMENT, Process, ProcessSpec, rotate_log, start_server
 from chainfill.cluster.topology import NodePlan, Peer, Role, Service
 from chainfill.cluster.waiting import Waiter
-from chainfill.settings import S3Location
+from chainfill.settings import S3Location, get_replica_timeout
 
 logger = logging.getLogger(__name__)
 
@@ -32,8 +32,8 @@ REPAIR_DELAY_SECONDS = 2.0
 STOP_TIMEOUT_SECONDS = 0.5
 """Garage waits up to 8 seconds for sleeping background workers. All that it acknowledged is on disk."""
 MAX_FAILED_START_COUNT = 4
-NODE_CAPACITY = 10**12
-"""Garage uses capacities only as weights, so all nodes get the same share."""
+NODE_CAPACITY = 1024
+"""Only a relative weight. Each node checks a layout by a costly binary search up to this value."""
 
 
 class GarageReport(msgspec.Struct, frozen=True):
@@ -126,8 +126,8 @@ class GarageNode:
                 "block_size": "4M",
                 "compression_level": "none",
                 # With the defaults, one paused node stops all writes for minutes.
-                "rpc_timeout_msec": 2000,
-                "rpc_ping_timeout_msec": 1000,
+                "rpc_timeout_msec": int(1000 * get_replica_timeout(len(plan.storage_peers))),
+                "rpc_ping_timeout_msec": int(500 * get_replica_timeout(len(plan.storage_peers))),
                 # Backpressure: a longer queue of blocks would not drain within the RPC timeout.
                 "block_ram_buffer_max": "64MiB",
                 "rpc_bind_addr": plan.get_bind_address(Service.GARAGE_RPC),
@@ -233,7 +233,7 @@ class GarageNode:
             ):
                 raise GarageError("it is not connected to all storage peers")
             roles = [
-                {"id": node_id, "zone": node_id[:16], "capacity": NODE_CAPACITY, "tags": []}
+                {"id": node_id, "zone": "default", "capacity": NODE_CAPACITY, "tags": []}
                 for node_id in sorted(unassigned_ids)
             ]
             version += 1

@@ -5,12 +5,11 @@ import contextlib
 import dataclasses
 import errno
 import logging
-import random
 import resource
 import signal
 import socket
 import time
-from collections.abc import AsyncIterator, Callable, Coroutine, Iterable, Iterator, Sequence
+from collections.abc import AsyncIterator, Callable, Coroutine, Iterable, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -209,10 +208,7 @@ def _list_indexer_processes(plan: NodePlan, forks: ForkClient) -> Iterator[Proce
 def _create_indexer_spec(plan: NodePlan, role: Role, name: str, forks: ForkClient) -> ProcessSpec:
     objects = plan.stores.objects
     if isinstance(objects, S3Location):
-        # Processes spread over the gateways, but a local one stays first.
-        local_count = int(Role.STORAGE in plan.roles)
-        endpoints = objects.endpoints[:local_count] + _shuffle(objects.endpoints[local_count:])
-        objects = dataclasses.replace(objects, endpoints=endpoints)
+        objects = dataclasses.replace(objects, has_local_gateway=Role.STORAGE in plan.roles)
     settings = ProcessSettings(
         node=plan.name,
         name=f"{plan.name}/{name}",
@@ -234,7 +230,3 @@ def _create_indexer_spec(plan: NodePlan, role: Role, name: str, forks: ForkClien
 
     directories = {Role.WORKER: settings.scratch_directory, Role.API: settings.cache_directory}
     return ProcessSpec(settings.name, role, plan.name, directories.get(role), start_process)
-
-
-def _shuffle(items: Sequence[str]) -> tuple[str, ...]:
-    return tuple(random.sample(items, len(items)))

@@ -17,6 +17,8 @@ from chainfill.protocol import Offer
 logger = logging.getLogger(__name__)
 
 MIN_CHECKPOINT_INTERVAL_BYTES = 1 << 20
+OFFER_INTERVAL_SECONDS = 0.05
+"""Every entry costs etcd a write and a read by each replica, however few records it holds."""
 ENTRY_OVERHEAD_BYTES = 512
 """What an entry costs a starting reader beyond its payload, in equivalent bytes."""
 
@@ -75,6 +77,7 @@ class Committer:
                 await self._append(mutations)
             for (_, callback), refusal in zip(batch, refusals, strict=True):
                 callback(refusal)
+            await asyncio.sleep(OFFER_INTERVAL_SECONDS)
 
     def _take_batch(self) -> list[tuple[Offer, OfferCallback]]:
         size = count = 0

@@ -9,6 +9,7 @@ from functools import partial
 
 from chainfill.coordinator.chain_leader import ChainLeader
 from chainfill.coordinator.sessions import IdleQueue, WorkerSession
+from chainfill.metadata.records import RecordKind
 from chainfill.protocol import (
     IDLE_SECONDS,
     AcquirePermit,
@@ -36,6 +37,8 @@ logger = logging.getLogger(__name__)
 
 LEASE_SECONDS = 3.0
 """A worker that is silent for this long loses its tasks."""
+SAVE_TIMEOUT_SECONDS = 15.0
+"""Moving a task throws its fetched logs away, so a struggling store gets this long to take them."""
 ADOPTION_SECONDS = 0.6
 MAX_ADOPTION_SECONDS = 3.0
 """A new leader assigns nothing while workers keep arriving with the tasks that they still run."""
@@ -58,6 +61,8 @@ class Dispatcher:
         self._owners: dict[str, WorkerSession] = {}
         self._is_running = True
         self._adoption_time = 0.0
+        self._save_times: dict[tuple[str, int], float] = {}
+        """Since when each task has held a fetched block that the watermark or a frontier waits for."""
         self._has_changes = asyncio.Event()
         self._sent_update_counts: dict[str, int] = {}
         self._idle = {key: IdleQueue(key) for key in self._chains}
@@ -203,7 +208,7 @@ class Dispatcher:
         failing = [
             session
             for session in self._sessions.values()
-            if session.error and now - session.error_time > LEASE_SECONDS
+            if session.error and now - session.error_time > SAVE_TIMEOUT_SECONDS
         ]
         is_outage = len(failing) == len(self._sessions)
         if not is_outage:
@@ -219,13 +224,25 @@ class Dispatcher:
         recipients = {
             session for session in self._sessions.values() if now - session.channel.send_time > idle_seconds
         }
+        save_times: dict[tuple[str, int], float] = {}
         for key, chain in self._chains.items():
-            for block in {block for _, block in awaited[key]}:
-                recipients.update(
-                    self._owners[task_id]
-                    for task_id, lease in chain.scheduler.leases.items()
-                    if lease.task.first_block <= block <= lease.task.last_block
-                )
+            for kind, block in awaited[key]:
+                for task_id, lease in chain.scheduler.leases.items():
+                    task = lease.task
+                    if task.first_block <= block <= task.last_block and (
+                        task.event_mask if kind is RecordKind.EVENTS else task.child_mask
+                    ):
+                        recipients.add(self._owners[task_id])
+                        if (
+                            lease.status.next_block > block
+                            and not task.ungated_mask
+                            and not chain.worker_error
+                        ):
+                            save_times[task_id, block] = self._save_times.get((task_id, block), now)
+        self._save_times = save_times
+        for task_id in {key[0] for key, start in save_times.items() if now - start > SAVE_TIMEOUT_SECONDS}:
+            logger.warning("Worker %s does not save the lowest range; moving it", self._owners[task_id].name)
+            self._cancel_task(task_id)
         heartbeat = LeaderHeartbeat(awaited, idle_seconds)
         for session in recipients:
             session.channel.send(heartbeat)

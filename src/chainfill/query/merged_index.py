@@ -10,7 +10,7 @@ import logging
 import secrets
 import time
 from bisect import bisect_right
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 from operator import attrgetter
 from typing import IO, NamedTuple
@@ -37,6 +37,8 @@ logger = logging.getLogger(__name__)
 NEW_RUN_BYTES = 192 << 20
 """Segment bytes per new run. Building needs about a quarter of it in memory."""
 NEW_RUN_SEGMENTS = 256
+CONCURRENT_RUNS = 8
+RUNS_PER_STEP = 32
 MAX_UNMERGED_SECONDS = 2.0
 """How long segments wait for enough others to fill a new run."""
 MERGE_FAN_IN = 6
@@ -51,27 +53,41 @@ class RunLocation(NamedTuple):
 
 
 def list_segments(snapshot: Snapshot) -> list[ObjectBlob]:
-    """Return the segments up to the watermark, by layer and block.
+    """Return the segments by layer and block, those above the watermark included.
 
-    Runs follow this order, so a scan in block order meets each run once and can stop early.
+    Runs roughly follow this order, so a scan in block order meets few runs and can stop early. Waiting for
+    the watermark would leave most of the work until the slowest task of a backfill has ended.
     """
-    watermark = -1 if snapshot.watermark is None else snapshot.watermark
     return [
         record.logs
         for _, layer in sorted(snapshot.layers.items())
         for record in layer
-        if record.first_block <= watermark and is_segment(record.logs)
+        if is_segment(record.logs)
     ]
 
 
 def list_last_segments(snapshot: Snapshot) -> list[Record | None]:
-    """Return the last record of each layer that `list_segments` covers."""
+    """Return the last record with a segment of each layer, and of its part up to the watermark."""
     watermark = -1 if snapshot.watermark is None else snapshot.watermark
     candidates = (
-        map(layer.__getitem__, reversed(range(bisect_right(layer, watermark, key=attrgetter("first_block")))))
+        map(layer.__getitem__, reversed(range(stop)))
         for layer in snapshot.layers.values()
+        for stop in (bisect_right(layer, watermark, key=attrgetter("first_block")), len(layer))
     )
     return [next((record for record in records if is_segment(record.logs)), None) for records in candidates]
+
+
+def _split_batches(blobs: Iterable[ObjectBlob]) -> list[list[ObjectBlob]]:
+    """Return the segments of each new run. Only the last batch may be incomplete."""
+    batches: list[list[ObjectBlob]] = []
+    size = 0
+    for blob in blobs:
+        if not batches or len(batches[-1]) == NEW_RUN_SEGMENTS or size >= NEW_RUN_BYTES:
+            batches.append([])
+            size = 0
+        batches[-1].append(blob)
+        size += blob.size
+    return batches
 
 
 def choose_merge(runs: Sequence[Run]) -> Sequence[Run]:
@@ -149,8 +165,9 @@ class MergedIndex:
             )
             unmerged = [blob for blob in segments if blob.checksum not in self.locations]
             try:
-                has_worked = await self._merge_runs(live_runs, checksums) or await self._add_run(
-                    unmerged, max_unmerged_seconds
+                # A segment in no run costs a lookup far more than a small run does.
+                has_worked = await self._add_runs(unmerged, max_unmerged_seconds) or await self._merge_runs(
+                    live_runs, checksums
                 )
             except CorruptRunError:
                 has_worked = True
@@ -174,37 +191,37 @@ class MergedIndex:
             run.path.unlink(missing_ok=True)
         return True
 
-    async def _add_run(self, unmerged: Sequence[ObjectBlob], max_unmerged_seconds: float) -> bool:
+    async def _add_runs(self, unmerged: Sequence[ObjectBlob], max_unmerged_seconds: float) -> bool:
         now = time.monotonic()
         self._retry_times = {checksum: due for checksum, due in self._retry_times.items() if due > now}
-        blobs: list[ObjectBlob] = []
-        size = 0
-        for blob in unmerged:
-            if (
-                blob.checksum not in self._retry_times
-                and len(blobs) < NEW_RUN_SEGMENTS
-                and size < NEW_RUN_BYTES
-            ):
-                blobs.append(blob)
-                size += blob.size
-        self._unmerged_since = (self._unmerged_since or now) if blobs else None
-        is_complete = len(blobs) == NEW_RUN_SEGMENTS or size >= NEW_RUN_BYTES
-        if self._unmerged_since is None or not (
-            is_complete or now - self._unmerged_since >= max_unmerged_seconds
-        ):
+        batches = _split_batches(blob for blob in unmerged if blob.checksum not in self._retry_times)
+        self._unmerged_since = (self._unmerged_since or now) if batches else None
+        if len(batches) > 1:
+            batches = batches[:-1][:RUNS_PER_STEP]
+        elif self._unmerged_since is None or now - self._unmerged_since < max_unmerged_seconds:
             return False
-        if not self._has_room(size // 8, MAX_CACHE_SHARE):
+        if not self._has_room(sum(blob.size for batch in batches for blob in batch) // 8, MAX_CACHE_SHARE):
             if not self._is_full:
                 logger.warning("the cache is too small for the merged index, so lookups will be slower")
             self._is_full, self._unmerged_since = True, None
             return False
+        slots = asyncio.Semaphore(CONCURRENT_RUNS)
+
+        async def build_run(blobs: list[ObjectBlob]) -> bool:
+            async with slots:
+                return await self._build_run(blobs)
+
+        results = await asyncio.gather(*map(build_run, batches))
+        self._unmerged_since = None
+        return any(results)
+
+    async def _build_run(self, blobs: list[ObjectBlob]) -> bool:
         results = await asyncio.gather(*map(self._read_keys, blobs))
         segments = [(blob.checksum, lists) for blob, lists in zip(blobs, results, strict=True) if lists]
         while sum(lists.row_group_count for _, lists in segments) > MAX_ROW_GROUPS:
             segments.pop()
         if segments:
             await self._write_file(lambda file: write_run(file, segments))
-        self._unmerged_since = None
         return bool(segments)
 
     async def _read_keys(self, blob: ObjectBlob) -> KeyLists | None:

@@ -1,6 +1,7 @@
 """Objects in an S3 bucket, with failover between equivalent gateways."""
 
 import asyncio
+import itertools
 import time
 from collections.abc import Awaitable, Callable, Sequence
 from datetime import timedelta
@@ -13,21 +14,21 @@ from obstore.store import S3Store as Gateway
 
 from chainfill.segments.errors import CorruptObjectError, MissingObjectError, ObjectStoreError
 from chainfill.segments.object_store import ObjectStore
-from chainfill.settings import S3Location
+from chainfill.settings import S3Location, get_replica_timeout
 
 Result = TypeVar("Result")
 
 READ_HEDGE_DELAY = 0.5
 """Seconds without an answer after which the next gateway is asked too."""
-WRITE_HEDGE_DELAY = 6.0
-"""Longer than the 2 s that Garage waits for a paused replica, since a second upload is costly."""
+WRITE_HEDGE_MARGIN = 4.0
+"""Added to the time that Garage waits for a paused replica, since a second upload is costly."""
 HEDGE_BYTES_PER_SECOND = 10e6
 MAX_ATTEMPTS = 3
 """Gateways fail alike when the store is overloaded, and trying all of them would multiply its load."""
 OPERATION_TIMEOUT = 30.0
 TIMEOUT_BYTES_PER_SECOND = 250e3
 FAILOVER_DURATION = 10.0
-"""Seconds for which a gateway that took over is asked first."""
+"""Seconds for which a gateway that another has overtaken is asked last."""
 
 
 async def _download(gateway: Gateway, key: str, options: Any) -> bytes:
@@ -69,14 +70,16 @@ def _connect_gateway(location: S3Location, endpoint: str | None) -> Gateway:
 class S3Store(ObjectStore):
     def __init__(self, location: S3Location) -> None:
         self._gateways = [_connect_gateway(location, endpoint) for endpoint in location.endpoints or [None]]
-        self._failover_index = 0
-        self._failover_expiry = 0.0
+        self._has_local_gateway = location.has_local_gateway
+        self._turns = itertools.count()
+        self._avoid_until = [0.0] * len(self._gateways)
+        self._write_hedge_delay = WRITE_HEDGE_MARGIN + get_replica_timeout(len(self._gateways))
 
     async def put(self, key: str, data: bytes) -> None:
         await self._request(
             key,
             lambda gateway: obstore.put_async(gateway, key, data, use_multipart=False),
-            WRITE_HEDGE_DELAY,
+            self._write_hedge_delay,
             len(data),
         )
 
@@ -98,14 +101,14 @@ class S3Store(ObjectStore):
 
         for start in range(0, len(keys), 100):
             batch = list(keys[start : start + 100])
-            await self._request(batch[0], partial(delete_objects, batch=batch), WRITE_HEDGE_DELAY)
+            await self._request(batch[0], partial(delete_objects, batch=batch), self._write_hedge_delay)
 
     async def list_keys(self, prefix: str) -> list[str]:
         async def list_objects(gateway: Gateway) -> list[str]:
             stream = obstore.list(gateway, prefix.rstrip("/") or None, chunk_size=1000)
             return sorted([entry["path"] async for entries in stream for entry in entries])
 
-        return await self._request(prefix, list_objects, WRITE_HEDGE_DELAY, 32 << 20)
+        return await self._request(prefix, list_objects, self._write_hedge_delay, 32 << 20)
 
     async def _request(
         self, key: str, operation: Callable[[Gateway], Awaitable[Result]], hedge_delay: float, size: int = 0
@@ -121,16 +124,20 @@ class S3Store(ObjectStore):
             summary = str(error).partition("\n\nDebug source")[0]
             raise ObjectStoreError(key, f"all S3 gateways failed; the last with: {summary}") from None
 
-    def _prefer_gateway(self, index: int) -> None:
-        self._failover_index = index
-        self._failover_expiry = time.monotonic() + FAILOVER_DURATION
+    def _choose_gateways(self) -> list[int]:
+        """Without a local gateway, requests take turns: one can't carry the reads of an API server."""
+        now, count = time.monotonic(), len(self._gateways)
+        turn = next(self._turns)
+        indexes = [(turn + offset) % count for offset in range(count)]
+        indexes.sort(
+            key=lambda index: (self._avoid_until[index] > now, index > 0 and self._has_local_gateway)
+        )
+        return indexes[:MAX_ATTEMPTS]
 
     async def _hedge(self, operation: Callable[[Gateway], Awaitable[Result]], hedge_delay: float) -> Result:
         gateway_count = len(self._gateways)
-        first_index = self._failover_index if time.monotonic() < self._failover_expiry else 0
-        untried = [
-            (first_index + offset) % gateway_count for offset in range(min(gateway_count, MAX_ATTEMPTS))
-        ]
+        order = self._choose_gateways()
+        untried = list(order)
         damage_count = 0
         attempts: dict[asyncio.Future[Result], int] = {}
         try:
@@ -144,14 +151,14 @@ class S3Store(ObjectStore):
                 for attempt in finished:
                     index = attempts.pop(attempt)
                     error = attempt.exception()
-                    if error is None and index != first_index:
-                        self._prefer_gateway(index)
+                    if not isinstance(error, ObjectStoreError):
+                        for overtaken in order[: order.index(index) + (error is not None)]:
+                            self._avoid_until[overtaken] = time.monotonic() + FAILOVER_DURATION
                     # One gateway's report of damage is not believed: its node may have lost its disk.
                     damage_count += isinstance(error, ObjectStoreError)
                     if error is None or damage_count > min(gateway_count // 2, 1):
                         return attempt.result()
                     if not attempts and not untried:
-                        self._prefer_gateway((first_index + MAX_ATTEMPTS) % gateway_count)
                         raise ConnectionError(str(error))
         finally:
             for attempt in attempts:

@@ -46,6 +46,8 @@ __all__ = ["run_worker", "warm_up"]
 TICK_SECONDS = 0.25
 MIN_CAPACITY = 3
 MAX_CAPACITY = 32
+GROWTH_DELAY_SECONDS = 8.0
+"""After uploads have backed up: while the store is the limit, more tasks only give smaller segments."""
 BUSY_CPU_SHARE = 0.9
 IDLE_CPU_SHARE = 0.7
 
@@ -72,6 +74,7 @@ class Worker:
         self._views: dict[str, ChainView] = {}
         self._runners: dict[str, tuple[TaskRunner, asyncio.Task[None]]] = {}
         self._capacity = MIN_CAPACITY
+        self._fill_time = float("-inf")
         self._sent_heartbeat: Heartbeat | None = None
 
     async def run(self) -> None:
@@ -113,10 +116,11 @@ class Worker:
     def _adjust_capacity(self, cpu_share: float) -> None:
         """Take more tasks while provider latency leaves the CPU idle; fewer tasks give larger segments."""
         if self._sinks.has_filled():
+            self._fill_time = time.monotonic()
             self._capacity = max(MIN_CAPACITY, self._capacity * 2 // 3)
         elif cpu_share > BUSY_CPU_SHARE:
             self._capacity = max(MIN_CAPACITY, self._capacity - 1)
-        elif cpu_share < IDLE_CPU_SHARE:
+        elif cpu_share < IDLE_CPU_SHARE and time.monotonic() - self._fill_time > GROWTH_DELAY_SECONDS:
             fetching_count = sum(runner.is_fetching for runner, _ in self._runners.values())
             if fetching_count >= self._capacity:
                 self._capacity = min(MAX_CAPACITY, self._capacity + 1 + self._capacity // 4)

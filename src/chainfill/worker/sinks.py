@@ -16,7 +16,8 @@ from chainfill.segments.record_builder import RecordBuilder
 
 logger = logging.getLogger(__name__)
 
-SEGMENT_ROW_COUNT = 256 * 1024
+SEGMENT_ROW_COUNT = 448 * 1024
+"""Usually a whole task. Each object costs Garage dozens of synced metadata writes."""
 SEGMENT_AGE_SECONDS = 10.0
 """Bounds the work that a crash loses."""
 AWAITED_AGE_SECONDS = 0.5
