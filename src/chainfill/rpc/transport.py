@@ -5,10 +5,8 @@ inflated into one buffer that the process reuses, and parsed at once. See journa
 """
 
 import asyncio
-import ctypes
 import math
 import mmap
-import platform
 import time
 from collections.abc import Coroutine
 from contextlib import closing
@@ -20,11 +18,12 @@ from isal import isal_zlib
 
 from chainfill.rpc.budget import Budget
 from chainfill.rpc.failures import MAX_MESSAGE_LENGTH, Failure, classify_http_error
+from chainfill.rpc.heap import Heap
 from chainfill.rpc.log_parser import MalformedResponseError, Reply, parse_response
 from chainfill.rpc.permits import Outcome
 
 MAX_RESPONSE_BYTES = 64 << 20
-RECEIVE_BUDGET_BYTES = 48 << 20
+RECEIVE_BUDGET_BYTES = 32 << 20
 MIN_READ_AHEAD_BYTES = 512 << 10
 """What aiohttp buffers before it pauses a socket: twice its read size."""
 READ_AHEAD_BYTES = 4 << 20
@@ -38,9 +37,10 @@ FAST_LINK_BYTES_PER_SECOND = 100e6
 LINK_SAMPLE_BYTES = 1 << 20
 LINK_SAMPLE_COUNT = 4
 LINK_RESAMPLE_INTERVAL = 256
-
-_M_TRIM_THRESHOLD = -1
-_M_MMAP_THRESHOLD = -3
+TRIM_RESIDENT_BYTES = 384 << 20
+"""Leaves room under a worker's 512 MiB for what the next responses allocate."""
+TRIM_CHECK_BYTES = 4 << 20
+"""The resident size is checked whenever this much has been parsed."""
 
 
 class TransportError(Exception):
@@ -127,11 +127,12 @@ class RpcTransport:
         self._max_response_bytes = max_response_bytes
         self._receive_budget = Budget(RECEIVE_BUDGET_BYTES)
         self._overdraft = asyncio.Lock()
+        self._unchecked_bytes = 0
         self._links: dict[str, _Link] = {}
         self._background_tasks: set[asyncio.Task[None]] = set()
 
     async def __aenter__(self) -> Self:
-        _retain_freed_memory()
+        self._heap = Heap(TRIM_RESIDENT_BYTES)
         self._buffer = mmap.mmap(-1, self._max_response_bytes, flags=mmap.MAP_PRIVATE)
         self._session = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(limit=0),
@@ -207,7 +208,12 @@ class RpcTransport:
         else:
             for chunk in chunks:
                 self._buffer.write(chunk)
+        chunks.clear()  # The columns can reuse their memory.
         body = memoryview(self._buffer)[: self._buffer.tell()]
+        self._unchecked_bytes += len(body)
+        if self._unchecked_bytes >= TRIM_CHECK_BYTES:
+            self._unchecked_bytes = 0
+            self._heap.trim_if_large()
         try:
             return Response(response.status, retry_after, parse_response(body))
         except MalformedResponseError as error:
@@ -232,11 +238,3 @@ class RpcTransport:
         if byte_count > self._max_response_bytes:
             message = f"the response exceeds the limit of {self._max_response_bytes} bytes"
             raise TransportError(Failure(Outcome.TOO_MANY_RESULTS, message))
-
-
-def _retain_freed_memory() -> None:
-    """Stop glibc from unmapping the memory of each response: faulting it in again costs more than parsing."""
-    if platform.libc_ver()[0] == "glibc":
-        libc = ctypes.CDLL(None)
-        libc.mallopt(_M_MMAP_THRESHOLD, 32 << 20)
-        libc.mallopt(_M_TRIM_THRESHOLD, 128 << 20)

@@ -1,0 +1,25 @@
+import platform
+import subprocess
+import sys
+
+import pytest
+
+# Each process has its own heap, so the result does not depend on other tests.
+PROGRAM = """
+import sys
+from chainfill.rpc.heap import Heap, get_resident_bytes
+
+heap = Heap(int(sys.argv[1]))
+blocks = [b"x" * (1 << 20) for _ in range(64)]
+del blocks[::2]
+size = get_resident_bytes()
+heap.trim_if_large()
+print((size - get_resident_bytes()) / (1 << 20))
+"""
+
+
+@pytest.mark.skipif(platform.libc_ver()[0] != "glibc", reason="needs glibc")
+@pytest.mark.parametrize(("max_resident_bytes", "released_mebibytes"), [(1 << 30, 0), (32 << 20, 32)])
+def test_gaps_are_released_only_above_the_limit(max_resident_bytes, released_mebibytes):
+    output = subprocess.check_output([sys.executable, "-c", PROGRAM, str(max_resident_bytes)])
+    assert float(output) == pytest.approx(released_mebibytes, abs=4)
