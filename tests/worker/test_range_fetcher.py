@@ -239,3 +239,16 @@ async def test_a_missing_header_is_none(one, profiles):
         assert await driver.client.get_header("finalized", 0) is None
         assert await driver.client.get_header(driver.head_block + 1, 0) is None
         assert (await driver.client.get_header("latest", 0)).number == driver.head_block
+
+
+async def test_the_logs_of_many_filters_are_merged_in_bounded_ranges(one, monkeypatch):
+    monkeypatch.setattr("chainfill.worker.range_fetcher.MAX_RANGE_LOGS", 500)
+    one.configure(**get_settings("address-required") | {"max_addresses": 400})
+    async with one.open_driver() as driver:
+        async with aclosing(aiter(driver.create_fetcher(0, driver.finalized_block))) as stream:
+            ranges = [fetched async for fetched in stream]
+        driver.check_digest(sum((digest_logs(fetched.logs) for fetched in ranges), Digest()))
+    assert [fetched.first_block for fetched in ranges[1:]] == [
+        fetched.last_block + 1 for fetched in ranges[:-1]
+    ]
+    assert all((fetched.logs.block_number < fetched.last_block).sum() <= 500 for fetched in ranges)

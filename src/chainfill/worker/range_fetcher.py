@@ -7,6 +7,7 @@ from contextlib import aclosing
 from dataclasses import dataclass, field, replace
 
 import msgspec
+import numpy as np
 
 from chainfill.logs import LogBatch
 from chainfill.matching import Matcher
@@ -33,6 +34,8 @@ MIN_SPLIT_CALLS_PER_FILTER = 6
 UNBUDGETED_FILTER_COUNT = 2
 MIN_RESPONSE_LOGS = 11_000
 """Enough for the most common result cap."""
+MAX_RANGE_LOGS = 48_000
+"""A range ends with the block in which it reaches this many logs."""
 PILOT_LEAD_RESPONSES = 2.5
 
 
@@ -151,7 +154,8 @@ class RangeFetcher:
                     reservation = 0  # In case the wait is cancelled.
                     await budget.acquire(log_count)
                     reservation = log_count
-                yield await self._collect_range(await self._advance_lanes())
+                for last_block in self._choose_range_ends(await self._advance_lanes()):
+                    yield await self._collect_range(last_block)
                 if self._has_cheaper_plan():
                     return
         finally:
@@ -258,6 +262,15 @@ class RangeFetcher:
 
     def _get_complete_block(self) -> int:
         return min([self.last_block, *(lane.stream.next_block - 1 for lane in self._lanes)])
+
+    def _choose_range_ends(self, complete_block: int) -> list[int]:
+        """Merging copies the logs, so doing it for all filters at once would double their memory."""
+        batches = [batch for lane in self._lanes for batch in lane.batches]
+        if sum(map(len, batches)) <= MAX_RANGE_LOGS:
+            return [complete_block]
+        blocks = np.concatenate([batch.block_number for batch in batches])
+        blocks = np.sort(blocks[(blocks >= self._next_block) & (blocks < complete_block)])
+        return [*np.unique(blocks[MAX_RANGE_LOGS::MAX_RANGE_LOGS]).tolist(), complete_block]
 
     async def _collect_range(self, last_block: int) -> FetchedRange:
         first_block = self._next_block
