@@ -1,11 +1,14 @@
 import asyncio
 import random
+from unittest.mock import AsyncMock
 
 import aiohttp
 import pytest
 
-from chainfill.api import responses, stream_routes
+from chainfill.api import live_feed, responses, stream_routes
 from chainfill.metadata import records
+from chainfill.metadata.commit_log import CommitLog
+from chainfill.metadata.store import MetadataUnavailableError
 from tests.api.deployment import wait_until
 from tests.api.scripted_leader import POOL_B, WALLETS, format_hex
 
@@ -45,6 +48,28 @@ async def test_resuming_on_another_server_across_a_reorg_begins_with_the_rollbac
     await resumed.read_until("events", to_block=112)
     assert (resumed.messages[0].name, resumed.messages[0].data) == ("rollback", {"ancestor_block": 103})
     assert resumed.events == leader.list_events(90)
+
+
+async def test_new_server_is_stale_until_it_has_a_confirmation(deployment, server, leader, monkeypatch):
+    monkeypatch.setattr(live_feed, "STALE_GRACE_SECONDS", 60)
+    subscriber = await server.subscribe(from_block=90)
+    last_message = await subscriber.read_until("events", to_block=110)
+    leader.is_reporting = False
+    await leader.commit()
+
+    other_server = await deployment.start_server()
+    resumed = await other_server.subscribe(from_block=90, headers={"Last-Event-ID": last_message.id})
+    assert (await resumed.read_until("heartbeat")).data["stale"] is True
+    leader.is_reporting = True
+    await resumed.read_until("heartbeat", to_block=110, stale=False)
+
+
+async def test_cut_off_server_is_stale_even_if_its_watermark_is_finalized(deployment, leader, monkeypatch):
+    await leader.save_blocks(0, 100)
+    subscriber = await (await deployment.start_server()).subscribe(from_block=90)
+    await subscriber.read_until("heartbeat", to_block=100, stale=False)
+    monkeypatch.setattr(CommitLog, "read", AsyncMock(side_effect=MetadataUnavailableError("no quorum")))
+    await subscriber.read_until("heartbeat", stale=True)
 
 
 async def test_resuming_inside_a_block_neither_skips_nor_repeats(server, leader, monkeypatch):

@@ -1,12 +1,14 @@
 """Wakes a chain's stream subscribers, and reads each new block once for all of them."""
 
 import asyncio
+import math
 import time
 from collections import OrderedDict, deque
 from dataclasses import dataclass, field
 
 from chainfill.logs import LogBatch
 from chainfill.metadata.chain_state import Snapshot
+from chainfill.metadata.replica import MAX_REPORT_AGE_SECONDS
 from chainfill.query.filters import build_event_filter
 from chainfill.query.positions import Position, ScanRange
 from chainfill.query.scan import Scanner
@@ -42,8 +44,22 @@ class LiveFeed:
         self.version = 0
         """Rises when subscribers have something to send."""
         self.heartbeat_count = 0
-        self.is_stale = False
         self.is_closed = False
+        self._confirmation_time = -math.inf
+
+    @property
+    def is_stale(self) -> bool:
+        """Computed on each use, because a subscriber may run first after a start or a pause."""
+        return time.monotonic() - self._confirmation_time > STALE_GRACE_SECONDS and not self._is_confirmed()
+
+    def _is_confirmed(self) -> bool:
+        replica = self._reader.replica
+        # A resumed subscriber may have unfinalized blocks that an outdated replica does not know.
+        if replica.get_read_age() >= MAX_REPORT_AGE_SECONDS:
+            return False
+        state = replica.state
+        watermark = state.get_watermark(state.definitions[0]) if state.definitions else None
+        return watermark is None or replica.is_confirmed(watermark)
 
     async def run(self) -> None:
         try:
@@ -69,14 +85,13 @@ class LiveFeed:
     async def _announce_updates(self) -> None:
         reader = self._reader
         previous_summary: object = None
-        heartbeat_time = confirmation_time = time.monotonic()
+        heartbeat_time = time.monotonic()
         while True:
             await reader.replica.wait_for_change(CHECK_INTERVAL_SECONDS)
             now, state = time.monotonic(), reader.replica.state
             watermarks = [state.get_watermark(definition) for definition in state.definitions]
-            if not watermarks or watermarks[0] is None or reader.replica.is_confirmed(watermarks[0]):
-                confirmation_time = now
-            self.is_stale = now - confirmation_time > STALE_GRACE_SECONDS
+            if self._is_confirmed():
+                self._confirmation_time = now
             if now - heartbeat_time >= HEARTBEAT_SECONDS - CHECK_INTERVAL_SECONDS:
                 heartbeat_time = now
                 self.heartbeat_count += 1

@@ -143,13 +143,16 @@ class _Subscription:
             if finalized_block > self._finalized_block:
                 self._finalized_block = finalized_block
                 self._add_message(b"finalized", finalized_block=finalized_block)
-        if feed.is_stale and not self._is_stale:
+        was_stale, self._is_stale = self._is_stale, feed.is_stale
+        if self._is_stale and not was_stale:
             self._add_message(b"stale", finalized_block=snapshot.finalized_block)
-        self._is_stale = feed.is_stale
         if feed.heartbeat_count != self._heartbeat_count:
             self._heartbeat_count = feed.heartbeat_count
             self._add_message(
-                b"heartbeat", to_block=self._complete_block, watermark=snapshot.watermark, stale=feed.is_stale
+                b"heartbeat",
+                to_block=self._complete_block,
+                watermark=snapshot.watermark,
+                stale=self._is_stale,
             )
 
     async def _flush_messages(self) -> None:
