@@ -62,6 +62,7 @@ class Session:
     """Set while a `next_cursor` is being followed."""
     valid_time: float = 0
     """`to_block` was canonical at this time or later."""
+    is_end_finalized: bool = False
     blocks: list | None = None
     """The last blocks of the chains that agree with all its rows. None before the first answer."""
 
@@ -181,11 +182,15 @@ class Checker:
         to_block, is_first_page = response["to_block"], session.to_block is None
         if is_first_page:
             # A reorg that moves the end may be older than the first page, by as much as that may be stale.
-            is_finalized = to_block <= (response.get("finalized_block") or 0)
-            session.valid_time = -math.inf if is_finalized else exchange.sent - STALENESS_LIMIT_SECONDS
+            session.valid_time = exchange.sent - STALENESS_LIMIT_SECONDS
+            session.is_end_finalized = to_block <= (response.get("finalized_block") or 0)
             self._check_range_end(exchange)
         elif to_block != session.to_block:
             is_replaced = self._provider.was_replaced(session.to_block, session.valid_time, exchange.received)
+            if session.is_end_finalized and not is_replaced:
+                # Only a reorg below finality has no time limit.
+                finality_time = self._provider.get_finality_time(session.to_block)
+                is_replaced = self._provider.was_replaced(session.to_block, finality_time, exchange.received)
             require(is_replaced, Promise.RANGE, f"page 1 had to_block {session.to_block}")
             self._check_range_end(exchange)
         is_partial = bool(response.get("next_cursor") or response.get("aborted"))

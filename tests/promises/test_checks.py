@@ -1,8 +1,10 @@
 """Each check accepts a right answer and rejects a wrong one, on a chain with one reorg.
 
 Branch 0 has blocks 0 to 10. At time 100, branch 1 replaces those above 7. Each block has one event,
-whose checksum is its branch. The provider has finalized block 5.
+whose checksum is its branch. The provider has finalized block 5, and block 10 from `finality_time`.
 """
+
+import math
 
 import pytest
 
@@ -16,7 +18,7 @@ def create_rows(first_block, last_block, branch=0):
     return [(number, 0, 0, branch) for number in range(first_block, last_block + 1)]
 
 
-def find_broken_promises(exchanges):
+def find_broken_promises(exchanges, finality_time=math.inf):
     def create_branch(index, parent, fork_block, head_block):
         rows = [
             (row, ("Pool", "Swap", "0xa", "0xb")) for row in create_rows(fork_block + 1, head_block, index)
@@ -25,7 +27,10 @@ def find_broken_promises(exchanges):
 
     branches = {0: create_branch(0, None, -1, 10), 1: create_branch(1, 0, 7, 11)}
     truth = Truth(branches, [Reorg(100, 7, 0, 10, 1, 11)], {"old": Block(0, 10), "new": Block(1, 11)})
-    samples = [ProviderSample(time, time, 10 if time < 100 else 11, 5) for time in range(200)]
+    samples = [
+        ProviderSample(time, time, 10 if time < 100 else 11, 5 if time < finality_time else 10)
+        for time in range(200)
+    ]
     tree, report = BlockTree(truth), Report()
     checker = Checker(tree, ProviderTimeline(truth, tree, samples, 0), report)
     for exchange in exchanges:
@@ -121,3 +126,10 @@ CASES = {
 @pytest.mark.parametrize(("exchanges", "expected_promise"), CASES.values(), ids=CASES)
 def test_history_breaks_only_the_expected_promise(exchanges, expected_promise):
     assert find_broken_promises(exchanges) == ({expected_promise} if expected_promise else set())
+
+
+@pytest.mark.parametrize(("finality_time", "expected_promises"), [(90, set()), (110, {Promise.RANGE})])
+def test_finalized_end_moves_late_only_after_a_reorg_below_finality(finality_time, expected_promises):
+    first_page = create_page(150, OLD[:2], 10, next_cursor="c", finalized_block=10)
+    exchanges = [first_page, create_page(151, NEW[2:], 11)]
+    assert find_broken_promises(exchanges, finality_time) == expected_promises

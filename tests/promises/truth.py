@@ -199,6 +199,11 @@ class ProviderTimeline:
         index = bisect.bisect_left(self._sent_times, time)
         return self._finalized_blocks[min(index, len(self._samples) - 1)]
 
+    def get_finality_time(self, number):
+        """The earliest time at which the provider can have finalized a block with this number."""
+        index = bisect.bisect_left(self._finalized_blocks, number)
+        return self._sent_times[index - 1] if index else -math.inf
+
     def was_finalized(self, block, time):
         last_time = self.get_last_canonical_time(block, time)
         return last_time > -math.inf and block.number <= self.get_finalized_block(last_time)
