@@ -9,10 +9,10 @@ import pyarrow as pa
 from numpy.typing import NDArray
 
 from chainfill.abi.decoder import Bytes, Integers
-from chainfill.abi.memory import count_leading_zeros, get_address, store_int64, swap_bytes
 from chainfill.abi.text import read_magnitude
 from chainfill.abi.types import WORD_SIZE
 from chainfill.logs.intrinsics import nonallocating_kernel
+from chainfill.logs.memory import count_leading_zeros, get_address, store64, swap_bytes
 
 BIGNUM = pa.opaque(pa.binary(), "bignum", "DuckDB")
 _HEADER_SIZE = 3
@@ -37,10 +37,10 @@ def _write_bignums(
         first = 1 if number[1] else 2 if number[2] else 3 if number[3] else 4
         zero_count = count_leading_zeros(number[first] | 1) >> 3
         size = 8 * (5 - first) - zero_count
-        store_int64(output, (0x80 | size << 16) ^ sign)
+        store64(output, (0x80 | size << 16) ^ sign)
         output += _HEADER_SIZE
         for limb in range(first, 5):
-            store_int64(output, swap_bytes(number[limb] << 8 * zero_count) ^ sign)
+            store64(output, swap_bytes(number[limb] << 8 * zero_count) ^ sign)
             output += 8 - zero_count
             zero_count = 0
         offsets[index + 1] = output - get_address(values)

@@ -11,19 +11,19 @@ import numpy as np
 from numpy.typing import NDArray
 
 from chainfill.abi import program as layout
-from chainfill.abi.memory import (
-    Address,
-    copy_32_bytes,
-    get_address,
-    load_big_endian,
-    load_byte,
-    load_int64,
-    store_int64,
-)
 from chainfill.abi.program import Program
 from chainfill.abi.types import MAX_TYPE_DEPTH, WORD_SIZE
 from chainfill.logs import MAX_TOPIC_COUNT, LogBatch
 from chainfill.logs.intrinsics import inline_subroutine, nonallocating_kernel, subroutine
+from chainfill.logs.memory import (
+    Address,
+    copy_bytes,
+    get_address,
+    load8,
+    load64,
+    load_big_endian,
+    store64,
+)
 
 Bytes = NDArray[np.uint8]
 Integers = NDArray[np.int64]
@@ -164,7 +164,7 @@ def _rank_event(events: Integers, event: int, topic_count: int, topics: Address)
     if events[event, layout.ANONYMOUS]:
         return 1 if has_topic_count else 3
     for limb in range(4):
-        if load_int64(topics + 8 * limb) != events[event, layout.TOPIC0 + limb]:
+        if load64(topics + 8 * limb) != events[event, layout.TOPIC0 + limb]:
             return 3
     return 0 if has_topic_count else 2
 
@@ -174,8 +174,8 @@ def _move_tokens(token_steps: Integers, token_words: Address, start: int, stop: 
     if start != target:
         for index in range(stop - start):
             token_steps[target + index] = token_steps[start + index]
-            copy_32_bytes(
-                token_words + (target + index) * WORD_SIZE, token_words + (start + index) * WORD_SIZE
+            copy_bytes(
+                token_words + (target + index) * WORD_SIZE, token_words + (start + index) * WORD_SIZE, 32
             )
     return target + stop - start
 
@@ -218,7 +218,7 @@ def _decode_event(
             topic = steps[step, layout.TOPIC]
             source = topics + topic * WORD_SIZE if topic >= 0 else data + cursor
             cursor += WORD_SIZE * (topic < 0)
-            copy_32_bytes(word, source)
+            copy_bytes(word, source, 32)
             if _has_dirty_padding(steps, step, source):
                 if kind != layout.HEX:
                     return OUT_OF_RANGE, token
@@ -248,8 +248,8 @@ def _decode_event(
             if budget < 0:
                 return OVERLAPPING_VALUES, token
             read_stop = max(read_stop, value_stop)
-            store_int64(word, position)
-            store_int64(word + 8, count)
+            store64(word, position)
+            store64(word + 8, count)
             if kind == layout.STRING:
                 is_lossy |= not _is_utf8(data + position, data + value_stop)
             elif kind != layout.BYTES:
@@ -267,13 +267,13 @@ def _has_dirty_padding(steps: Integers, step: int, word: Address) -> bool:
     sign = load_big_endian(word) >> 63 if steps[step, layout.KIND] == layout.SIGNED else 0
     dirty_bits = 0
     for limb in range(4):
-        dirty_bits |= (load_int64(word + 8 * limb) ^ sign) & steps[step, layout.PADDING_MASK + limb]
+        dirty_bits |= (load64(word + 8 * limb) ^ sign) & steps[step, layout.PADDING_MASK + limb]
     return dirty_bits != 0
 
 
 @inline_subroutine
 def _read_size(word: Address) -> int:
-    high_bits = load_int64(word) | load_int64(word + 8) | load_int64(word + 16)
+    high_bits = load64(word) | load64(word + 8) | load64(word + 16)
     size = load_big_endian(word + 24)
     return size if high_bits == 0 and 0 <= size < _OVERSIZE else _OVERSIZE
 
@@ -291,7 +291,7 @@ def _is_utf8(position: Address, stop: Address) -> bool:
 @subroutine
 def measure_character(position: Address, stop: Address) -> int:
     """Return the size of the UTF-8 character at `position`, or minus the bytes that one U+FFFD replaces."""
-    lead = load_byte(position)
+    lead = load8(position)
     if lead < 0x80:
         return 1
     if not 0xC2 <= lead <= 0xF4:
@@ -301,7 +301,7 @@ def measure_character(position: Address, stop: Address) -> int:
     low = 0xA0 if lead == 0xE0 else 0x90 if lead == 0xF0 else 0x80
     high = 0x9F if lead == 0xED else 0x8F if lead == 0xF4 else 0xBF
     for offset in range(1, size):
-        if position + offset >= stop or not low <= load_byte(position + offset) <= high:
+        if position + offset >= stop or not low <= load8(position + offset) <= high:
             return -offset
         low, high = 0x80, 0xBF
     return size

@@ -6,7 +6,6 @@ import numpy as np
 from numpy.typing import NDArray
 
 from chainfill.abi.decoder import ERROR_MESSAGES, LOSSY, Bytes, Integers, Tokens, get_writable
-from chainfill.abi.memory import Address, get_address, load_int64
 from chainfill.abi.program import TEXT_PADDING, Program, pad_text
 from chainfill.abi.text import (
     OUTPUT_SLACK,
@@ -19,6 +18,7 @@ from chainfill.abi.text import (
 from chainfill.abi.types import WORD_SIZE
 from chainfill.logs import LogBatch
 from chainfill.logs.intrinsics import nonallocating_kernel, subroutine
+from chainfill.logs.memory import Address, get_address, load64
 
 _FIXED_FRAGMENTS = {
     (_BLOCK_NUMBER := 0): '{"block_number":',
@@ -129,8 +129,8 @@ def _write_argument_objects(
 @subroutine
 def _write_fragment(output: Address, fragments: tuple[Address, Address], index: int) -> Address:
     text, offsets = fragments
-    start = load_int64(offsets + 8 * index)
-    return write_text(output, text + start, load_int64(offsets + 8 * index + 8) - start)
+    start = load64(offsets + 8 * index)
+    return write_text(output, text + start, load64(offsets + 8 * index + 8) - start)
 
 
 @nonallocating_kernel

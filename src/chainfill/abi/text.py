@@ -8,19 +8,19 @@ import numpy as np
 
 from chainfill.abi import program as layout
 from chainfill.abi.decoder import Integers, measure_character
-from chainfill.abi.memory import (
-    Address,
-    copy_32_bytes,
-    count_trailing_zeros,
-    encode_16_bytes,
-    load_big_endian,
-    load_byte,
-    load_int64,
-    store_byte,
-    store_int64,
-)
 from chainfill.abi.types import WORD_SIZE
 from chainfill.logs.intrinsics import inline_subroutine, subroutine
+from chainfill.logs.memory import (
+    Address,
+    copy_bytes,
+    count_trailing_zeros,
+    encode_16_bytes,
+    load8,
+    load64,
+    load_big_endian,
+    store8,
+    store64,
+)
 
 OUTPUT_SLACK = 192
 MAX_WORD_TEXT_SIZE = 88
@@ -38,16 +38,16 @@ _SCRATCH_SIZE = 128
 
 @inline_subroutine
 def _write_byte(output: Address, value: int) -> Address:
-    store_byte(output, value)
+    store8(output, value)
     return output + 1
 
 
 @inline_subroutine
 def write_text(output: Address, text: Address, size: int) -> Address:
     """`text` must be readable `TEXT_PADDING` bytes beyond `size`."""
-    copy_32_bytes(output, text)
+    copy_bytes(output, text, 32)
     for offset in range(32, size, 32):
-        copy_32_bytes(output + offset, text + offset)
+        copy_bytes(output + offset, text + offset, 32)
     return output + size
 
 
@@ -60,11 +60,11 @@ def _write_hex_byte(output: Address, value: int) -> Address:
 
 @subroutine
 def write_hex(output: Address, source: Address, size: int) -> Address:
-    store_int64(output, _HEX_PREFIX)
+    store64(output, _HEX_PREFIX)
     output += 2
     if size < 16:
         for offset in range(size):
-            output = _write_hex_byte(output, load_byte(source + offset))
+            output = _write_hex_byte(output, load8(source + offset))
         return output
     for offset in range(0, size - 16, 16):
         encode_16_bytes(output + 2 * offset, source + offset)
@@ -104,13 +104,13 @@ def write_integer(output: Address, value: int) -> Address:
     top, middle = _divide_unsigned(high)
     digits = _split_digits(top if top else middle if middle else low)
     zero_count = count_trailing_zeros(digits | 1 << 56) >> 3
-    store_int64(output, (digits + _ZEROS) >> 8 * zero_count)
+    store64(output, (digits + _ZEROS) >> 8 * zero_count)
     output += 8 - zero_count
     if top:
-        store_int64(output, _split_digits(middle) + _ZEROS)
+        store64(output, _split_digits(middle) + _ZEROS)
         output += 8
     if high:
-        store_int64(output, _split_digits(low) + _ZEROS)
+        store64(output, _split_digits(low) + _ZEROS)
         output += 8
     return output
 
@@ -130,7 +130,7 @@ def read_magnitude(word: Address, signed: bool) -> tuple[int, int, int, int, int
 @subroutine
 def _write_number(output: Address, word: Address, signed: bool) -> Address:
     sign, first, second, third, fourth = read_magnitude(word, signed)
-    store_byte(output, _MINUS)
+    store8(output, _MINUS)
     output -= sign
     stop = output + _SCRATCH_SIZE
     start = stop
@@ -142,10 +142,10 @@ def _write_number(output: Address, word: Address, signed: bool) -> Address:
         third, remainder = _divide_limb(remainder, third)
         fourth, remainder = _divide_limb(remainder, fourth)
         start -= 8
-        store_int64(start, _split_digits(remainder) + _ZEROS)
+        store64(start, _split_digits(remainder) + _ZEROS)
     output = write_integer(output, fourth)
     while start < stop:
-        store_int64(output, load_int64(start))
+        store64(output, load64(start))
         output, start = output + 8, start + 8
     return output
 
@@ -153,12 +153,12 @@ def _write_number(output: Address, word: Address, signed: bool) -> Address:
 @subroutine
 def _insert_point(start: Address, stop: Address, decimals: int) -> Address:
     """Divide the integer whose text is at `start` by `10**decimals`."""
-    start += load_byte(start) == _MINUS
+    start += load8(start) == _MINUS
     size = max(stop - start, decimals + 1)
     for index in range(1, size + 1):
-        digit = load_byte(stop - index) if index <= stop - start else _ZEROS & 0xFF
-        store_byte(start + size - index + (index <= decimals), digit)
-    store_byte(start + size - decimals, _POINT)
+        digit = load8(stop - index) if index <= stop - start else _ZEROS & 0xFF
+        store8(start + size - index + (index <= decimals), digit)
+    store8(start + size - decimals, _POINT)
     return start + size + 1
 
 
@@ -168,23 +168,23 @@ def _write_string(output: Address, start: Address, stop: Address, escaped: bool)
     while start < stop:
         size = measure_character(start, stop)
         if size < 0:
-            store_int64(output, _REPLACEMENT)
+            store64(output, _REPLACEMENT)
             output, start = output + 3, start - size
             continue
-        encoded = load_byte(start)
+        encoded = load8(start)
         code = encoded if size == 1 else encoded & 0xFF >> size + 1
         for offset in range(1, size):
-            encoded |= load_byte(start + offset) << 8 * offset
-            code = code << 6 | load_byte(start + offset) & 0x3F
+            encoded |= load8(start + offset) << 8 * offset
+            code = code << 6 | load8(start + offset) & 0x3F
         start += size
         # Python's splitlines() also ends a line at U+0085, U+2028 and U+2029, which would break NDJSON.
         if escaped and (code < 0x20 or code == 0x85 or 0x2028 <= code <= 0x2029):
-            store_int64(output, _ESCAPE)
+            store64(output, _ESCAPE)
             output = _write_hex_byte(_write_hex_byte(output + 2, code >> 8), code & 0xFF)
         else:
             if escaped and code in (_QUOTE, _BACKSLASH):
                 output = _write_byte(output, _BACKSLASH)
-            store_int64(output, encoded)
+            store64(output, encoded)
             output += size
     return output
 
@@ -201,7 +201,7 @@ def write_value(
         return _insert_point(output, stop, decimals) if decimals else stop
     if kind == layout.HEX:
         return write_hex(output, word + steps[step, layout.VALUE_START], steps[step, layout.VALUE_SIZE])
-    start, size = data + load_int64(word), load_int64(word + 8)
+    start, size = data + load64(word), load64(word + 8)
     if kind == layout.BYTES:
         return write_hex(output, start, size)
     return _write_string(output, start, start + size, escaped)
@@ -212,7 +212,7 @@ def measure_value(steps: Integers, step: int, word: Address) -> int:
     """Return an upper bound on the JSON text of a token, with its key and comma."""
     size: int = MAX_WORD_TEXT_SIZE + steps[step, layout.KEY_SIZE]
     if layout.BYTES <= steps[step, layout.KIND] <= layout.STRING:
-        size += 6 * load_int64(word + 8)
+        size += 6 * load64(word + 8)
     return size
 
 
@@ -233,14 +233,14 @@ def write_arguments(
         kind = steps[step, layout.KIND]
         output = write_text(output, keys + steps[step, layout.KEY_START], steps[step, layout.KEY_SIZE])
         if kind >= layout.TUPLE_END:
-            output -= load_byte(output - 1) == _COMMA
+            output -= load8(output - 1) == _COMMA
             output = _write_byte(output, _CLOSE_BRACE if kind == layout.TUPLE_END else _CLOSE_BRACKET)
         elif kind >= layout.TUPLE:
             output = _write_byte(output, _OPEN_BRACE if kind == layout.TUPLE else _OPEN_BRACKET)
             continue
         elif kind == layout.BOOLEAN:
-            value = load_byte(word + WORD_SIZE - 1)
-            store_int64(output, _TRUE if value else _FALSE)
+            value = load8(word + WORD_SIZE - 1)
+            store64(output, _TRUE if value else _FALSE)
             output += 5 - value
         else:
             output = write_value(_write_byte(output, _QUOTE), steps, step, word, data, True)

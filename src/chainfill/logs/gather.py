@@ -46,7 +46,7 @@ def describe_columns(table: NDArray[np.int64], index: int, columns: tuple[Any, .
 
 @inline_subroutine
 def _describe_column(table: NDArray[np.int64], index: int, column: int, array: Any, size: int) -> bool:
-    table[index, column] = get_address(array.ctypes.data)
+    table[index, column] = get_address(array)
     return bool(array.nbytes == size)
 
 
@@ -144,7 +144,7 @@ def sort_rows(table: NDArray[np.int64], entries: NDArray[np.int64], runs: NDArra
             transaction_index = load32(table[batch, _TRANSACTION_INDEX] + 4 * row) - (1 << 31)
             entries[0, index, 1] = transaction_index << 32 | load32(table[batch, _LOG_INDEX] + 4 * row)
             entries[0, index, 2] = index
-            entry = get_address(entries.ctypes.data) + _ENTRY_SIZE * index
+            entry = get_address(entries) + _ENTRY_SIZE * index
             if index == 0 or _is_before(entry, entry - _ENTRY_SIZE):
                 runs[run_count] = index
                 run_count += 1
@@ -152,7 +152,7 @@ def sort_rows(table: NDArray[np.int64], entries: NDArray[np.int64], runs: NDArra
     half = 0
     while run_count > 1:
         runs[run_count] = runs[run_count + 1] = index
-        source, target = get_address(entries[half].ctypes.data), get_address(entries[1 - half].ctypes.data)
+        source, target = get_address(entries[half]), get_address(entries[1 - half])
         for run in range(0, run_count, 2):
             left, right = source + _ENTRY_SIZE * runs[run], source + _ENTRY_SIZE * runs[run + 1]
             left_end, right_end = right, source + _ENTRY_SIZE * runs[run + 2]

@@ -68,11 +68,12 @@ prevent_inlining: Callable[[], None] = intrinsic(_type_prevent_inlining)
 """Mark the calling subroutine as one that is off the hot path: never inlined, and optimized for size."""
 
 
-def emit_prefetch(builder: Any, address: Any) -> None:
+def emit_prefetch(builder: Any, address: Any) -> Any:
     function_type = ir.FunctionType(ir.VoidType(), [cgutils.voidptr_t, *[cgutils.int32_t] * 3])
     function = cgutils.get_or_insert_function(builder.module, function_type, "llvm.prefetch.p0")
     options = map(cgutils.int32_t, (0, 3, 1))  # For reading, into all cache levels, as data.
     builder.call(function, [builder.inttoptr(address, cgutils.voidptr_t), *options])
+    return address
 
 
 def _type_prefetch_row(_: Any, array: Any, row: Any) -> Any:

@@ -1,8 +1,8 @@
-"""Unaligned little-endian memory access for kernels, by integer address (`array.ctypes.data`).
+"""Unaligned little-endian memory access for kernels, by integer address.
 
-Nothing here checks bounds. The caller keeps the arrays alive by receiving them as arguments, and
-decodes only bytes whose checksum was verified. Addresses also avoid the reference counting that
-Numba performs when it passes an array to a function.
+Nothing here checks bounds. The caller keeps the arrays alive by receiving them as arguments. An address
+is passed in one register, where an array takes seven and a reference count. The log parser, which
+follows offsets in untrusted text, has checked counterparts in `rpc.log_parser_vectors`.
 """
 
 from collections.abc import Callable
@@ -13,7 +13,11 @@ from numba import types
 from numba.core import cgutils
 from numba.extending import intrinsic, register_jitable
 
+from chainfill.logs.intrinsics import emit_prefetch
+
 Function = TypeVar("Function", bound=Callable[..., Any])
+
+Address = int
 
 WORD_SIZE = 32
 
@@ -70,14 +74,6 @@ def _generate_fill(builder: Any, target: Any, byte: Any, size: Any) -> Any:
     return builder.add(target, size)
 
 
-def _generate_prefetch(builder: Any, address: Any) -> Any:
-    pointer, int32 = builder.inttoptr(address, _BYTE.as_pointer()), ir.IntType(32)
-    function_type = ir.FunctionType(ir.VoidType(), [pointer.type, int32, int32, int32])
-    function = cgutils.get_or_insert_function(builder.module, function_type, "llvm.prefetch.p0")
-    builder.call(function, [pointer, int32(0), int32(3), int32(1)])
-    return address
-
-
 def _generate_difference_mask(builder: Any, left: Any, right: Any) -> Any:
     return builder.zext(builder.bitcast(builder.icmp_unsigned("!=", left, right), ir.IntType(32)), _INT64)
 
@@ -91,6 +87,27 @@ def _define_byte_search(byte: int) -> Callable[..., int]:
     )
 
 
+def _generate_hex(builder: Any, target: Any, source: Any) -> Any:
+    def repeat(value: int, count: int) -> Any:
+        return ir.Constant(ir.VectorType(_BYTE, count), [value] * count)
+
+    octets = _load(builder, source, ir.VectorType(_BYTE, 16))
+    high, low = builder.lshr(octets, repeat(4, 16)), builder.and_(octets, repeat(15, 16))
+    order = [index // 2 + index % 2 * 16 for index in range(32)]
+    nibbles = builder.shuffle_vector(high, low, ir.Constant(ir.VectorType(ir.IntType(32), 32), order))
+    is_letter = builder.icmp_signed(">", nibbles, repeat(9, 32))
+    bases = builder.select(is_letter, repeat(ord("a") - 10, 32), repeat(ord("0"), 32))
+    builder.store(builder.add(nibbles, bases), builder.inttoptr(target, _WORD.as_pointer()), align=1)
+    return builder.add(target, _INT64(WORD_SIZE))
+
+
+def _type_get_address(_: Any, array: Any) -> Any:
+    def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        return builder.ptrtoint(context.make_array(array)(context, builder, arguments[0]).data, _INT64)
+
+    return (types.int64(array), generate) if array.layout == "C" else None
+
+
 load8, load16, load32, load64 = map(_define_load, (8, 16, 32, 64))
 """(address) -> value, zero-extended."""
 store8, store16, store32, store64 = map(_define_store, (8, 16, 32, 64))
@@ -99,7 +116,7 @@ copy_bytes = _define_intrinsic(3, _generate_copy)
 """(target, source, size) -> target + size."""
 fill_bytes = _define_intrinsic(3, _generate_fill)
 """(target, byte, size) -> target + size."""
-prefetch = _define_intrinsic(1, _generate_prefetch)
+prefetch = _define_intrinsic(1, emit_prefetch)
 find_nonzero_bytes = _define_byte_search(0)
 """(address) -> a mask in which bit i is set if byte i of the 32-byte word is not 0x00."""
 find_non_ff_bytes = _define_byte_search(-1)
@@ -110,8 +127,15 @@ compare_words = _define_intrinsic(
     ),
 )
 """(address, address) -> 0 if the two 32-byte words are equal."""
-get_address = _define_intrinsic(1, lambda builder, value: value)
-"""(array.ctypes.data) -> the same as an int64. Numba would add an unsigned and a signed value as floats."""
+get_address: Callable[[Any], Address] = intrinsic(_type_get_address)
+"""(contiguous array) -> the address of its first element."""
+encode_16_bytes = _define_intrinsic(2, _generate_hex)
+"""(target, source) -> the address after the 32 hex digits that it writes."""
+load_big_endian = _define_intrinsic(
+    1, lambda builder, address: builder.bswap(_load(builder, address, _INT64))
+)
+swap_bytes = _define_intrinsic(1, lambda builder, value: builder.bswap(value))
+count_leading_zeros = _define_intrinsic(1, lambda builder, value: builder.ctlz(value, cgutils.false_bit))
 shift_right = _define_intrinsic(2, lambda builder, value, count: builder.lshr(value, count))
 """A logical shift."""
 multiply_wrapping = _define_intrinsic(2, lambda builder, left, right: builder.mul(left, right))

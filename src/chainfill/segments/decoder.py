@@ -175,10 +175,10 @@ def _decode_rows(
 
     Returns how many dictionary pages must be read first. Their numbers are left in the second slot.
     """
-    group = get_address(encoded.ctypes.data)
+    group = get_address(encoded)
     directory = group + len(encoded) - DIRECTORY_SIZE
-    pages, starts = get_address(page_data.ctypes.data), get_address(page_starts.ctypes.data)
-    rows = get_address(slots.ctypes.data)
+    pages, starts = get_address(page_data), get_address(page_starts)
+    rows = get_address(slots)
     work = rows + SCRATCH_SLOT_SIZE
     topics, topic_counts = outputs[8] + MAX_TOPIC_COUNT * WORD_SIZE * start, outputs[9] + start
     fill_bytes(work, 0, layout.PAGE_COUNT)

@@ -97,12 +97,12 @@ def find_references(state: int, words: int, count: int, references: int, work: i
 @kernel
 def _write_pages(state: NDArray[np.uint32], output: NDArray[np.uint32], slots: NDArray[np.uint8]) -> None:
     """`output` already starts with the offsets of the pages."""
-    entries, word = get_address(state.ctypes.data) + _ENTRIES, get_address(slots.ctypes.data)
+    entries, word = get_address(state) + _ENTRIES, get_address(slots)
     packed = word + 2 * WORD_SIZE
     for entry in range(entries, entries + _ENTRY_SIZE * state[_ENTRY_COUNT // 4], _ENTRY_SIZE):
         reference = load32(entry + WORD_SIZE)
         copy_bytes(word, entry, WORD_SIZE)
-        target = get_address(output.ctypes.data) + output[reference & 0xFF] + (reference >> 8)
+        target = get_address(output) + output[reference & 0xFF] + (reference >> 8)
         copy_bytes(target, packed, pack_word(packed, word) - packed)
 
 

@@ -326,30 +326,30 @@ def _encode_rows(
     dictionary: NDArray[np.uint32],
 ) -> tuple[int, int]:
     """Return the size of the row group, or a negative status, and the key count."""
-    columns = get_address(slots.ctypes.data)
-    cursor = store64(columns, get_address(block_number.ctypes.data) + 8 * start)
-    cursor = store64(cursor, get_address(block_timestamp.ctypes.data) + 8 * start)
-    cursor = store64(cursor, get_address(block_hash.ctypes.data) + 32 * start)
-    cursor = store64(cursor, get_address(transaction_index.ctypes.data) + 4 * start)
-    cursor = store64(cursor, get_address(transaction_hash.ctypes.data) + 32 * start)
-    cursor = store64(cursor, get_address(log_index.ctypes.data) + 4 * start)
-    cursor = store64(cursor, get_address(source_mask.ctypes.data) + 8 * start)
-    cursor = store64(cursor, get_address(address.ctypes.data) + 20 * start)
+    columns = get_address(slots)
+    cursor = store64(columns, get_address(block_number) + 8 * start)
+    cursor = store64(cursor, get_address(block_timestamp) + 8 * start)
+    cursor = store64(cursor, get_address(block_hash) + 32 * start)
+    cursor = store64(cursor, get_address(transaction_index) + 4 * start)
+    cursor = store64(cursor, get_address(transaction_hash) + 32 * start)
+    cursor = store64(cursor, get_address(log_index) + 4 * start)
+    cursor = store64(cursor, get_address(source_mask) + 8 * start)
+    cursor = store64(cursor, get_address(address) + 20 * start)
     for position in range(MAX_TOPIC_COUNT):
-        cursor = store64(cursor, get_address(topics.ctypes.data) + 32 * (MAX_TOPIC_COUNT * start + position))
-    cursor = store64(cursor, get_address(data_offsets.ctypes.data) + 8 * start)
+        cursor = store64(cursor, get_address(topics) + 32 * (MAX_TOPIC_COUNT * start + position))
+    cursor = store64(cursor, get_address(data_offsets) + 8 * start)
     cursor = store64(cursor, data.ctypes.data)
-    store64(cursor, get_address(topic_count.ctypes.data) + start)
-    first_key = get_address(keys.ctypes.data)
+    store64(cursor, get_address(topic_count) + start)
+    first_key = get_address(keys)
     size, keys_stop = _write_columns(
         columns,
         stop - start,
         columns,
-        get_address(output.ctypes.data),
-        get_address(packed.ctypes.data),
-        get_address(page_offsets.ctypes.data),
+        get_address(output),
+        get_address(packed),
+        get_address(page_offsets),
         first_key,
-        get_address(dictionary.ctypes.data),
+        get_address(dictionary),
     )
     return size, keys_stop - first_key >> 2
 

@@ -77,7 +77,7 @@ def contains_key(keys: int, count: int, key: int) -> bool:
 
 @kernel
 def _compute_key(column: int, value: NDArray[np.uint8]) -> int:
-    return hash_value(column, get_address(value.ctypes.data))
+    return hash_value(column, get_address(value))
 
 
 class Clause(NamedTuple):
@@ -139,7 +139,7 @@ def _narrow_candidates(
 ) -> None:
     for group in range(len(is_candidate)):
         if is_candidate[group]:
-            group_keys = get_address(keys.ctypes.data) + 4 * offsets[group]
+            group_keys = get_address(keys) + 4 * offsets[group]
             is_candidate[group] = False
             for key in clause_keys:
                 if contains_key(group_keys, offsets[group + 1] - offsets[group], key):
@@ -151,8 +151,8 @@ def _narrow_candidates(
 def _write_keys(keys: NDArray[np.uint32], values: NDArray[np.int64], output: NDArray[np.uint8]) -> int:
     for index in range(len(keys)):
         values[index] = keys[index]
-    start = get_address(output.ctypes.data)
-    return write_deltas(start, get_address(values.ctypes.data), len(keys)) - start
+    start = get_address(output)
+    return write_deltas(start, get_address(values), len(keys)) - start
 
 
 def encode_keys(sorted_keys: NDArray[np.uint32]) -> bytes:
@@ -165,9 +165,9 @@ def encode_keys(sorted_keys: NDArray[np.uint32]) -> bytes:
 def _read_keys(
     index: NDArray[np.uint8], values: NDArray[np.int64], keys: NDArray[np.uint32], offsets: NDArray[np.int64]
 ) -> None:
-    source = get_address(index.ctypes.data)
+    source = get_address(index)
     for group in range(len(offsets) - 1):
-        count, source = read_deltas(source, get_address(values.ctypes.data), MAX_KEYS_PER_ROW_GROUP)
+        count, source = read_deltas(source, get_address(values), MAX_KEYS_PER_ROW_GROUP)
         group_keys = keys[offsets[group] :]
         for position in range(count):
             group_keys[position] = values[position]

@@ -142,18 +142,18 @@ def select_rows(
     slots: NDArray[np.uint8],
 ) -> int:
     """Leave the selected rows in the first slot and return their number. A negative block is no bound."""
-    group = get_address(encoded.ctypes.data)
+    group = get_address(encoded)
     directory = group + len(encoded) - DIRECTORY_SIZE
-    rows = get_address(slots.ctypes.data)
+    rows = get_address(slots)
     marks, work = rows + SCRATCH_SLOT_SIZE, rows + 2 * SCRATCH_SLOT_SIZE
     row_count = load32(directory + layout.ROW_COUNT_FIELD)
     start = _count_rows_through(group, directory, first_block - 1, work) if first_block >= 0 else 0
     stop = _count_rows_through(group, directory, last_block, work) if last_block >= 0 else row_count
 
     fill_bytes(marks, 1, row_count)
-    clause = get_address(clauses.ctypes.data)
+    clause = get_address(clauses)
     clauses_stop = clause + 4 * len(clauses)
-    pages, starts = get_address(page_data.ctypes.data), get_address(page_starts.ctypes.data)
+    pages, starts = get_address(page_data), get_address(page_starts)
     while clause < clauses_stop:
         for column in range(layout.COLUMN_COUNT):
             if load32(clause + _COLUMN_MASK) >> column & 1:
