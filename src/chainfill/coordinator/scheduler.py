@@ -108,9 +108,7 @@ class Scheduler:
 
     def lease_task(self, limits: ProviderLimits, max_waiting_bytes: int) -> Task | None:
         """Lease the most urgent range that can be fetched now."""
-        definitions = self._state.definitions
-        # An active definition that has never been live is not worth finishing beside its successor.
-        for definition in definitions if self._state.confirmation else definitions[-1:]:
+        for definition in self._list_served_definitions():
             gap = self._choose_gap(definition, limits, max_waiting_bytes)
             if gap is not None:
                 return self._lease(definition, gap)
@@ -124,7 +122,8 @@ class Scheduler:
         """Lease a task that a worker kept running while it had no leader, if nobody else has it."""
         state = self._state
         definition = next(
-            (entry for entry in state.definitions if entry.version == task.definition_version), None
+            (entry for entry in self._list_served_definitions() if entry.version == task.definition_version),
+            None,
         )
         if (
             definition is None
@@ -171,7 +170,7 @@ class Scheduler:
 
     def find_obsolete_tasks(self) -> list[str]:
         """Return the tasks that a rollback or a config change has made useless."""
-        versions = {definition.version for definition in self._state.definitions}
+        versions = {definition.version for definition in self._list_served_definitions()}
         return [
             task.id
             for task in (lease.task for lease in self.leases.values())
@@ -196,6 +195,12 @@ class Scheduler:
         for lease in chosen:
             lease.is_splitting = True
         return [lease.task.id for lease in chosen]
+
+    def _list_served_definitions(self) -> list[ChainDefinition]:
+        """An active definition that has never been live is not worth finishing beside its successor."""
+        state = self._state
+        # A rollback clears the confirmation of a live chain.
+        return state.definitions if state.confirmation or state.rollbacks else state.definitions[-1:]
 
     def _choose_gap(
         self, definition: ChainDefinition, limits: ProviderLimits, max_waiting_bytes: int
@@ -259,15 +264,15 @@ class Scheduler:
 
     def _can_start(self, measurements: _Measurements) -> bool:
         """Hold back until the first answers show the density and the caps."""
+        # A task that has fetched its range may be waiting for the very gap that would be held back.
+        tasks = (lease.task for lease in self.leases.values() if lease.is_fetching)
         if measurements is self._data:
             if measurements.find_nearest(0) is not None:
                 return True
-            return sum(1 for lease in self.leases.values() if lease.task.event_mask) < UNMEASURED_TASK_LIMIT
+            return sum(1 for task in tasks if task.event_mask) < UNMEASURED_TASK_LIMIT
         if measurements.finished_count >= 8:
             return True
-        running_count = sum(
-            1 for lease in self.leases.values() if lease.task.child_mask and not lease.task.event_mask
-        )
+        running_count = sum(1 for task in tasks if task.child_mask and not task.event_mask)
         return running_count < 1 << measurements.finished_count
 
     def _choose_end(self, measurements: _Measurements, definition: ChainDefinition, first_block: int) -> int:

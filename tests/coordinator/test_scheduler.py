@@ -1,0 +1,55 @@
+"""Which range the scheduler leases next."""
+
+import itertools
+from pathlib import Path
+
+import pytest
+
+from chainfill.config import parse_config
+from chainfill.coordinator.scheduler import UNMEASURED_TASK_LIMIT, ProviderLimits, Scheduler
+from chainfill.metadata.chain_state import ChainState
+from chainfill.metadata.records import BlockId, ProposeDefinition, ReportHead, Rollback, SetBase, SetFinalized
+from chainfill.protocol import Task, TaskStatus
+from tests.coordinator.model import CONFIG, DEFINITION
+
+PENDING_DEFINITION = parse_config(CONFIG.replace("Swap", "Trade"), Path()).chains["test"].definition
+
+
+def create_scheduler():
+    state = ChainState()
+    state.apply(1, [ProposeDefinition(DEFINITION), SetBase(BlockId(1000, bytes(32))), SetFinalized(1000)])
+    return state, Scheduler(state, map(str, itertools.count()).__next__)
+
+
+@pytest.mark.parametrize(("range_cap", "event_mask"), [(None, 0), (4, 0b111)])
+def test_tasks_that_wait_for_a_frontier_do_not_hold_back_the_gap_below_them(range_cap, event_mask):
+    _, scheduler = create_scheduler()
+    for first_block in range(100, 100 * (UNMEASURED_TASK_LIMIT + 1), 100):
+        last_block = first_block + 99
+        task = Task(
+            f"from {first_block}", "test", DEFINITION.version, 0, first_block, last_block, event_mask, 0b110
+        )
+        assert scheduler.adopt_task(task)
+        scheduler.update_task(TaskStatus(task.id, last_block + 1, last_block))
+
+    task = scheduler.lease_task(ProviderLimits(range_cap), 1 << 30)
+
+    assert task is not None and task.first_block == 0
+
+
+def test_definition_that_gets_no_new_tasks_keeps_no_leases():
+    """Its tasks would wait for a frontier that never comes, and hold the blocks of unchanged sources."""
+    state, scheduler = create_scheduler()
+    task = scheduler.lease_task(ProviderLimits(range_cap=4), 1 << 30)
+    state.apply(2, [ProposeDefinition(PENDING_DEFINITION)])
+
+    assert scheduler.find_obsolete_tasks() == [task.id]
+    scheduler.release_task(task.id)
+    assert not scheduler.adopt_task(task)
+
+
+def test_live_definition_is_still_served_after_a_reorg():
+    state, scheduler = create_scheduler()
+    state.apply(2, [ReportHead(1000, 1000, 1), ProposeDefinition(PENDING_DEFINITION)])
+    state.apply(3, [Rollback(990, bytes(32), "reorg", 0)])
+    assert scheduler.lease_task(ProviderLimits(), 1 << 30).definition_version == DEFINITION.version
