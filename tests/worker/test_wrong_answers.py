@@ -8,7 +8,7 @@ import msgspec
 import pytest
 
 from chainfill.matching import Matcher
-from chainfill.rpc.log_filter import build_head_filter
+from chainfill.rpc.log_filter import LogFilter, build_head_filter, pack_addresses
 from chainfill.worker.range_fetcher import RangeFetcher
 from tests.rpc.fake_provider import (
     API_KEY,
@@ -221,3 +221,16 @@ async def test_head_calls_get_past_a_backend_that_lags():
         assert [header.number for header in headers] == list(range(20, 90))
         logs = await client.get_block_logs(headers, build_head_filter(DEFINITION.sources), 0)
     assert list_batch_keys(logs) == provider.list_keys(20, 89)
+
+
+async def test_empty_block_is_confirmed_once_for_each_part_of_a_split_filter():
+    provider = FakeProvider([], HEAD_BLOCK)
+    provider.receipts_refusal = "the method is not available"
+    addresses = pack_addresses([index.to_bytes(20) for index in range(128)])
+    async with open_client(provider) as (client, permits):
+        client.report(address_limit=16)
+        header = msgspec.structs.replace(await client.get_header(5, 0), has_transactions=True)
+        logs = await client.get_block_logs([header], LogFilter(None, addresses), 0)
+        answer_count = permits.describe_endpoints("test")[0].limits.required_answers
+    assert len(logs) == 0
+    assert 8 <= provider.call_count < 9 * answer_count

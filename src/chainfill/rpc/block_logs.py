@@ -100,7 +100,11 @@ async def _fetch_witnessed_blocks(
 async def _fetch_confirmed(client: EndpointClient, header: BlockHeader, log_filter: LogFilter) -> LogBatch:
     """Check an empty answer, unless the header agrees with it."""
     empty_count = 0
-    while not len(logs := await _fetch_untruncated(client, header, log_filter)):
+    while True:
+        logs, is_split = await _fetch_untruncated(client, header, log_filter)
+        # Each half has been checked already, and a check at every level would multiply the calls.
+        if len(logs) or is_split:
+            break
         empty_count += 1
         limits = client.limits
         if header.logs_bloom is None:
@@ -122,8 +126,11 @@ async def _fetch_confirmed(client: EndpointClient, header: BlockHeader, log_filt
     return replace(logs, block_timestamp=np.full(len(logs), header.timestamp, np.int64))
 
 
-async def _fetch_untruncated(client: EndpointClient, header: BlockHeader, log_filter: LogFilter) -> LogBatch:
-    result = None
+async def _fetch_untruncated(
+    client: EndpointClient, header: BlockHeader, log_filter: LogFilter
+) -> tuple[LogBatch, bool]:
+    """Return the logs, and whether they come from the halves of the filter."""
+    result = halves = None
     partial = LogBatch.empty()
     if _is_filter_allowed(client, log_filter):
         result = await _query_block(client, header, log_filter)
@@ -131,7 +138,7 @@ async def _fetch_untruncated(client: EndpointClient, header: BlockHeader, log_fi
             partial = _validate(client, result.logs, header, log_filter)
             if not any(is_possibly_truncated(len(logs), client.limits) for logs in (partial, result.logs)):
                 client.report(log_count=len(partial))
-                return partial
+                return partial, False
 
     receipt_logs = await fetch_receipt_logs(client, header)
     if receipt_logs is not None and (len(receipt_logs) or not len(partial)):
@@ -156,7 +163,7 @@ async def _fetch_untruncated(client: EndpointClient, header: BlockHeader, log_fi
         client.report(
             log_count=len(partial), truncation_count=len(partial) if len(logs) > len(partial) else None
         )
-    return logs
+    return logs, bool(halves)
 
 
 async def _is_below_cap(

@@ -390,4 +390,6 @@ class FilterStream:
             await wait_before_retry(self._stall.failure_count)
         else:
             self._proof.accept_block(block_number, self._client.limits)
+            # A count that stays high would send every later block here before the refusal is understood.
+            self.sizer.failure_count = 0
             self.sizer.limit_block_count(2)
