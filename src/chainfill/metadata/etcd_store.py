@@ -6,6 +6,9 @@ delayed copy could undo a later write; while it is pending, hedged reads show wh
 
 Under overload this must not add load. So the delays follow the observed latency, and a call that is no
 longer needed still runs to its end: cancelling it would close its connection and cost a TLS handshake.
+
+etcd 3.4 drops a ReadIndex request that reaches a new leader before its first commit, and the member then
+holds all linearizable range requests until that one times out. Reads go through the Raft log meanwhile.
 """
 
 import asyncio
@@ -14,13 +17,15 @@ import statistics
 import time
 from base64 import b64decode
 from collections import deque
-from collections.abc import AsyncGenerator, Mapping, Sequence
+from collections.abc import AsyncGenerator, Iterable, Mapping, Sequence
 from typing import Any
 
 from chainfill.metadata.etcd_client import EtcdCallError, EtcdClient
 from chainfill.metadata.store import MetadataStore, MetadataUnavailableError, OutcomeUnknownError
 from chainfill.settings import EtcdLocation
 
+PROBE_KEY = "probe"
+"""Never written."""
 MIN_HEDGE_DELAY_SECONDS = 0.2
 MAX_HEDGE_DELAY_SECONDS = 2.0
 MIN_READ_TIMEOUT_SECONDS = 3.0
@@ -28,6 +33,10 @@ CALL_TIMEOUT_SECONDS = 10.0
 LATENCY_SAMPLE_COUNT = 15
 ATTEMPTS_PER_MEMBER = 3
 """A leader change fails the reads in flight on every member, so one attempt each is too few."""
+READ_INDEX_TIMEOUT_SECONDS = 7.0
+"""etcd's request timeout: 5 s plus two election timeouts."""
+MAX_STALL_CHECK_DELAY_SECONDS = 0.5
+"""A longer hedge delay means overload, and then no read is checked for a dropped ReadIndex request."""
 
 
 class _ReplyTooLargeError(MetadataUnavailableError):
@@ -46,6 +55,10 @@ class EtcdStore(MetadataStore):
         self._raft_term = 0
         self._calls: set[asyncio.Task[Any]] = set()
         self._latencies: deque[float] = deque(maxlen=LATENCY_SAMPLE_COUNT)
+        self._stall_checks: dict[str, asyncio.Task[None]] = {}
+        self._stall_end_time = 0.0
+        self._read_index_term = 0
+        """The Raft term of the last read that did not go through the log."""
 
     async def get_range(self, start: str, end: str, limit: int = 0) -> list[tuple[str, bytes]]:
         items: list[tuple[str, bytes]] = []
@@ -101,9 +114,10 @@ class EtcdStore(MetadataStore):
 
     async def close(self) -> None:
         await super().close()
-        for call in self._calls:
-            call.cancel()
-        await asyncio.gather(*self._calls, return_exceptions=True)
+        tasks = [*self._calls, *self._stall_checks.values()]
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)
         await self._client.close()
 
     def _start_call(self, url: str, method: str, request: Mapping[str, object]) -> asyncio.Task[Any]:
@@ -131,7 +145,7 @@ class EtcdStore(MetadataStore):
         return {"key": self._encode_key(start), "range_end": self._encode_key(end)}
 
     async def _probe(self) -> None:
-        await self._read({"key": self._encode_key("probe")})
+        await self._read({"key": self._encode_key(PROBE_KEY)})
 
     async def _read(self, request: Mapping[str, object]) -> Any:
         """Send a linearizable range request to more and more members, and return the first reply."""
@@ -142,11 +156,16 @@ class EtcdStore(MetadataStore):
         deadline = time.monotonic() + timeout
         pending: dict[asyncio.Task[Any], str] = {}
         errors: dict[str, str] = {}
+        is_logged = time.monotonic() < self._stall_end_time
         while (queue or pending) and time.monotonic() < deadline:
+            if not is_logged and time.monotonic() < self._stall_end_time:
+                return await self._read(request)
             url = next((url for url in queue if url not in pending.values()), None)
             if url is not None:
                 queue.remove(url)
-                pending[self._start_call(url, "kv/range", request)] = url
+                pending[self._start_read(url, request, is_logged)] = url
+            elif self._latencies and hedge_delay <= MAX_STALL_CHECK_DELAY_SECONDS:
+                self._start_stall_checks(pending.values())
             done, _ = await asyncio.wait(pending, timeout=hedge_delay, return_when=asyncio.FIRST_COMPLETED)
             for task in done:
                 url = pending.pop(task)
@@ -160,6 +179,31 @@ class EtcdStore(MetadataStore):
         errors |= {url: f"etcd at {url}: no reply in {timeout:.0f} s" for url in pending.values()}
         raise MetadataUnavailableError("; ".join(errors.values()))
 
+    def _start_read(self, url: str, request: Mapping[str, object], is_logged: bool) -> asyncio.Task[Any]:
+        if not is_logged:
+            return self._start_call(url, "kv/range", request)
+        # Deleting an absent key makes the transaction a Raft entry, and creates no revision.
+        deletion = {"request_delete_range": {"key": self._encode_key(PROBE_KEY)}}
+        return self._start_call(url, "kv/txn", {"success": [{"request_range": request}, deletion]})
+
+    def _start_stall_checks(self, urls: Iterable[str]) -> None:
+        """All reads share one check for each member."""
+        for url in urls:
+            if url not in self._stall_checks or self._stall_checks[url].done():
+                self._stall_checks[url] = asyncio.create_task(self._check_stall(url))
+
+    async def _check_stall(self, url: str) -> None:
+        """Detect a member that answers promptly from a new term in which no linearizable read succeeds."""
+        request = {"key": self._encode_key(PROBE_KEY), "serializable": True}
+        start_time, raft_term = time.monotonic(), 0
+        with contextlib.suppress(EtcdCallError):
+            reply = await self._client.call(url, "kv/range", request, CALL_TIMEOUT_SECONDS)
+            if time.monotonic() - start_time < MAX_STALL_CHECK_DELAY_SECONDS:
+                raft_term = int(reply["header"]["raft_term"])
+        await asyncio.sleep(self._get_hedge_delay())
+        if raft_term > self._read_index_term:
+            self._stall_end_time = time.monotonic() + READ_INDEX_TIMEOUT_SECONDS
+
     def _accept_reply(self, url: str, reply: Any) -> Any:
         self._raft_term = int(reply["header"]["raft_term"])
         self._is_preferred_healthy = True
@@ -167,6 +211,9 @@ class EtcdStore(MetadataStore):
             self._preferred_url = url
             self._preference_changed.set()
             self._preference_changed = asyncio.Event()
+        if "responses" in reply:
+            return reply["responses"][0]["response_range"] | {"header": reply["header"]}
+        self._read_index_term = self._raft_term
         return reply
 
     async def _write(self, request: Mapping[str, object]) -> Any:
