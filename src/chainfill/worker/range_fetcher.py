@@ -324,7 +324,9 @@ class RangeFetcher:
     def _has_cheaper_plan(self) -> bool:
         # The filters of the current plan have already fetched about one response each.
         remaining_calls = self._estimate_calls(self._plan) - self._plan.filter_count + 1
-        return self._estimate_calls(self._choose_plan()) + 1.5 < REPLAN_GAIN * remaining_calls
+        # A change discards what they have fetched ahead, and starts from guessed densities.
+        switch_calls = 1 + self._plan.filter_count
+        return self._estimate_calls(self._choose_plan()) + switch_calls < REPLAN_GAIN * remaining_calls
 
     def _estimate_merge_logs(self) -> int:
         plan = self._plan
