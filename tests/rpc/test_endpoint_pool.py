@@ -154,3 +154,22 @@ def test_a_probe_whose_holder_died_is_handed_out_again():
     assert driver.acquire().probe_from_block == 0
     assert driver.acquire().probe_from_block == 0
     assert driver.now >= PROBE_TIMEOUT
+
+
+def test_backfill_that_uses_the_whole_rate_leaves_none_spare_until_it_stops():
+    driver = Driver(build_chain(max_requests_per_second=10))
+    pool = driver.pool
+    for block in range(50):
+        driver.enqueue(block)
+    driver.collect_permits(50)
+    assert pool.has_rate_limit("test")
+    assert pool.is_backfill_paced("test", driver.now) and not pool.has_spare_rate("test", driver.now)
+    assert not pool.is_backfill_paced("test", driver.now + 1) and pool.has_spare_rate("test", driver.now + 1)
+
+
+def test_endpoint_without_a_known_limit_always_has_spare_rate():
+    driver = Driver(build_chain())
+    for block in range(50):
+        driver.enqueue(block)
+    driver.collect_permits(50)
+    assert not driver.pool.has_rate_limit("test") and driver.pool.has_spare_rate("test", driver.now)

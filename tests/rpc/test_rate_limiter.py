@@ -48,3 +48,14 @@ def test_retry_after_pauses_head_calls_too():
     limiter = RateLimiter()
     limiter.record_refusal(limiter.take(1, False, 0.0), 1, retry_after=30, now=1.0)
     assert limiter.get_ready_time(is_head=True) == limiter.get_ready_time(is_head=False) == 31
+
+
+@pytest.mark.parametrize("seconds", [1.6, 2.5])
+def test_recovers_from_batches_that_are_refused_although_the_bucket_is_not_empty(seconds):
+    limiter, provider = RateLimiter(), TokenBucket(40)
+    for start, end in (0, seconds), (seconds + 0.01, seconds + 0.51):
+        run_clients(limiter, provider, end - start, start=start, latency=0.02)
+        limiter.record_refusal(limiter.take(9, True, end), 9, retry_after=0, now=end + 0.01)
+    assert (
+        run_clients(limiter, provider, 30, start=seconds + 0.6, latency=0.02).accepted_count > 0.75 * 40 * 30
+    )

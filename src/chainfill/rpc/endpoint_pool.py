@@ -35,6 +35,8 @@ HEAD_PROBE_INTERVAL = 30.0
 STALL_MEMORY_SECONDS = 30.0
 DEFAULT_FINALITY_DEPTH = 256
 STALE_HEAD_BLOCKS = 64
+PACING_MEMORY_SECONDS = 0.4
+MIN_SPARE_SHARE = 0.12
 
 
 class _Lease(NamedTuple):
@@ -67,6 +69,8 @@ class _Chain:
     """Heaps of (priority, ticket). Cancelled tickets are dropped when they surface."""
     backfill_count: int = 0
     grant_time: float = -math.inf
+    paced_time: float = -math.inf
+    """The end of the last backfill grant that the rate held back."""
     stalls: dict[int, tuple[str, float]] = field(default_factory=dict)
     """By first block: the reason and when it was reported."""
 
@@ -166,6 +170,18 @@ class EndpointPool:
 
     def get_waiting_count(self, chain_name: str) -> int:
         return self._chains[chain_name].backfill_count
+
+    def is_backfill_paced(self, chain_name: str, now: float) -> bool:
+        return now < self._chains[chain_name].paced_time + PACING_MEMORY_SECONDS
+
+    def has_rate_limit(self, chain_name: str) -> bool:
+        return all(state.limiter.has_limit for state in self._get_usable_endpoints(chain_name))
+
+    def has_spare_rate(self, chain_name: str, now: float) -> bool:
+        limiters = (state.limiter for state in self._get_usable_endpoints(chain_name))
+        return any(
+            not limiter.has_limit or limiter.get_idle_share(now) > MIN_SPARE_SHARE for limiter in limiters
+        )
 
     def get_range_cap(self, chain_name: str) -> int | None:
         caps = [state.caps.get_range_cap() for state in self._get_usable_endpoints(chain_name)]
@@ -316,11 +332,12 @@ class EndpointPool:
         call_count = min(
             request.call_count, state.caps.values.max_batch_size, max(2, int(state.limiter.rate / 4))
         )
-        self._leases[ticket] = _Lease(
-            state, state.grant(call_count, key.is_head, key.is_pinned, now), call_count
-        )
+        grant = state.grant(call_count, key.is_head, key.is_pinned, now)
+        self._leases[ticket] = _Lease(state, grant, call_count)
         if not key.is_head:
             chain.grant_time = now
+            if grant.was_paced:
+                chain.paced_time = state.limiter.get_ready_time(is_head=False)
             if key.is_pinned and state.probe_id:
                 state.next_probe_time = now + PROBE_TIMEOUT
         query_caps = None if key.is_pinned else state.caps.draw_query_caps(now)

@@ -62,6 +62,18 @@ class LocalPermitSource:
         """Count the backfill requests that wait for a permit."""
         return self._pool.get_waiting_count(chain)
 
+    def is_backfill_paced(self, chain: str) -> bool:
+        """Whether the backfill uses the whole rate, so that any other call delays it."""
+        return self._pool.is_backfill_paced(chain, self._loop.time())
+
+    def has_rate_limit(self, chain: str) -> bool:
+        """Whether every healthy endpoint has a configured or a learned rate limit."""
+        return self._pool.has_rate_limit(chain)
+
+    def has_spare_rate(self, chain: str) -> bool:
+        """Whether more concurrent requests would get more calls through."""
+        return self._pool.has_spare_rate(chain, self._loop.time())
+
     def get_range_cap(self, chain: str) -> int | None:
         """Return the widest block range that a healthy endpoint accepts, or None if no cap is known."""
         return self._pool.get_range_cap(chain)

@@ -22,10 +22,12 @@ MAX_RATE = 1e6
 SLOW_START_GAIN = 3.0
 """Calls per second added for each accepted call."""
 BURST_SECONDS = 0.05
+IDLE_MEMORY_SECONDS = 0.5
 MIN_PAUSE = 0.2
 MAX_PAUSE = 4.0
 MAX_RETRY_AFTER = 600.0
 PERIOD_RANGE = 16
+PERIODS_PER_INTERVAL = 2
 MAX_PROGRESS = 6.0
 """Periods without a refusal after which the limit has evidently risen, and slow start begins again."""
 MAX_PERIOD = 10.0
@@ -50,6 +52,8 @@ class RateLimiter:
         self.estimated_limit: float | None = None
         self._next_time = self._next_head_time = -math.inf
         self._pause_time = self._resume_time = -math.inf
+        self._idle_seconds = 0.0
+        self._take_time = -math.inf
         self._pause = MIN_PAUSE
         self._period = MAX_PERIOD / PERIOD_RANGE
         self._progress = 0.0
@@ -62,11 +66,22 @@ class RateLimiter:
         self._streak: list[tuple[float, int, int]] = []
         """(rate, accepted calls, refused calls) of consecutive decreases that did not stop the refusals."""
 
+    @property
+    def has_limit(self) -> bool:
+        return self.estimated_limit is not None or self.max_rate < MAX_RATE
+
     def get_ready_time(self, is_head: bool) -> float:
         """A head call does not wait for the debt of a backfill batch, but adds to it."""
         return max(self._resume_time, self._next_head_time if is_head else self._next_time)
 
+    def get_idle_share(self, now: float) -> float:
+        """Return the share of the rate that has recently gone unused."""
+        earlier_seconds = self._idle_seconds * math.exp((self._take_time - now) / IDLE_MEMORY_SECONDS)
+        current_seconds = max(0.0, now - BURST_SECONDS - self.get_ready_time(is_head=False))
+        return min(1.0, (earlier_seconds + current_seconds) / IDLE_MEMORY_SECONDS)
+
     def take(self, call_count: int, is_head: bool, now: float) -> Grant:
+        self._idle_seconds, self._take_time = self.get_idle_share(now) * IDLE_MEMORY_SECONDS, now
         floor = max(now - BURST_SECONDS, self._resume_time)
         was_paced = max(self._next_time, self.get_ready_time(is_head)) >= now - BURST_SECONDS / 3
         grant = Grant(now, self.rate, was_paced, self._sequence)
@@ -161,6 +176,10 @@ class RateLimiter:
         longest = max(MAX_PERIOD, MIN_CALLS_PER_PERIOD / estimate, 10 * min(retry_after, 10))
         is_converging = previous is not None and 0.4 < estimate / previous < 2
         self._period = min(4 * self._period, longest) if is_converging else longest / PERIOD_RANGE
+        if not retry_after and self._noise_share < 2 * MIN_NOISE_SHARE:
+            # A refusal costs little, so the imprecise estimate from a short interval is tested again soon.
+            interval = max(grant.time - self._resume_time, MIN_PAUSE)
+            self._period = min(self._period, PERIODS_PER_INTERVAL * interval)
         self.estimated_limit = estimate
         self.rate = 0.95 * estimate
         self._progress = 0.0
