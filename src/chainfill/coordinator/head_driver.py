@@ -19,7 +19,7 @@ from chainfill.coordinator.follower import (
 )
 from chainfill.coordinator.head_indexer import build_head_records
 from chainfill.metadata.chain_state import ChainState
-from chainfill.metadata.records import Record
+from chainfill.metadata.records import Record, RecordKind
 from chainfill.metadata.replica import ChainReplica
 from chainfill.query.child_index import ChildIndex
 from chainfill.rpc.client import ChainClient, RpcTransport
@@ -70,7 +70,7 @@ class HeadDriver:
         self._children = children
         self._blobs = blobs
         self._permits = permits
-        self._has_backlog = has_backlog
+        self._has_unleased_blocks = has_backlog
         self._client = ChainClient(chain, transport, permits)
         self._follower = HeadFollower(self._state, len(chain.endpoints))
         self._lock = asyncio.Lock()
@@ -92,6 +92,19 @@ class HeadDriver:
             for endpoint_index in range(len(self._chain.endpoints)):
                 group.create_task(self._poll_endpoint(endpoint_index))
             group.create_task(self._preload_children())
+
+    def _has_backlog(self) -> bool:
+        """Nobody can read the head while lower blocks are missing, so it gets only calls that are spare."""
+        definition, base_block = self._state.definition, self._state.base_block
+        if self._has_unleased_blocks():
+            return True
+        is_paced = self._permits.is_backfill_paced(self._chain.definition.name)
+        if definition is None or base_block is None or not is_paced:
+            return False
+        coverage = self._state.coverage
+        return any(
+            coverage.get_prefix_end(RecordKind.EVENTS, source) < base_block for source in definition.sources
+        )
 
     def _is_following(self) -> bool:
         definition = self._state.definition
