@@ -53,3 +53,21 @@ def test_live_definition_is_still_served_after_a_reorg():
     state.apply(2, [ReportHead(1000, 1000, 1), ProposeDefinition(PENDING_DEFINITION)])
     state.apply(3, [Rollback(990, bytes(32), "reorg", 0)])
     assert scheduler.lease_task(ProviderLimits(), 1 << 30).definition_version == DEFINITION.version
+
+
+def test_discovery_that_was_leased_before_a_range_cap_was_known_is_replaced_by_one_scan():
+    _, scheduler = create_scheduler()
+    discovery = scheduler.lease_task(ProviderLimits(), 1 << 30)
+    assert scheduler.find_costly_discovery(None) == []
+    assert scheduler.find_costly_discovery(2) == [discovery.id]
+    assert scheduler.find_costly_discovery(2) == []
+    scheduler.release_task(discovery.id)
+    scan = scheduler.lease_task(ProviderLimits(range_cap=2), 1 << 30)
+    assert scan.first_block == discovery.first_block and scan.event_mask and scan.child_mask
+
+
+def test_tasks_may_be_longer_under_a_rate_limit():
+    _, scheduler = create_scheduler()
+    unlimited = scheduler.lease_task(ProviderLimits(range_cap=4), 1 << 30)
+    scheduler.has_rate_limit = True
+    assert scheduler.lease_task(ProviderLimits(range_cap=4), 1 << 30).max_calls > 2 * unlimited.max_calls

@@ -273,6 +273,9 @@ class Dispatcher:
         ):
             return False
         idle, scheduler = self._idle[chain.key], chain.scheduler
+        scheduler.has_rate_limit = self._permits.has_rate_limit(chain.name)
+        for task_id in scheduler.find_costly_discovery(self._permits.get_range_cap(chain.name)):
+            self._cancel_task(task_id)
         finished_count = self._finished_counts.pop(chain.key, 0)
         if considers_merges and (session := idle.peek()) and (task := chain.lease_merge()):
             self._assign_task(session, chain, task)
@@ -286,7 +289,8 @@ class Dispatcher:
                 return False
             task = chain.lease_task(WAITING_BYTES_PER_WORKER * len(self._sessions))
             if task is None:
-                if waiting_count == 0 and now - self._split_times[chain.key] >= SPLIT_INTERVAL_SECONDS:
+                is_due = waiting_count == 0 and now - self._split_times[chain.key] >= SPLIT_INTERVAL_SECONDS
+                if is_due and self._permits.has_spare_rate(chain.name):
                     self._split_times[chain.key] = now
                     for task_id in scheduler.choose_splits(len(idle)):
                         self._owners[task_id].channel.send(SplitTask(task_id))

@@ -25,6 +25,8 @@ from chainfill.protocol import Task, TaskStatus
 TASK_CALLS = 48
 """A task's last response is partly empty and its last block needs a header: about 4% at this size."""
 TASK_OVERHEAD_RATIO = 16
+RATE_LIMITED_TASK_SCALE = 6
+"""Under a rate limit calls are scarcer than workers, so tasks are this much longer."""
 SPAN_GROWTH = 8
 """A task spans at most this many times the longest finished one, since density and caps can surprise."""
 MAX_DISCOVERY_SHARE = 0.08
@@ -86,7 +88,9 @@ class Scheduler:
         """Discovery alone once missed a child here, so the block is scanned for both."""
         self.waiting_bytes = 0
         self.call_count = 0
+        self.has_rate_limit = False
         self._split_count = 0
+        self._has_seen_range_cap = False
         self._state = state
         self._create_id = create_id
         self._leased = Coverage()
@@ -178,6 +182,20 @@ class Scheduler:
             or self._state.is_abandoned(task.branch_epoch, task.last_block)
         ]
 
+    def find_costly_discovery(self, range_cap: int | None) -> list[str]:
+        """Return, once, the discovery tasks that would not have been leased had `range_cap` been known."""
+        if range_cap is None or self._has_seen_range_cap:
+            return []
+        self._has_seen_range_cap = True
+        return [
+            lease.task.id
+            for lease in self.leases.values()
+            if lease.task.child_mask
+            and not (lease.task.event_mask or lease.task.replaces)
+            and lease.task.last_block - lease.status.next_block > MIN_SPLIT_CALLS * range_cap
+            and self._should_combine(lease.task.first_block, range_cap)
+        ]
+
     def choose_splits(self, idle_slot_count: int) -> list[str]:
         """Return the longest tasks, whose upper halves idle workers should take."""
         candidates = [
@@ -189,6 +207,9 @@ class Scheduler:
         ]
         call_count = self.call_count + sum(lease.status.remaining_calls for lease in self.leases.values())
         allowance = FREE_SPLIT_COUNT + int(call_count / CALLS_PER_SPLIT) - self._split_count
+        if self.has_rate_limit:
+            # A few streams fill a rate, so each split shows its effect before the next.
+            allowance = min(allowance, 1 + len(self.leases) // 4)
         chosen = nlargest(
             min(idle_slot_count, allowance), candidates, key=lambda lease: lease.status.remaining_calls
         )
@@ -279,7 +300,7 @@ class Scheduler:
         span = max(definition.chunk_size, SPAN_GROWTH * measurements.longest_span)
         nearest = measurements.find_nearest(first_block)
         if nearest is not None and nearest.calls_per_block > 0:
-            span = min(span, max(1, int(_get_task_calls(nearest) / nearest.calls_per_block)))
+            span = min(span, max(1, int(self._get_task_calls(nearest) / nearest.calls_per_block)))
         last_block = self._get_last_block(definition)
         # A short remainder would cost a task of its own.
         return last_block if last_block - first_block < span * 1.25 else first_block + span - 1
@@ -321,7 +342,7 @@ class Scheduler:
                 bit for bit in bits if state.coverage.get_frontier(definition, bit) < gap.last_block
             ),
             head_block=state.head_report.head_block if state.head_report else gap.last_block,
-            max_calls=2.5 * _get_task_calls(nearest),
+            max_calls=2.5 * self._get_task_calls(nearest),
             hint=nearest.hint if nearest else None,
             replaces=replaces,
             keeps_block_counts=gap.last_block > (state.finalized_block or 0),
@@ -353,9 +374,9 @@ class Scheduler:
         base_block = -1 if self._state.base_block is None else self._state.base_block
         return min(base_block, MAX_BLOCK if definition.end_block is None else definition.end_block)
 
-
-def _get_task_calls(nearest: TaskStatus | None) -> float:
-    return max(TASK_CALLS, TASK_OVERHEAD_RATIO * nearest.calls_per_task if nearest else 0)
+    def _get_task_calls(self, nearest: TaskStatus | None) -> float:
+        call_count = max(TASK_CALLS, TASK_OVERHEAD_RATIO * nearest.calls_per_task if nearest else 0)
+        return call_count * (RATE_LIMITED_TASK_SCALE if self.has_rate_limit else 1)
 
 
 def _get_record_mask(definition: ChainDefinition, record: Record) -> int:
