@@ -14,6 +14,7 @@ import time
 from collections import defaultdict
 from pathlib import Path
 
+import aiohttp
 import typer
 
 from tests.promises.checks import check_history
@@ -23,6 +24,15 @@ from tests.promises.scenarios import ALL_NODES, Scenario, start_scenario
 
 FAULT_SECONDS = 7
 REJOIN_SECONDS = 6
+SIGNAL_SECONDS = 0.3
+"""Until the processes of a lost node have received their signal."""
+REFETCH_FAULTS = (
+    ("none", "all"),
+    ("kill", "leader"),
+    ("pause", "leader"),
+    ("kill", "other"),
+    ("kill", "all"),
+)
 
 
 def get_longest_gap(times: list[float], start: float, end: float) -> float:
@@ -122,27 +132,54 @@ async def measure_live(directory: Path, seed: int, round_count: int, kinds: list
     print_interruptions(directory, labels)
 
 
-async def measure_refetch(directory: Path, seed: int, kind: str, isolate: bool) -> None:
-    """Without a fault, the repeats are the overlaps by which consecutive responses prove completeness."""
+async def count_served_events(scenario: Scenario, ranges: list[tuple[int, int]]) -> int:
+    """Count each event of `ranges` that was served since the last reset once, however often it was."""
+    counts = [
+        await scenario.chain.control.get("/served", from_block=first_block, to_block=last_block)
+        for first_block, last_block in ranges
+    ]
+    return sum(count["events_served"] - count["events_served_again"] for count in counts)
+
+
+async def measure_refetch(directory: Path, seed: int, kind: str, target: str) -> None:
+    """Count the events that are served both before and after a fault, and those of them that were saved.
+
+    Consecutive requests overlap by a block, so a run without a fault has a few of each too.
+    """
     settings = {
         "chain.event_count": 600_000,
         "provider.max_results": 2_000,
         "provider.requests_per_second": 20,
     }
-    async with start_scenario(directory, Workload(seed, action_interval=None), settings, isolate) as scenario:
-        await scenario.recorder.wait_for_status(lambda status: status["saved_event_count"] > 150_000)
-        before = await scenario.chain.control.get("/served")
-        saved_count = max(
-            status["saved_event_count"] for status in scenario.recorder.client.statuses.values()
-        )
-        if kind != "none":
-            await lose_node(scenario, kind, await scenario.find_leader())
+    async with start_scenario(directory, Workload(seed, action_interval=None), settings) as scenario:
+        control, last_block = scenario.chain.control, scenario.chain.finalized_block
+        assert await scenario.recorder.wait_for_status(lambda status: status["saved_event_count"] > 150_000)
+        leader = await scenario.find_leader()
+        indexes = {"leader": [leader], "other": [(leader + 1) % len(ALL_NODES)], "all": ALL_NODES}[target]
+        async with aiohttp.ClientSession() as http:
+            response = await http.get(f"{scenario.deployment.api_urls[leader]}/v1/chains/sim/activity")
+            saved_ranges = [
+                (first, min(last, last_block))
+                for first, last in (await response.json())["saved_ranges"]
+                if first <= last_block
+            ]
+        async with asyncio.TaskGroup() as group:
+            if kind != "none":
+                group.create_task(scenario.inject_fault(kind, None, indexes, FAULT_SECONDS))
+            await asyncio.sleep(SIGNAL_SECONDS)
+            before = await control.post(f"/served/reset?to_block={last_block}")
         await scenario.wait_for_head()
-        after = await scenario.chain.control.get("/served")
-    unsaved_count = before["events_served"] - before["events_served_again"] - saved_count
+        after_count = await count_served_events(scenario, [(0, last_block)])
+        saved_again_count = await count_served_events(scenario, saved_ranges)
+        total_count, *saved_counts = [
+            (await control.get("/truth", from_block=first, to_block=last))["event_count"]
+            for first, last in [(0, last_block), *saved_ranges]
+        ]
+    before_count, saved_count = before["events_served"] - before["events_served_again"], sum(saved_counts)
     print(
-        f"backfill, fault {kind}: {unsaved_count:,} events fetched but not saved at the fault, "
-        f"{after['events_served_again'] - before['events_served_again']:,} fetched again after it"
+        f"backfill, {kind} {target}: {saved_count:,} events saved in {len(saved_ranges)} ranges and "
+        f"{before_count - saved_count:,} in flight; {before_count + after_count - total_count:,} "
+        f"fetched again, {saved_again_count:,} of them saved"
     )
 
 
@@ -155,8 +192,8 @@ def run_benchmark(
     if live:
         asyncio.run(measure_live(directory / "live", seed, round_count, kinds, isolate))
     else:
-        for kind in ("none", "kill", "pause"):
-            asyncio.run(measure_refetch(directory / kind, seed, kind, False))
+        for kind, target in REFETCH_FAULTS:
+            asyncio.run(measure_refetch(directory / f"{kind}-{target}", seed, kind, target))
     for path in sorted(directory.iterdir()):
         report = check_history(path)
         print(

@@ -157,6 +157,8 @@ def test_events_served_again_are_counted_by_range(simulator):
     assert simulator.control("/served") == {"events_served": once + again, "events_served_again": again}
     assert simulator.control("/served", to_block=2849)["events_served_again"] == 0
     assert simulator.control("/counters")["logs_served"] == log_count
+    assert simulator.control("/served/reset", {})["events_served"] == once + again
+    assert simulator.control("/served")["events_served"] == 0
 
 
 def test_gzip_and_latency(simulator):

@@ -210,9 +210,18 @@ class ChainControl:
         return await self.get_counters()
 
     async def get_served(self) -> Any:
+        return await self._describe_served(self._runtime.shared.served_counts)
+
+    async def reset_served(self) -> Any:
+        """Counting takes long enough for more calls to be served, so it works on a copy."""
+        counts = self._runtime.shared.served_counts.copy()
+        self._runtime.shared.served_counts.fill(0)
+        return await self._describe_served(counts)
+
+    async def _describe_served(self, counts: NDArray[np.uint32]) -> Any:
         if self._query.source:
             raise SimulatorError("source is not supported here: served events are counted by block")
-        scope, counts = self._get_scope(), self._runtime.shared.served_counts
+        scope = self._get_scope()
         return {
             "events_served": int(counts[scope.first_block : scope.last_block + 1].sum()),
             "events_served_again": await asyncio.to_thread(truth.count_repeated_events, scope, counts),
@@ -261,6 +270,7 @@ _CHAIN_ROUTES = (
     ("GET", "/floor", ChainControl.get_floor),
     ("GET", "/counters", ChainControl.get_counters),
     ("POST", "/counters/reset", ChainControl.reset_counters),
+    ("POST", "/served/reset", ChainControl.reset_served),
     ("GET", "/served", ChainControl.get_served),
     ("POST", "/actions", ChainControl.apply_action),
     ("POST", "/provider", ChainControl.update_provider),
