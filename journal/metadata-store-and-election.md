@@ -83,3 +83,28 @@ An outage of the store silences the heartbeat too, so a standby could depose a h
 returns. After a slow or failed read it therefore gives the leader 0.6 s more. With six network namespaces and the
 leading coordinator's machine cut off (it also ran etcd and Garage), the watermark moved again after 1.9, 1.9 and 2.1 s.
 Standbys then polled every 0.1 s; the present 0.25 s can add 0.15 s.
+
+## Reads that hang after an election
+
+One of 8 partitions of the leader's node stopped the watermark for 8.3 s, although etcd had a new leader after 0.5 s.
+Both survivors logged "timed out waiting for read index response". etcd 3.4.16 drops a ReadIndex request that reaches a new
+leader before its first commit, and a member has one such request at a time, so all its linearizable reads wait 6 s
+(etcd-io/etcd#9566).
+
+Pausing the leader under 18 readers did not reproduce it (0 of 209). The window is the time to the first commit, so it
+needs a follower that is behind: pause one, write 9 MB, then resume it and pause the leader.
+
+- *A newer etcd*, which resends the request. conda-forge has none.
+- *Hedge every slow read with a transaction*, which goes through the Raft log. It turns reads into synced writes just when
+  etcd is overloaded. Not built.
+- *The same, only after an election* (chosen). Once a read is pending on all members, a process sends each one serializable
+  read at a time. If one answers promptly from a term in which no linearizable read succeeds, reads are transactions for
+  7 s. With a median latency above 125 ms nothing is checked.
+
+| Three runs of 90 s each, side by side, on plain HTTP | Elections | Stalled | Seconds without a read in those |
+|---|---|---|---|
+| Before | 31 | 30 | 6.5 to 7.0 |
+| After | 58 | 9 | 1.3 to 1.9 |
+
+The other elections took about 0.7 s, and no read missed an acknowledged write. The shares that stalled are not comparable:
+the script waited 7 s after each bypass, and we did not find out why fewer of the following elections stalled.
