@@ -10,14 +10,14 @@ import logging
 import secrets
 import time
 from bisect import bisect_right
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from operator import attrgetter
 from typing import IO, NamedTuple
 from urllib.parse import quote
 
 from chainfill.metadata.chain_state import Snapshot
-from chainfill.metadata.records import ObjectBlob, Record
+from chainfill.metadata.records import ObjectBlob, Record, RecordKind
 from chainfill.query.index_runs import (
     MAX_ENTRIES,
     MAX_ROW_GROUPS,
@@ -37,13 +37,16 @@ logger = logging.getLogger(__name__)
 NEW_RUN_BYTES = 192 << 20
 """Segment bytes per new run. Building needs about a quarter of it in memory."""
 NEW_RUN_SEGMENTS = 256
-CONCURRENT_RUNS = 8
-RUNS_PER_STEP = 32
+CONCURRENT_RUNS = 12
+RUNS_PER_STEP = 96
 MAX_UNMERGED_SECONDS = 2.0
 """How long segments wait for enough others to fill a new run."""
 MERGE_FAN_IN = 6
 MAX_CACHE_SHARE = 0.8
 RETRY_SECONDS = 10.0
+
+
+Batch = list[ObjectBlob]
 
 
 class RunLocation(NamedTuple):
@@ -53,11 +56,7 @@ class RunLocation(NamedTuple):
 
 
 def list_segments(snapshot: Snapshot) -> list[ObjectBlob]:
-    """Return the segments by layer and block, those above the watermark included.
-
-    Runs roughly follow this order, so a scan in block order meets few runs and can stop early. Waiting for
-    the watermark would leave most of the work until the slowest task of a backfill has ended.
-    """
+    """Return the segments by layer and block. Runs follow this order, so a scan meets each run once."""
     return [
         record.logs
         for _, layer in sorted(snapshot.layers.items())
@@ -77,17 +76,37 @@ def list_last_segments(snapshot: Snapshot) -> list[Record | None]:
     return [next((record for record in records if is_segment(record.logs)), None) for records in candidates]
 
 
-def _split_batches(blobs: Iterable[ObjectBlob]) -> list[list[ObjectBlob]]:
-    """Return the segments of each new run. Only the last batch may be incomplete."""
-    batches: list[list[ObjectBlob]] = []
-    size = 0
-    for blob in blobs:
-        if not batches or len(batches[-1]) == NEW_RUN_SEGMENTS or size >= NEW_RUN_BYTES:
-            batches.append([])
-            size = 0
-        batches[-1].append(blob)
-        size += blob.size
-    return batches
+def split_batches(
+    snapshot: Snapshot, is_skipped: Callable[[ObjectBlob], bool]
+) -> tuple[list[Batch], list[Batch]]:
+    """Return the segments of the new runs that can be built now, and of those that may still grow.
+
+    A run holds consecutive segments only. A backfill commits out of order, and runs that interleave would
+    cost a lookup one step per segment. Waiting for the watermark instead would leave most of the work until
+    the slowest task has ended.
+    """
+    watermark = -1 if snapshot.watermark is None else snapshot.watermark
+    ready: list[Batch] = []
+    growing: list[Batch] = []
+    for _, layer in sorted(snapshot.layers.items()):
+        batch: Batch = []
+        size, last_block, is_below_watermark = 0, -1, True
+        for record in layer:
+            follows_gap = record.first_block > max(last_block, watermark) + 1
+            if batch and (follows_gap or (is_segment(record.logs) and is_skipped(record.logs))):
+                if is_below_watermark:
+                    (growing if follows_gap else ready).append(batch)
+                batch, size = [], 0
+            last_block, is_below_watermark = record.last_block, record.first_block <= watermark
+            if is_segment(record.logs) and not is_skipped(record.logs):
+                batch.append(record.logs)
+                size += record.logs.size
+                if len(batch) == NEW_RUN_SEGMENTS or size >= NEW_RUN_BYTES:
+                    ready.append(batch)
+                    batch, size = [], 0
+        if batch and is_below_watermark:
+            growing.append(batch)
+    return ready, growing
 
 
 def choose_merge(runs: Sequence[Run]) -> Sequence[Run]:
@@ -163,11 +182,10 @@ class MergedIndex:
             live_runs = list(
                 {self.locations[value].run: None for value in checksums if value in self.locations}
             )
-            unmerged = [blob for blob in segments if blob.checksum not in self.locations]
             try:
                 # A segment in no run costs a lookup far more than a small run does.
-                has_worked = await self._add_runs(unmerged, max_unmerged_seconds) or await self._merge_runs(
-                    live_runs, checksums
+                has_worked = await self._add_runs(snapshot, max_unmerged_seconds) or await self._merge_runs(
+                    snapshot, live_runs, checksums
                 )
             except CorruptRunError:
                 has_worked = True
@@ -176,14 +194,19 @@ class MergedIndex:
             self.refresh()
             return has_worked
 
-    async def _merge_runs(self, live_runs: Sequence[Run], checksums: Sequence[int]) -> bool:
+    async def _merge_runs(
+        self, snapshot: Snapshot, live_runs: Sequence[Run], checksums: Sequence[int]
+    ) -> bool:
         kept_names = {"lock", *(run.path.name for run in live_runs)}
         for path in self._directory.iterdir():
             # The delay spares a new run whose segments the snapshot of this process does not have yet.
             with suppress(FileNotFoundError):
                 if path.name not in kept_names and abs(time.time() - path.stat().st_mtime) > 60:
                     path.unlink()
-        runs = choose_merge(live_runs)
+        records = snapshot.get_records(RecordKind.EVENTS, (snapshot.watermark or 0) + 1)
+        above_watermark = {record.logs.checksum for record in records if is_segment(record.logs)}
+        # Neighbours above the watermark may enclose a gap, which a later run would have to fill.
+        runs = choose_merge([run for run in live_runs if run.segments[-1].checksum not in above_watermark])
         if not runs or not self._has_room(sum(run.size for run in runs), 1.0):
             return False
         await self._write_file(lambda file: write_merged_run(file, runs, checksums))
@@ -191,14 +214,16 @@ class MergedIndex:
             run.path.unlink(missing_ok=True)
         return True
 
-    async def _add_runs(self, unmerged: Sequence[ObjectBlob], max_unmerged_seconds: float) -> bool:
+    async def _add_runs(self, snapshot: Snapshot, max_unmerged_seconds: float) -> bool:
         now = time.monotonic()
         self._retry_times = {checksum: due for checksum, due in self._retry_times.items() if due > now}
-        batches = _split_batches(blob for blob in unmerged if blob.checksum not in self._retry_times)
-        self._unmerged_since = (self._unmerged_since or now) if batches else None
-        if len(batches) > 1:
-            batches = batches[:-1][:RUNS_PER_STEP]
-        elif self._unmerged_since is None or now - self._unmerged_since < max_unmerged_seconds:
+        batches, growing = split_batches(
+            snapshot, lambda blob: blob.checksum in self.locations or blob.checksum in self._retry_times
+        )
+        self._unmerged_since = (self._unmerged_since or now) if batches or growing else None
+        if self._unmerged_since is not None and now - self._unmerged_since >= max_unmerged_seconds:
+            batches += growing
+        if not (batches := batches[:RUNS_PER_STEP]):
             return False
         if not self._has_room(sum(blob.size for batch in batches for blob in batch) // 8, MAX_CACHE_SHARE):
             if not self._is_full:

@@ -37,6 +37,7 @@ MIN_RETRY_SECONDS = 0.05
 MAX_RETRY_SECONDS = 0.5
 CLOSE_SECONDS = 0.1
 CONNECT_TIMEOUT_SECONDS = 5.0
+PERMIT_DELAY_SECONDS = 0.05
 WATCH_SECONDS = 1.0
 SUSPICION_INTERVALS = 2
 """After this much silence the worker reads who leads, in case its watch has missed an election."""
@@ -59,6 +60,7 @@ class LeaderLink:
         self._handle_message = handle_message
         self._channel: Channel[LeaderMessage] | None = None
         self._requests: dict[int | str, tuple[Struct, asyncio.Future[Any]]] = {}
+        self._permit_times: dict[int, float] = {}
         self._request_ids = itertools.count()
         self._must_reconnect = False
         self._idle_seconds = IDLE_SECONDS
@@ -72,6 +74,11 @@ class LeaderLink:
     def is_idle(self) -> bool:
         return self._channel is not None and time.monotonic() - self._channel.send_time > IDLE_SECONDS
 
+    @property
+    def is_waiting_for_permit(self) -> bool:
+        """Whether a request has waited for longer than a round trip explains."""
+        return any(time.monotonic() - start > PERMIT_DELAY_SECONDS for start in self._permit_times.values())
+
     def send_later(self, message: Struct) -> None:
         if self._channel is not None:
             self._channel.send_later(message)
@@ -82,11 +89,14 @@ class LeaderLink:
 
     async def acquire(self, request: PermitRequest) -> Permit:
         request_id = next(self._request_ids)
+        self._permit_times[request_id] = time.monotonic()
         try:
             permit: Permit = await self._request(request_id, AcquirePermit(request_id, request))
         except asyncio.CancelledError:
             self.send(CancelPermit(request_id))
             raise
+        finally:
+            del self._permit_times[request_id]
         return permit
 
     def report(self, report: CallReport) -> None:

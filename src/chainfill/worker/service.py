@@ -50,6 +50,8 @@ GROWTH_DELAY_SECONDS = 8.0
 """After uploads have backed up: while the store is the limit, more tasks only give smaller segments."""
 BUSY_CPU_SHARE = 0.9
 IDLE_CPU_SHARE = 0.7
+BUSY_RESIDENT_BYTES = 400 << 20
+"""Above the size at which the transport trims the heap, so the memory is in use."""
 
 
 class Worker:
@@ -115,15 +117,23 @@ class Worker:
 
     def _adjust_capacity(self, cpu_share: float) -> None:
         """Take more tasks while provider latency leaves the CPU idle; fewer tasks give larger segments."""
+        runners = [runner for runner, _ in self._runners.values() if runner.is_fetching]
         if self._sinks.has_filled():
             self._fill_time = time.monotonic()
             self._capacity = max(MIN_CAPACITY, self._capacity * 2 // 3)
+            # Tasks far beyond the capacity would hold up the watermark and end long after all others.
+            for runner in sorted(runners, key=lambda runner: runner.task.first_block)[2 * self._capacity :]:
+                while runner.split():
+                    self._link.send_later(runner.get_status())
         elif cpu_share > BUSY_CPU_SHARE:
             self._capacity = max(MIN_CAPACITY, self._capacity - 1)
-        elif cpu_share < IDLE_CPU_SHARE and time.monotonic() - self._fill_time > GROWTH_DELAY_SECONDS:
-            fetching_count = sum(runner.is_fetching for runner, _ in self._runners.values())
-            if fetching_count >= self._capacity:
-                self._capacity = min(MAX_CAPACITY, self._capacity + 1 + self._capacity // 4)
+        elif (
+            cpu_share < IDLE_CPU_SHARE
+            and time.monotonic() - self._fill_time > GROWTH_DELAY_SECONDS
+            and sum(runner.has_started for runner in runners) >= self._capacity
+            and not self._link.is_waiting_for_permit
+        ):
+            self._capacity = min(MAX_CAPACITY, self._capacity + 1 + self._capacity // 4)
 
     def _build_heartbeat(self) -> Heartbeat:
         return Heartbeat(0 if self._sinks.is_full else self._capacity, self._sinks.get_error())

@@ -61,6 +61,11 @@ class TaskRunner:
         self._spools: list[Spool] = []
 
     @property
+    def has_started(self) -> bool:
+        """Whether the children that it needs are loaded."""
+        return self._fetcher is not None
+
+    @property
     def is_fetching(self) -> bool:
         return self._next_block <= self.task.last_block
 
