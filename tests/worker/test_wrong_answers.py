@@ -234,3 +234,23 @@ async def test_empty_block_is_confirmed_once_for_each_part_of_a_split_filter():
         answer_count = permits.describe_endpoints("test")[0].limits.required_answers
     assert len(logs) == 0
     assert 8 <= provider.call_count < 9 * answer_count
+
+
+async def test_error_that_header_calls_draw_too_counts_against_the_rate_and_keeps_receipts():
+    provider = FakeProvider([5] * 20, HEAD_BLOCK)
+    provider.receipts_refusal = "the bucket is dry"
+    refusals = [RefusalError(provider.receipts_refusal)]
+
+    def refuse_once():
+        if refusals:
+            raise refusals.pop()
+        return HEAD_BLOCK
+
+    provider.draw_head = refuse_once
+    async with open_client(provider) as (client, permits):
+        headers = await client.get_headers([5], 0)
+        refused_count = permits.describe_endpoints("test")[0].refused_count
+        await client.get_block_logs(headers, build_head_filter(DEFINITION.sources), 0)
+        endpoint = permits.describe_endpoints("test")[0]
+    assert endpoint.refused_count > refused_count
+    assert endpoint.limits.supports_receipts

@@ -67,7 +67,8 @@ async def fetch_receipt_logs(client: EndpointClient, header: BlockHeader) -> Log
     is_always_refused = result.failure is not None and result.failure.outcome is Outcome.UNKNOWN_ERROR
     # Where only receipts can serve the head, a wrong guess would stall it.
     if _is_unsupported(result) or (is_always_refused and not client.limits.requires_address):
-        client.report(lacks_receipts=True)
+        assert result.failure is not None
+        client.report(lacks_receipts=True, error_signature=result.failure.signature)
     _check_endpoint_failure(client, result)
     return None if result.logs is None else _validate(client, result.logs, header, LogFilter(None, None))
 

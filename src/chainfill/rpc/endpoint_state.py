@@ -123,7 +123,7 @@ class EndpointState:
             self.caps.require_address(now)
         if report.address_limit is not None:
             self.caps.limit_addresses(report.address_limit, now)
-        if report.lacks_receipts:
+        if report.lacks_receipts and not self.caps.is_transient(report.error_signature):
             self.caps.disable_receipts(now)
         if report.outcome is Outcome.WRONG_CHAIN:
             self.wrong_chain_reason = report.error
@@ -131,6 +131,12 @@ class EndpointState:
     def record_exchange(self, report: CallReport, grant: Grant, now: float) -> None:
         outcome = report.outcome
         self._call_count += report.call_count
+        if (
+            outcome is Outcome.CANCELLED
+            and report.failed_count
+            and self.caps.is_transient(report.error_signature)
+        ):
+            outcome = Outcome.UNKNOWN_ERROR  # Other methods draw this error too, so it may be a rate limit.
         if outcome is Outcome.CANCELLED:
             if report.call_count and report.latency > self.get_limits().hedge_delay:
                 self.last_error = f"no response within {report.latency:.0f} s"
