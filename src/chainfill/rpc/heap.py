@@ -1,9 +1,9 @@
 """When glibc returns freed memory to the system. See journal/worker-cpu.md."""
 
 import ctypes
-import mmap
 import platform
-from pathlib import Path
+
+import psutil
 
 _M_TRIM_THRESHOLD = -1
 _M_MMAP_THRESHOLD = -3
@@ -26,4 +26,4 @@ class Heap:
 
 
 def get_resident_bytes() -> int:
-    return int(Path("/proc/self/statm").read_bytes().split()[1]) * mmap.PAGESIZE
+    return int(psutil.Process().memory_info().rss)
