@@ -92,7 +92,8 @@ class BlobStore:
         """
         results = []
         try:
-            descriptor = self._descriptors.get(blob.key) or self._open_local_file(blob)
+            if (descriptor := self._descriptors.get(blob.key)) is None:
+                descriptor = self._open_local_file(blob)
             for part in parts:
                 results.append(data := os.pread(descriptor, part.size, part.offset))
                 if compute_checksum(data) != part.checksum:

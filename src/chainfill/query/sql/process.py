@@ -1,6 +1,7 @@
 """The SQL process. It answers one query at a time, and exits when its input closes."""
 
 import gc
+import logging
 import os
 import pickle
 import signal
@@ -26,6 +27,8 @@ from chainfill.query.sql.tables import EventTable, TableDecoder, list_tables
 from chainfill.query.warm_up import warm_up
 from chainfill.segments import CorruptObjectError, MissingObjectError, ObjectStoreError
 from chainfill.settings import count_usable_cores
+
+logger = logging.getLogger(__name__)
 
 NICENESS = 15
 """Lookups and indexing get the CPU first."""
@@ -75,6 +78,7 @@ def _answer_query(
             return messages.QueryFailure(str(error).partition("\n\nAt:")[0])
         chain_name, cause = group.failure
         if isinstance(cause, ObjectStoreError):
+            logger.warning("A SQL query failed: %s", cause)
             is_damaged = isinstance(cause, MissingObjectError | CorruptObjectError)
             return messages.StoreFailure(chain_name, cause.key, is_damaged)
         return messages.QueryFailure(str(cause))
