@@ -25,7 +25,7 @@ With 2 million children, adding all in batches of 1,000 takes 0.33 s, and a roll
 
 ## Selecting rows
 
-`select` returns a view when every row matches, and otherwise calls `numpy.take` per column.
+`select` returns a view when every row matches. Otherwise it called `numpy.take` per column, until worker-cpu.md.
 
 | Change | Before | After | Kept |
 |---|---|---|---|

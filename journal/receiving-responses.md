@@ -10,7 +10,7 @@ on 32 cores), so compare the rows with each other. Each is the range of three or
 | aiohttp, each chunk written straight into a buffer | 300-380 | |
 | aiohttp, chunks kept, then copied into one reused buffer, default glibc malloc | 1,040-1,260 | 1,900 |
 | The same with `mallopt` raising the mmap and trim thresholds (chosen) | 400-425 | 0 |
-| The same without joining chunks, and with fewer socket pauses | 370-385 | 0 |
+| The same without joining chunks, and with fewer socket pauses (see worker-cpu.md) | 370-385 | 0 |
 | gzip (ratio 7.6) through isal into the reused buffer | 800-980 | 0 |
 
 The target of 250 is missed: aiohttp alone costs that much here. Writing straight into a buffer would save about 80 ns, but needs a
