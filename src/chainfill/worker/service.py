@@ -50,8 +50,6 @@ GROWTH_DELAY_SECONDS = 8.0
 """After uploads have backed up: while the store is the limit, more tasks only give smaller segments."""
 BUSY_CPU_SHARE = 0.9
 IDLE_CPU_SHARE = 0.7
-BUSY_RESIDENT_BYTES = 400 << 20
-"""Above the size at which the transport trims the heap, so the memory is in use."""
 
 
 class Worker:
