@@ -203,7 +203,7 @@ class Scheduler:
             for lease in self.leases.values()
             if not lease.is_splitting
             and not lease.task.replaces
-            and lease.status.remaining_calls >= MIN_SPLIT_CALLS
+            and lease.status.remaining_calls >= self._get_min_split_calls(lease.status)
         ]
         call_count = self.call_count + sum(lease.status.remaining_calls for lease in self.leases.values())
         allowance = FREE_SPLIT_COUNT + int(call_count / CALLS_PER_SPLIT) - self._split_count
@@ -373,6 +373,11 @@ class Scheduler:
     def _get_last_block(self, definition: ChainDefinition) -> int:
         base_block = -1 if self._state.base_block is None else self._state.base_block
         return min(base_block, MAX_BLOCK if definition.end_block is None else definition.end_block)
+
+    def _get_min_split_calls(self, status: TaskStatus) -> float:
+        """Each filter starts anew after a split, and a task with many already has as many requests."""
+        extra_filter_count = status.calls_per_task - 2 if self.has_rate_limit else 0
+        return max(MIN_SPLIT_CALLS, CALLS_PER_SPLIT * extra_filter_count)
 
     def _get_task_calls(self, nearest: TaskStatus | None) -> float:
         call_count = max(TASK_CALLS, TASK_OVERHEAD_RATIO * nearest.calls_per_task if nearest else 0)
