@@ -2,10 +2,12 @@
 
 The last response predicts the next one badly where activity comes in bursts. There a *pilot* filter, which
 holds about a tenth of the logs, runs ahead, and the other filters size their ranges by its log counts.
-Its logs are needed anyway, so it wastes no call. See journal/range-sizing.md.
+Its logs are needed anyway, so it wastes no call. Several address lists need no pilot: the one that is
+furthest ahead serves the others. See journal/range-sizing.md.
 """
 
 import math
+from collections.abc import Sequence
 from functools import lru_cache
 
 import numpy as np
@@ -14,12 +16,13 @@ from numpy.typing import NDArray
 
 MAX_FILL = 0.98
 MAX_PLANNED_ERROR = 0.3
-ERROR_WEIGHT = 0.1
+ERROR_WEIGHT = 0.04
 MIN_MEASURED_LOG_COUNT = 300
 SMOOTHING_LOG_COUNT = 25
 MIN_PILOT_LOG_COUNT = 30
 RATIO_DECAY = 0.85
 SIBLING_MARGIN = 1.15
+HISTORY_LOG_COUNT = 40_000
 
 
 class ForecastErrors(Struct):
@@ -61,6 +64,14 @@ class DensityForecast:
         """Logs of this filter per log of the pilot."""
         self._log_sum = self._block_sum = 0.0
         self._matched_sum = self._pilot_sum = 0.0
+        self._siblings: Sequence[DensityForecast] = ()
+        self._history = PilotProfile(0)
+        self._history_start = 0
+        self._predicted_density: float | None = None
+
+    def set_siblings(self, siblings: Sequence["DensityForecast"]) -> None:
+        """`siblings` are the forecasts of all filters that share one source's addresses evenly."""
+        self._siblings = siblings
 
     def adopt(self, sibling: "DensityForecast") -> None:
         """Start from what a filter with as many addresses has measured. The hottest addresses differ."""
@@ -73,7 +84,10 @@ class DensityForecast:
         if pilot is None or (pilot_count := self._get_pilot_count(max_log_count)) is None:
             if self.density is None:
                 return None
-            return get_best_fill(self._errors.without_pilot) * max_log_count / max(self.density, 1e-9)
+            log_count = get_best_fill(self._errors.without_pilot) * max_log_count
+            block_count = self._follow_sibling(first_block, log_count)
+            self._predicted_density = log_count / block_count if block_count else None
+            return block_count or log_count / max(self.density, 1e-9)
         start = int(pilot.blocks.searchsorted(first_block))
         if start + pilot_count < len(pilot.blocks):
             return int(pilot.blocks[start + pilot_count]) - first_block
@@ -93,8 +107,11 @@ class DensityForecast:
         is_measurable = log_count >= MIN_MEASURED_LOG_COUNT and self.has_measured
         if is_measurable and self.density:
             self._errors.without_pilot = _update_error(
-                self._errors.without_pilot, log_count / (self.density * block_count)
+                self._errors.without_pilot,
+                log_count / ((self._predicted_density or self.density) * block_count),
             )
+        if self._siblings:
+            self._extend_history(blocks, first_block, last_block)
         if self._pilot is not None and last_block < self._pilot.next_block:
             pilot_count = self._pilot.count_logs(first_block, last_block) + 0.5
             if is_measurable:
@@ -116,6 +133,30 @@ class DensityForecast:
         self._block_sum = decay * self._block_sum + block_count
         self.density = (self._log_sum + 0.1) / self._block_sum
         self.has_measured = True
+
+    def _extend_history(self, blocks: NDArray[np.int64], first_block: int, last_block: int) -> None:
+        history = self._history
+        if not self.has_measured or not self._history_start <= first_block <= history.next_block:
+            self._history_start = first_block
+        elif len(history.blocks) > HISTORY_LOG_COUNT:
+            self._history_start = min(first_block, int(history.blocks[-HISTORY_LOG_COUNT]))
+        history.blocks = history.blocks[: history.blocks.searchsorted(first_block)]
+        history.extend(blocks, last_block + 1, self._history_start)
+
+    def _follow_sibling(self, first_block: int, log_count: float) -> float | None:
+        """Return the blocks that hold `log_count` logs, judging by the sibling that is furthest ahead."""
+        leader = max(self._siblings, key=lambda sibling: sibling._history.next_block, default=self)
+        own, ahead = self._history, leader._history
+        if ahead.next_block <= max(own.next_block, first_block) or not leader.density:
+            return None
+        shared_range = max(self._history_start, leader._history_start), own.next_block - 1
+        own_count, leader_count = own.count_logs(*shared_range), ahead.count_logs(*shared_range)
+        if min(own_count, leader_count) < MIN_MEASURED_LOG_COUNT:
+            return None
+        end = int(ahead.blocks.searchsorted(first_block) + log_count * leader_count / own_count)
+        if end < len(ahead.blocks):
+            return int(ahead.blocks[end]) - first_block
+        return ahead.next_block - first_block + (end - len(ahead.blocks)) / leader.density
 
     def _get_pilot_count(self, max_log_count: float) -> int | None:
         pilot_count = int(get_best_fill(self._errors.with_pilot) * max_log_count / self._pilot_ratio)

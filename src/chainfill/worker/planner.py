@@ -34,6 +34,7 @@ SIBLING_FILTER_CALLS = 1.2
 PILOT_SHARE = 0.1
 MIN_PILOT_SHARE = 0.03
 MAX_PILOT_SHARE = 0.25
+PILOT_ADDRESS_STRIDE = 8
 SAMPLE_ROW_COUNT = 512
 MIN_DENSITY = 1e-9
 
@@ -252,14 +253,13 @@ class Planner:
     def _add_pilots(self, plan: Plan, limits: EndpointLimits) -> Iterator[Plan]:
         """Yield `plan` with a pilot in one of its groups."""
         for index, group in enumerate(plan.groups):
+            if group.filter_count > 1:
+                continue  # Its address lists predict each other.
             topics, share = self._choose_pilot_topics(group)
-            if group.filter_count == 1 and topics:
+            if topics:
                 piloted = group._replace(pilot_share=share, pilot_topics=topics)
-            elif not group.is_scan and group.address_count >= 20 * (stride := 8 * group.filter_count):
-                filter_count = math.ceil(
-                    (group.address_count - group.address_count // stride) / limits.max_addresses
-                )
-                piloted = group._replace(pilot_share=1 / stride, filter_count=filter_count)
+            elif not group.is_scan and group.address_count >= 20 * PILOT_ADDRESS_STRIDE:
+                piloted = group._replace(pilot_share=1 / PILOT_ADDRESS_STRIDE)
             else:
                 continue
             yield Plan((*plan.groups[:index], piloted, *plan.groups[index + 1 :]))

@@ -193,6 +193,10 @@ class RangeFetcher:
                 density and density * share, self._planner.errors, profile, pilot_ratio
             )
             lanes.append(_Lane(group, build_stream(log_filter, forecast)))
+        if len(lanes) > 1:
+            forecasts = [lane.stream.sizer.forecast for lane in lanes]
+            for forecast in forecasts:
+                forecast.set_siblings(forecasts)
         for lane in lanes[:-1]:
             lane.scout = lanes[-1]
         if pilot_filter is not None:
