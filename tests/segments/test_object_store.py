@@ -62,8 +62,16 @@ async def test_failover_passes_dead_and_silent_gateways(
     monkeypatch.setattr(s3_store, "get_replica_timeout", lambda gateway_count: 0)
     monkeypatch.setattr(s3_store, "WRITE_HEDGE_MARGIN", 0.1)
     location = replace(garage, endpoints=(silent_endpoint, refusing_endpoint, *garage.endpoints))
-    await ObjectStore.open(location).put(prefix, b"value")
+    objects = ObjectStore.open(location)
+    for attempt in range(2):
+        with pytest.raises(ObjectStoreError):
+            await objects.put(f"{prefix}{attempt}", b"value")
+    await objects.put(prefix, b"value")
     assert await ObjectStore.open(location).get_range(prefix, 1, 3) == b"al"
+    # A key that two gateways were asked to write could be lost after its write was acknowledged.
+    for attempt in range(2):
+        with pytest.raises(MissingObjectError):
+            await ObjectStore.open(garage).get(f"{prefix}{attempt}")
 
 
 async def test_object_is_missing_only_if_two_gateways_agree(garage, prefix, refusing_endpoint):
@@ -108,7 +116,8 @@ async def test_object_whose_blocks_are_damaged_is_corrupt(garage, garage_directo
 async def test_next_request_reaches_the_gateways_that_were_not_tried(garage, prefix, refusing_endpoint):
     endpoints = (refusing_endpoint,) * s3_store.MAX_ATTEMPTS + garage.endpoints
     objects = ObjectStore.open(replace(garage, endpoints=endpoints))
+    await ObjectStore.open(garage).put(prefix, b"value")
     with pytest.raises(ObjectStoreError):
-        await objects.put(prefix, b"value")
-    await objects.put(prefix, b"value")
+        await objects.get(prefix)
+    assert await objects.get(prefix) == b"value"
     assert await objects.get(prefix) == b"value"

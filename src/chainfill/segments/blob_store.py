@@ -22,6 +22,8 @@ Result = TypeVar("Result")
 MAX_COALESCED_GAP = 512 << 10
 """Parts this close are fetched in one request, which costs the store more than the bytes between them."""
 CONCURRENT_DOWNLOADS = 32
+CONCURRENT_INDEX_READS = 96
+"""Apart from the downloads of lookups, which would otherwise starve the merge that makes them cheap."""
 MAX_OPEN_FILES = 16
 INDEX_SHARE = 0.11
 """The index and the metadata after it are usually within this last share of a segment."""
@@ -52,6 +54,7 @@ class BlobStore:
     def __init__(self, objects: ObjectStore, cache_directory: Path, cache_bytes: int | None) -> None:
         self.objects = objects
         self.cache = DiskCache(cache_directory, cache_bytes)
+        self._index_slots = asyncio.Semaphore(CONCURRENT_INDEX_READS)
         self._download_slots = asyncio.Semaphore(CONCURRENT_DOWNLOADS)
         self._descriptors: dict[str, int] = {}
         self._miss_counts: Counter[int] = Counter()
@@ -149,7 +152,7 @@ class BlobStore:
             footer = Footer(blob.key, local_parts[0])
         else:
             start = min(footer_part.offset, int(blob.size * (1 - INDEX_SHARE)))
-            async with self._download_slots:
+            async with self._index_slots:
                 tail = await self.objects.get_range(blob.key, start, blob.size)
             if compute_checksum(tail[-footer_part.size :]) == footer_part.checksum:
                 await self._write_cache(blob, footer_part.offset, tail[-footer_part.size :])

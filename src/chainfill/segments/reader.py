@@ -157,7 +157,7 @@ class SegmentReader:
         segment = await self.open_segment(blob)
         footer = segment.footer
         (index,) = await self.read_parts(segment, [footer.index])
-        key_lists = decode_keys(index, footer.row_group_count, footer.key_count)
+        key_lists = await asyncio.to_thread(decode_keys, index, footer.row_group_count, footer.key_count)
         return self._key_lists.put(blob, key_lists, key_lists.keys.nbytes)
 
     def _add_segment(self, blob: ObjectBlob, footer: bytes) -> Segment:

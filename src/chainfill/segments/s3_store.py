@@ -22,6 +22,7 @@ READ_HEDGE_DELAY = 0.5
 """Seconds without an answer after which the next gateway is asked too."""
 WRITE_HEDGE_MARGIN = 4.0
 """Added to the time that Garage waits for a paused replica, since a second upload is costly."""
+MAX_WRITE_TIMEOUT_FACTOR = 64
 HEDGE_BYTES_PER_SECOND = 10e6
 MAX_ATTEMPTS = 3
 """Gateways fail alike when the store is overloaded, and trying all of them would multiply its load."""
@@ -36,7 +37,7 @@ async def _download(gateway: Gateway, key: str, options: Any) -> bytes:
         response = await obstore.get_async(gateway, key, options=options)
     except (BaseError, FileNotFoundError) as error:
         # obstore's exception classes tell neither a missing key from a missing bucket, nor a bad range.
-        if "NoSuchKey" in str(error):
+        if "NoSuchKey" in str(error) or "version is deleted" in str(error):
             raise MissingObjectError(key) from None
         if "416 Range Not Satisfiable" in str(error):
             return b""
@@ -48,7 +49,11 @@ async def _download(gateway: Gateway, key: str, options: Any) -> bytes:
         raise CorruptObjectError(key, "the S3 gateways have the key, but cannot send the content") from None
 
 
-def _connect_gateway(location: S3Location, endpoint: str | None) -> Gateway:
+def _summarize(error: Exception) -> str:
+    return str(error).partition("\n\nDebug source")[0]
+
+
+def _connect_gateway(location: S3Location, endpoint: str | None, max_retries: int = 0) -> Gateway:
     options: dict[str, Any] = {
         "region": location.region,
         "endpoint": endpoint,
@@ -58,9 +63,8 @@ def _connect_gateway(location: S3Location, endpoint: str | None) -> Gateway:
     return Gateway(
         location.bucket,
         client_options={"allow_http": True, "connect_timeout": "3s", "timeout": "1h"},
-        # With another gateway at hand, moving on is quicker than a retry.
         retry_config={
-            "max_retries": 0 if len(location.endpoints) > 1 else 3,
+            "max_retries": max_retries,
             "retry_timeout": timedelta(seconds=OPERATION_TIMEOUT),
         },
         **{name: value for name, value in options.items() if value is not None},
@@ -69,19 +73,36 @@ def _connect_gateway(location: S3Location, endpoint: str | None) -> Gateway:
 
 class S3Store(ObjectStore):
     def __init__(self, location: S3Location) -> None:
-        self._gateways = [_connect_gateway(location, endpoint) for endpoint in location.endpoints or [None]]
+        self._writers = [_connect_gateway(location, endpoint) for endpoint in location.endpoints or [None]]
+        self._gateways = self._writers
+        # With another gateway at hand, moving on is quicker than a retry.
+        if len(self._writers) == 1:
+            self._gateways = [_connect_gateway(location, next(iter(location.endpoints), None), max_retries=3)]
         self._has_local_gateway = location.has_local_gateway
+        self._write_timeout_factor = 1.0
         self._turns = itertools.count()
         self._avoid_until = [0.0] * len(self._gateways)
         self._write_hedge_delay = WRITE_HEDGE_MARGIN + get_replica_timeout(len(self._gateways))
 
     async def put(self, key: str, data: bytes) -> None:
-        await self._request(
-            key,
-            lambda gateway: obstore.put_async(gateway, key, data, use_multipart=False),
-            self._write_hedge_delay,
-            len(data),
-        )
+        """Make one attempt on one gateway. A caller that tries again must use a new key.
+
+        Two writes of one key can lose an acknowledged object in Garage: the later version deletes the earlier
+        one, and is then aborted because its request was cancelled. See journal/object-store-ingest.md.
+        """
+        index = self._choose_gateways()[0]
+        timeout = self._write_timeout_factor * (self._write_hedge_delay + len(data) / HEDGE_BYTES_PER_SECOND)
+        try:
+            async with asyncio.timeout(timeout):
+                await obstore.put_async(self._writers[index], key, data, use_multipart=False)
+        except (BaseError, OSError) as error:
+            self._avoid_until[index] = time.monotonic() + FAILOVER_DURATION
+            if isinstance(error, TimeoutError):
+                # The link may only be slow.
+                self._write_timeout_factor = min(2 * self._write_timeout_factor, MAX_WRITE_TIMEOUT_FACTOR)
+                raise ObjectStoreError(key, f"the S3 gateway did not answer within {timeout:.0f} s") from None
+            raise ObjectStoreError(key, f"the S3 gateway failed: {_summarize(error)}") from None
+        self._write_timeout_factor = max(1.0, 0.95 * self._write_timeout_factor)
 
     async def get(self, key: str) -> bytes:
         return await self._request(key, partial(_download, key=key, options={}), READ_HEDGE_DELAY, 16 << 20)
@@ -121,8 +142,9 @@ class S3Store(ObjectStore):
         except TimeoutError:
             raise ObjectStoreError(key, f"no S3 gateway answered within {timeout:.0f} s") from None
         except (BaseError, OSError) as error:
-            summary = str(error).partition("\n\nDebug source")[0]
-            raise ObjectStoreError(key, f"all S3 gateways failed; the last with: {summary}") from None
+            raise ObjectStoreError(
+                key, f"all S3 gateways failed; the last with: {_summarize(error)}"
+            ) from None
 
     def _choose_gateways(self) -> list[int]:
         """Without a local gateway, requests take turns: one can't carry the reads of an API server."""
