@@ -15,17 +15,17 @@ from collections import defaultdict
 from pathlib import Path
 
 import aiohttp
+import psutil
 import typer
 
 from tests.promises.checks import check_history
 from tests.promises.history import Exchange, Fault, read_history
+from tests.promises.node import apply_to_processes
 from tests.promises.recorder import Workload
 from tests.promises.scenarios import ALL_NODES, Scenario, start_scenario
 
 FAULT_SECONDS = 7
 REJOIN_SECONDS = 6
-SIGNAL_SECONDS = 0.3
-"""Until the processes of a lost node have received their signal."""
 REFETCH_FAULTS = (
     ("none", "all"),
     ("kill", "leader"),
@@ -156,6 +156,8 @@ async def measure_refetch(directory: Path, seed: int, kind: str, target: str) ->
         assert await scenario.recorder.wait_for_status(lambda status: status["saved_event_count"] > 150_000)
         leader = await scenario.find_leader()
         indexes = {"leader": [leader], "other": [(leader + 1) % len(ALL_NODES)], "all": ALL_NODES}[target]
+        nodes = [scenario.deployment.nodes[index] for index in indexes if kind != "none"]
+        processes = [process for node in nodes for process in node.list_processes()]
         async with aiohttp.ClientSession() as http:
             response = await http.get(f"{scenario.deployment.api_urls[leader]}/v1/chains/sim/activity")
             saved_ranges = [
@@ -163,11 +165,11 @@ async def measure_refetch(directory: Path, seed: int, kind: str, target: str) ->
                 for first, last in (await response.json())["saved_ranges"]
                 if first <= last_block
             ]
-        async with asyncio.TaskGroup() as group:
-            if kind != "none":
-                group.create_task(scenario.inject_fault(kind, None, indexes, FAULT_SECONDS))
-            await asyncio.sleep(SIGNAL_SECONDS)
-            before = await control.post(f"/served/reset?to_block={last_block}")
+        # `inject_fault` may take a second to find the processes, and they must not save more meanwhile.
+        apply_to_processes(psutil.Process.suspend, processes)
+        before = await control.post(f"/served/reset?to_block={last_block}")
+        if nodes:
+            await scenario.inject_fault(kind, None, indexes, FAULT_SECONDS)
         await scenario.wait_for_head()
         after_count = await count_served_events(scenario, [(0, last_block)])
         saved_again_count = await count_served_events(scenario, saved_ranges)
