@@ -269,9 +269,10 @@ class MergedIndex:
             try:
                 with path.open("wb") as file:
                     write(file)
+                    size = file.tell()
                 path.replace(path.with_suffix(RUN_SUFFIX))
             finally:
                 path.unlink(missing_ok=True)
-            self._reader.blobs.cache.evict()
+            self._reader.blobs.cache.record_write(size)
 
         await asyncio.to_thread(write_and_publish)

@@ -110,14 +110,18 @@ class DiskCache:
                     os.ftruncate(descriptor, blob.size + 1)
             finally:
                 os.close(descriptor)
-            with self._sweep_lock:
-                self.used_bytes += len(data)
-                self._bytes_until_sweep -= len(data)
-                if self._bytes_until_sweep < 0:
-                    self._bytes_until_sweep = self.capacity // SWEEPS_PER_CAPACITY
-                    self.evict()
+            self.record_write(len(data))
         except OSError as error:
             logger.warning("cannot cache object %s: %s", blob.key, error)
+
+    def record_write(self, size: int) -> None:
+        """Evict only after every so many bytes, since a sweep reads the status of every file."""
+        with self._sweep_lock:
+            self.used_bytes += size
+            self._bytes_until_sweep -= size
+            if self._bytes_until_sweep < 0:
+                self._bytes_until_sweep = self.capacity // SWEEPS_PER_CAPACITY
+                self.evict()
 
     def evict(self) -> None:
         """Delete the least recently used objects until there is room for the next writes."""
