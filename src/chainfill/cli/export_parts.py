@@ -86,7 +86,9 @@ class PartedExport:
         try:
             while pending or first_block <= self.last_block:
                 while len(pending) < 2 * self.concurrency and first_block <= self.last_block:
-                    last_block = first_block + part_blocks - 1
+                    # After sparse blocks, a few wide parts could otherwise hold most of the events.
+                    share = (self.last_block - first_block) // (4 * self.concurrency)
+                    last_block = first_block + min(part_blocks, max(share, self._first_part_blocks)) - 1
                     last_block = self.last_block if last_block >= self._anchor_block else last_block
                     pending.append(executor.submit(prepare_part, first_block, last_block))
                     first_block = last_block + 1
