@@ -75,10 +75,23 @@ def check_volume(url, address, to_block, rows):
 
 
 def measure_export(url, path, first_block, last_block, expected_count):
-    command = [*CHAINFILL_COMMAND, "export", path, "--url", url, "--source", "V3Pool", "--event", "Swap"]
+    command = [
+        *CHAINFILL_COMMAND,
+        "export",
+        path,
+        "--url",
+        url,
+        "--chain=sim",
+        "--source",
+        "V3Pool",
+        "--event",
+        "Swap",
+    ]
     start_time = time.perf_counter()
     subprocess.run(
-        [*command, f"--from-block={first_block}", f"--to-block={last_block}"], check=True, capture_output=True
+        [*command, f"--from-block={first_block}", f"--to-block={last_block}"],
+        check=True,
+        stdout=subprocess.DEVNULL,
     )
     seconds = time.perf_counter() - start_time
     if path.suffix == ".parquet":
