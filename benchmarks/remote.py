@@ -84,7 +84,7 @@ def watch_backfill(options, chains):
         if options.csv:
             with options.csv.open("w", newline="") as file:
                 writer = csv.writer(file)
-                writer.writerow(["chain", "seconds", "watermark", "event_count"])
+                writer.writerow(["chain", "seconds", "watermark", "event_count", "discovery_frontier"])
                 for chain, timeline in zip(chains, timelines, strict=True):
                     writer.writerows([chain, *dataclasses.astuple(sample)] for sample in timeline.samples)
     for chain, timeline in zip(chains, timelines, strict=True):

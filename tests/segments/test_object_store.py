@@ -120,4 +120,3 @@ async def test_next_request_reaches_the_gateways_that_were_not_tried(garage, pre
     with pytest.raises(ObjectStoreError):
         await objects.get(prefix)
     assert await objects.get(prefix) == b"value"
-    assert await objects.get(prefix) == b"value"

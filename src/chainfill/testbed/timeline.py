@@ -17,6 +17,7 @@ class Sample:
     watermark: int | None
     event_count: int
     """All saved events, those above the watermark included."""
+    discovery_frontier: int | None = None
 
 
 @dataclass
@@ -51,7 +52,12 @@ class ChainTimeline:
             if status := client.get_status():
                 self.status = status
                 self.samples.append(
-                    Sample(time.time() - start_time, status["watermark"], status["saved_event_count"])
+                    Sample(
+                        time.time() - start_time,
+                        status["watermark"],
+                        status["saved_event_count"],
+                        status["discovery_frontier"],
+                    )
                 )
                 if (status["watermark"] or 0) >= self.initial_head_block and self._query_at_head(client):
                     self.finish_seconds = time.time() - start_time
