@@ -32,7 +32,8 @@ It costs CPU, since two sorted streams must be merged: about 15% of the fetcher'
 
 ## Tried or considered
 
-- Tasks of 200 calls instead of 48, end to end on `full` at scale 0.01: 2,498 `eth_getLogs` calls against 2,516. Not the lever.
+- Tasks of 200 calls instead of 48, end to end on `full` at scale 0.01: 2,498 `eth_getLogs` calls against 2,516. Splits
+  probably hid the gain: see provider-floor.md.
 - Always overshooting and following the provider's hint gives full responses at 2 calls each.
-- Not built: four equal filters, staggered, so that three quarters of each new range is already known from the others. By the
-  formula above that is about 1.09, for twice the memory.
+- Four equal filters, staggered, should give about 1.09 by the formula above. They did not: see provider-floor.md, which also
+  has the forecast that replaced the pilot for several address lists.
