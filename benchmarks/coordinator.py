@@ -51,6 +51,8 @@ BLOCKS_PER_RECORD = 2_400
 FILLED_SHARE = 0.9
 TASKS_PER_WORKER = 4
 PROCESS_COUNT = 4
+ETCD_THREADS = {"GOMAXPROCS": "4"}
+"""As under `chainfill node`."""
 CHAIN_KEY = "sim-424242"
 
 
@@ -208,7 +210,9 @@ def main():
     with (
         tempfile.TemporaryDirectory() as directory,
         Simulator(Path(directory), "small", settings) as simulator,
-        Indexer(simulator.config_path, Path(directory), "cluster", worker_count=0).start() as indexer,
+        Indexer(
+            simulator.config_path, Path(directory), "cluster", worker_count=0, environment=ETCD_THREADS
+        ).start() as indexer,
     ):
         # The API servers would find the event objects missing and ask for their repair.
         indexer.signal_processes("api", signal_number=signal.SIGSTOP)

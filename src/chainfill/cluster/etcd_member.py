@@ -7,6 +7,7 @@ once it has caught up. Without a quorum, `etcd_recovery` decides.
 import asyncio
 import contextlib
 import logging
+import os
 import tempfile
 import time
 from collections.abc import Sequence
@@ -37,6 +38,7 @@ from chainfill.metadata.etcd_client import EtcdCallError, EtcdClient
 
 logger = logging.getLogger(__name__)
 
+SMALL_WORKER_COUNT = 16
 QUORUM_TIMEOUT_SECONDS = 1.0
 CALL_TIMEOUT_SECONDS = 3.0
 OVERDUE_SECONDS = 5.0
@@ -272,11 +274,12 @@ class EtcdMember:
             options[f"{prefix}cert-file"] = options[f"{prefix}key-file"] = files.certificate_file
             options[f"{prefix}trusted-ca-file"] = files.ca_file
             options[f"{prefix}client-cert-auth"] = "true"
+        is_small_cluster = plan.peer_socket_directory is not None and plan.worker_count <= SMALL_WORKER_COUNT
         environment = {
             # A certificate proves the secret. Matching it to the source address would fail behind NAT.
             "ETCD_EXPERIMENTAL_PEER_SKIP_CLIENT_SAN_VERIFICATION": "true",
-            # Idle Go threads spin. One is enough for the few clients of a cluster on one machine.
-            "GOMAXPROCS": "1" if plan.peer_socket_directory else "4",
+            # Idle Go threads spin. One is enough for the few clients of a small cluster on one machine.
+            "GOMAXPROCS": os.environ.get("GOMAXPROCS", "1" if is_small_cluster else "4"),
         }
         write_certificates(plan)
         working_directory = plan.peer_socket_directory or plan.runtime_directory
