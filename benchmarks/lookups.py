@@ -215,8 +215,8 @@ async def measure_merge(scanner: Scanner, snapshot: Snapshot) -> None:
     runs = {location.run for location in index.locations.values()}
     print(
         f"Merged index: {len(runs)} runs in {time.perf_counter() - start:.1f} s, per event "
-        f"{(time.process_time() - start_cpu) / snapshot.event_count * 1e9:.0f} ns of CPU "
-        f"and {sum(run.size for run in runs) / snapshot.event_count:.1f} bytes"
+        f"{(time.process_time() - start_cpu) / snapshot.saved_event_count * 1e9:.0f} ns of CPU "
+        f"and {sum(run.size for run in runs) / snapshot.saved_event_count:.1f} bytes"
     )
 
 
@@ -227,8 +227,8 @@ async def measure_store(
     snapshot, last_block = build_snapshot(source, records), records[-1].last_block
     size = sum(blob.size for record in records for blob in record.blobs)
     print(
-        f"seed {seed}: {snapshot.event_count} events in {len(records)} segments, "
-        f"{size / snapshot.event_count:.1f} bytes per event"
+        f"seed {seed}: {snapshot.saved_event_count} events in {len(records)} segments, "
+        f"{size / snapshot.saved_event_count:.1f} bytes per event"
     )
     cache_directory = arguments.directory / "cache"
     shutil.rmtree(cache_directory, ignore_errors=True)

@@ -73,9 +73,11 @@ async def describe_chain(context: Context, chain: Chain) -> models.ChainStatus:
     progress = await _get_chain_progress(context, chain)
     await synchronize_chain(chain)
     child_count = await chain.count_children()
+    count = await chain.count_events()
     state, snapshot = reader.replica.state, reader.get_active_snapshot()
     newest = _get_newest_definition(chain)
     active_version = snapshot.definition.version if snapshot else None
+    duplicate_count = count.duplicate_count if count and newest.version == active_version else 0
     indexing_state, stall_reason = reader.get_indexing_state()
     return models.ChainStatus(
         chain=chain.name,
@@ -88,12 +90,12 @@ async def describe_chain(context: Context, chain: Chain) -> models.ChainStatus:
         watermark_hash=f"0x{snapshot.watermark_hash.hex()}" if snapshot and snapshot.watermark_hash else None,
         finalized_block=snapshot.finalized_block if snapshot else None,
         branch_epoch=state.branch_epoch,
-        event_count=snapshot.event_count if snapshot else 0,
+        event_count=count.event_count if count else None,
         child_count=child_count,
         replication_factor=context.settings.replication_factor,
         start_block=min(source.start_block for source in newest.sources),
         end_block=newest.end_block,
-        saved_event_count=state.get_snapshot(newest).saved_event_count,
+        saved_event_count=state.get_snapshot(newest).saved_event_count - duplicate_count,
         saved_fraction=_get_saved_fraction(state, newest),
         events_per_second=progress.events_per_second if progress else None,
         estimated_seconds_left=progress.estimated_seconds_left if progress else None,

@@ -60,7 +60,8 @@ class PartedExport:
             "anchor_block": self._anchor_block,
         }
         block_count = (status["watermark"] or 0) + 1 - status["start_block"]
-        self._first_part_blocks = max(1, block_count * FIRST_PART_EVENTS // max(1, status["event_count"]))
+        event_count = status["saved_event_count"] if status["event_count"] is None else status["event_count"]
+        self._first_part_blocks = max(1, block_count * FIRST_PART_EVENTS // max(1, event_count))
         self._has_ended = threading.Event()
         self.concurrency = min(count_usable_cores(), MAX_CONCURRENT_PARTS)
         self.row_count = 0

@@ -11,6 +11,7 @@ Rules:
 - While the workers have a backlog nobody can read the head, so the follower only tracks finality.
 """
 
+import contextlib
 from collections import deque
 from collections.abc import Generator, Sequence
 from dataclasses import dataclass
@@ -31,6 +32,7 @@ from chainfill.metadata.records import (
     ReportHead,
     Rollback,
     SetBase,
+    SetEndBlock,
     SetFinalized,
 )
 from chainfill.rpc.client import BlockHeader
@@ -172,6 +174,7 @@ class HeadFollower:
         if is_outranked or head.number < tip.number:
             return
 
+        yield from self._save_end_block_hash()
         if is_far_behind:
             assert finalized is not None
             jump = yield from self._jump_to_finalized(finalized)
@@ -180,6 +183,16 @@ class HeadFollower:
             yield from self._extend(observation, headers, finalized)
         else:
             yield Commit([*self._advance_finality(finalized, []), report])
+
+    def _save_end_block_hash(self) -> Steps[None]:
+        """A lowered `end_block` may have no stored hash. After a failure the next poll retries."""
+        state = self._state
+        end_block = state.definitions[0].end_block
+        if end_block is None or end_block > state.blocks[-1].number or state.get_watermark_hash(end_block):
+            return
+        with contextlib.suppress(RpcError):
+            (header,) = yield from _fetch_headers([end_block])
+            yield Commit([SetEndBlock(BlockId(end_block, header.hash))])
 
     def _is_outdated(self, head: BlockHeader) -> bool:
         tip = self._state.tip

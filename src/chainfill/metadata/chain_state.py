@@ -39,6 +39,7 @@ from chainfill.metadata.records import (
     ReportHead,
     Rollback,
     SetBase,
+    SetEndBlock,
     SetFinalized,
     SetStallReason,
 )
@@ -109,7 +110,7 @@ class Snapshot:
         return _find_ancestor(self.rollbacks, epoch)
 
     def count_events(self, fingerprints: Iterable[str], last_block: int = MAX_BLOCK) -> int:
-        """Count the saved events of these sources, in the records that end at or below `last_block`."""
+        """Count the rows of these sources, in the records that end at or below `last_block`."""
         selected = set(fingerprints)
         total = 0
         for key, layer in self.layers.items():
@@ -120,13 +121,6 @@ class Snapshot:
                 for record in slice_layer(layer, last_block + 1, MAX_BLOCK):
                     total -= sum(entry.count for entry in record.row_counts if entry.source_mask & mask)
         return total
-
-    @cached_property
-    def event_count(self) -> int:
-        """Events at or below the watermark."""
-        if self.watermark is None:
-            return 0
-        return self.count_events((source.fingerprint for source in self.definition.sources), self.watermark)
 
     @cached_property
     def saved_event_count(self) -> int:
@@ -149,6 +143,7 @@ class _Checkpoint(Struct):
     stall_reason: str | None
     object_generation: int
     unverified_records: dict[str, int]
+    end_block: BlockId | None = None
 
 
 class ChainState:
@@ -169,6 +164,7 @@ class ChainState:
         """The last report that confirmed blocks."""
         self.stall_reason: str | None = None
         self.object_generation = 0
+        self.end_block: BlockId | None = None
         self.unverified_records: dict[str, int] = {}
         """Commit sequence numbers of the records that no later poll has found the tip unchanged for.
 
@@ -225,6 +221,11 @@ class ChainState:
     def get_watermark(self, definition: ChainDefinition) -> int | None:
         return self._get_prefix_end(definition, RecordKind)
 
+    def get_watermark_hash(self, watermark: int) -> bytes | None:
+        if self.end_block is not None and self.end_block.number == watermark:
+            return self.end_block.hash
+        return self.get_block_hash(watermark)
+
     def get_snapshot(self, definition: ChainDefinition) -> Snapshot:
         """Return the view under `definition`. It is the same object until the records change."""
         if definition.version not in self._snapshots:
@@ -235,7 +236,7 @@ class ChainState:
             self._snapshots[definition.version] = Snapshot(
                 definition=definition,
                 watermark=watermark,
-                watermark_hash=None if watermark is None else self.get_block_hash(watermark),
+                watermark_hash=None if watermark is None else self.get_watermark_hash(watermark),
                 finalized_block=None if watermark is None or finalized is None else min(watermark, finalized),
                 discovery_frontier=self._get_prefix_end(definition, [RecordKind.CHILDREN]),
                 branch_epoch=self.branch_epoch,
@@ -267,6 +268,8 @@ class ChainState:
                 self.blocks += [BlockId(first_block + index, value) for index, value in enumerate(hashes)]
             case SetBase(block):
                 self._set_base(block)
+            case SetEndBlock(block):
+                self.end_block = block
             case SetFinalized(block_number):
                 self.finalized_block = block_number
             case Rollback():
@@ -345,6 +348,8 @@ class ChainState:
             self.base_block = min(self.base_block, ancestor)
             self.finalized_block = min(self.finalized_block, ancestor)
             self.confirmation = None
+        if self.end_block is not None and self.end_block.number > ancestor:
+            self.end_block = None
         self.branch_epoch += 1
         entry = RollbackEntry(self.branch_epoch, ancestor, rollback.reason, rollback.unix_time, depth)
         entries = [*self.rollbacks, entry]

@@ -132,6 +132,12 @@ class RaiseObjectGeneration(Struct, frozen=True, array_like=True, tag=10):
     """Objects two or more generations old can no longer be committed, so orphans can be deleted."""
 
 
+class SetEndBlock(Struct, frozen=True, array_like=True, tag=11):
+    """The hash of an `end_block` that was lowered to a block at which no record ends."""
+
+    block: BlockId
+
+
 Mutation = (
     AddRecord
     | RemoveRecords
@@ -144,4 +150,5 @@ Mutation = (
     | ActivateDefinition
     | SetStallReason
     | RaiseObjectGeneration
+    | SetEndBlock
 )

@@ -51,7 +51,7 @@ class Layer(NamedTuple):
     sources: SourceMap
 
 
-def _build_sort_keys(logs: LogBatch) -> NDArray[np.bytes_]:
+def build_sort_keys(logs: LogBatch) -> NDArray[np.bytes_]:
     keys = np.empty((len(logs), 2), ">u8")
     keys[:, 0] = logs.block_number
     keys[:, 1] = logs.transaction_index.astype(np.uint64) << np.uint64(32) | logs.log_index
@@ -130,7 +130,7 @@ class _MergedScan:
             clause = Clause.from_values((layout.ADDRESS, address) for address in addresses)
             copies = await read_blocks(self._reader, *layer, blocks, [clause])
             if len(copies):
-                copy_keys, keys = _build_sort_keys(copies), _build_sort_keys(logs)
+                copy_keys, keys = build_sort_keys(copies), build_sort_keys(logs)
                 rows = copy_keys.searchsorted(keys).clip(max=len(copies) - 1)
                 masks |= copies.source_mask[rows] * (copy_keys[rows] == keys)
         return replace(logs, source_mask=masks)
