@@ -47,7 +47,32 @@ lookup: poll 0.6 ms, hash 0.6, latest 1.4, wallet 3.1, history 4.2. A sampling p
 suggested a cache of descriptors. A deterministic profile put it at 2%, so it was not built. No function is above 6%.
 A real gain needs fewer row groups per sparse key, which is a matter of the segment's order.
 
-The open gap is the cold cache: each miss costs Garage about 10 ms of CPU.
+## At 200 million events
+
+docs/performance.md has the final table. A lookup's CPU rose from 2.3 to 3.1-3.5 ms, since a sparse key's rows share
+fewer row groups: a wallet reads 21 and a history page 33. A sampling profile gave 43% to row groups (13 points of it
+in `pread`), 12% to the index, 10% to the exact filter, 7% to rendering and about 12% to aiohttp.
+
+| Change | Mean CPU of a scan, three alternating runs on a busy machine |
+|---|---|
+| Before | 1.42, 1.44, 1.92 ms |
+| Descriptors kept for one loop iteration, marks of common keys cached, fewer NumPy calls | 1.34, 1.54, 1.58 ms |
+| The same, reading up to 64 or 128 dictionary pages singly, not 24 | 1.48-1.63 and 1.45-1.79 ms; not kept |
+| The same, with 256 or 1,024 partial dictionaries in memory, not 32 | 1.57-1.72 and 1.47-1.84 ms; not kept |
+
+None is a gain beyond the noise, and they were not timed singly. The first is kept because it reads fewer bytes (1.9 MB
+per wallet against 2.4). Mapping the segments was rejected: bytes could change between their checksum and their use.
+The target needs smaller row groups, or a second copy of the rows ordered by address.
+
+## The cache
+
+The 4 GiB default held a third of 200 million events. It is now half of the free disk. A fixed share taken at the start
+would be wrong, since the store grows on the same disk afterwards. The nodes of a local cluster share one cache: three
+would need 38 GB beside 35 GB of replicas.
+
+Segments are now downloaded ahead of the lookups, but only once the chain is live, so the backfill does not pay. 12.8 GB
+were cached within 8-10 s. That shortens the cold period and does not remove it: 80% of 5,000 lookups a second were
+refused in its first 6 s. The old version was not run at that size (48% of 1,200 a second at 20 million events).
 
 ## Exports
 

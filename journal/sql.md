@@ -34,8 +34,10 @@ I expected threads to scale, since the kernels release the GIL. A row group take
 microseconds, and each release hands the GIL to another thread. With processes, the parent has one thread per reader
 that waits in a single `recv` per partition. Under a lighter load the same query took 1.7 s.
 
-Extrapolated to 200 million events and 16 readers, not measured: about 4 s for the top 10 pools, and 0.75 s for the
-daily volume of the busiest pool. A busy pool is in every row group, so that query grows with the store.
+I extrapolated 4 s for the top 10 pools over 200 million events, and measured 26 s. The default reader count came from
+`pyarrow.cpu_count()`, which follows `OMP_NUM_THREADS`, and the supervisor sets that to 2. The benchmark had hidden it by
+setting `sql_threads`. With 16 readers the query took 6.7-12.2 s on the same busy machine, and the daily volume of the
+busiest pool fell from 4.6 s to 0.7-0.8 s.
 
 ## Isolation
 
@@ -59,6 +61,20 @@ I chose DuckDB for its parallel writer, and it was barely faster at 2.6 times th
 writes 620,000 to 660,000 events a second, start-up included. That misses the target of 2 million. The next limit is
 the server: one API process streamed the swaps of one source at 0.8 to 0.9 million a second, since it scans and drops
 the source's other events. Reaching the target needs several block ranges in flight, with one writer each.
+
+| Version, 10-12 million swaps on a busy machine, one or two runs | Events a second |
+|---|---|
+| One connection and one pyarrow writer | 650,000 |
+| Six ranges at once, four decoding threads, DuckDB's parallel writer | 390,000-450,000 |
+| Ten ranges, each converted by pyarrow in a process, and the files concatenated | 1,320,000-1,380,000 |
+
+Decoding does not scale on threads (3.6 million rows: 6.4 s on one, 4.7 s on four), and DuckDB's writer took 16 CPU-seconds
+where pyarrow's took 4. Concatenating means shifting the offsets in each footer, which no library that we use offers.
+Zstandard at level 1 took the time of Snappy for 99 bytes a row in place of 181.
+
+Ranges are sized by the bytes of earlier ones. From the sparse start of a chain that gave only 530,000-620,000 a second,
+probably because they had grown so wide that a few held most events. Each is now at most a 48th of the remaining blocks,
+and that export ran at 0.96-1.13 million on an idle machine; the two were not timed side by side.
 
 pandas, Polars and DuckDB opened the Parquet file, and pandas and Polars the CSV and NDJSON files, with equal exact
 sums. That was a one-time check, since the tests don't depend on the first two.

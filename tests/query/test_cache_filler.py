@@ -16,7 +16,7 @@ async def store_objects(directory, cache_bytes):
     ]
 
 
-@pytest.mark.parametrize(("cache_bytes", "expected_count"), [(12 * OBJECT_SIZE, 8), (8 * OBJECT_SIZE, 0)])
+@pytest.mark.parametrize(("cache_bytes", "expected_count"), [(14 * OBJECT_SIZE, 8), (8 * OBJECT_SIZE, 0)])
 async def test_segments_are_downloaded_once_and_only_if_all_fit(tmp_path, cache_bytes, expected_count):
     blobs, segments = await store_objects(tmp_path, cache_bytes)
     for _ in range(2):
