@@ -59,7 +59,9 @@ CHAIN_KEY = "sim-424242"
 class SimulatedWorker:
     def __init__(self, name, store, token, blobs, call_seconds, call_counts):
         self.name, self.blobs, self.call_seconds, self.call_counts = name, blobs, call_seconds, call_counts
-        self.link = LeaderLink(store, token, self.start_session, self.handle_message)
+        self.link = LeaderLink(
+            store, token, self.start_session, self.handle_message, lambda: asyncio.sleep(0)
+        )
         self.definition = None
         self.tasks, self.frontiers = {}, {}
 

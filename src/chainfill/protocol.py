@@ -19,6 +19,7 @@ from chainfill.rpc.permits import CallReport, Permit, PermitRequest
 WORKER_PATH = "/v1/worker"
 IDLE_SECONDS = 0.75
 """Any message shows that its sender is alive, so a heartbeat is due only after this much silence."""
+MAX_HEARTBEATS_PER_SECOND = 400
 BATCH_DELAY_SECONDS = 0.03
 MAX_MESSAGE_BYTES = 256 << 20
 
@@ -157,8 +158,12 @@ class GrantPermit(Struct, frozen=True, tag=14):
 class LeaderHeartbeat(Struct, frozen=True, tag=15):
     awaited_blocks: dict[str, list[tuple[RecordKind, int]]]
     """By chain, the first missing block of each timeline. A record that starts there is saved early."""
-    idle_seconds: float
-    """The leader's `IDLE_SECONDS`. It grows with the number of workers, and their timeouts with it."""
+    worker_count: int
+
+
+def get_leader_idle_seconds(worker_count: int) -> float:
+    """Return the leader's `IDLE_SECONDS`. It grows with the cluster, and the workers' timeouts with it."""
+    return IDLE_SECONDS + worker_count / MAX_HEARTBEATS_PER_SECOND
 
 
 WorkerMessage = (

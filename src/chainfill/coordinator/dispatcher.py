@@ -11,7 +11,6 @@ from chainfill.coordinator.chain_leader import ChainLeader
 from chainfill.coordinator.sessions import IdleQueue, WorkerSession
 from chainfill.metadata.records import RecordKind
 from chainfill.protocol import (
-    IDLE_SECONDS,
     AcquirePermit,
     AssignTask,
     CancelPermit,
@@ -30,6 +29,7 @@ from chainfill.protocol import (
     TaskFinished,
     TaskStatus,
     WorkerMessage,
+    get_leader_idle_seconds,
 )
 from chainfill.rpc.local_permits import LocalPermitSource
 
@@ -43,7 +43,6 @@ ADOPTION_SECONDS = 0.6
 MAX_ADOPTION_SECONDS = 3.0
 """A new leader assigns nothing while workers keep arriving with the tasks that they still run."""
 HEARTBEAT_INTERVAL_SECONDS = 0.5
-MAX_HEARTBEATS_PER_SECOND = 400
 MIN_TICK_SECONDS = 0.02
 SPLIT_INTERVAL_SECONDS = 0.1
 MAX_TASKS_PER_TICK = 200
@@ -140,6 +139,7 @@ class Dispatcher:
         if hello.name in self._sessions:
             self._close_session(self._sessions[hello.name])
         session = self._sessions[hello.name] = WorkerSession(hello, channel)
+        channel.send(LeaderHeartbeat({}, len(self._sessions)))
         for task in hello.tasks:
             self._adoption_time = time.monotonic()
             chain = self._chains.get(task.chain)
@@ -220,7 +220,7 @@ class Dispatcher:
 
     def _send_heartbeats(self, now: float) -> None:
         awaited = {key: chain.list_awaited_blocks() for key, chain in self._chains.items()}
-        idle_seconds = IDLE_SECONDS + len(self._sessions) / MAX_HEARTBEATS_PER_SECOND
+        idle_seconds = get_leader_idle_seconds(len(self._sessions))
         recipients = {
             session for session in self._sessions.values() if now - session.channel.send_time > idle_seconds
         }
@@ -243,7 +243,7 @@ class Dispatcher:
         for task_id in {key[0] for key, start in save_times.items() if now - start > SAVE_TIMEOUT_SECONDS}:
             logger.warning("Worker %s does not save the lowest range; moving it", self._owners[task_id].name)
             self._cancel_task(task_id)
-        heartbeat = LeaderHeartbeat(awaited, idle_seconds)
+        heartbeat = LeaderHeartbeat(awaited, len(self._sessions))
         for session in recipients:
             session.channel.send(heartbeat)
 

@@ -28,7 +28,7 @@ RETRY_INTERVAL_SECONDS = 0.1
 TAKEOVER_SECONDS = 1.5
 RECOVERY_SECONDS = 0.6
 """After an outage of the store, the time that the leader gets for its next heartbeat."""
-WATCH_SECONDS = 60.0
+WATCH_SECONDS = 0.5
 MAX_POLL_BACKOFF_SECONDS = 16
 RENEWAL_TIMEOUT_SECONDS = 3.0
 
@@ -93,9 +93,12 @@ async def get_leader(store: MetadataStore) -> Leader | None:
 
 
 async def wait_for_leader(
-    store: MetadataStore, after_term: int, wait_before_read: Callable[[], Awaitable[None]]
+    store: MetadataStore,
+    after_term: int,
+    wait_before_read: Callable[[], Awaitable[None]],
+    may_watch: Callable[[], bool],
 ) -> Leader:
-    """Return the first leader of a later term. A watch spares etcd the polls of all workers."""
+    """Return the first leader of a later term. It is polled for, and watched for while `may_watch`."""
     successor: asyncio.Future[Leader] = asyncio.get_running_loop().create_future()
 
     def accept_record(record: bytes | None) -> bool:
@@ -118,7 +121,11 @@ async def wait_for_leader(
 
     async def watch_leader() -> None:
         while not successor.done():
-            await store.wait_for_value(LEADER_KEY, accept_record, WATCH_SECONDS)
+            if may_watch():
+                await store.wait_for_value(LEADER_KEY, accept_record, WATCH_SECONDS)
+            else:
+                store.stop_watching(LEADER_KEY)
+                await asyncio.sleep(WATCH_SECONDS)
 
     async with asyncio.TaskGroup() as group:
         tasks = [group.create_task(poll_leader()), group.create_task(watch_leader())]

@@ -6,14 +6,14 @@ import itertools
 import logging
 import random
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from typing import Any
 
 import aiohttp
 from msgspec import Struct
 
 from chainfill.metadata.election import Leader, wait_for_leader
-from chainfill.metadata.store import MetadataStore
+from chainfill.metadata.store import MetadataStore, MetadataUnavailableError
 from chainfill.protocol import (
     IDLE_SECONDS,
     LEADER_DECODER,
@@ -28,6 +28,7 @@ from chainfill.protocol import (
     Offer,
     OfferResult,
     ReportCall,
+    get_leader_idle_seconds,
 )
 from chainfill.rpc.permits import CallReport, Outcome, Permit, PermitRequest
 
@@ -35,6 +36,8 @@ logger = logging.getLogger(__name__)
 
 MIN_RETRY_SECONDS = 0.05
 MAX_RETRY_SECONDS = 0.5
+MAX_START_POLL_SECONDS = 1.0
+MAX_WATCHING_WORKERS = 64
 CLOSE_SECONDS = 0.1
 CONNECT_TIMEOUT_SECONDS = 5.0
 PERMIT_DELAY_SECONDS = 0.05
@@ -53,7 +56,10 @@ class LeaderLink:
         secret: str,
         start_session: Callable[[], Sequence[Struct]],
         handle_message: Callable[[LeaderMessage], None],
+        refresh_config: Callable[[], Awaitable[None]],
     ) -> None:
+        """`refresh_config` runs for each new leader, since a config change always starts a new term."""
+        self._refresh_config = refresh_config
         self._store = store
         self._secret = secret
         self._start_session = start_session
@@ -63,12 +69,16 @@ class LeaderLink:
         self._permit_times: dict[int, float] = {}
         self._request_ids = itertools.count()
         self._must_reconnect = False
-        self._idle_seconds = IDLE_SECONDS
+        self._worker_count: int | None = None
 
     def send(self, message: Struct) -> None:
         """Send a message that may be lost."""
         if self._channel is not None:
             self._channel.send(message)
+
+    @property
+    def _idle_seconds(self) -> float:
+        return get_leader_idle_seconds(self._worker_count or 0)
 
     @property
     def is_idle(self) -> bool:
@@ -110,12 +120,21 @@ class LeaderLink:
 
     async def run(self) -> None:
         async with aiohttp.ClientSession(headers={"Authorization": f"Bearer {self._secret}"}) as session:
-            leader = await wait_for_leader(self._store, 0, self._wait_for_silence)
+            delays = (
+                min(MIN_RETRY_SECONDS * count**2, MAX_START_POLL_SECONDS) for count in itertools.count()
+            )
+            leader = await wait_for_leader(self._store, 0, lambda: asyncio.sleep(next(delays)), lambda: False)
             while True:
                 async with asyncio.TaskGroup() as group:
                     connecting = group.create_task(self._stay_connected(session, leader))
-                    leader = await wait_for_leader(self._store, leader.term, self._wait_for_silence)
+                    leader = await wait_for_leader(
+                        self._store, leader.term, self._wait_for_silence, self._is_cluster_small
+                    )
                     connecting.cancel()
+
+    def _is_cluster_small(self) -> bool:
+        """etcd 3.4's gateway serves 250 streams at once, and watches that take them all block every call."""
+        return self._worker_count is not None and self._worker_count <= MAX_WATCHING_WORKERS
 
     def _is_silent(self, interval_count: int = SUSPICION_INTERVALS) -> bool:
         seconds = interval_count * self._idle_seconds
@@ -128,10 +147,15 @@ class LeaderLink:
                 return
 
     async def _stay_connected(self, session: aiohttp.ClientSession, leader: Leader) -> None:
-        delay = MIN_RETRY_SECONDS
+        delay, has_config = MIN_RETRY_SECONDS, False
         while True:
             try:
+                if not has_config:
+                    await self._refresh_config()
+                    has_config = True
                 await self._run_session(session, leader)
+            except MetadataUnavailableError:
+                await asyncio.sleep(self._idle_seconds * random.random())
             except (aiohttp.ClientError, OSError) as error:
                 logger.debug("No connection to the leader: %r", error)
             await asyncio.sleep(delay * random.uniform(1, 2))
@@ -184,8 +208,8 @@ class LeaderLink:
                             self._resolve(request_id, permit)
                         case OfferResult(record_id, refusal):
                             self._resolve(record_id, refusal)
-                        case LeaderHeartbeat(idle_seconds=idle_seconds):
-                            self._idle_seconds = idle_seconds
+                        case LeaderHeartbeat(worker_count=worker_count):
+                            self._worker_count = worker_count
                             self._handle_message(message)
                         case _:
                             self._handle_message(message)

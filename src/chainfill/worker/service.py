@@ -66,7 +66,9 @@ class Worker:
         self._active = active
         self._store = store
         self._group = group
-        self._link = LeaderLink(store, settings.secret, self._start_session, self._handle_message)
+        self._link = LeaderLink(
+            store, settings.secret, self._start_session, self._handle_message, self._refresh_config
+        )
         self._sinks = SinkPool()
         self._resources = WorkerResources(
             self._link, transport, blobs, self._sinks, SpoolSpace(settings.scratch_directory)
@@ -79,7 +81,6 @@ class Worker:
 
     async def run(self) -> None:
         self._group.create_task(self._link.run())
-        self._group.create_task(self._follow_config())
         wall_time, cpu_time = time.monotonic(), _read_runnable_seconds()
         while True:
             await asyncio.sleep(TICK_SECONDS)
@@ -92,17 +93,16 @@ class Worker:
                 self._link.send(heartbeat)
                 self._sent_heartbeat = heartbeat
 
-    async def _follow_config(self) -> None:
+    async def _refresh_config(self) -> None:
         """Permits name endpoints by index, so a task can't go on with the endpoints that it started with."""
-        while True:
-            previous = self._list_endpoints()
-            await self._active.wait_for_change()
-            current = self._list_endpoints()
-            for task_id, (runner, task) in list(self._runners.items()):
-                if current.get(runner.task.chain) != previous.get(runner.task.chain):
-                    task.cancel()
-                    del self._runners[task_id]
-                    self._link.send(TaskFinished(task_id, "the endpoints of its chain have changed"))
+        previous = self._list_endpoints()
+        await self._active.refresh()
+        current = self._list_endpoints()
+        for task_id, (runner, task) in list(self._runners.items()):
+            if current.get(runner.task.chain) != previous.get(runner.task.chain):
+                task.cancel()
+                del self._runners[task_id]
+                self._link.send(TaskFinished(task_id, "the endpoints of its chain have changed"))
 
     def _list_endpoints(self) -> dict[str, tuple[Endpoint, ...]]:
         return {chain.definition.key: chain.endpoints for chain in self._active.config.chains.values()}
