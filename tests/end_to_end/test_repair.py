@@ -2,6 +2,7 @@
 
 import asyncio
 import subprocess
+from http.client import IncompleteRead
 
 import pytest
 
@@ -107,7 +108,7 @@ def test_lost_objects_are_fetched_again(testbed):
     def compare_with_ground_truth():
         try:
             return assert_matches_ground_truth(indexer, simulator.chain)
-        except (HttpError, OSError, EOFError):
+        except (HttpError, OSError, EOFError, IncompleteRead):
             return None
 
     wait_until(compare_with_ground_truth, "all reads to succeed", timeout=240)

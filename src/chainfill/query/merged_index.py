@@ -37,6 +37,8 @@ logger = logging.getLogger(__name__)
 NEW_RUN_BYTES = 192 << 20
 """Segment bytes per new run. Building needs about a quarter of it in memory."""
 NEW_RUN_SEGMENTS = 256
+BACKLOG_EVENT_COUNT = 30_000_000
+"""Fewer events above the watermark are merged in seconds, so a stalled chunk need not cost memory."""
 CONCURRENT_RUNS = 12
 RUNS_PER_STEP = 96
 MAX_UNMERGED_SECONDS = 2.0
@@ -86,12 +88,16 @@ def split_batches(
     the slowest task has ended.
     """
     watermark = -1 if snapshot.watermark is None else snapshot.watermark
+    backlog = snapshot.get_records(RecordKind.EVENTS, watermark + 1)
+    has_backlog = sum(record.row_count for record in backlog) > BACKLOG_EVENT_COUNT
     ready: list[Batch] = []
     growing: list[Batch] = []
     for _, layer in sorted(snapshot.layers.items()):
         batch: Batch = []
         size, last_block, is_below_watermark = 0, -1, True
         for record in layer:
+            if record.first_block > watermark and not has_backlog:
+                break
             follows_gap = record.first_block > max(last_block, watermark) + 1
             if batch and (follows_gap or (is_segment(record.logs) and is_skipped(record.logs))):
                 if is_below_watermark:
