@@ -19,6 +19,7 @@ profile showed next.
 | 45% in `_lease_repair` with no repair pending | `set.intersection_update(dict)` iterates over the dict of 80,000 records | Iterate over the set |
 | A new leader never settled | 1,000 workers gave up on a handshake after 1 s and retried, and a stalled leader then took them all for silent | 5 s timeout with backoff; no silence check right after the leader's own stall |
 | etcd stopped answering at a failover | Each worker polled for the leader four times a second | A watch, with a poll whose interval grows with the cluster |
+| etcd stopped answering with no failover | Each worker held a watch, and etcd serves about 250 streams per member | Workers watch only in clusters of at most 64 |
 
 Wrong guess: when a cold reader timed out, pages of 64 large log entries were blamed, and the page size was made
 adaptive. The real cause was the polling above. The adaptive page stayed, since entries do differ 10,000-fold.

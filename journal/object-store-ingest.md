@@ -43,3 +43,40 @@ the only check of the bytes before Garage acknowledges them, so payloads stay si
 
 70 MB/s a machine is three replicas at the disks' synced rate, so this is the roofline of these machines:
 about 1.2 million events a second each at 57 bytes an event.
+
+## At 47 storage machines
+
+Five runs of 2 billion events on 400 cores, one for each row. Several changes share a row, so their own gains are not known.
+
+| Run | Watermark at the head | Indexed lookup answered | What it showed |
+|---|---|---|---|
+| 1 | 250 s | not within the run | 12 million events a second; 423,000 calls; median segment 79,000 rows |
+| 2 | 139 s | 260 s | 30 million a second; a 45 s tail; lookups at 190 ms |
+| 3 | 136 s | never | Lost objects |
+| 4 | 99 s | about 280 s | The index merge slowed from 100 to 25 MB/s |
+| 5 | 100 s | 130 s | |
+
+**Run 1.** Three Garage nodes timed out for everyone, and an object with a block on two of them failed on every retry. There were
+three API servers, each reading all indexes through one gateway, which is the likely cause: it went away when requests took turns
+over the gateways. Upload errors also moved a worker's tasks after 3 s, which threw away fetched logs and doubled the calls, and
+slower tasks cut smaller segments by age, each with its own synced metadata writes. Fixes: a replica timeout that grows with the
+cluster, 15 s before tasks move, segments of 458,752 rows, and no more tasks while uploads back up. Each Garage node also spent 28 s
+checking the layout, by a binary search over a capacity of 10^12 with 47 zones; with 1,024 and one zone, the first commit came at
+19 s, not 45.
+
+**Run 2.** Four machines had taken many tasks per worker while they waited for permits at the start, and finished 45 s after the
+rest. Waiting for a permit no longer counts as idle. The merged index now also took segments above the watermark, in commit order,
+so its runs interleaved and a lookup stepped through every segment. Runs are now built only from consecutive segments.
+
+**Run 3: hedged uploads lose data.** Reads failed with `conflict/inconsistency between object and version state, version is
+deleted`. A slow upload had been hedged through a second gateway under the same key. By Garage's source, a complete version deletes
+the earlier ones, and a cancelled request marks its own version aborted even after it has completed. So the acknowledged version
+can be deleted by a later one that is then aborted. We had assumed that a PUT of identical bytes is idempotent. A key is now written
+once, and that error counts as a missing object. It did not recur in later runs.
+
+**Run 4.** `py-spy` showed 60% of the API server's interpreter time in a sweep of the cache directory, which ran after each index run
+and read the status of 8,000 cached footers.
+
+**After run 5.** Starting 94 more API processes stopped etcd for 40 s. We blamed their reads of the log. The cause showed in
+`benchmarks/coordinator.py`: etcd's gateway sends all calls over one HTTP/2 connection, and beyond about 250 open watches per member
+no call is served. The 300 workers held 600. Workers now hold none in a large cluster, and the benchmark with 1,000 passes.
