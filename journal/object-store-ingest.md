@@ -79,4 +79,5 @@ and read the status of 8,000 cached footers.
 
 **After run 5.** Starting 94 more API processes stopped etcd for 40 s. We blamed their reads of the log. The cause showed in
 `benchmarks/coordinator.py`: etcd's gateway sends all calls over one HTTP/2 connection, and beyond about 250 open watches per member
-no call is served. The 300 workers held 600. Workers now hold none in a large cluster, and the benchmark with 1,000 passes.
+no call is served. The 300 workers held 600. Workers now hold none in a large cluster, and the benchmark with 1,000 passes. In the next
+full-scale run, 90 more API processes started with no such stop.
