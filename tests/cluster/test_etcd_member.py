@@ -153,7 +153,7 @@ async def test_majority_starts_alone_only_with_the_flag(cluster):
         await wait_for_voters(cluster)
 
 
-@pytest.mark.parametrize("peer_count", [2, 3, 5])
+@pytest.mark.parametrize("peer_count", [2, 3, 4, 5])
 async def test_any_number_of_killed_members_recover(testbed, peer_count):
     cluster = NodeCluster(testbed, peer_count).start()
     async with run_writer(cluster.peers[0]) as writer:

@@ -2,12 +2,17 @@
 
 While the others have a quorum, a restarted member discards its disk, joins as a learner and is promoted
 once it has caught up. Without a quorum, `etcd_recovery` decides.
+
+etcd with an empty disk opens its peer port, requests the version of every other member without a timeout,
+and answers such requests only afterwards. Two members that start this way at once deadlock. So a member
+first reports `JOINING`, then reads the others' reports, and backs off if one of them is starting too.
 """
 
 import asyncio
 import contextlib
 import logging
 import os
+import random
 import tempfile
 import time
 from collections.abc import Sequence
@@ -27,7 +32,7 @@ from chainfill.cluster.etcd_recovery import (
     is_laggard_disk_needed,
     may_start_laggard,
 )
-from chainfill.cluster.etcd_wal import EMPTY_POSITION, read_log_position
+from chainfill.cluster.etcd_wal import EMPTY_POSITION, LogPosition, read_log_position
 from chainfill.cluster.files import clear_directory, create_directory, sync_path, write_file
 from chainfill.cluster.peer_reports import PeerReports, describe_failures
 from chainfill.cluster.processes import Process, ProcessSpec, rotate_log, start_server
@@ -42,6 +47,7 @@ SMALL_WORKER_COUNT = 16
 QUORUM_TIMEOUT_SECONDS = 1.0
 CALL_TIMEOUT_SECONDS = 3.0
 OVERDUE_SECONDS = 5.0
+MAX_JOIN_BACKOFF_SECONDS = 0.4
 MAINTENANCE_INTERVAL_SECONDS = 20.0
 STOP_TIMEOUT_SECONDS = 1.0
 """Enough to hand over the Raft leadership. etcd keeps trying for seconds if the others stop too."""
@@ -85,10 +91,13 @@ class EtcdMember:
         reports.reporters[Role.METADATA] = self._get_report
 
     async def _get_report(self) -> MemberReport:
-        if self._learner_marker.exists():
-            return MemberReport(self._state, EMPTY_POSITION)
-        position = await asyncio.to_thread(read_log_position, self._directory)
+        position = await self._read_position()
         return MemberReport(self._state, position)
+
+    async def _read_position(self) -> LogPosition:
+        if self._learner_marker.exists():
+            return EMPTY_POSITION
+        return await asyncio.to_thread(read_log_position, self._directory)
 
     async def _start(self) -> Process:
         waiter = Waiter()
@@ -99,7 +108,9 @@ class EtcdMember:
                     return await self._join_as_learner(url)
                 return await self._start_without_quorum(waiter.elapsed_seconds > OVERDUE_SECONDS)
             except (_NotYetError, EtcdCallError) as error:
-                self._state = MemberState.WAITING
+                if self._state == MemberState.JOINING:
+                    self._state = MemberState.WAITING
+                    await asyncio.sleep(random.uniform(0, MAX_JOIN_BACKOFF_SECONDS))
                 await waiter.sleep(f"etcd on {self._plan.name} has not started: {error}")
 
     async def _find_quorum(self) -> str | None:
@@ -123,20 +134,15 @@ class EtcdMember:
 
     async def _join_as_learner(self, url: str) -> Process:
         name = self._plan.name
-        joining: set[str] = set()
-        if len(self._others) > get_quorum(len(self._others) + 1):
-            # Two members can be stopped here at once. Each announces itself before it looks for the other.
-            self._state = MemberState.JOINING
-            reports, _ = await self._reports.collect(Role.METADATA, self._others, MemberReport)
-            joining = {other for other, report in reports.items() if report.state == MemberState.JOINING}
-        if joining:
-            self._state = MemberState.WAITING
-            await asyncio.sleep(0.1 * self._plan.metadata_peers.index(self._plan.peer))
-            raise _NotYetError(f"{', '.join(joining)} joins first")
         self._state = MemberState.JOINING
+        # In a smaller cluster, a quorum implies that all other members run.
+        if len(self._others) > get_quorum(len(self._others)):
+            reports, _ = await self._reports.collect(Role.METADATA, self._others, MemberReport)
+            if joining := [other for other, report in reports.items() if report.state == MemberState.JOINING]:
+                raise _NotYetError(f"{', '.join(joining)} joins first")
         members = await self._call_cluster(url, "list", {})
         kept = [member for member in members if not member.is_learner and self._get_name(member) != name]
-        if get_quorum(len(kept)) < get_quorum(len(self._plan.metadata_peers)):
+        if len(kept) < len(self._others):
             raise _NotYetError("another member has to join first, or a minority could commit writes")
         # etcd allows one learner, so one that another node left behind is removed too.
         for member in members:
@@ -150,32 +156,53 @@ class EtcdMember:
         return await self._launch(members)
 
     async def _start_without_quorum(self, is_overdue: bool) -> Process:
-        name = self._plan.name
+        reports = await self._collect_reports(is_overdue)
+        mode = choose_start_mode(self._plan.name, reports)
+        if mode == StartMode.LAGGARD:
+            return await self._start_as_laggard(reports, is_overdue)
+        if mode == StartMode.BOOTSTRAP:
+            self._discard_disk()
+        process = await self._launch(None)
+        self._state = MemberState.RUNNING
+        return process
+
+    async def _collect_reports(self, is_overdue: bool) -> dict[str, MemberReport]:
+        """Return the reports of all members. This one counts as waiting, even while it reports `JOINING`."""
         reports, failures = await self._reports.collect(Role.METADATA, self._others, MemberReport)
-        reports[name] = await self._get_report()
+        reports[self._plan.name] = MemberReport(MemberState.WAITING, await self._read_position())
         has_majority = len(reports) >= get_quorum(len(self._plan.metadata_peers))
         if failures and not (self._allow_missing_peers and has_majority and is_overdue):
             raise _NotYetError(
                 f"without a quorum it needs all peers, and misses {describe_failures(failures)}. "
                 "If they are lost, start the remaining majority with --allow-missing-peers."
             )
-        mode = choose_start_mode(name, reports)
-        members = None
-        if mode == StartMode.LAGGARD:
-            members = await self._get_configuration(reports)
-            voters = [self._get_name(member) for member in members if not member.is_learner]
-            if self._learner_marker.exists() or not may_start_laggard(name, reports, voters, is_overdue):
-                raise _NotYetError("other members have more recent logs and have to elect a leader first")
-            # etcd exits if the disk is damaged or belongs to a removed member.
-            if self._has_tried_disk or not is_laggard_disk_needed(voters):
-                logger.info("etcd on %s discards its outdated log and copies the most recent one", name)
-                self._discard_disk()
-            self._has_tried_disk = True
-        elif mode == StartMode.BOOTSTRAP:
+        return reports
+
+    async def _start_as_laggard(self, reports: dict[str, MemberReport], is_overdue: bool) -> Process:
+        await self._check_laggard_may_start(reports, is_overdue)
+        self._state = MemberState.JOINING
+        members = await self._check_laggard_may_start(await self._collect_reports(is_overdue), is_overdue)
+        # etcd exits if the disk is damaged or belongs to a removed member. A learner's has another member id.
+        is_disk_usable = not self._has_tried_disk and not self._learner_marker.exists()
+        if not is_disk_usable or not is_laggard_disk_needed(self._get_voters(members)):
+            logger.info(
+                "etcd on %s discards its outdated log and copies the most recent one", self._plan.name
+            )
             self._discard_disk()
-        process = await self._launch(members)
-        self._state = MemberState.RUNNING
-        return process
+        self._has_tried_disk = True
+        return await self._launch(members)
+
+    async def _check_laggard_may_start(
+        self, reports: dict[str, MemberReport], is_overdue: bool
+    ) -> list[_Member]:
+        """Return the members to join, or raise `_NotYetError`."""
+        members = await self._get_configuration(reports)
+        if not may_start_laggard(self._plan.name, reports, self._get_voters(members), is_overdue):
+            raise _NotYetError("other members have more recent logs and have to elect a leader first")
+        return members
+
+    def _get_voters(self, members: Sequence[_Member]) -> list[str]:
+        return [self._get_name(member) for member in members if not member.is_learner]
 
     def _discard_disk(self) -> None:
         clear_directory(self._directory / "member")
@@ -187,7 +214,7 @@ class EtcdMember:
             peer for peer in self._others
             if peer.name in reports and reports[peer.name].state != MemberState.WAITING
         ]  # fmt: skip
-        # A paused member may hold votes that it has not processed, so all running members must answer.
+        # All must answer: a paused one may hold unprocessed votes, and a starting one causes a deadlock.
         configurations = {peer.name: await self._fetch_members(peer) for peer in running}
         most_advanced = sorted(find_most_advanced(reports))
         for name in most_advanced:

@@ -28,7 +28,7 @@ BOOTSTRAP_TERM = 1
 class MemberState(StrEnum):
     WAITING = "waiting"
     JOINING = "joining"
-    """Being replaced by a learner, up to its promotion."""
+    """About to start, or started, as a learner or a laggard, and not yet a voter in a quorum."""
     RUNNING = "running"
 
 
