@@ -210,7 +210,7 @@ async def measure_scan(scanner: Scanner, snapshot: Snapshot, last_block: int) ->
 async def measure_merge(scanner: Scanner, snapshot: Snapshot) -> None:
     index = scanner.get_index(snapshot)
     start, start_cpu = time.perf_counter(), time.process_time()
-    while await index.update(snapshot, max_unmerged_seconds=0):
+    while await index.update(lambda: snapshot, max_unmerged_seconds=0):
         pass
     runs = {location.run for location in index.locations.values()}
     print(

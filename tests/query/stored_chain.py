@@ -108,7 +108,7 @@ class StoredChain:
 
     async def merge_indexes(self):
         index = self.scanner.get_index(self.snapshot)
-        while await index.update(self.snapshot, max_unmerged_seconds=0):
+        while await index.update(lambda: self.snapshot, max_unmerged_seconds=0):
             pass
         return index
 

@@ -10,7 +10,7 @@ import pytest
 
 from chainfill.logs import LogBatch
 from chainfill.metadata.records import RecordKind, RemoveRecords
-from chainfill.query import layer_scan, merged_index, scan
+from chainfill.query import layer_scan, merged_index, scan, spans
 from chainfill.query.filters import InvalidFilterError, build_event_filter
 from chainfill.query.scan import Scanner, ScanRange
 from chainfill.segments import BlobStore, CorruptObjectError, MissingObjectError
@@ -261,6 +261,25 @@ async def test_merged_index_answers_without_reading_other_segments(chain, entrie
     assert chain.objects.read_count == 0
     await assert_finds_transaction(chain, entries, entries[777].log.transaction_hash)
     assert chain.objects.read_count <= 2  # One row group and its dictionary.
+
+
+@pytest.mark.parametrize("span_row_groups", [3, 1000])
+async def test_segments_are_merged_as_they_are_committed_out_of_order(
+    tmp_path, entries, monkeypatch, span_row_groups
+):
+    monkeypatch.setattr(spans, "MIN_MERGED_ROW_GROUPS", span_row_groups)
+    chain = StoredChain(tmp_path, DEFINITION, LAST_BLOCK, is_remote=True)
+    for step, starts in enumerate([(60, 300, 540), (120, 360, 480), (180, 420, 240), (0,)], 1):
+        for start in starts:
+            await chain.add_record(select_logs(entries, start, start + 59), start, start + 59)
+        assert len((await chain.merge_indexes()).locations) == min(3 * step, 10)
+    chain.objects.read_count = 0
+    await assert_finds_transaction(chain, entries, b"\x99" * 32)
+    assert chain.objects.read_count == 0
+    logs = [entry.log for entry in entries if entry.log.address == STABLE]
+    event_filter = build_event_filter(DEFINITION, addresses=[format_hex(STABLE)])
+    assert await chain.read_logs(event_filter, ScanRange(0, LAST_BLOCK), 99) == build_batch(logs)
+    assert await chain.read_logs(event_filter, ScanRange(0, LAST_BLOCK, True), 99) == build_batch(logs[::-1])
 
 
 async def test_last_full_page_has_no_resume(chain, entries):

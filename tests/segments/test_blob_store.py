@@ -3,7 +3,7 @@ import shutil
 from pathlib import Path
 from random import Random
 from types import SimpleNamespace
-from unittest.mock import create_autospec
+from unittest.mock import AsyncMock, create_autospec
 
 import pytest
 
@@ -136,16 +136,16 @@ async def test_object_that_keeps_missing_is_cached_whole(cached_blobs, prefix, l
             await asyncio.sleep(0.01)
 
 
-@pytest.mark.parametrize("index_share", [0.0, 0.5])
-async def test_index_is_read_whether_or_not_the_first_range_holds_it(
-    blobs, prefix, logs, monkeypatch, index_share
-):
-    monkeypatch.setattr(blob_store, "INDEX_SHARE", index_share)
+async def test_index_and_footer_take_one_request(cached_blobs, prefix, logs, monkeypatch):
     segment = encode_segment(logs)
-    blob = await blobs.put_segment(prefix, segment)
-    for _ in range(2):
-        footer, index = await blobs.read_index(blob)
-        assert index == segment.data[footer.index.offset :][: footer.index.size]
+    blob = await cached_blobs.put_segment(prefix, segment)
+    get_range = AsyncMock(side_effect=cached_blobs.objects.get_range)
+    monkeypatch.setattr(cached_blobs.objects, "get_range", get_range)
+    for request_count in (1, 2):
+        index = await cached_blobs.read_index(blob)
+        footer = Footer(blob.key, await cached_blobs.read_part(blob, get_footer_part(blob)))
+        assert index.data == segment.data[footer.index.offset :][: footer.index.size]
+        assert get_range.call_count == request_count
 
 
 async def test_one_of_concurrent_fills_downloads_the_object(

@@ -12,7 +12,7 @@ import pytest
 from chainfill.logs import LogBatch
 from chainfill.rpc.log_parser import parse_response
 from chainfill.segments import ObjectStoreError, SegmentWriter, layout
-from chainfill.segments.keys import Clause, decode_keys, is_indexed_in_data
+from chainfill.segments.keys import Clause, SegmentIndex, is_indexed_in_data
 from tests.logs.builders import Log, build_batch
 from tests.segments.builders import decode_segment, encode_segment, generate_sorted_logs, list_row_groups
 
@@ -141,7 +141,7 @@ def test_index_and_row_selection_find_every_value(seed):
     segment = encode_segment(build_batch(logs))
     footer = layout.Footer("test", segment.data[-segment.footer_size :])
     index = segment.data[footer.index.offset :][: footer.index.size]
-    key_lists = decode_keys(index, footer.row_group_count, footer.key_count)
+    key_lists = SegmentIndex(index, footer.row_group_count, footer.key_count).decode_keys()
 
     def list_values(log):
         words = [log.data[32 * position :][:32] for position in range(len(log.data) // 32)]

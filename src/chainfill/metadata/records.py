@@ -21,6 +21,8 @@ class ObjectBlob(Struct, frozen=True, array_like=True, tag=1):
     footer_size: int = 0
     """Length of a segment's trailing metadata, which holds the checksums of its parts."""
     footer_checksum: int = 0
+    index_offset: int = 0
+    """Where a segment's index starts, so that one request reads the index and the footer."""
 
 
 Blob = InlineBlob | ObjectBlob

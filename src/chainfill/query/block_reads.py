@@ -7,8 +7,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from chainfill.logs import LogBatch
-from chainfill.query.catalog import LayerCatalog, find_overlap, get_logs
+from chainfill.query.catalog import LayerCatalog, find_overlap
 from chainfill.query.layer_scan import MAX_PREFETCHED_ROW_GROUPS, SourceMap
+from chainfill.query.spans import get_logs
 from chainfill.segments.decoder import RowDecoder
 from chainfill.segments.keys import Clause
 from chainfill.segments.reader import SegmentReader

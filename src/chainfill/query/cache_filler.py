@@ -12,7 +12,7 @@ import time
 from collections.abc import Iterator, Sequence
 
 from chainfill.metadata.records import ObjectBlob
-from chainfill.query.merged_index import list_last_segments, list_segments
+from chainfill.query.merged_index import list_segments, summarize_segments
 from chainfill.query.snapshots import ChainReader
 from chainfill.segments import BlobStore, CorruptObjectError, MissingObjectError, ObjectStoreError
 
@@ -59,7 +59,7 @@ async def maintain_cache(blobs: BlobStore, reader: ChainReader) -> None:
         if snapshot is None or blobs.objects.is_local:
             continue
         is_indexed = reader.get_indexing_state()[0] in ("live", "complete")
-        new_version = list_last_segments(snapshot) if is_indexed else None
+        new_version = summarize_segments(snapshot) if is_indexed else None
         if new_version != version or time.monotonic() > next_pass_time or blobs.cache.is_over_capacity():
             await fill_segments(blobs, list_segments(snapshot) if is_indexed else [])
             version = new_version

@@ -4,12 +4,9 @@ from collections import deque
 from collections.abc import Iterator, Sequence
 from itertools import islice
 
-import numpy as np
-from numpy.typing import NDArray
-
 from chainfill.metadata.records import Record
-from chainfill.query.catalog import MAX_UNMERGED_SEGMENTS, Candidate, Span, find_overlap, get_logs
-from chainfill.query.index_runs import CorruptRunError, Run
+from chainfill.query.catalog import find_overlap
+from chainfill.query.spans import MAX_UNMERGED_SEGMENTS, Candidate, Span, get_logs
 from chainfill.segments.blob_store import gather_or_cancel
 from chainfill.segments.keys import Clause
 from chainfill.segments.reader import SegmentReader
@@ -33,7 +30,6 @@ class CandidateStream:
         self._batch_size = 1
         self._candidates: Iterator[Candidate] = iter(())
         self._lookahead: deque[Candidate] = deque()
-        self._run_marks: tuple[Run, NDArray[np.bool_]] | None = None
         self.first_span = self._spans[0] if self._spans else None
         self.last_probed_record: Record | None = None
 
@@ -56,8 +52,8 @@ class CandidateStream:
             indexes = find_overlap(span.records, *self._blocks)
             if not indexes:
                 return 0
-            if (is_candidate := await self._probe_span(span)) is not None:
-                self._candidates = span.iterate_candidates(is_candidate, indexes, self._step)
+            if self._clauses and (marks := await span.probe(self._reader, self._clauses)) is not None:
+                self._candidates = span.iterate_candidates(marks, indexes, self._step < 0)
                 self.last_probed_record = span.records[indexes[:: self._step][-1]]
                 return 0
             self._unprobed_records.extend(span.records[indexes.start : indexes.stop][:: self._step])
@@ -75,21 +71,6 @@ class CandidateStream:
         )
         self.last_probed_record = records[-1]
         return count
-
-    async def _probe_span(self, span: Span) -> NDArray[np.bool_] | None:
-        """Mark the candidates among the span's row groups, if one probe can."""
-        if not self._clauses:
-            return None
-        if span.is_inline:
-            return await span.probe_inline_records(self._reader, self._clauses)
-        if span.run is None or span.run.is_corrupt:
-            return None
-        if self._run_marks is None or self._run_marks[0] is not span.run:
-            try:
-                self._run_marks = span.run, await span.run.find_row_groups(self._clauses)
-            except CorruptRunError:
-                return None
-        return self._run_marks[1]
 
     async def _probe_record(self, record: Record) -> Sequence[int]:
         if not self._clauses:

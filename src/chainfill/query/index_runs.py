@@ -9,11 +9,10 @@ list of segments, and that list's size and XXH3-64. Every read is verified, beca
 would otherwise hide events.
 """
 
-import asyncio
 import os
 import struct
 import weakref
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from itertools import accumulate
 from pathlib import Path
 from typing import IO, NamedTuple
@@ -23,10 +22,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from chainfill.jit import kernel
-from chainfill.logs.memory import subroutine
-from chainfill.segments.keys import Clause, KeyLists
+from chainfill.logs.memory import get_address, prefetch, subroutine
+from chainfill.segments.keys import SegmentIndex
 from chainfill.segments.layout import compute_checksum
-from chainfill.segments.reader import LruCache
 
 RUN_SUFFIX = ".run1"
 """Holds the version of this layout and of the keys, so that a release ignores the runs of another."""
@@ -34,11 +32,8 @@ BUCKET_COUNT = 1 << 16
 MAX_ROW_GROUPS = 1 << 16
 MAX_ENTRIES = 1 << 31
 BUCKETS_PER_COPY = 256
-KEYS_PER_TIME_SLICE = 64
-MIN_CACHED_ENTRIES = 4096
-"""A bucket this long has a key that most row groups share, such as a source, an event or a busy pool."""
-CLAUSE_CACHE_BYTES = 1 << 20
 
+_PREFETCH_DISTANCE = 16
 _DIRECTORY_SIZE = 8 * (BUCKET_COUNT + 1)
 _DIRECTORY_ENTRY = struct.Struct("<III")
 """A bucket's start and checksum, and the next bucket's start."""
@@ -67,35 +62,47 @@ def _compute_bucket_checksum(entries: NDArray[np.uint32], bucket: int) -> int:
 
 @kernel
 def _probe_bucket(
-    entries: NDArray[np.uint32], key: int, checksum: int, is_candidate: NDArray[np.bool_]
+    entries: NDArray[np.uint32],
+    key: int,
+    checksum: int,
+    renumbering: NDArray[np.int32],
+    marks: NDArray[np.uint8],
 ) -> bool:
     if _compute_bucket_checksum(entries, key >> 16) != checksum:
         return False
     first_entry = np.uint32(key << 16)
     for index in range(len(entries)):
         group = np.uint32(entries[index] - first_entry)
-        if group < len(is_candidate):
-            is_candidate[group] = True
+        if group < len(renumbering) and renumbering[group] >= 0:
+            marks[renumbering[group]] = 1
     return True
+
+
+@kernel
+def _count_keys(keys: NDArray[np.uint32], counts: NDArray[np.uint32]) -> None:
+    for key in keys:
+        counts[key >> 16] += 1
 
 
 @kernel
 def _distribute_keys(
     keys: NDArray[np.uint32],
     offsets: NDArray[np.int64],
+    first_group: int,
+    cursors: NDArray[np.uint32],
     entries: NDArray[np.uint32],
-    directory: NDArray[np.uint32],
 ) -> None:
-    cursors = np.zeros(BUCKET_COUNT + 1, np.uint32)
-    for key in keys:
-        cursors[(key >> 16) + 1] += 1
-    for bucket in range(BUCKET_COUNT):
-        cursors[bucket + 1] += cursors[bucket]
-        directory[bucket + 1, 0] = cursors[bucket + 1]
     for group in range(len(offsets) - 1):
-        for key in keys[offsets[group] : offsets[group + 1]]:
-            entries[cursors[key >> 16]] = key << 16 | group
+        for index in range(offsets[group], offsets[group + 1]):
+            later_key = keys[min(index + _PREFETCH_DISTANCE, len(keys) - 1)]
+            prefetch(get_address(entries) + 4 * cursors[later_key >> 16])
+            key = keys[index]
+            entries[cursors[key >> 16]] = key << 16 | first_group + group
             cursors[key >> 16] += 1
+
+
+@kernel
+def _write_checksums(entries: NDArray[np.uint32], directory: NDArray[np.uint32]) -> None:
     for bucket in range(BUCKET_COUNT):
         bucket_entries = entries[directory[bucket, 0] : directory[bucket + 1, 0]]
         directory[bucket, 1] = _compute_bucket_checksum(bucket_entries, bucket)
@@ -138,7 +145,6 @@ class Run:
         """Raises `CorruptRunError`, or `OSError` if the file cannot be opened."""
         self.path = path
         self.is_corrupt = False
-        self._common_clauses: LruCache[NDArray[np.bool_]] = LruCache(CLAUSE_CACHE_BYTES)
         self._descriptor = os.open(path, os.O_RDONLY)
         weakref.finalize(self, os.close, self._descriptor)
         self.size: int = os.fstat(self._descriptor).st_size
@@ -156,36 +162,14 @@ class Run:
     def entry_count(self) -> int:
         return self._directory_offset // 4
 
-    async def find_row_groups(self, clauses: Sequence[Clause]) -> NDArray[np.bool_]:
-        """Mark the row groups that have a key of every clause. Raises `CorruptRunError`."""
-        is_candidate = None
-        for clause in clauses:
-            if is_candidate is not None and not np.count_nonzero(is_candidate):
-                break
-            has_key = await self._probe_clause(clause)
-            is_candidate = has_key if is_candidate is None else is_candidate & has_key
-        return np.ones(self.row_group_count, np.bool_) if is_candidate is None else is_candidate
+    def mark_row_groups(self, key: int, renumbering: NDArray[np.int32], marks: NDArray[np.uint8]) -> int:
+        """Set `marks[renumbering[group]]` for each row group that has `key`, unless that index is negative.
 
-    async def _probe_clause(self, clause: Clause) -> NDArray[np.bool_]:
-        """The result may be shared, so it must not be changed."""
-        keys = tuple(clause.keys.tolist())
-        if (has_key := self._common_clauses.get(keys)) is not None:
-            return has_key
-        has_key = np.zeros(self.row_group_count, np.bool_)
-        entry_count = 0
-        for count, key in enumerate(keys, 1):
-            entry_count += self.mark_row_groups(key, has_key)
-            if count % KEYS_PER_TIME_SLICE == 0:
-                await asyncio.sleep(0)
-        if entry_count >= MIN_CACHED_ENTRIES * len(keys):
-            self._common_clauses.put(keys, has_key, has_key.nbytes)
-        return has_key
-
-    def mark_row_groups(self, key: int, has_key: NDArray[np.bool_]) -> int:
-        """Return the number of entries that were read."""
+        Returns the number of entries that were read. Raises `CorruptRunError`.
+        """
         entry = self._read(self._directory_offset + 8 * (key >> 16), _DIRECTORY_ENTRY.size)
         start, checksum, stop = _DIRECTORY_ENTRY.unpack(entry)
-        if not _probe_bucket(self._read_entries(start, stop), key, checksum, has_key):
+        if not _probe_bucket(self._read_entries(start, stop), key, checksum, renumbering, marks):
             raise self._fail()
         return int(stop - start)
 
@@ -222,18 +206,24 @@ def _write_trailer(file: IO[bytes], directory: NDArray[np.uint32], segments: Seq
     file.write(manifest + _TRAILER.pack(len(manifest), compute_checksum(manifest)))
 
 
-def write_run(file: IO[bytes], segments: Sequence[tuple[int, KeyLists]]) -> None:
-    """Write a run of the segments, each given as its checksum and its keys."""
-    key_lists = KeyLists.concatenate([lists for _, lists in segments])
-    if key_lists.row_group_count > MAX_ROW_GROUPS:
-        raise ValueError(f"{key_lists.row_group_count} row groups exceed the limit of {MAX_ROW_GROUPS}")
-    entries = np.empty_like(key_lists.keys)
+def write_run(file: IO[bytes], indexes: Mapping[int, SegmentIndex]) -> None:
+    """Write a run of the indexes, which are given by the checksums of their segments."""
+    segments = [RunSegment(checksum, index.row_group_count) for checksum, index in indexes.items()]
+    *first_groups, group_count = accumulate((segment.row_group_count for segment in segments), initial=0)
+    if group_count > MAX_ROW_GROUPS:
+        raise ValueError(f"{group_count} row groups exceed the limit of {MAX_ROW_GROUPS}")
+    # Decoding each index twice is quicker than writing all keys to memory and reading them twice.
+    counts = np.zeros(BUCKET_COUNT, np.uint32)
+    for index in indexes.values():
+        _count_keys(index.decode_keys().keys, counts)
     directory = np.zeros((BUCKET_COUNT + 1, 2), np.uint32)
-    _distribute_keys(key_lists.keys, key_lists.offsets, entries, directory)
+    directory[1:, 0] = counts.cumsum()
+    cursors, entries = directory[:, 0].copy(), np.empty(directory[-1, 0], np.uint32)
+    for index, first_group in zip(indexes.values(), first_groups, strict=True):
+        _distribute_keys(*index.decode_keys(), first_group, cursors, entries)
+    _write_checksums(entries, directory)
     file.write(entries.data)
-    _write_trailer(
-        file, directory, [RunSegment(checksum, lists.row_group_count) for checksum, lists in segments]
-    )
+    _write_trailer(file, directory, segments)
 
 
 def write_merged_run(file: IO[bytes], runs: Sequence[Run], checksums: Sequence[int]) -> None:

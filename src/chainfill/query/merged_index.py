@@ -6,18 +6,18 @@ processes that share the cache, the one that holds a file lock writes, and all o
 
 import asyncio
 import fcntl
+import glob
 import logging
+import math
 import secrets
 import time
-from bisect import bisect_right
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
-from operator import attrgetter
 from typing import IO, NamedTuple
 from urllib.parse import quote
 
 from chainfill.metadata.chain_state import Snapshot
-from chainfill.metadata.records import ObjectBlob, Record, RecordKind
+from chainfill.metadata.records import ObjectBlob
 from chainfill.query.index_runs import (
     MAX_ENTRIES,
     MAX_ROW_GROUPS,
@@ -27,28 +27,28 @@ from chainfill.query.index_runs import (
     write_merged_run,
     write_run,
 )
-from chainfill.segments import ObjectStoreError
+from chainfill.segments import BlobStore, ObjectStoreError
 from chainfill.segments.disk_cache import measure_directory
-from chainfill.segments.keys import KeyLists
-from chainfill.segments.reader import SegmentReader, is_segment
+from chainfill.segments.keys import SegmentIndex
+from chainfill.segments.reader import is_segment
 
 logger = logging.getLogger(__name__)
 
-NEW_RUN_BYTES = 192 << 20
-"""Segment bytes per new run. Building needs about a quarter of it in memory."""
+NEW_RUN_BYTES = 384 << 20
+"""Segment bytes per new run. Building needs about a fifth of it in memory."""
 NEW_RUN_SEGMENTS = 256
-BACKLOG_EVENT_COUNT = 30_000_000
-"""Fewer events above the watermark are merged in seconds, so a stalled chunk need not cost memory."""
-CONCURRENT_RUNS = 12
-RUNS_PER_STEP = 96
-MAX_UNMERGED_SECONDS = 2.0
+CONCURRENT_RUNS = 8
+MAX_UNMERGED_SECONDS = 1.0
 """How long segments wait for enough others to fill a new run."""
+POLL_INTERVAL_SECONDS = 0.25
 MERGE_FAN_IN = 6
+SMALL_RUN_ROW_GROUPS = 4096
+"""Larger runs are not merged while segments keep arriving, so that adding those has the disk to itself."""
 MAX_CACHE_SHARE = 0.8
 RETRY_SECONDS = 10.0
+MIN_LOGGED_BACKLOG = 100
 
-
-Batch = list[ObjectBlob]
+SnapshotGetter = Callable[[], Snapshot]
 
 
 class RunLocation(NamedTuple):
@@ -58,7 +58,7 @@ class RunLocation(NamedTuple):
 
 
 def list_segments(snapshot: Snapshot) -> list[ObjectBlob]:
-    """Return the segments by layer and block. Runs follow this order, so a scan meets each run once."""
+    """Return the segments by layer and block."""
     return [
         record.logs
         for _, layer in sorted(snapshot.layers.items())
@@ -67,97 +67,76 @@ def list_segments(snapshot: Snapshot) -> list[ObjectBlob]:
     ]
 
 
-def list_last_segments(snapshot: Snapshot) -> list[Record | None]:
-    """Return the last record with a segment of each layer, and of its part up to the watermark."""
-    watermark = -1 if snapshot.watermark is None else snapshot.watermark
-    candidates = (
-        map(layer.__getitem__, reversed(range(stop)))
+def summarize_segments(snapshot: Snapshot) -> object:
+    """Return a value that changes when a segment is added. Unlike `list_segments`, it takes microseconds."""
+    return [
+        next(
+            ((index, layer[index]) for index in reversed(range(len(layer))) if is_segment(layer[index].logs)),
+            None,
+        )
         for layer in snapshot.layers.values()
-        for stop in (bisect_right(layer, watermark, key=attrgetter("first_block")), len(layer))
-    )
-    return [next((record for record in records if is_segment(record.logs)), None) for records in candidates]
+    ]
 
 
-def split_batches(
-    snapshot: Snapshot, is_skipped: Callable[[ObjectBlob], bool]
-) -> tuple[list[Batch], list[Batch]]:
-    """Return the segments of the new runs that can be built now, and of those that may still grow.
-
-    A run holds consecutive segments only. A backfill commits out of order, and runs that interleave would
-    cost a lookup one step per segment. Waiting for the watermark instead would leave most of the work until
-    the slowest task has ended.
-    """
-    watermark = -1 if snapshot.watermark is None else snapshot.watermark
-    backlog = snapshot.get_records(RecordKind.EVENTS, watermark + 1)
-    has_backlog = sum(record.row_count for record in backlog) > BACKLOG_EVENT_COUNT
-    ready: list[Batch] = []
-    growing: list[Batch] = []
-    for _, layer in sorted(snapshot.layers.items()):
-        batch: Batch = []
-        size, last_block, is_below_watermark = 0, -1, True
-        for record in layer:
-            if record.first_block > watermark and not has_backlog:
-                break
-            follows_gap = record.first_block > max(last_block, watermark) + 1
-            if batch and (follows_gap or (is_segment(record.logs) and is_skipped(record.logs))):
-                if is_below_watermark:
-                    (growing if follows_gap else ready).append(batch)
-                batch, size = [], 0
-            last_block, is_below_watermark = record.last_block, record.first_block <= watermark
-            if is_segment(record.logs) and not is_skipped(record.logs):
-                batch.append(record.logs)
-                size += record.logs.size
-                if len(batch) == NEW_RUN_SEGMENTS or size >= NEW_RUN_BYTES:
-                    ready.append(batch)
-                    batch, size = [], 0
-        if batch and is_below_watermark:
-            growing.append(batch)
-    return ready, growing
+def split_batches(segments: Iterable[ObjectBlob]) -> tuple[list[list[ObjectBlob]], list[ObjectBlob]]:
+    """Return the batches that fill a new run, and the remaining segments."""
+    batches: list[list[ObjectBlob]] = [[]]
+    size = 0
+    for blob in segments:
+        batches[-1].append(blob)
+        size += blob.size
+        if len(batches[-1]) == NEW_RUN_SEGMENTS or size >= NEW_RUN_BYTES:
+            batches.append([])
+            size = 0
+    return batches[:-1], batches[-1]
 
 
 def choose_merge(runs: Sequence[Run]) -> Sequence[Run]:
     """Choose adjacent runs of similar size, so that each entry is copied a logarithmic number of times."""
     for start in range(len(runs)):
-        row_group_count = entry_count = 0
-        for stop in range(start + 1, min(start + 4 * MERGE_FAN_IN, len(runs)) + 1):
-            row_group_count += runs[stop - 1].row_group_count
-            entry_count += runs[stop - 1].entry_count
+        chosen: Sequence[Run] = []
+        row_group_count = entry_count = largest_count = 0
+        for stop, run in enumerate(runs[start : start + 4 * MERGE_FAN_IN], start + 1):
+            row_group_count += run.row_group_count
+            entry_count += run.entry_count
+            largest_count = max(largest_count, run.row_group_count)
             if row_group_count > MAX_ROW_GROUPS or entry_count > MAX_ENTRIES:
                 break
-            window = runs[start:stop]
             is_large = row_group_count > MAX_ROW_GROUPS * 3 // 4
-            is_balanced = 2 * max(run.row_group_count for run in window) <= row_group_count
-            if is_balanced and (len(window) >= MERGE_FAN_IN or is_large):
-                return window
+            if 2 * largest_count <= row_group_count and (stop - start >= MERGE_FAN_IN or is_large):
+                chosen = runs[start:stop]
+        if chosen:
+            return chosen
     return []
 
 
 class MergedIndex:
-    def __init__(self, reader: SegmentReader, chain_key: str) -> None:
+    def __init__(self, blobs: BlobStore, chain_key: str) -> None:
         self.locations: dict[int, RunLocation] = {}
         """By segment checksum. The dictionary is replaced, never changed."""
-        self._reader = reader
-        self._directory = reader.blobs.cache.index_directory / quote(chain_key, safe="")
+        self._blobs = blobs
+        self._directory = blobs.cache.index_directory / quote(chain_key, safe="")
         self._runs: dict[str, Run] = {}
         self._unmerged_since: float | None = None
         self._retry_times: dict[int, float] = {}
         self._is_full = False
+        self._next_log_time = 0.0
         self._idle_version: object = None
         self._idle_expiry = 0.0
 
     def refresh(self) -> None:
         """Open the runs that appeared, and forget those that were deleted or found damaged."""
         runs = {}
-        for path in self._directory.glob(f"*{RUN_SUFFIX}"):
+        for name in glob.iglob(f"*{RUN_SUFFIX}", root_dir=self._directory):
             try:
-                run = self._runs.get(path.name) or Run(path)
+                run = self._runs.get(name) or Run(self._directory / name)
                 if run.is_corrupt:
-                    raise CorruptRunError(f"index run {path} is damaged")
-                runs[path.name] = run
+                    raise CorruptRunError(f"index run {run.path} is damaged")
+                runs[name] = run
             except CorruptRunError as error:
                 logger.warning("%s and will be rebuilt", error)
                 with suppress(OSError):
-                    path.unlink()
+                    (self._directory / name).unlink()
             except OSError:
                 continue  # The writer has just replaced it.
         if runs.keys() != self._runs.keys():
@@ -169,11 +148,12 @@ class MergedIndex:
                 for segment, first_group in zip(run.segments, run.first_groups, strict=True)
             }
 
-    async def update(self, snapshot: Snapshot, max_unmerged_seconds: float = MAX_UNMERGED_SECONDS) -> bool:
+    async def update(
+        self, get_snapshot: SnapshotGetter, max_unmerged_seconds: float = MAX_UNMERGED_SECONDS
+    ) -> bool:
         """Do one step of maintenance unless another process is doing one. Returns whether it did any."""
         self.refresh()
-        # Listing all segments takes milliseconds, so it waits for a change.
-        version = list_last_segments(snapshot), self.locations
+        version = summarize_segments(get_snapshot()), self.locations
         if version == self._idle_version and time.monotonic() < self._idle_expiry:
             return False
         self._directory.mkdir(parents=True, exist_ok=True)
@@ -183,15 +163,11 @@ class MergedIndex:
             except BlockingIOError:
                 return False
             self.refresh()
-            segments = list_segments(snapshot)
-            checksums = [blob.checksum for blob in segments]
-            live_runs = list(
-                {self.locations[value].run: None for value in checksums if value in self.locations}
-            )
             try:
-                # A segment in no run costs a lookup far more than a small run does.
-                has_worked = await self._add_runs(snapshot, max_unmerged_seconds) or await self._merge_runs(
-                    snapshot, live_runs, checksums
+                has_worked = await self._add_runs(get_snapshot, max_unmerged_seconds)
+                is_backfilling = has_worked or self._unmerged_since is not None
+                has_worked |= await self._merge_runs(
+                    get_snapshot(), SMALL_RUN_ROW_GROUPS if is_backfilling else MAX_ROW_GROUPS
                 )
             except CorruptRunError:
                 has_worked = True
@@ -200,19 +176,16 @@ class MergedIndex:
             self.refresh()
             return has_worked
 
-    async def _merge_runs(
-        self, snapshot: Snapshot, live_runs: Sequence[Run], checksums: Sequence[int]
-    ) -> bool:
+    async def _merge_runs(self, snapshot: Snapshot, max_input_row_groups: int) -> bool:
+        checksums = [blob.checksum for blob in list_segments(snapshot)]
+        live_runs = list({self.locations[value].run: None for value in checksums if value in self.locations})
         kept_names = {"lock", *(run.path.name for run in live_runs)}
         for path in self._directory.iterdir():
             # The delay spares a new run whose segments the snapshot of this process does not have yet.
             with suppress(FileNotFoundError):
                 if path.name not in kept_names and abs(time.time() - path.stat().st_mtime) > 60:
                     path.unlink()
-        records = snapshot.get_records(RecordKind.EVENTS, (snapshot.watermark or 0) + 1)
-        above_watermark = {record.logs.checksum for record in records if is_segment(record.logs)}
-        # Neighbours above the watermark may enclose a gap, which a later run would have to fill.
-        runs = choose_merge([run for run in live_runs if run.segments[-1].checksum not in above_watermark])
+        runs = choose_merge([run for run in live_runs if run.row_group_count < max_input_row_groups])
         if not runs or not self._has_room(sum(run.size for run in runs), 1.0):
             return False
         await self._write_file(lambda file: write_merged_run(file, runs, checksums))
@@ -220,44 +193,74 @@ class MergedIndex:
             run.path.unlink(missing_ok=True)
         return True
 
-    async def _add_runs(self, snapshot: Snapshot, max_unmerged_seconds: float) -> bool:
+    async def _add_runs(self, get_snapshot: SnapshotGetter, max_unmerged_seconds: float) -> bool:
+        """Build runs of the segments in the order of their commits, until no batch is ready."""
+        builds: dict[asyncio.Task[bool], list[ObjectBlob]] = {}
+        has_built = False
+        try:
+            while True:
+                claimed = {blob.checksum for batch in builds.values() for blob in batch}
+                batches = self._list_ready_batches(get_snapshot(), claimed, max_unmerged_seconds)
+                # Only full batches prolong the step, since small runs are merged between steps.
+                max_unmerged_seconds = math.inf
+                self._log_backlog(len(claimed) + sum(map(len, batches)))
+                for batch in batches[: CONCURRENT_RUNS - len(builds)]:
+                    if self._has_room_for_runs([batch, *builds.values()]):
+                        builds[asyncio.create_task(self._build_run(batch))] = batch
+                    self._unmerged_since = None
+                if not builds:
+                    return has_built
+                finished, _ = await asyncio.wait(
+                    builds, timeout=POLL_INTERVAL_SECONDS, return_when=asyncio.FIRST_COMPLETED
+                )
+                for task in finished:
+                    del builds[task]
+                    has_built |= task.result()
+                self.refresh()
+        finally:
+            for task in builds:
+                task.cancel()
+
+    def _list_ready_batches(
+        self, snapshot: Snapshot, claimed: set[int], max_unmerged_seconds: float
+    ) -> list[list[ObjectBlob]]:
         now = time.monotonic()
         self._retry_times = {checksum: due for checksum, due in self._retry_times.items() if due > now}
-        batches, growing = split_batches(
-            snapshot, lambda blob: blob.checksum in self.locations or blob.checksum in self._retry_times
+        skipped = claimed | self._retry_times.keys()
+        batches, remainder = split_batches(
+            blob
+            for blob in list_segments(snapshot)
+            if blob.checksum not in self.locations and blob.checksum not in skipped
         )
-        self._unmerged_since = (self._unmerged_since or now) if batches or growing else None
+        self._unmerged_since = (self._unmerged_since or now) if remainder else None
         if self._unmerged_since is not None and now - self._unmerged_since >= max_unmerged_seconds:
-            batches += growing
-        if not (batches := batches[:RUNS_PER_STEP]):
-            return False
-        if not self._has_room(sum(blob.size for batch in batches for blob in batch) // 8, MAX_CACHE_SHARE):
-            if not self._is_full:
-                logger.warning("the cache is too small for the merged index, so lookups will be slower")
-            self._is_full, self._unmerged_since = True, None
-            return False
-        slots = asyncio.Semaphore(CONCURRENT_RUNS)
+            batches.append(remainder)
+        return batches
 
-        async def build_run(blobs: list[ObjectBlob]) -> bool:
-            async with slots:
-                return await self._build_run(blobs)
+    def _log_backlog(self, segment_count: int) -> None:
+        if segment_count >= MIN_LOGGED_BACKLOG and time.monotonic() > self._next_log_time:
+            self._next_log_time = time.monotonic() + RETRY_SECONDS
+            logger.info("the merged index has %d segments and lacks %d", len(self.locations), segment_count)
 
-        results = await asyncio.gather(*map(build_run, batches))
-        self._unmerged_since = None
-        return any(results)
+    def _has_room_for_runs(self, batches: Sequence[Sequence[ObjectBlob]]) -> bool:
+        has_room = self._has_room(sum(blob.size for batch in batches for blob in batch) // 8, MAX_CACHE_SHARE)
+        if not has_room and len(batches) == 1 and not self._is_full:
+            logger.warning("the cache is too small for the merged index, so lookups will be slower")
+            self._is_full = True
+        return has_room
 
     async def _build_run(self, blobs: list[ObjectBlob]) -> bool:
-        results = await asyncio.gather(*map(self._read_keys, blobs))
-        segments = [(blob.checksum, lists) for blob, lists in zip(blobs, results, strict=True) if lists]
-        while sum(lists.row_group_count for _, lists in segments) > MAX_ROW_GROUPS:
-            segments.pop()
-        if segments:
-            await self._write_file(lambda file: write_run(file, segments))
-        return bool(segments)
+        results = await asyncio.gather(*map(self._read_index, blobs))
+        indexes = {blob.checksum: index for blob, index in zip(blobs, results, strict=True) if index}
+        while sum(index.row_group_count for index in indexes.values()) > MAX_ROW_GROUPS:
+            indexes.popitem()
+        if indexes:
+            await self._write_file(lambda file: write_run(file, indexes))
+        return bool(indexes)
 
-    async def _read_keys(self, blob: ObjectBlob) -> KeyLists | None:
+    async def _read_index(self, blob: ObjectBlob) -> SegmentIndex | None:
         try:
-            return await self._reader.read_keys_once(blob)
+            return await self._blobs.read_index(blob)
         except ObjectStoreError as error:
             # A lookup that needs the segment meets the same error and reports it.
             logger.debug("cannot add a segment to the merged index: %s", error)
@@ -265,7 +268,7 @@ class MergedIndex:
             return None
 
     def _has_room(self, size: int, cache_share: float) -> bool:
-        cache = self._reader.blobs.cache
+        cache = self._blobs.cache
         used_bytes = sum(file_size for _, file_size, _ in measure_directory(cache.index_directory))
         return used_bytes + size <= cache.capacity * cache_share
 
@@ -279,6 +282,6 @@ class MergedIndex:
                 path.replace(path.with_suffix(RUN_SUFFIX))
             finally:
                 path.unlink(missing_ok=True)
-            self._reader.blobs.cache.record_write(size)
+            self._blobs.cache.record_write(size)
 
         await asyncio.to_thread(write_and_publish)

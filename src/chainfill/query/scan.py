@@ -21,7 +21,7 @@ from chainfill.query.block_reads import read_blocks
 from chainfill.query.catalog import LayerCatalog, find_overlap
 from chainfill.query.filters import ALL_SOURCES, EventFilter
 from chainfill.query.layer_scan import NO_LOGS, READ_COST, LayerScan, SourceMap
-from chainfill.query.merged_index import MergedIndex
+from chainfill.query.merged_index import POLL_INTERVAL_SECONDS, MergedIndex
 from chainfill.query.positions import Position, ScanRange, get_position, reverse_logs
 from chainfill.query.warm_up import warm_up
 from chainfill.segments import BlobStore, layout
@@ -37,7 +37,7 @@ PAGE_BUDGET = 500_000
 MAX_PAGE_DATA_BYTES = 32 << 20
 """A page ends early once its logs have this much data."""
 BATCH_ROWS = 16_384
-INDEX_POLL_INTERVAL = 0.5
+INDEX_RETRY_SECONDS = 30.0
 
 
 class Page(NamedTuple):
@@ -198,13 +198,15 @@ class Scanner:
 
     async def maintain_index(self, get_snapshot: Callable[[], Snapshot | None]) -> None:
         """Keep one chain's merged index current, until cancelled."""
+        while (first_snapshot := get_snapshot()) is None:
+            await asyncio.sleep(POLL_INTERVAL_SECONDS)
+        index = self.get_index(first_snapshot)
         while True:
             try:
-                snapshot = get_snapshot()
-                has_worked = snapshot is not None and await self.get_index(snapshot).update(snapshot)
+                has_worked = await index.update(lambda: get_snapshot() or first_snapshot)
             except OSError as error:
                 logger.warning("cannot write the merged index: %s", error)
-                await asyncio.sleep(60 * INDEX_POLL_INTERVAL)
+                await asyncio.sleep(INDEX_RETRY_SECONDS)
             else:
                 # A catalog keeps its runs open, and with them the disk space of those that were deleted.
                 self._catalogs = {
@@ -212,12 +214,12 @@ class Scanner:
                     for key, catalog in self._catalogs.items()
                     if catalog.locations is self._indexes[key[0]].locations
                 }
-                await asyncio.sleep(0 if has_worked else INDEX_POLL_INTERVAL)
+                await asyncio.sleep(0 if has_worked else POLL_INTERVAL_SECONDS)
 
     def get_index(self, snapshot: Snapshot) -> MergedIndex:
         chain_key = snapshot.definition.key
         if chain_key not in self._indexes:
-            self._indexes[chain_key] = MergedIndex(self._reader, chain_key)
+            self._indexes[chain_key] = MergedIndex(self._reader.blobs, chain_key)
             self._indexes[chain_key].refresh()
         return self._indexes[chain_key]
 

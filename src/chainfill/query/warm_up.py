@@ -10,7 +10,7 @@ from chainfill.logs import LogBatch
 from chainfill.logs.batch import ROW_COLUMNS
 from chainfill.query.index_runs import Run, write_merged_run, write_run
 from chainfill.segments import SegmentWriter
-from chainfill.segments.keys import Clause, decode_keys
+from chainfill.segments.keys import Clause, SegmentIndex
 from chainfill.segments.layout import Footer
 from chainfill.segments.whole_segment import decode_segment, slice_parts
 
@@ -23,11 +23,11 @@ def warm_up() -> None:
     segment = writer.finish()
     list(decode_segment("warm-up", segment.data, segment.footer_size))
     footer = Footer("warm-up", segment.data[-segment.footer_size :])
-    key_lists = decode_keys(slice_parts(segment.data, [footer.index])[0], 1, footer.key_count)
-    key_lists.find_row_groups([Clause.from_source_mask(1)])
+    index = SegmentIndex(slice_parts(segment.data, [footer.index])[0], 1, footer.key_count)
+    index.decode_keys().find_row_groups([Clause.from_source_mask(1)])
     with tempfile.NamedTemporaryFile() as file:
-        write_run(file.file, [(0, key_lists)])
+        write_run(file.file, {0: index})
         file.flush()
         run = Run(Path(file.name))
-        run.mark_row_groups(0, np.zeros(1, np.bool_))
+        run.mark_row_groups(0, np.zeros(1, np.int32), np.zeros(1, np.uint8))
         write_merged_run(io.BytesIO(), [run], [0])

@@ -12,6 +12,7 @@ from chainfill.logs import LogBatch
 from chainfill.metadata.records import Blob, InlineBlob, ObjectBlob
 from chainfill.segments.disk_cache import DiskCache
 from chainfill.segments.errors import CorruptObjectError, ObjectStoreError
+from chainfill.segments.keys import SegmentIndex
 from chainfill.segments.layout import Footer, Part, RowGroup, compute_checksum
 from chainfill.segments.object_store import ObjectStore
 from chainfill.segments.whole_segment import decode_segment
@@ -22,11 +23,10 @@ Result = TypeVar("Result")
 MAX_COALESCED_GAP = 512 << 10
 """Parts this close are fetched in one request, which costs the store more than the bytes between them."""
 CONCURRENT_DOWNLOADS = 32
-CONCURRENT_INDEX_READS = 96
-"""Apart from the downloads of lookups, which would otherwise starve the merge that makes them cheap."""
+CONCURRENT_INDEX_READS = 48
+"""Apart from the downloads of lookups, which would otherwise starve the merge that makes them cheap.
+With more, a saturated link delays each read until the S3 store repeats it on another gateway."""
 MAX_OPEN_FILES = 16
-INDEX_SHARE = 0.11
-"""The index and the metadata after it are usually within this last share of a segment."""
 MISSES_BEFORE_FILL = 5
 """Garage reads and verifies a whole 4 MB block for any range, so this many cost as much as a segment."""
 CONCURRENT_FILLS = 4
@@ -64,7 +64,10 @@ class BlobStore:
         await self.objects.put(key, segment.data)
         footer = segment.data[-segment.footer_size :]
         checksum = compute_checksum(segment.data)
-        return ObjectBlob(key, len(segment.data), checksum, len(footer), compute_checksum(footer))
+        index_offset = Footer(key, footer).index.offset
+        return ObjectBlob(
+            key, len(segment.data), checksum, len(footer), compute_checksum(footer), index_offset
+        )
 
     async def put_bytes(self, key: str, data: bytes) -> ObjectBlob:
         await self.objects.put(key, data)
@@ -145,22 +148,22 @@ class BlobStore:
                 results.update(zip(request, download, strict=True))
         return [results[part] for part in parts]
 
-    async def read_index(self, blob: ObjectBlob) -> tuple[Footer, bytes]:
-        """Return a segment's footer and index, mostly from one request. Only the footer is cached."""
+    async def read_index(self, blob: ObjectBlob) -> SegmentIndex:
+        """Download a segment's index and footer in one request. Only the footer is cached."""
         footer_part = get_footer_part(blob)
-        if local_parts := self.read_local_parts(blob, [footer_part]):
-            footer = Footer(blob.key, local_parts[0])
-        else:
-            start = min(footer_part.offset, int(blob.size * (1 - INDEX_SHARE)))
+        footers = self.read_local_parts(blob, [footer_part])
+        tail = memoryview(b"")
+        if footers is None:
             async with self._index_slots:
-                tail = await self.objects.get_range(blob.key, start, blob.size)
+                tail = memoryview(await self.objects.get_range(blob.key, blob.index_offset, blob.size))
             if compute_checksum(tail[-footer_part.size :]) == footer_part.checksum:
-                await self._write_cache(blob, footer_part.offset, tail[-footer_part.size :])
-            footer = Footer(blob.key, await self.read_part(blob, footer_part))
-            index = tail[max(0, footer.index.offset - start) :][: footer.index.size]
-            if compute_checksum(index) == footer.index.checksum:
-                return footer, index
-        return footer, await self.read_part(blob, footer.index, is_cached=False)
+                footers = [bytes(tail[-footer_part.size :])]
+                await self._write_cache(blob, footer_part.offset, footers[0])
+        footer = Footer(blob.key, footers[0] if footers else await self.read_part(blob, footer_part))
+        index: bytes | memoryview = tail[: footer.index.size]
+        if compute_checksum(index) != footer.index.checksum:
+            index = await self.read_part(blob, footer.index, is_cached=False)
+        return SegmentIndex(index, footer.row_group_count, footer.key_count)
 
     async def _write_cache(self, blob: ObjectBlob, offset: int, data: bytes) -> None:
         if not self.objects.is_local:

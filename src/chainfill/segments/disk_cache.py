@@ -50,7 +50,7 @@ class DiskCache:
         """As of the last eviction, plus this process's writes since."""
         self.capacity = self._measure_capacity()
         self._bytes_until_sweep = 0
-        self._sweep_lock = threading.Lock()
+        self._counter_lock = threading.Lock()
         self._touched_paths: set[str] = set()
         self._touch_expiry = 0.0
 
@@ -116,12 +116,13 @@ class DiskCache:
 
     def record_write(self, size: int) -> None:
         """Evict only after every so many bytes, since a sweep reads the status of every file."""
-        with self._sweep_lock:
+        with self._counter_lock:
             self.used_bytes += size
             self._bytes_until_sweep -= size
-            if self._bytes_until_sweep < 0:
-                self._bytes_until_sweep = self.capacity // SWEEPS_PER_CAPACITY
-                self.evict()
+            if self._bytes_until_sweep >= 0:
+                return
+            self._bytes_until_sweep = self.capacity // SWEEPS_PER_CAPACITY
+        self.evict()
 
     def evict(self) -> None:
         """Delete the least recently used objects until there is room for the next writes."""

@@ -174,9 +174,14 @@ def _read_keys(
         offsets[group + 1] = offsets[group] + count
 
 
-def decode_keys(index: bytes, row_group_count: int, key_count: int) -> KeyLists:
-    """Decode a segment's index: the `encode_keys` of each row group, then 8 bytes of padding."""
-    lists = KeyLists(np.empty(key_count, np.uint32), np.zeros(row_group_count + 1, np.int64))
-    values = np.empty(MAX_KEYS_PER_ROW_GROUP + MINIBLOCK_LENGTH, np.int64)
-    _read_keys(np.frombuffer(index, np.uint8), values, *lists)
-    return lists
+class SegmentIndex(NamedTuple):
+    data: bytes | memoryview
+    """The `encode_keys` of each row group, then 8 bytes of padding."""
+    row_group_count: int
+    key_count: int
+
+    def decode_keys(self) -> KeyLists:
+        lists = KeyLists(np.empty(self.key_count, np.uint32), np.zeros(self.row_group_count + 1, np.int64))
+        values = np.empty(MAX_KEYS_PER_ROW_GROUP + MINIBLOCK_LENGTH, np.int64)
+        _read_keys(np.frombuffer(self.data, np.uint8), values, *lists)
+        return lists

@@ -1,6 +1,5 @@
 """Row groups and index keys of stored blobs, with memory caches of what is costly to derive."""
 
-import asyncio
 from collections import OrderedDict
 from collections.abc import Hashable, Sequence
 from functools import partial
@@ -11,7 +10,7 @@ from chainfill.metadata.records import Blob, InlineBlob, ObjectBlob
 from chainfill.segments.blob_store import BlobStore, get_footer_part
 from chainfill.segments.decoder import RowDecoder
 from chainfill.segments.dictionary import DictionaryPages
-from chainfill.segments.keys import KeyLists, decode_keys
+from chainfill.segments.keys import KeyLists, SegmentIndex
 from chainfill.segments.layout import Footer, Part, RowGroup
 from chainfill.segments.whole_segment import slice_parts
 from chainfill.segments.writer import SegmentWriter
@@ -146,18 +145,13 @@ class SegmentReader:
             self._complete_dictionaries.put(key, pages, pages.part.size)
         return row_count
 
-    async def read_keys_once(self, blob: ObjectBlob) -> KeyLists:
-        """Read the keys of a segment without caching them."""
-        footer, index = await self.blobs.read_index(blob)
-        return await asyncio.to_thread(decode_keys, index, footer.row_group_count, footer.key_count)
-
     async def read_keys(self, blob: Blob) -> KeyLists:
         if key_lists := self._key_lists.get(blob):
             return key_lists
         segment = await self.open_segment(blob)
         footer = segment.footer
-        (index,) = await self.read_parts(segment, [footer.index])
-        key_lists = await asyncio.to_thread(decode_keys, index, footer.row_group_count, footer.key_count)
+        (data,) = await self.read_parts(segment, [footer.index])
+        key_lists = SegmentIndex(data, footer.row_group_count, footer.key_count).decode_keys()
         return self._key_lists.put(blob, key_lists, key_lists.keys.nbytes)
 
     def _add_segment(self, blob: ObjectBlob, footer: bytes) -> Segment:
