@@ -2,9 +2,12 @@
 
 import json
 import re
+from random import Random
+from unittest import mock
 
 import pytest
 
+from chainfill.rpc import log_parser
 from chainfill.rpc.log_parser import MAX_DEPTH, MalformedResponseError, Reply, parse_response
 from tests.logs.builders import Log, build_batch, generate_log
 
@@ -107,15 +110,28 @@ def parse_with_json(body):
     return [convert_reply(reply) for reply in (document if isinstance(document, list) else [document])]
 
 
+def parse_in_chunks(body, chunk_size):
+    """Scan after every chunk, with no estimate of the size, so that the columns have to grow."""
+    with mock.patch.multiple(log_parser, MIN_SCAN_BYTES=1, RESCAN_GROWTH=1):
+        parser = log_parser.ResponseParser()
+        for start in range(0, len(body), chunk_size):
+            parser.add_chunk(body[start : start + chunk_size])
+        return parser.finish()
+
+
 def check_against_json(body):
     """Assert that both parsers refuse `body` or return the same. Return whether it is valid."""
+    chunk_size = len(body) // Random(bytes(body)).randint(1, 40) + 1
     try:
         expected = parse_with_json(body)
     except ValueError:
-        with pytest.raises(MalformedResponseError):
+        with pytest.raises(MalformedResponseError) as error:
             parse_response(body)
+        with pytest.raises(MalformedResponseError, match=re.escape(str(error.value))):
+            parse_in_chunks(body, chunk_size)
         return False
     assert parse_response(body) == expected, body
+    assert parse_in_chunks(body, chunk_size) == expected, body
     return True
 
 

@@ -7,14 +7,15 @@ import pytest
 # Each process has its own heap, so the result does not depend on other tests.
 PROGRAM = """
 import sys
-from chainfill.rpc.heap import Heap, get_resident_bytes
+import psutil
+from chainfill.rpc.heap import Heap
 
 heap = Heap(int(sys.argv[1]))
 blocks = [b"x" * (1 << 20) for _ in range(64)]
 del blocks[::2]
-size = get_resident_bytes()
+size = psutil.Process().memory_info().rss
 heap.trim_if_large()
-print((size - get_resident_bytes()) / (1 << 20))
+print((size - psutil.Process().memory_info().rss) / (1 << 20))
 """
 
 

@@ -14,6 +14,7 @@ from chainfill.rpc.log_parser import (
     MAX_REPLY_COUNT,
     MalformedResponseError,
     Reply,
+    ResponseParser,
     parse_response,
 )
 from tests.logs.builders import Log, build_batch, generate_log
@@ -23,6 +24,8 @@ from tests.rpc.log_parser_reference import (
     check_against_json,
     format_log,
     mutate_body,
+    parse_in_chunks,
+    parse_with_json,
 )
 
 LOG = Log(17, 2, 3, b"\xaa" * 20, (b"\xbb" * 32,), b"\xcc" * 36, b"\xdd" * 32, b"\xee" * 32, 1_700_000_000)
@@ -162,6 +165,30 @@ def test_very_large_response_of_minimal_logs():
     (reply,) = parse_response(b'{"result":[' + b",".join([text] * 250_000) + b"]}")
     assert len(reply.logs) == 250_000
     assert reply.logs.slice(249_999, 250_000) == build_batch([Log()])
+
+
+@pytest.mark.parametrize("template", [b'{"id":1,"result":%b}', b'[{"result":%b},{"result":%b,"id":2}]'])
+def test_every_chunk_size_gives_the_same_replies(template):
+    random = Random(1)
+    logs = [format_log(generate_log(random)) | {"removed": index % 3 == 0} for index in range(7)]
+    # Only in an array's first element does this key mark a receipt.
+    logs[2]["logs"] = []
+    body = template.replace(b"%b", json.dumps(logs).encode())
+    expected = parse_with_json(body)
+    assert (len(expected[0].logs), expected[0].removed_count) == (4, 3)
+    for chunk_size in [1, *range(50, len(body), 7)]:
+        assert parse_in_chunks(body, chunk_size) == expected
+    with pytest.raises(MalformedResponseError):
+        parse_in_chunks(body.replace(b"}]", b"},]", 1), 1)
+
+
+def test_parsed_logs_do_not_keep_their_text():
+    body = encode_reply([format_log(LOG)] * 20_000)
+    parser = ResponseParser(len(body))
+    for start in range(0, len(body), 100_000):
+        parser.add_chunk(body[start : start + 100_000])
+    assert parser.nbytes < len(body)
+    assert parser.finish()[0].logs == build_batch([LOG] * 20_000)
 
 
 def test_result_outlives_the_body_and_later_calls():

@@ -3,12 +3,22 @@
 import asyncio
 import gzip
 import socket
+import ssl
+from contextlib import closing
 from dataclasses import replace
+from datetime import datetime
+from functools import partial
+from random import Random
 
+import aiohttp
 import msgspec
 import pytest
+import uvloop
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
+from cryptography import x509
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat
 
 from chainfill.config.model import Config, Endpoint
 from chainfill.rpc import transport as transport_module
@@ -16,7 +26,9 @@ from chainfill.rpc.errors import ChainIdMismatchError, RpcError
 from chainfill.rpc.permits import Outcome
 from chainfill.rpc.preflight import check_endpoints
 from chainfill.rpc.transport import RpcTransport, TransportError
+from tests.logs.builders import build_batch, generate_log
 from tests.rpc.fake_provider import API_KEY, FakeProvider, open_client
+from tests.rpc.log_parser_reference import format_log
 
 
 def build_body(size):
@@ -62,6 +74,70 @@ async def test_responses_larger_than_the_budget_all_finish(monkeypatch):
     monkeypatch.setattr(transport_module, "RECEIVE_BUDGET_BYTES", 500_000)
     responses = await post(build_body(2_000_000), request_count=12)
     assert [len(response.replies[0].envelope["result"]) for response in responses] == [2_000_000] * 12
+
+
+def create_tls_context(directory):
+    key, name = Ed25519PrivateKey.generate(), x509.Name.from_rfc4514_string("CN=test")
+    builder = x509.CertificateBuilder(
+        name, name, key.public_key(), 1, datetime(2020, 1, 1), datetime(2120, 1, 1)
+    )
+    (directory / "server.pem").write_bytes(
+        builder.sign(key, None).public_bytes(Encoding.PEM)
+        + key.private_bytes(Encoding.PEM, PrivateFormat.PKCS8, NoEncryption())
+    )
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(directory / "server.pem")
+    return context
+
+
+def frame_body(framing, body):
+    if framing == "length":
+        return b"Content-Length: %d\r\n\r\n%b" % (len(body), body)
+    if framing == "close":
+        return b"Connection: close\r\n\r\n" + body
+    parts = [body[start : start + 999] for start in range(0, len(body) + 999, 999)]
+    return b"Transfer-Encoding: chunked\r\n\r\n" + b"".join(
+        b"%x\r\n%b\r\n" % (len(part), part) for part in parts
+    )
+
+
+@pytest.mark.parametrize("run", [asyncio.run, uvloop.run], ids=["asyncio", "uvloop"])
+@pytest.mark.parametrize("scheme", ["http", "https"])
+@pytest.mark.parametrize("framing", ["length", "chunked", "close"])
+def test_logs_arrive_in_every_framing_and_a_cut_body_fails(monkeypatch, tmp_path, run, scheme, framing):
+    monkeypatch.setattr(aiohttp, "TCPConnector", partial(aiohttp.TCPConnector, ssl=False))
+    random = Random(1)
+    logs = [generate_log(random) for _ in range(100)] * 40
+    message = b"HTTP/1.1 200 OK\r\n" + frame_body(
+        framing, msgspec.json.encode({"result": list(map(format_log, logs))})
+    )
+    connections = []
+
+    async def serve(reader, writer):
+        connections.append(writer)
+        with closing(writer):
+            while (await reader.readuntil(b"}")).endswith(b"{whole}"):
+                writer.write(message)
+                if framing == "close":
+                    return
+            writer.write(message[: len(message) // 2])
+
+    async def send_requests():
+        context = create_tls_context(tmp_path) if scheme == "https" else None
+        async with (
+            await asyncio.start_server(serve, "127.0.0.1", ssl=context) as server,
+            RpcTransport() as transport,
+        ):
+            url = f"{scheme}://127.0.0.1:{server.sockets[0].getsockname()[1]}"
+            for _ in range(3):
+                response = await transport.post(url, b"{whole}", 30)
+                assert response.replies[0].logs == build_batch(logs)
+            assert len(connections) == (3 if framing == "close" else 1)
+            with pytest.raises(TransportError) as error:
+                await transport.post(url, b"{cut}", 30)
+            assert error.value.failure.outcome is Outcome.UNAVAILABLE
+
+    run(send_requests())
 
 
 async def post_slowly(pause_seconds, part_count, request_count=1):

@@ -14,6 +14,7 @@ class Heap:
 
     def __init__(self, max_resident_bytes: int) -> None:
         self._max_resident_bytes = max_resident_bytes
+        self._process = psutil.Process()
         self._libc = ctypes.CDLL(None) if platform.libc_ver()[0] == "glibc" else None
         if self._libc is not None:
             self._libc.mallopt(_M_MMAP_THRESHOLD, 32 << 20)
@@ -21,9 +22,5 @@ class Heap:
 
     def trim_if_large(self) -> None:
         """Release the gaps between allocations, which can reach half the size of the memory in use."""
-        if self._libc is not None and get_resident_bytes() > self._max_resident_bytes:
+        if self._libc is not None and self._process.memory_info().rss > self._max_resident_bytes:
             self._libc.malloc_trim(0)
-
-
-def get_resident_bytes() -> int:
-    return int(psutil.Process().memory_info().rss)

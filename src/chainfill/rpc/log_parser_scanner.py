@@ -1,6 +1,8 @@
 """One pass over a JSON-RPC response that validates it and decodes its logs into columns.
 
-Positions and failures are those of `log_parser_json`.
+Positions and failures are those of `log_parser_json`. A scan of an incomplete body fails, but leaves a
+checkpoint in the logs of the first reply. The caller cuts the logs before the checkpoint out of the text, and
+the next scan continues their rows.
 """
 
 from typing import NamedTuple
@@ -43,6 +45,7 @@ _PREFETCHED_LINE_COUNT = 11
 PREDICTION_COUNT = 32
 _OFFSET, _LENGTH, _KEY = range(3)
 ROW_COUNT, REMOVED_COUNT, REPLY_COUNT = range(3)
+CUT_START, CUT_END, CUT_ROW_COUNT, CUT_REMOVED_COUNT = range(4)
 _OTHER_RESULT, _LOGS_RESULT, _RECEIPTS_RESULT = range(3)
 
 
@@ -62,6 +65,8 @@ class Output(NamedTuple):
     data: NDArray[np.uint8]
     counts: NDArray[np.int64]
     """ROW_COUNT, REMOVED_COUNT (of the current reply) and REPLY_COUNT."""
+    checkpoint: NDArray[np.int64]
+    """CUT_START and CUT_END of the logs to cut, and the two counts before CUT_END. All 0 before any log."""
     results: NDArray[np.int64]
     """Per reply: the start and end of its array of logs or receipts (0 and 0 without one), the row count
     after it, and how many removed logs it had."""
@@ -257,10 +262,19 @@ def _read_result(text: Span, position: int, depth: int, is_receipts: bool, outpu
                 break
         is_first_array = False
         position, has_log = find_element(text, position + 1, True)
+        array_start = position
         while has_log:
             for line in range(_PREFETCHED_LINE_COUNT):
                 prefetch_byte(text, position + _PREFETCH_DISTANCE + 64 * line)
+            log_start = position
+            row_count, removed_count = output.counts[ROW_COUNT], output.counts[REMOVED_COUNT]
             position = _read_log(text, position, depth + 1 + 2 * is_receipts, output)
+            if position >= 0 and not is_receipts and output.counts[REPLY_COUNT] == 0:
+                # The last valid log stays in the text, so that the next scan checks the separator after it.
+                output.checkpoint[CUT_START] = array_start
+                output.checkpoint[CUT_END] = log_start
+                output.checkpoint[CUT_ROW_COUNT] = row_count
+                output.checkpoint[CUT_REMOVED_COUNT] = removed_count
             position, has_log = find_element(text, position, False)
     return position
 
@@ -269,7 +283,9 @@ def _read_result(text: Span, position: int, depth: int, is_receipts: bool, outpu
 def scan_response(body: NDArray[np.uint8], output: Output) -> int:
     """Fill `output` from one reply or a batch of them. Return a failure, or the length of `body`."""
     text = get_span(body)
-    output.counts[ROW_COUNT] = output.counts[REPLY_COUNT] = output.data_offsets[0] = 0
+    output.counts[ROW_COUNT] = output.checkpoint[CUT_ROW_COUNT]
+    output.counts[REMOVED_COUNT] = output.checkpoint[CUT_REMOVED_COUNT]
+    output.counts[REPLY_COUNT] = output.data_offsets[0] = 0
     for index in range(PREDICTION_COUNT):
         output.predictions[index, _LENGTH] = VECTOR_SIZE
 
@@ -283,16 +299,19 @@ def scan_response(body: NDArray[np.uint8], output: Output) -> int:
         reply_index = output.counts[REPLY_COUNT]
         if reply_index == len(output.results):
             return fail(position, json.TOO_MANY_REPLIES)
-        output.counts[REMOVED_COUNT] = start = end = 0
+        start = end = 0
         position, kind = _open_reply(text, position, depth)
         if kind != _OTHER_RESULT:
             start = position
-            end = _read_result(text, position, depth + 1, kind == _RECEIPTS_RESULT, output)
+            # Only the array's first element decides its kind, and that may have been cut out.
+            is_resumed = reply_index == 0 and output.checkpoint[CUT_START] > 0
+            end = _read_result(text, position, depth + 1, kind == _RECEIPTS_RESULT and not is_resumed, output)
             position = _skip_object_end(text, end, depth, json.RESULT)
         output.results[reply_index, 0] = start
         output.results[reply_index, 1] = end
         output.results[reply_index, 2] = output.counts[ROW_COUNT]
         output.results[reply_index, 3] = output.counts[REMOVED_COUNT]
+        output.counts[REMOVED_COUNT] = 0
         output.counts[REPLY_COUNT] += 1
         if not depth:
             break

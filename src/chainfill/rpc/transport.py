@@ -1,42 +1,40 @@
 """HTTP for JSON-RPC: connections, compression and the memory of responses.
 
-A body is received as the chunks that the socket delivers, under a byte budget. It is then joined or
-inflated into one buffer that the process reuses, and parsed at once. See journal/receiving-responses.md.
+A body is inflated and parsed chunk by chunk as it arrives, under a budget for the memory of all
+incomplete bodies. See journal/receiving-responses.md.
 """
 
 import asyncio
-import math
-import mmap
-import time
+from collections import defaultdict
 from collections.abc import Coroutine
 from contextlib import closing
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any, Self
 
 import aiohttp
 from isal import isal_zlib
 
 from chainfill.rpc.budget import Budget
+from chainfill.rpc.chunk_reader import read_chunks
+from chainfill.rpc.compression import SAMPLE_BYTES, EncodingChooser
 from chainfill.rpc.failures import MAX_MESSAGE_LENGTH, Failure, classify_http_error
 from chainfill.rpc.heap import Heap
-from chainfill.rpc.log_parser import MalformedResponseError, Reply, parse_response
+from chainfill.rpc.log_parser import MalformedResponseError, Reply, ResponseParser
 from chainfill.rpc.permits import Outcome
+from chainfill.rpc.thread_clock import read_idle_seconds
 
 MAX_RESPONSE_BYTES = 64 << 20
-RECEIVE_BUDGET_BYTES = 32 << 20
-MIN_READ_AHEAD_BYTES = 512 << 10
-"""What aiohttp buffers before it pauses a socket: twice its read size."""
-READ_AHEAD_BYTES = 4 << 20
-"""The same for a large response while the budget has room, since each pause costs CPU time."""
+RECEIVE_BUDGET_BYTES = 48 << 20
+CHUNK_RESERVE_BYTES = 1 << 20
+"""Covers the spare rows that the parser needs for one chunk."""
+READ_BUFFER_BYTES = 256 << 10
+"""aiohttp pauses a socket when twice this much is unread."""
 MERGE_BUDGET_LOGS = 320_000
 """Logs that the tasks of a process may hold while they merge the results of several filters."""
 INFLATE_STEP_BYTES = 256 << 10
+ERROR_PREFIX_BYTES = 4 * MAX_MESSAGE_LENGTH
 CONNECT_TIMEOUT = 5.0
 BODY_IDLE_TIMEOUT = 10.0
-FAST_LINK_BYTES_PER_SECOND = 100e6
-LINK_SAMPLE_BYTES = 1 << 20
-LINK_SAMPLE_COUNT = 4
-LINK_RESAMPLE_INTERVAL = 256
 TRIM_RESIDENT_BYTES = 384 << 20
 """Leaves room under a worker's 512 MiB for what the next responses allocate."""
 TRIM_CHECK_BYTES = 4 << 20
@@ -58,64 +56,103 @@ class Response:
     replies: list[Reply]
 
 
+@dataclass
 class _Link:
-    """Chooses gzip unless large plain responses have been seen to arrive quickly."""
+    """What the responses of one URL have shown."""
 
-    def __init__(self) -> None:
-        self._slow_sample_count = 0
-        self._is_fast = False
-        self._compressed_count = 0
-
-    def choose_encoding(self) -> str:
-        if self._is_fast or self._slow_sample_count < LINK_SAMPLE_COUNT:
-            return "identity"
-        self._compressed_count += 1
-        return "gzip" if self._compressed_count % LINK_RESAMPLE_INTERVAL else "identity"
-
-    def record_plain_response(self, byte_count: int, seconds: float) -> None:
-        if byte_count >= LINK_SAMPLE_BYTES:
-            self._is_fast |= byte_count >= seconds * FAST_LINK_BYTES_PER_SECOND
-            self._slow_sample_count += 1
+    encodings: EncodingChooser = field(default_factory=EncodingChooser)
+    body_size: int = 0
+    """A decaying maximum, which stands in for the size of a body that does not announce it."""
 
 
 class _Reservation:
     """The share of the receive budget that one body holds."""
 
-    def __init__(self, budget: Budget, overdraft: asyncio.Lock, content: aiohttp.StreamReader) -> None:
+    def __init__(self, budget: Budget, overdraft: asyncio.Lock) -> None:
         self._budget = budget
         self._overdraft = overdraft
-        self._content = content
         self._byte_count = 0
-        self._has_overdraft = self._has_read_ahead = False
+        self._has_overdraft = False
+
+    async def acquire(self, byte_count: int) -> None:
+        """Only a body that holds nothing may wait, or bodies could wait for each other."""
+        await self._budget.acquire(byte_count)
+        self._byte_count = byte_count
 
     def try_extend(self, byte_count: int) -> bool:
-        if self._has_overdraft:
+        """Raise the share to `byte_count`."""
+        if self._has_overdraft or byte_count <= self._byte_count:
             return True
-        if not self._try_acquire(byte_count):
-            return False
-        is_large = self._byte_count >= MIN_READ_AHEAD_BYTES
-        has_room = self._budget.used < self._budget.capacity // 2
-        if is_large and has_room and not self._has_read_ahead and self._try_acquire(READ_AHEAD_BYTES):
-            self._raise_read_ahead()
-        return True
+        if is_acquired := self._budget.try_acquire(byte_count - self._byte_count):
+            self._byte_count = byte_count
+        return is_acquired
 
     async def acquire_overdraft(self) -> None:
         self._has_overdraft = await self._overdraft.acquire()
-        self._raise_read_ahead()
 
     def close(self) -> None:
         self._budget.release(self._byte_count)
         if self._has_overdraft:
             self._overdraft.release()
 
-    def _try_acquire(self, byte_count: int) -> bool:
-        is_acquired = self._budget.try_acquire(byte_count)
-        self._byte_count += byte_count * is_acquired
-        return is_acquired
 
-    def _raise_read_ahead(self) -> None:
-        self._has_read_ahead = True
-        self._content.set_read_chunk_size(READ_AHEAD_BYTES // 2)
+class _Body:
+    """Inflates and parses the chunks of one response. Its methods raise `TransportError`."""
+
+    def __init__(self, response: aiohttp.ClientResponse, link: _Link, max_size: int) -> None:
+        self._response = response
+        self._link = link
+        self._max_size = max_size
+        self._check_size(response.content_length or 0)
+        is_gzip = response.headers.get("Content-Encoding", "").lower() == "gzip"
+        self.parser = ResponseParser(link.body_size if is_gzip else response.content_length or link.body_size)
+        self._inflater = isal_zlib.decompressobj(wbits=31) if is_gzip else None
+        self._sample_start = None if is_gzip else read_idle_seconds()
+        self._prefix = b""
+
+    def add_chunk(self, chunk: bytes) -> None:
+        if self._inflater is None:
+            self._add_text(chunk)
+            if self.parser.size >= SAMPLE_BYTES:
+                self._finish_sample()
+            return
+        try:
+            while text := self._inflater.decompress(chunk, INFLATE_STEP_BYTES):
+                self._add_text(text)
+                chunk = self._inflater.unconsumed_tail
+        except isal_zlib.error as error:  # type: ignore[misc]
+            raise TransportError(Failure(Outcome.UNAVAILABLE, f"corrupt gzip body: {error}")) from None
+
+    def finish(self) -> Response:
+        if self._inflater is not None and not self._inflater.eof:
+            raise TransportError(Failure(Outcome.UNAVAILABLE, "the gzip body is cut short"))
+        self._finish_sample()
+        self._link.body_size = max(self.parser.size, self._link.body_size * 15 // 16)
+        status, retry_text = self._response.status, self._response.headers.get("Retry-After", "")
+        retry_after = float(retry_text) if retry_text.replace(".", "", 1).isdecimal() else 0.0
+        try:
+            return Response(status, retry_after, self.parser.finish())
+        except MalformedResponseError as error:
+            description = str(error) if status == 200 else self._prefix.decode(errors="replace")
+            raise TransportError(classify_http_error(status, description, retry_after)) from None
+
+    def _add_text(self, text: bytes) -> None:
+        self._check_size(self.parser.size + len(text))
+        if len(self._prefix) < ERROR_PREFIX_BYTES:
+            self._prefix += text[: ERROR_PREFIX_BYTES - len(self._prefix)]
+        self.parser.add_chunk(text)
+
+    def _finish_sample(self) -> None:
+        if self._sample_start is not None:
+            self._link.encodings.record_plain_sample(
+                self.parser.size, read_idle_seconds() - self._sample_start
+            )
+            self._sample_start = None
+
+    def _check_size(self, byte_count: int) -> None:
+        if byte_count > self._max_size:
+            message = f"the response exceeds the limit of {self._max_size} bytes"
+            raise TransportError(Failure(Outcome.TOO_MANY_RESULTS, message))
 
 
 class RpcTransport:
@@ -128,19 +165,18 @@ class RpcTransport:
         self._receive_budget = Budget(RECEIVE_BUDGET_BYTES)
         self._overdraft = asyncio.Lock()
         self._unchecked_bytes = 0
-        self._links: dict[str, _Link] = {}
+        self._links: defaultdict[str, _Link] = defaultdict(_Link)
         self._background_tasks: set[asyncio.Task[None]] = set()
 
     async def __aenter__(self) -> Self:
         self._heap = Heap(TRIM_RESIDENT_BYTES)
-        self._buffer = mmap.mmap(-1, self._max_response_bytes, flags=mmap.MAP_PRIVATE)
         self._session = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(limit=0),
             timeout=aiohttp.ClientTimeout(sock_connect=CONNECT_TIMEOUT),
             headers={"Content-Type": "application/json", "User-Agent": "chainfill"},
             cookie_jar=aiohttp.DummyCookieJar(),
             auto_decompress=False,
-            read_bufsize=MIN_READ_AHEAD_BYTES // 2,
+            read_bufsize=READ_BUFFER_BYTES,
         )
         return self
 
@@ -158,83 +194,43 @@ class RpcTransport:
 
     async def post(self, url: str, body: bytes, timeout: float) -> Response:
         """Raises `TransportError`."""
-        link = self._links.setdefault(url, _Link())
+        link = self._links[url]
         try:
             async with asyncio.timeout(timeout):
-                headers = {"Accept-Encoding": link.choose_encoding()}
+                headers = {"Accept-Encoding": link.encodings.choose_encoding()}
                 response = await self._session.post(url, data=body, headers=headers, allow_redirects=False)
             async with response:
-                chunks = await self._receive_body(response, link)
+                return await self._receive_body(response, link)
         except TimeoutError:
             raise TransportError(Failure(Outcome.TIMEOUT, "the request timed out")) from None
         except (aiohttp.ClientError, OSError) as error:
             # The text of an aiohttp error may quote the URL, and with it an API key.
             cause = getattr(error, "strerror", None) or type(error).__name__
             raise TransportError(Failure(Outcome.UNAVAILABLE, f"connection failed: {cause}")) from None
-        return self._parse(response, chunks)
 
-    async def _receive_body(self, response: aiohttp.ClientResponse, link: _Link) -> list[bytes]:
-        """Once the budget is spent, one response at a time may finish. TCP holds back the others."""
-        self._check_size(response.content_length or 0)
-        content, loop = response.content, asyncio.get_running_loop()
-        chunks: list[bytes] = []
-        byte_count = 0
-        start_time = timer_time = time.monotonic()
-        with closing(_Reservation(self._receive_budget, self._overdraft, content)) as reservation:
-            async with asyncio.timeout(BODY_IDLE_TIMEOUT) as idle_timer:
-                while not content.at_eof():
-                    chunk, _ = await content.readchunk()
-                    chunks.append(chunk)
-                    byte_count += len(chunk)
-                    self._check_size(byte_count)
-                    if not content.is_eof() and not reservation.try_extend(len(chunk)):
-                        idle_timer.reschedule(None)
-                        await reservation.acquire_overdraft()
-                        timer_time = -math.inf
-                    # Setting the timer for each chunk would cost as much as reading the chunk.
-                    if (now := time.monotonic()) - timer_time > BODY_IDLE_TIMEOUT / 20:
-                        timer_time = now
-                        idle_timer.reschedule(loop.time() + BODY_IDLE_TIMEOUT)
-        if "Content-Encoding" not in response.headers:
-            link.record_plain_response(byte_count, time.monotonic() - start_time)
-        return chunks
+    async def _receive_body(self, response: aiohttp.ClientResponse, link: _Link) -> Response:
+        """TCP holds back bodies that wait for the budget. Of those that outgrow it, one at a time goes on."""
+        body, loop = _Body(response, link, self._max_response_bytes), asyncio.get_running_loop()
 
-    def _parse(self, response: aiohttp.ClientResponse, chunks: list[bytes]) -> Response:
-        retry_text = response.headers.get("Retry-After", "")
-        retry_after = float(retry_text) if retry_text.replace(".", "", 1).isdecimal() else 0.0
-        self._buffer.seek(0)
-        if response.headers.get("Content-Encoding", "").lower() == "gzip":
-            self._inflate(chunks)
-        else:
-            for chunk in chunks:
-                self._buffer.write(chunk)
-        chunks.clear()  # The columns can reuse their memory.
-        body = memoryview(self._buffer)[: self._buffer.tell()]
-        self._unchecked_bytes += len(body)
+        def consume_chunk(chunk: bytes) -> bool:
+            body.add_chunk(chunk)
+            deadline = loop.time() + BODY_IDLE_TIMEOUT
+            # Setting the timer for each chunk would cost as much as reading the chunk.
+            if deadline - (idle_timer.when() or 0) > BODY_IDLE_TIMEOUT / 20:
+                idle_timer.reschedule(deadline)
+            return response.content.is_eof() or reservation.try_extend(body.parser.nbytes)
+
+        with closing(_Reservation(self._receive_budget, self._overdraft)) as reservation:
+            if not response.content.is_eof():
+                await reservation.acquire(body.parser.nbytes + CHUNK_RESERVE_BYTES)
+            while True:
+                async with asyncio.timeout(BODY_IDLE_TIMEOUT) as idle_timer:
+                    await read_chunks(response, consume_chunk)
+                if response.content.at_eof():
+                    break
+                await reservation.acquire_overdraft()
+        self._unchecked_bytes += body.parser.size
         if self._unchecked_bytes >= TRIM_CHECK_BYTES:
             self._unchecked_bytes = 0
             self._heap.trim_if_large()
-        try:
-            return Response(response.status, retry_after, parse_response(body))
-        except MalformedResponseError as error:
-            text = bytes(body[: 4 * MAX_MESSAGE_LENGTH]).decode(errors="replace")
-            description = str(error) if response.status == 200 else text
-            raise TransportError(classify_http_error(response.status, description, retry_after)) from None
-
-    def _inflate(self, chunks: list[bytes]) -> None:
-        inflater = isal_zlib.decompressobj(wbits=31)
-        try:
-            for chunk in chunks:
-                while part := inflater.decompress(chunk, INFLATE_STEP_BYTES):
-                    self._check_size(self._buffer.tell() + len(part))
-                    self._buffer.write(part)
-                    chunk = inflater.unconsumed_tail
-        except isal_zlib.error as error:  # type: ignore[misc]
-            raise TransportError(Failure(Outcome.UNAVAILABLE, f"corrupt gzip body: {error}")) from None
-        if not inflater.eof:
-            raise TransportError(Failure(Outcome.UNAVAILABLE, "the gzip body is cut short"))
-
-    def _check_size(self, byte_count: int) -> None:
-        if byte_count > self._max_response_bytes:
-            message = f"the response exceeds the limit of {self._max_response_bytes} bytes"
-            raise TransportError(Failure(Outcome.TOO_MANY_RESULTS, message))
+        return body.finish()

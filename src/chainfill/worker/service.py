@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import time
 from functools import partial
-from pathlib import Path
 
 from chainfill.config.model import Config, Endpoint
 from chainfill.errors import ChainfillError, get_first_error
@@ -26,6 +25,7 @@ from chainfill.protocol import (
     WorkerMessage,
 )
 from chainfill.rpc.client import RpcTransport
+from chainfill.rpc.thread_clock import read_runnable_seconds
 from chainfill.segments import (
     BlobStore,
     CorruptObjectError,
@@ -81,10 +81,10 @@ class Worker:
 
     async def run(self) -> None:
         self._group.create_task(self._link.run())
-        wall_time, cpu_time = time.monotonic(), _read_runnable_seconds()
+        wall_time, cpu_time = time.monotonic(), read_runnable_seconds()
         while True:
             await asyncio.sleep(TICK_SECONDS)
-            now, cpu_now = time.monotonic(), _read_runnable_seconds()
+            now, cpu_now = time.monotonic(), read_runnable_seconds()
             self._adjust_capacity((cpu_now - cpu_time) / (now - wall_time))
             wall_time, cpu_time = now, cpu_now
             self._sinks.flush_due({})
@@ -186,15 +186,6 @@ class Worker:
         await self._handle_store_error(chain, error)
         if isinstance(error, MissingObjectError | CorruptObjectError):
             self._link.reconnect()
-
-
-def _read_runnable_seconds() -> float:
-    """Return the time that the event loop has run or waited for a core: more tasks help with neither."""
-    try:
-        running_ns, waiting_ns, _ = Path("/proc/thread-self/schedstat").read_bytes().split()
-    except FileNotFoundError:
-        return time.thread_time()
-    return (int(running_ns) + int(waiting_ns)) / 1e9
 
 
 async def run_worker(settings: ProcessSettings, config: Config) -> None:
