@@ -13,6 +13,7 @@ from chainfill.query.spans import get_logs
 from chainfill.segments.decoder import RowDecoder
 from chainfill.segments.keys import Clause
 from chainfill.segments.reader import SegmentReader
+from chainfill.segments.row_reader import RowReader
 
 
 def _select_blocks(blocks: NDArray[np.int64], first_block: int, last_block: int) -> NDArray[np.int64]:
@@ -27,7 +28,7 @@ async def read_blocks(
     clauses: Sequence[Clause] = (),
 ) -> LogBatch:
     """Return the layer's rows that are in the sorted, non-empty `blocks` and satisfy `clauses`."""
-    decoder = RowDecoder(clauses, sources.layer_mask)
+    rows = RowReader(reader, RowDecoder(clauses, sources.layer_mask))
     batches = []
     records = catalog.records
     position = 0
@@ -51,8 +52,8 @@ async def read_blocks(
             parts = await reader.prefetch_row_groups(segment, [group for group, _ in window])
             for encoded, (group, group_blocks) in zip(parts, window, strict=True):
                 bounds = int(group_blocks[0]), int(group_blocks[-1])
-                if await reader.decode_row_group(decoder, segment, group, encoded, 0, bounds):
-                    logs = decoder.take_batch()
+                if await rows.add_row_group(segment, group, encoded, 0, bounds):
+                    logs = await rows.take_batch()
                     batches.append(logs.take(np.isin(logs.block_number, group_blocks)))
                 await asyncio.sleep(0)
     return sources.translate(LogBatch.concatenate(batches))

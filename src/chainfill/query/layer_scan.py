@@ -22,7 +22,8 @@ from chainfill.segments.blob_store import gather_or_cancel
 from chainfill.segments.decoder import RowDecoder
 from chainfill.segments.keys import Clause
 from chainfill.segments.layout import ROW_GROUP_ROWS, RowGroup
-from chainfill.segments.reader import SegmentReader
+from chainfill.segments.reader import Segment, SegmentReader
+from chainfill.segments.row_reader import RowReader
 
 MAX_BATCH_DATA_BYTES = 16 << 20
 MAX_PREFETCHED_ROW_GROUPS = 64
@@ -100,7 +101,7 @@ class LayerScan:
         if layer_mask != sources.layer_mask and (event_filter.event_tests is None or len(clauses) < 2):
             clauses = (*clauses, Clause.from_source_mask(layer_mask))
         self._candidates = CandidateStream(reader, catalog.spans, clauses, blocks, self._descending)
-        self._decoder = RowDecoder(event_filter.clauses, layer_mask, self._descending)
+        self._rows = RowReader(reader, RowDecoder(event_filter.clauses, layer_mask, self._descending))
         self._prefetched: dict[tuple[str, int], bytes] = {}
         self._decoded_group_count = 0
         self._decoded_row_count = 0
@@ -127,19 +128,32 @@ class LayerScan:
 
     async def advance(self, row_target: int, cost_limit: float) -> None:
         """Decode about `row_target` rows and keep those that match. Stop at `cost_limit`, after some work."""
-        decoder, candidates = self._decoder, self._candidates
+        decoder, candidates = self._rows.decoder, self._candidates
         initial_cost = self.cost
         last_read: tuple[Record, RowGroup | None] | None = None
+        open_record = None
         slice_end = time.monotonic() + TIME_SLICE
         while decoder.row_count < row_target and decoder.data_size < MAX_BATCH_DATA_BYTES:
             if time.monotonic() > slice_end:
                 await asyncio.sleep(0)
                 slice_end = time.monotonic() + TIME_SLICE
             if candidate := candidates.pop():
-                if group := await self._decode_row_group(candidate, row_target - decoder.row_count):
-                    last_read = candidate[0], group
-                    if self.cost >= cost_limit:
-                        break
+                record, index = candidate
+                missing_count = row_target - decoder.row_count
+                if record is not open_record:
+                    open_record, segment = record, await self._open_segment(candidate, missing_count)
+                    blocks = self._get_blocks(record)
+                group = segment.footer.get_row_group(index)
+                if not self._is_in_range(group, blocks):
+                    continue
+                encoded = await self._read_row_group(candidate, segment, group, missing_count)
+                row_count = await self._rows.add_row_group(segment, group, encoded, missing_count, blocks)
+                self._decoded_group_count += 1
+                self._decoded_row_count += row_count
+                self.cost += READ_COST + row_count
+                last_read = record, group
+                if self.cost >= cost_limit:
+                    break
             elif candidates.is_fully_probed:
                 last_read = None
                 break
@@ -151,7 +165,7 @@ class LayerScan:
         self.progress = self._find_progress(*last_read) if last_read else None
 
         if decoder.row_count:
-            logs = self._sources.translate(decoder.take_batch())
+            logs = self._sources.translate(await self._rows.take_batch())
             if self._after is not None:
                 logs = logs.slice(count_rows_through(logs, self._after, self._descending), len(logs))
             self.logs = LogBatch.concatenate([self.logs, filter_logs(logs, self._filter)])
@@ -166,10 +180,11 @@ class LayerScan:
         position = min(position, Position(*group.last_position)) if group else position
         return position if position < get_block_end(self._last_block) else None
 
-    def _is_in_range(self, record: Record, group: RowGroup) -> bool:
-        if group.last_block < self._first_block or group.last_block < record.first_block:
-            return False
-        if group.first_block > self._last_block or group.first_block > record.last_block:
+    def _get_blocks(self, record: Record) -> tuple[int, int]:
+        return max(self._first_block, record.first_block), min(self._last_block, record.last_block)
+
+    def _is_in_range(self, group: RowGroup, blocks: tuple[int, int]) -> bool:
+        if group.last_block < blocks[0] or group.first_block > blocks[1]:
             return False
         if self._filter.from_time is not None and 0 < group.last_timestamp < self._filter.from_time:
             return False
@@ -180,31 +195,22 @@ class LayerScan:
         after = self._after[:3]
         return group.first_position < after if self._descending else group.last_position > after
 
-    async def _decode_row_group(self, candidate: Candidate, missing_row_count: int) -> RowGroup | None:
-        """Returns None if the row group is outside the range."""
-        record, index = candidate
-        segment = self._reader.open_local_segment(get_logs(record))
-        if segment is None:
+    async def _open_segment(self, candidate: Candidate, missing_row_count: int) -> Segment:
+        blob = get_logs(candidate[0])
+        if segment := self._reader.open_local_segment(blob):
+            return segment
+        await self._prefetch(candidate, missing_row_count)
+        return await self._reader.open_segment(blob)
+
+    async def _read_row_group(
+        self, candidate: Candidate, segment: Segment, group: RowGroup, missing_row_count: int
+    ) -> bytes:
+        key = candidate[0].id, candidate[1]
+        if key not in self._prefetched:
+            if parts := self._reader.read_local_parts(segment, (group,)):
+                return parts[0]
             await self._prefetch(candidate, missing_row_count)
-            segment = await self._reader.open_segment(get_logs(record))
-        group = segment.footer.get_row_group(index)
-        if not self._is_in_range(record, group):
-            return None
-        encoded = self._prefetched.pop((record.id, index), None)
-        if encoded is None:
-            if parts := self._reader.read_local_parts(segment, [group]):
-                encoded = parts[0]
-            else:
-                await self._prefetch(candidate, missing_row_count)
-                encoded = self._prefetched.pop((record.id, index))
-        blocks = max(self._first_block, record.first_block), min(self._last_block, record.last_block)
-        row_count = await self._reader.decode_row_group(
-            self._decoder, segment, group, encoded, missing_row_count, blocks
-        )
-        self._decoded_group_count += 1
-        self._decoded_row_count += row_count
-        self.cost += READ_COST + row_count
-        return group
+        return self._prefetched.pop(key)
 
     async def _prefetch(self, candidate: Candidate, missing_row_count: int) -> None:
         """Download `candidate`, together with as many of the next ones as the missing rows should need."""
@@ -229,7 +235,7 @@ class LayerScan:
             index: group
             for index in indexes
             if (record.id, index) not in self._prefetched
-            and self._is_in_range(record, group := segment.footer.get_row_group(index))
+            and self._is_in_range(group := segment.footer.get_row_group(index), self._get_blocks(record))
         }
         parts = await self._reader.prefetch_row_groups(segment, list(groups.values()))
         self._prefetched.update(((record.id, index), part) for index, part in zip(groups, parts, strict=True))

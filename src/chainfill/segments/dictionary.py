@@ -4,7 +4,8 @@ A value's hash selects one of 256 pages, so a lookup reads the one page that can
 reference is 3 bytes: the page number, then the offset of the packed word in that page.
 """
 
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -21,17 +22,14 @@ from chainfill.logs.memory import (
     subroutine,
 )
 from chainfill.segments.keys import ADDRESS_SIZE, get_page_number, hash_bytes, hash_value
-from chainfill.segments.layout import PAGE_COUNT, Footer, Part, scratch
+from chainfill.segments.layout import PAGE_COUNT, scratch
 from chainfill.segments.words import pack_word
 
 MAX_PAGE_OFFSET = 0xFFFF
 MAX_ENTRY_COUNT = 160_000
 """Bounds a writer's memory and the size of a download. A segment that needs more starts another."""
-MAX_SINGLE_PAGE_READS = 24
-"""Reading more pages one by one costs more than reading them all."""
 
 _PADDING = bytes(WORD_SIZE)
-_NO_PAGES = np.frombuffer(b"\0", np.uint8)
 
 _SLOT_BITS = 18
 _SLOT_MASK = (1 << _SLOT_BITS) - 1
@@ -135,60 +133,22 @@ class DictionaryBuilder:
         self.state = state
 
 
-class DictionaryPages:
-    """The pages of one stored dictionary that have been read so far."""
+class DictionaryPages(NamedTuple):
+    """Some or all pages of a stored dictionary, from verified bytes."""
 
-    __slots__ = (
-        "_content",
-        "_footer",
-        "_index",
-        "_page_count",
-        "_read_parts",
-        "data",
-        "is_complete",
-        "starts",
-    )
+    data: bytes
+    starts: NDArray[np.uint32]
+    """The offset of each page in `data`, or 0 if it is not there."""
+    is_complete: bool
 
-    def __init__(
-        self, footer: Footer, index: int, read_parts: Callable[[Sequence[Part]], list[bytes] | None]
-    ) -> None:
-        self._footer = footer
-        self._index = index
-        self._read_parts = read_parts
-        self._content = b"\0"
-        self._page_count = 0
-        self.data = _NO_PAGES
-        self.starts: NDArray[np.uint32] = np.zeros(PAGE_COUNT, np.uint32)
-        """The offset of each page in `data`, or 0 if it has not been read."""
-        self.is_complete = False
+    @staticmethod
+    def from_content(content: bytes) -> "DictionaryPages":
+        return DictionaryPages(content, np.frombuffer(content, np.uint32, PAGE_COUNT).copy(), True)
 
-    @property
-    def part(self) -> Part:
-        return self._footer.get_dictionary(self._index)
-
-    def load(self, page_numbers: Sequence[int]) -> bool:
-        """Read these pages if this machine has them."""
-        missing = [] if self.is_complete else [number for number in page_numbers if not self.starts[number]]
-        if not missing:
-            return True
-        self._page_count += len(missing)
-        if self._page_count > MAX_SINGLE_PAGE_READS:
-            if parts := self._read_parts([self.part]):
-                self.set_content(parts[0])
-            return self.is_complete
-        pages = self._read_parts(self._footer.get_pages(self._index, missing))
-        if pages is None:
-            return False
-        start = len(self._content)
-        for number, page in zip(missing, pages, strict=True):
-            self.starts[number] = start
+    @staticmethod
+    def from_pages(page_numbers: Sequence[int], pages: Sequence[bytes]) -> "DictionaryPages":
+        starts, start = np.zeros(PAGE_COUNT, np.uint32), 1
+        for number, page in zip(page_numbers, pages, strict=True):
+            starts[number] = start
             start += len(page)
-        self._content = b"".join([self._content, *pages, _PADDING])
-        self.data = np.frombuffer(self._content, np.uint8)
-        return True
-
-    def set_content(self, content: bytes) -> None:
-        """Take the verified bytes of `part`."""
-        self.data = np.frombuffer(content, np.uint8)
-        self.starts[:] = np.frombuffer(content, np.uint32, PAGE_COUNT)
-        self.is_complete = True
+        return DictionaryPages(b"".join([b"\0", *pages, _PADDING]), starts, False)

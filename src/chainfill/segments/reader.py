@@ -2,13 +2,11 @@
 
 from collections import OrderedDict
 from collections.abc import Hashable, Sequence
-from functools import partial
 from typing import Generic, TypeGuard, TypeVar
 
 from chainfill.logs import LogBatch
 from chainfill.metadata.records import Blob, InlineBlob, ObjectBlob
 from chainfill.segments.blob_store import BlobStore, get_footer_part
-from chainfill.segments.decoder import RowDecoder
 from chainfill.segments.dictionary import DictionaryPages
 from chainfill.segments.keys import KeyLists, SegmentIndex
 from chainfill.segments.layout import Footer, Part, RowGroup
@@ -21,7 +19,10 @@ FOOTER_CACHE_BYTES = 64 << 20
 KEY_CACHE_BYTES = 64 << 20
 CONVERTED_CACHE_BYTES = 64 << 20
 DICTIONARY_CACHE_BYTES = 64 << 20
-PARTIAL_DICTIONARY_COUNT = 32
+MAX_SINGLE_PAGE_READS = 96
+"""Reading more pages one by one costs more than reading them all."""
+PAGE_READS_BEFORE_CACHING = 1024
+"""A dictionary is also read whole and kept in memory once this many of its pages were read one by one."""
 _ENTRY_OVERHEAD_BYTES = 512
 
 
@@ -52,12 +53,13 @@ class LruCache(Generic[Value]):
 class Segment:
     """An open segment. One that was converted from an inline blob is held in memory."""
 
-    __slots__ = ("blob", "content", "footer")
+    __slots__ = ("blob", "content", "footer", "page_read_count")
 
     def __init__(self, blob: ObjectBlob, footer: Footer, content: bytes | None = None) -> None:
         self.blob = blob
         self.footer = footer
         self.content = content
+        self.page_read_count = 0
 
 
 def is_segment(blob: Blob | None) -> TypeGuard[ObjectBlob]:
@@ -72,10 +74,7 @@ class SegmentReader:
         self._segments: LruCache[Segment] = LruCache(FOOTER_CACHE_BYTES)
         self._converted_segments: LruCache[Segment] = LruCache(CONVERTED_CACHE_BYTES)
         self._key_lists: LruCache[KeyLists] = LruCache(KEY_CACHE_BYTES)
-        self._complete_dictionaries: LruCache[DictionaryPages] = LruCache(DICTIONARY_CACHE_BYTES)
-        self._partial_dictionaries: LruCache[DictionaryPages] = LruCache(
-            PARTIAL_DICTIONARY_COUNT * _ENTRY_OVERHEAD_BYTES
-        )
+        self._dictionaries: LruCache[DictionaryPages] = LruCache(DICTIONARY_CACHE_BYTES)
 
     def open_local_segment(self, blob: Blob) -> Segment | None:
         """Return the segment unless that needs a download."""
@@ -116,34 +115,20 @@ class SegmentReader:
         ]
         return (await self.read_parts(segment, [*groups, *dictionaries]))[: len(groups)]
 
-    async def decode_row_group(
-        self,
-        decoder: RowDecoder,
-        segment: Segment,
-        group: RowGroup,
-        encoded: bytes,
-        expected_rows: int,
-        blocks: tuple[int, int],
-    ) -> int:
-        """Add the rows of `group` within the inclusive `blocks` to `decoder`, and return their number."""
-        key = segment, group.dictionary_index
-        pages = self._complete_dictionaries.get(key) or self._partial_dictionaries.get(key)
-        if pages is None:
-            pages = DictionaryPages(
-                segment.footer, group.dictionary_index, partial(self.read_local_parts, segment)
-            )
-            self._partial_dictionaries.put(key, pages, 0)
-        was_complete = pages.is_complete
-        first_block = blocks[0] if blocks[0] > group.first_block else -1
-        last_block = blocks[1] if blocks[1] < group.last_block else -1
-        while (
-            row_count := decoder.add_row_group(encoded, pages, expected_rows, first_block, last_block)
-        ) is None:
-            pages.set_content((await self.read_parts(segment, [pages.part]))[0])
-        if pages.is_complete and not was_complete:
-            self._partial_dictionaries.remove(key)
-            self._complete_dictionaries.put(key, pages, pages.part.size)
-        return row_count
+    async def read_pages(self, segment: Segment, index: int, page_numbers: Sequence[int]) -> DictionaryPages:
+        """Return at least these pages of the segment's dictionary number `index`."""
+        if segment.content is not None:
+            return DictionaryPages.from_content(*slice_parts(segment.content, [segment.footer.get_dictionary(index)]))
+        if pages := self._dictionaries.get((segment, index)):
+            return pages
+        segment.page_read_count += len(page_numbers)
+        if len(page_numbers) <= MAX_SINGLE_PAGE_READS and segment.page_read_count < PAGE_READS_BEFORE_CACHING:
+            parts = self.blobs.read_local_parts(segment.blob, segment.footer.get_pages(index, page_numbers))
+            if parts is not None:
+                return DictionaryPages.from_pages(page_numbers, parts)
+        segment.page_read_count = 0
+        (content,) = await self.read_parts(segment, [segment.footer.get_dictionary(index)])
+        return self._dictionaries.put((segment, index), DictionaryPages.from_content(content), len(content))
 
     async def read_keys(self, blob: Blob) -> KeyLists:
         if key_lists := self._key_lists.get(blob):

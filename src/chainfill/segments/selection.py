@@ -1,5 +1,6 @@
 """Selects the rows of an encoded row group by block, source and clause, without decoding them."""
 
+import struct
 from collections.abc import Sequence
 
 import numpy as np
@@ -35,12 +36,13 @@ from chainfill.segments.layout import DIRECTORY_SIZE, SCRATCH_SLOT_SIZE
 from chainfill.segments.words import REFERENCE, REFERENCE_SIZE, get_packed_size
 
 ALL_SOURCES = -1
+_LOW_BITS = 0x0101010101010101
 
-# An encoded clause is an array of uint32s, at these byte offsets.
+# An encoded clause has uint32s and one byte per page, at these offsets.
 _COLUMN_MASK = 0
 _KEY_COUNT = 4
-_PAGE_BITMAP = 8
-_KEYS = _PAGE_BITMAP + layout.PAGE_COUNT // 8
+_PAGE_FLAGS = 8
+_KEYS = _PAGE_FLAGS + layout.PAGE_COUNT
 
 
 @subroutine
@@ -75,10 +77,24 @@ def _has_key(clause: int, column: int, word: int) -> bool:
 
 
 @subroutine
+def _test_eight_codes(codes: int, bit_width: int, flags: int) -> int:
+    """Return the flag of each code as a bit. A code has at most 12 bits, so one load holds four."""
+    halves = load64(codes), load64(codes + (bit_width >> 1)) >> 4 * (bit_width & 1)
+    mask, matches = (1 << bit_width) - 1, 0
+    for index in range(4):
+        matches |= load8(flags + (halves[0] >> index * bit_width & mask)) << index
+        matches |= load8(flags + (halves[1] >> index * bit_width & mask)) << index + 4
+    return matches
+
+
+@subroutine
+def _has_page(clause: int, reference: int) -> bool:
+    return load8(clause + _PAGE_FLAGS + load8(reference)) != 0
+
+
+@subroutine
 def _test_reference(clause: int, column: int, reference: int, pages: int, starts: int, word: int) -> bool:
     """The pages of the clause's keys must have been read."""
-    if not get_bit(clause + _PAGE_BITMAP, load8(reference)):
-        return False
     return read_word(word, reference, pages, starts) and _has_key(clause, column, word)
 
 
@@ -104,44 +120,57 @@ def _mark_rows(
             source, stop = load64(work + 8 * row), load64(work + 8 * row + 8)
             while source < stop:
                 header = load8(source)
-                if header == REFERENCE and _test_reference(clause, column, source + 1, pages, starts, word):
+                may_match = header == REFERENCE and _has_page(clause, source + 1)
+                if may_match and _test_reference(clause, column, source + 1, pages, starts, word):
                     store8(marks + row, load8(marks + row) | 2)
                 source += get_packed_size(header)
     else:
         references = group + get_field(directory, column, layout.DICTIONARY_OFFSET)
+        length = get_field(directory, column, layout.DICTIONARY_LENGTH)
+        fill_bytes(work, 0, length)
         first_match = row_count
-        for code in range(get_field(directory, column, layout.DICTIONARY_LENGTH) - 1, -1, -1):
-            is_match = _test_reference(
-                clause, column, references + REFERENCE_SIZE * code, pages, starts, word
-            )
-            store8(work + code, is_match)
-            first_match = code if is_match else first_match
+        for code in range(length):
+            reference = references + REFERENCE_SIZE * code
+            if _has_page(clause, reference) and _test_reference(
+                clause, column, reference, pages, starts, word
+            ):
+                store8(work + code, 1)
+                first_match = min(first_match, code)
+        if first_match == row_count:
+            return
         bit_width = get_code_width(directory, column)
         bitmap, ranks = group + bitmap_offset, work + SCRATCH_SLOT_SIZE
         value_count, row = row_count, 0
-        if bitmap_offset and first_match < row_count:
+        if bitmap_offset:
             index_bitmap(bitmap, row_count, ranks)
             value_count = get_value_index(bitmap, ranks, row_count - 1) + 1
         # Codes are numbered in the order of their first rows, so none occurs before its own index.
-        for index in range(first_match, value_count):
-            if load8(work + unpack_value(values, index, bit_width)):
+        for start in range(first_match & -8, value_count, 8):
+            matches = _test_eight_codes(values + (start >> 3) * bit_width, bit_width, work)
+            matches &= (1 << min(8, value_count - start)) - 1
+            while matches:
+                index = start + count_trailing_zeros(matches)
                 row = _find_value_row(bitmap, ranks, row_count, index, row) if bitmap_offset else index
                 store8(marks + row, load8(marks + row) | 2)
+                matches &= matches - 1
 
 
 @kernel
 def select_rows(
-    encoded: NDArray[np.uint8],
+    encoded: bytes,
     first_block: int,
     last_block: int,
     source_mask: int,
     descending: bool,
-    clauses: NDArray[np.uint32],
-    page_data: NDArray[np.uint8],
+    clauses: bytes,
+    page_data: bytes,
     page_starts: NDArray[np.uint32],
     slots: NDArray[np.uint8],
-) -> int:
-    """Leave the selected rows in the first slot and return their number. A negative block is no bound."""
+) -> tuple[int, int]:
+    """Leave the selected rows in the first slot. A negative block is no bound.
+
+    Returns their number, and the size of the data of all rows.
+    """
     group = get_address(encoded)
     directory = group + len(encoded) - DIRECTORY_SIZE
     rows = get_address(slots)
@@ -152,14 +181,14 @@ def select_rows(
 
     fill_bytes(marks, 1, row_count)
     clause = get_address(clauses)
-    clauses_stop = clause + 4 * len(clauses)
+    clauses_stop = clause + len(clauses)
     pages, starts = get_address(page_data), get_address(page_starts)
     while clause < clauses_stop:
         for column in range(layout.COLUMN_COUNT):
             if load32(clause + _COLUMN_MASK) >> column & 1:
                 _mark_rows(group, directory, column, clause, pages, starts, marks, work)
-        for row in range(row_count):
-            store8(marks + row, load8(marks + row) == 3)
+        for mark in range(marks, marks + row_count, 8):
+            store64(mark, load64(mark) & load64(mark) >> 1 & _LOW_BITS)
         clause += _KEYS + 4 * load32(clause + _KEY_COUNT)
 
     masks = group + get_field(directory, layout.SOURCE_MASK, layout.DICTIONARY_OFFSET)
@@ -179,18 +208,18 @@ def select_rows(
         row = load64(left)
         store64(left, load64(right))
         store64(right, row)
-    return count
+    return count, load32(directory + layout.DATA_SIZE_FIELD)
 
 
-def encode_clauses(clauses: Sequence[Clause]) -> tuple[NDArray[np.uint32], list[int]]:
+def encode_clauses(clauses: Sequence[Clause]) -> tuple[bytes, list[int]]:
     """Return the clauses as `select_rows` takes them, and the dictionary pages that it needs for them."""
-    parts = [np.zeros(0, np.uint32)]
+    parts: list[bytes | bytearray] = []
     page_numbers: set[int] = set()
     for clause in clauses:
-        is_stored = clause.column_mask != 1 << layout.TRANSACTION_HASH
-        numbers = set(map(get_page_number, clause.keys.tolist())) if is_stored else set()
-        header = clause.column_mask | len(clause.keys) << 8 * _KEY_COUNT
-        header |= sum(1 << number for number in numbers) << 8 * _PAGE_BITMAP
-        parts += [np.frombuffer(header.to_bytes(_KEYS, "little"), np.uint32), clause.keys]
-        page_numbers |= numbers
-    return np.concatenate(parts), list(page_numbers)
+        page_flags = bytearray(layout.PAGE_COUNT)
+        if clause.column_mask != 1 << layout.TRANSACTION_HASH:
+            for number in map(get_page_number, clause.keys.tolist()):
+                page_flags[number] = 1
+                page_numbers.add(number)
+        parts += [struct.pack("<II", clause.column_mask, len(clause.keys)), page_flags, clause.keys.tobytes()]
+    return b"".join(parts), list(page_numbers)

@@ -1,7 +1,6 @@
 """Decodes a segment that is in memory."""
 
 from collections.abc import Iterator, Sequence
-from functools import partial
 
 from chainfill.logs import LogBatch
 from chainfill.segments.decoder import RowDecoder
@@ -21,10 +20,8 @@ def decode_segment(
     """Yield the rows that `decoder` selects, by default all, from a whole segment that has been verified."""
     footer = Footer(key, content[-footer_size:])
     decoder = decoder or RowDecoder()
-    dictionaries = [
-        DictionaryPages(footer, index, partial(slice_parts, content))
-        for index in range(footer.dictionary_count)
-    ]
+    parts = list(map(footer.get_dictionary, range(footer.dictionary_count)))
+    dictionaries = list(map(DictionaryPages.from_content, slice_parts(content, parts)))
     indexes = range(footer.row_group_count)[:: -1 if decoder.descending else 1]
     for start in range(0, len(indexes), ROW_GROUPS_PER_BATCH):
         groups = list(map(footer.get_row_group, indexes[start : start + ROW_GROUPS_PER_BATCH]))
