@@ -42,6 +42,7 @@ from chainfill.testbed.waiting import wait_until
 
 PARTS = ("lookups", "streams", "exports", "sql", "files")
 REPEAT_COUNT = 3
+TARGET_SECONDS = 0.05
 EXPORT_CONNECTIONS = 4
 MAX_CHECKED_SAMPLES = 300
 BLOCK_SECONDS = 2.0
@@ -144,7 +145,7 @@ class Benchmark:
 
     def _get_api_cpu_seconds(self):
         entries = self._indexer.list_processes("api") if self._indexer else []
-        return sum(sum(psutil.Process(entry["pid"]).cpu_times()[:2]) for entry in entries)
+        return np.array([sum(psutil.Process(entry["pid"]).cpu_times()[:2]) for entry in entries])
 
     def _start_lookups(self, process_count, rate, *arguments):
         return [
@@ -189,11 +190,16 @@ class Benchmark:
             ]
         elif self._indexer:
             cpu_seconds = self._get_api_cpu_seconds() - cpu_seconds
-            print(f"  API CPU: {1000 * cpu_seconds / len(results):.2f} ms a lookup")
+            print(
+                f"  API CPU: {1000 * cpu_seconds.sum() / len(results):.2f} ms a lookup; "
+                f"{cpu_seconds.min() / seconds:.2f} to {cpu_seconds.max() / seconds:.2f} cores a process"
+            )
         print_lookups(results)
         reorg_times = [reorg["time"] - start_time for reorg in self._chain.list_reorgs()]
         steady = [r.latency for r in results if not any(0 <= r.start_seconds - t < 1 for t in reorg_times)]
         print(f"  {'no reorg':<12}{len(steady):>8}  {format_latencies(steady)}  (none in the second before)")
+        slow_counts = Counter(int(item.start_seconds) for item in results if item.latency > TARGET_SECONDS)
+        print(f"  over {1000 * TARGET_SECONDS:g} ms, by second: {dict(sorted(slow_counts.most_common(8)))}")
         samples = self._random.sample(samples, min(len(samples), MAX_CHECKED_SAMPLES))
         differences = [text for item in samples if (text := check_sample(self._chain, *item, self._random))]
         if differences:
@@ -250,7 +256,7 @@ class Benchmark:
         print(f"  block to client        {format_latencies(latencies)} ({len(latencies)} deliveries)")
         print(f"  block to first client  {format_latencies(list(first_receipts.values()))}")
         if self._indexer:
-            print(f"  API CPU: {cpu_seconds / block_count / BLOCK_SECONDS:.2f} cores")
+            print(f"  API CPU: {cpu_seconds.sum() / block_count / BLOCK_SECONDS:.2f} cores")
 
     def _count_exported_events(self, parameters, index, block_range):
         url = self._chain_urls[index % len(self._chain_urls)]

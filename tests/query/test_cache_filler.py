@@ -16,7 +16,7 @@ async def store_objects(directory, cache_bytes):
     ]
 
 
-@pytest.mark.parametrize(("cache_bytes", "expected_count"), [(14 * OBJECT_SIZE, 8), (8 * OBJECT_SIZE, 0)])
+@pytest.mark.parametrize(("cache_bytes", "expected_count"), [(12 * OBJECT_SIZE, 8), (8 * OBJECT_SIZE, 0)])
 async def test_segments_are_downloaded_once_and_only_if_all_fit(tmp_path, cache_bytes, expected_count):
     blobs, segments = await store_objects(tmp_path, cache_bytes)
     for _ in range(2):
@@ -30,3 +30,10 @@ async def test_damaged_segments_are_skipped(tmp_path):
     await blobs.objects.put(segments[-2].key, bytes(OBJECT_SIZE))
     await fill_segments(blobs, segments)
     assert list(map(blobs.cache.has_whole_object, segments)) == [True] * 6 + [False] * 2
+
+
+async def test_limited_passes_continue_with_older_segments(tmp_path):
+    blobs, segments = await store_objects(tmp_path, 1 << 30)
+    for count in (3, 6):
+        assert await fill_segments(blobs, segments, 2.5 * OBJECT_SIZE) == 3 * OBJECT_SIZE
+        assert list(map(blobs.cache.has_whole_object, segments)) == [False] * (8 - count) + [True] * count

@@ -110,6 +110,14 @@ async def test_damaged_cache_file_is_read_again(cached_blobs, prefix, logs, dama
     assert await read_row_groups(cached_blobs, blob, [0]) == expected
 
 
+@pytest.mark.parametrize("has_api_server", [False, True])
+async def test_written_segment_is_cached_for_an_api_server(cached_blobs, prefix, logs, has_api_server):
+    if has_api_server:
+        cached_blobs.cache.index_directory.mkdir(parents=True)
+    blob = await cached_blobs.put_segment(prefix, encode_segment(logs))
+    assert cached_blobs.cache.has_whole_object(blob) == has_api_server
+
+
 async def test_cache_stays_within_its_capacity(garage, prefix, tmp_path):
     blobs = BlobStore(ObjectStore.open(garage), tmp_path, 1_000_000)
     for index in range(12):

@@ -27,10 +27,11 @@ from chainfill.query.event_counter import EventCount, EventCounter
 from chainfill.query.refusals import UnavailableError, UnknownChainError
 from chainfill.query.scan import Scanner
 from chainfill.query.snapshots import ChainReader
-from chainfill.segments import BlobStore
+from chainfill.segments import BlobStore, ObjectStoreError
 from chainfill.settings import ProcessSettings
 
 LOOKUP_TIMEOUT_SECONDS = 30.0
+HEAD_POLL_INTERVAL_SECONDS = 1.0
 CHILD_COUNT_TIMEOUT_SECONDS = 2.0
 EVENT_COUNT_TIMEOUT_SECONDS = 2.0
 
@@ -50,12 +51,22 @@ class Chain:
         self._event_counter = EventCounter(blobs)
         self._event_count_load: asyncio.Task[bool] | None = None
 
-    async def run(self) -> None:
+    async def run(self, process_count: int) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self.reader.run())
             tasks.create_task(self.feed.run())
             tasks.create_task(self._scanner.maintain_index(self.reader.get_active_snapshot))
-            tasks.create_task(maintain_cache(self._blobs, self.reader))
+            tasks.create_task(maintain_cache(self._blobs, self.reader, process_count))
+            tasks.create_task(self._index_head())
+
+    async def _index_head(self) -> None:
+        while True:
+            await self.reader.replica.wait_for_change(HEAD_POLL_INTERVAL_SECONDS)
+            if self.reader.get_indexing_state()[0] == "live" and (
+                snapshot := self.reader.get_active_snapshot()
+            ):
+                with contextlib.suppress(ObjectStoreError):
+                    await self._scanner.index_inline_records(snapshot)
 
     def get_renderer(self, definition: ChainDefinition) -> EventRenderer:
         if definition.version not in self._renderers:

@@ -81,7 +81,7 @@ async def _follow_config(context: Context, active: ActiveConfig, is_loaded: asyn
             for key in definitions.keys() - running.keys():
                 chain = Chain(definitions[key], context.store, context.blobs, context.scanner)
                 await synchronize_chain(chain)
-                running[key] = chain, tasks.create_task(chain.run())
+                running[key] = chain, tasks.create_task(chain.run(context.settings.api_process_count))
             for key in running.keys() - definitions.keys():
                 running.pop(key)[1].cancel()
             context.chains = {definition.name: running[key][0] for key, definition in definitions.items()}

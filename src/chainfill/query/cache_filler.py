@@ -7,6 +7,7 @@ to fill, all of it while clients wait (journal/api-serving.md).
 
 import asyncio
 import logging
+import math
 import random
 import time
 from collections.abc import Iterator, Sequence
@@ -23,10 +24,17 @@ PASS_INTERVAL_SECONDS = 60.0
 """Between passes while no segment is added. A pass repeats what failed or was deleted."""
 CONCURRENT_DOWNLOADS = 2
 """Per process. The processes of a node skip the segments that another is downloading."""
+BACKFILL_PASS_INTERVAL_SECONDS = 10.0
+BACKFILL_BYTES_PER_SECOND = 32e6
+"""Per node. It keeps up with a backfill that a provider limits, and takes little from a faster one."""
 
 
-async def fill_segments(blobs: BlobStore, segments: Sequence[ObjectBlob]) -> None:
-    """Cache the segments, the last first, unless some would not fit."""
+async def fill_segments(blobs: BlobStore, segments: Sequence[ObjectBlob], max_bytes: float = math.inf) -> int:
+    """Cache the segments, the last first, unless some would not fit. Stop after `max_bytes`.
+
+    Returns the size of the segments that it tried to download.
+    """
+    size = 0
 
     def list_missing() -> list[ObjectBlob]:
         blobs.cache.evict()
@@ -34,9 +42,11 @@ async def fill_segments(blobs: BlobStore, segments: Sequence[ObjectBlob]) -> Non
         return missing if blobs.has_room_to_fill(sum(map(blobs.cache.count_missing_bytes, missing))) else []
 
     async def download(queue: Iterator[ObjectBlob]) -> None:
+        nonlocal size
         for blob in queue:
-            if not blobs.has_room_to_fill(blob.size):
+            if size >= max_bytes or not blobs.has_room_to_fill(blob.size):
                 return
+            size += blob.size
             try:
                 await blobs.fill_cache(blob)
             except (MissingObjectError, CorruptObjectError):
@@ -48,20 +58,26 @@ async def fill_segments(blobs: BlobStore, segments: Sequence[ObjectBlob]) -> Non
 
     queue = iter(await asyncio.to_thread(list_missing))
     await asyncio.gather(*(download(queue) for _ in range(CONCURRENT_DOWNLOADS)))
+    return size
 
 
-async def maintain_cache(blobs: BlobStore, reader: ChainReader) -> None:
-    """Fill the cache once the backfill has ended, and shrink it when the disk fills. Runs until cancelled."""
-    version, next_pass_time = None, 0.0
+async def maintain_cache(blobs: BlobStore, reader: ChainReader, process_count: int) -> None:
+    """Until cancelled, fill the cache that `process_count` processes share, and shrink it on a full disk."""
+    version, next_pass_time = None, time.monotonic() + BACKFILL_PASS_INTERVAL_SECONDS
+    backfill_rate = BACKFILL_BYTES_PER_SECOND / process_count
     while True:
         await asyncio.sleep(POLL_INTERVAL_SECONDS)
         snapshot = reader.get_active_snapshot()
         if snapshot is None or blobs.objects.is_local:
             continue
-        is_indexed = reader.get_indexing_state()[0] in ("live", "complete")
-        new_version = summarize_segments(snapshot) if is_indexed else None
-        if new_version != version or time.monotonic() > next_pass_time or blobs.cache.is_over_capacity():
-            await fill_segments(blobs, list_segments(snapshot) if is_indexed else [])
-            version = new_version
+        is_due = time.monotonic() > next_pass_time or blobs.cache.is_over_capacity()
+        if reader.get_indexing_state()[0] not in ("live", "complete"):
+            if is_due:
+                max_bytes = backfill_rate * BACKFILL_PASS_INTERVAL_SECONDS
+                size = await fill_segments(blobs, list_segments(snapshot), max_bytes)
+                version, next_pass_time = None, time.monotonic() + max(size, max_bytes) / backfill_rate
+        elif is_due or summarize_segments(snapshot) != version:
+            await fill_segments(blobs, list_segments(snapshot))
+            version = summarize_segments(snapshot)
             # The jitter keeps the processes of a node from listing the cache at the same moment.
             next_pass_time = time.monotonic() + PASS_INTERVAL_SECONDS * random.uniform(0.5, 1)

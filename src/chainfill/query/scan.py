@@ -23,6 +23,7 @@ from chainfill.query.filters import ALL_SOURCES, EventFilter
 from chainfill.query.layer_scan import NO_LOGS, READ_COST, LayerScan, SourceMap
 from chainfill.query.merged_index import POLL_INTERVAL_SECONDS, MergedIndex
 from chainfill.query.positions import Position, ScanRange, get_position, reverse_logs
+from chainfill.query.spans import InlineSpan
 from chainfill.query.warm_up import warm_up
 from chainfill.segments import BlobStore, layout
 from chainfill.segments.keys import Clause
@@ -195,6 +196,13 @@ class Scanner:
         layers = self._get_layers(snapshot, kind, int(blocks[0]), int(blocks[-1]))
         batches = [await read_blocks(self._reader, *layer, blocks) for layer in layers]
         return LogBatch.concatenate(batches).sort_unique()
+
+    async def index_inline_records(self, snapshot: Snapshot) -> None:
+        """Do what the next lookup would otherwise do first: about 1 ms of work for each new record."""
+        for layer in self._get_layers(snapshot, RecordKind.EVENTS, 0, snapshot.watermark or 0):
+            for span in layer.catalog.spans:
+                if isinstance(span, InlineSpan):
+                    await span.read_keys(self._reader)
 
     async def maintain_index(self, get_snapshot: Callable[[], Snapshot | None]) -> None:
         """Keep one chain's merged index current, until cancelled."""

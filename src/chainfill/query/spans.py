@@ -78,6 +78,9 @@ class InlineSpan(Span):
         return len(self.records) < MAX_INLINE_RECORDS
 
     async def probe(self, reader: SegmentReader, clauses: Sequence[Clause]) -> bytes:
+        return (await self.read_keys(reader)).find_row_groups(clauses).tobytes()
+
+    async def read_keys(self, reader: SegmentReader) -> KeyLists:
         if self._key_lists is None:
             lists = []
             for count, record in enumerate(self.records, 1):
@@ -86,7 +89,7 @@ class InlineSpan(Span):
                     await asyncio.sleep(0)
             self._group_bounds = list(accumulate((entry.row_group_count for entry in lists), initial=0))
             self._key_lists = KeyLists.concatenate(lists)
-        return self._key_lists.find_row_groups(clauses).tobytes()
+        return self._key_lists
 
 
 class MergedSpan(Span):

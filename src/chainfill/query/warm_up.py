@@ -10,6 +10,8 @@ from chainfill.logs import LogBatch
 from chainfill.logs.batch import ROW_COLUMNS
 from chainfill.query.index_runs import Run, write_merged_run, write_run
 from chainfill.segments import SegmentWriter
+from chainfill.segments.decoder import RowDecoder
+from chainfill.segments.dictionary import DictionaryPages
 from chainfill.segments.keys import Clause, SegmentIndex
 from chainfill.segments.layout import Footer
 from chainfill.segments.whole_segment import decode_segment, slice_parts
@@ -21,7 +23,10 @@ def warm_up() -> None:
     writer = SegmentWriter()
     writer.append(logs)
     segment = writer.finish()
-    list(decode_segment("warm-up", segment.data, segment.footer_size))
+    decoder = RowDecoder()
+    (logs,) = decode_segment("warm-up", segment.data, segment.footer_size, decoder)
+    decoder.resolve_words(DictionaryPages.from_pages(decoder.list_deferred_pages(), []))
+    LogBatch.concatenate([logs, logs]).sort_unique()
     footer = Footer("warm-up", segment.data[-segment.footer_size :])
     index = SegmentIndex(slice_parts(segment.data, [footer.index])[0], 1, footer.key_count)
     index.decode_keys().find_row_groups([Clause.from_source_mask(1)])

@@ -26,7 +26,7 @@ CONCURRENT_DOWNLOADS = 32
 CONCURRENT_INDEX_READS = 48
 """Apart from the downloads of lookups, which would otherwise starve the merge that makes them cheap.
 With more, a saturated link delays each read until the S3 store repeats it on another gateway."""
-MAX_OPEN_FILES = 16
+MAX_OPEN_FILES = 64
 MISSES_BEFORE_FILL = 5
 """Garage reads and verifies a whole 4 MB block for any range, so this many cost as much as a segment."""
 CONCURRENT_FILLS = 4
@@ -61,13 +61,16 @@ class BlobStore:
         self._fills: dict[int, asyncio.Task[None]] = {}
 
     async def put_segment(self, key: str, segment: EncodedSegment) -> ObjectBlob:
-        await self.objects.put(key, segment.data)
-        footer = segment.data[-segment.footer_size :]
-        checksum = compute_checksum(segment.data)
+        """Store the segment. An API server that shares the cache gets a copy, which saves it a download."""
+        data, footer = segment.data, segment.data[-segment.footer_size :]
         index_offset = Footer(key, footer).index.offset
-        return ObjectBlob(
-            key, len(segment.data), checksum, len(footer), compute_checksum(footer), index_offset
+        blob = ObjectBlob(
+            key, len(data), compute_checksum(data), len(footer), compute_checksum(footer), index_offset
         )
+        await self.objects.put(key, data)
+        if not self.objects.is_local and self.has_room_to_fill(blob.size) and self.cache.has_api_server():
+            await asyncio.to_thread(self.cache.write, blob, 0, data)
+        return blob
 
     async def put_bytes(self, key: str, data: bytes) -> ObjectBlob:
         await self.objects.put(key, data)

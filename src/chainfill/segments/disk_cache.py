@@ -47,7 +47,7 @@ class DiskCache:
         self._object_directory = directory / "objects"
         self._object_prefix = f"{self._object_directory}/"
         self.used_bytes = 0
-        """As of the last eviction, plus this process's writes since."""
+        """As of the last eviction, plus the objects that this process has written since."""
         self.capacity = self._measure_capacity()
         self._bytes_until_sweep = 0
         self._counter_lock = threading.Lock()
@@ -65,6 +65,10 @@ class DiskCache:
     def is_over_capacity(self) -> bool:
         """True once other files have taken the free space that the cache must leave."""
         return self.used_bytes > self._measure_capacity()
+
+    def has_api_server(self) -> bool:
+        """Only an API server creates `index_directory`."""
+        return os.path.isdir(self.index_directory)
 
     def has_whole_object(self, blob: ObjectBlob) -> bool:
         with suppress(OSError):
@@ -102,6 +106,9 @@ class DiskCache:
 
     def write(self, blob: ObjectBlob, offset: int, data: bytes) -> None:
         """Cache a range. This blocks on the disk. A failure is logged, since it only causes a miss."""
+        # Counted first: another thread's sweep may measure the file as soon as it is written.
+        with self._counter_lock:
+            self.used_bytes += len(data)
         try:
             self._object_directory.mkdir(parents=True, exist_ok=True)
             descriptor = os.open(self.get_path(blob), os.O_WRONLY | os.O_CREAT, 0o644)
@@ -117,7 +124,6 @@ class DiskCache:
     def record_write(self, size: int) -> None:
         """Evict only after every so many bytes, since a sweep reads the status of every file."""
         with self._counter_lock:
-            self.used_bytes += size
             self._bytes_until_sweep -= size
             if self._bytes_until_sweep >= 0:
                 return

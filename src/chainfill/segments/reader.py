@@ -118,7 +118,9 @@ class SegmentReader:
     async def read_pages(self, segment: Segment, index: int, page_numbers: Sequence[int]) -> DictionaryPages:
         """Return at least these pages of the segment's dictionary number `index`."""
         if segment.content is not None:
-            return DictionaryPages.from_content(*slice_parts(segment.content, [segment.footer.get_dictionary(index)]))
+            return DictionaryPages.from_content(
+                *slice_parts(segment.content, [segment.footer.get_dictionary(index)])
+            )
         if pages := self._dictionaries.get((segment, index)):
             return pages
         segment.page_read_count += len(page_numbers)
