@@ -120,10 +120,6 @@ def test_change_invalidates_exactly_the_sources_that_it_affects(load, old, new, 
     assert {name for name in before if before[name] != after[name]} == expected
 
 
-def test_identical_sources_have_distinct_fingerprints(load):
-    assert len(set(get_fingerprints(load(CONFIG + POOL.replace("Pool", "Copy"))).values())) == 3
-
-
 def test_endpoint_labels_are_unique_and_hold_no_secret(load):
     urls = '"${TEST_RPC_URL}", { url = "https://rpc.example.com/SECRET", account = "a" }, "http://[::1]:8545"'
     config = load(CONFIG.replace('"${TEST_RPC_URL}"', urls))

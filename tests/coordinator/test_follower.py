@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from chainfill.config import parse_config
 from chainfill.coordinator.follower import DEFAULT_FINALITY_DEPTH, FetchHeaders, HeadFollower, Observation
-from chainfill.metadata.records import ProposeDefinition
+from chainfill.metadata.records import ActivateDefinition, ProposeDefinition
 from tests.coordinator.model import CONFIG, DEFINITION, World
 
 
@@ -118,7 +118,9 @@ def test_reorg_below_finality_is_rolled_back_with_a_reason(poller):
 
 
 def test_depth_replaces_a_finalized_tag_only_if_it_has_never_worked(poller):
-    poller.world.commit([ProposeDefinition(replace(DEFINITION, finality_depth=None))])
+    poller.world.commit(
+        [ProposeDefinition(replace(DEFINITION, version="tag", finality_depth=None)), ActivateDefinition()]
+    )
     blocks = poller.fork(poller.world.chain.blocks, 0, DEFAULT_FINALITY_DEPTH + 10)
     for _ in range(20):
         poller.poll(0, blocks, seconds=3)
@@ -157,7 +159,9 @@ def test_pending_definition_catches_up_although_every_poll_finds_new_blocks(poll
 
 
 def test_one_refusal_of_the_finalized_tag_does_not_finalize_by_depth(poller):
-    poller.world.commit([ProposeDefinition(replace(DEFINITION, finality_depth=None))])
+    poller.world.commit(
+        [ProposeDefinition(replace(DEFINITION, version="tag", finality_depth=None)), ActivateDefinition()]
+    )
     finalized_block = poller.state.finalized_block
     blocks = poller.fork(poller.world.chain.blocks, 0, 2 * DEFAULT_FINALITY_DEPTH)
     poller.poll(0, blocks, seconds=3)

@@ -114,7 +114,7 @@ class SqlService:
             # Tables of the configured definition override those of one that is being replaced.
             tables = {
                 table.name: table
-                for definition in (*reader.replica.state.definitions, reader.configured_definition)
+                for definition in (*reader.replica.state.query_definitions, reader.configured_definition)
                 for table in self._get_tables(definition)
                 if is_listing or table.name.lower() in names
             }

@@ -8,8 +8,9 @@ from chainfill.abi import get_parameter
 from chainfill.abi.model import Parameter
 from chainfill.api import models
 from chainfill.api.context import Chain, Context
-from chainfill.config.model import ChainDefinition, FactoryRule, Source
+from chainfill.config.model import MAX_BLOCK, ChainDefinition, FactoryRule, Source
 from chainfill.metadata.chain_state import ChainState
+from chainfill.metadata.coverage import BlockSet
 from chainfill.metadata.progress import ChainProgress
 from chainfill.metadata.records import RecordKind
 from chainfill.metadata.store import MetadataUnavailableError
@@ -35,27 +36,20 @@ async def _get_chain_progress(context: Context, chain: Chain) -> ChainProgress |
 
 def _get_newest_definition(chain: Chain) -> ChainDefinition:
     reader = chain.reader
-    return reader.replica.state.definitions[-1] if reader.has_current_config else reader.configured_definition
+    return (
+        reader.replica.state.query_definitions[-1]
+        if reader.has_current_config
+        else reader.configured_definition
+    )
 
 
 def _find_saved_ranges(state: ChainState, definition: ChainDefinition) -> BlockRanges:
     """Return the blocks whose events are saved for every source that has started by then."""
-    changes: list[tuple[int, int]] = []
-    start_block = min(source.start_block for source in definition.sources)
-    for source in definition.sources:
-        for first, last in state.coverage.get_blocks(RecordKind.EVENTS, source.fingerprint):
-            if last >= source.start_block:
-                changes += [(max(first, source.start_block), 1), (last + 1, -1)]
-        if source.start_block > start_block:
-            changes += [(start_block, 1), (source.start_block, -1)]
-    ranges: BlockRanges = []
-    source_count = previous_block = 0
-    for block_number, change in sorted(changes):
-        if source_count == len(definition.sources):
-            is_adjacent = bool(ranges) and ranges[-1][1] + 1 == previous_block
-            ranges.append((ranges.pop()[0] if is_adjacent else previous_block, block_number - 1))
-        source_count, previous_block = source_count + change, block_number
-    return ranges
+    saved = BlockSet()
+    saved.add(min(source.start_block for source in definition.sources), MAX_BLOCK)
+    for first, last in state.coverage.find_missing_blocks(definition.parts):
+        saved.remove(first, last)
+    return list(saved)
 
 
 def _get_saved_fraction(state: ChainState, definition: ChainDefinition) -> float:
@@ -150,29 +144,33 @@ def _describe_factory(definition: ChainDefinition, rule: FactoryRule) -> models.
 
 
 def _describe_source(state: ChainState, definition: ChainDefinition, source: Source) -> models.SourceStatus:
+    parts = definition.list_parts(source)
+
     def get_prefix_end(*kinds: RecordKind) -> int | None:
         if state.tip is None:
             return None
-        end = min(state.tip.number, *(state.coverage.get_prefix_end(kind, source) for kind in kinds))
+        end = min(
+            state.tip.number, *(state.coverage.get_prefix_end(kind, part) for kind in kinds for part in parts)
+        )
         return end if end >= source.start_block else None
 
     return models.SourceStatus(
         name=source.name,
-        pending=definition is not state.definition,
+        pending=definition is not state.query_definition,
         addresses="*" if source.matches_any_address else [f"0x{item.hex()}" for item in source.addresses],
         factories=[_describe_factory(definition, rule) for rule in source.factories],
         events=[_describe_event(table) for table in list_tables(definition) if table.source == source.name],
         start_block=source.start_block,
         watermark=get_prefix_end(*RecordKind),
         discovery_frontier=get_prefix_end(RecordKind.CHILDREN),
-        saved_event_count=state.get_snapshot(definition).count_events([source.fingerprint]),
+        saved_event_count=state.get_snapshot(definition).count_events(parts),
     )
 
 
 def describe_sources(chain: Chain) -> models.SourceList:
     """List the active sources, then those that a pending config adds or changes."""
     reader, state = chain.reader, chain.reader.replica.state
-    definitions = state.definitions if reader.is_ready else [reader.configured_definition]
+    definitions = state.query_definitions if reader.is_ready else [reader.configured_definition]
     sources: dict[tuple[str, str], models.SourceStatus] = {}
     for definition in definitions:
         for source in definition.sources:

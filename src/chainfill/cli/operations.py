@@ -99,7 +99,7 @@ async def _repair_range(chain_name: str, first_block: int, last_block: int, data
 
 
 def _is_newest(definition: "ChainDefinition", state: "ChainState") -> bool:
-    return state.definitions[-1:] == [definition]
+    return any(newest.version == definition.version for newest in state.query_definitions[-1:])
 
 
 def _is_after(sequence: int, state: "ChainState") -> bool:

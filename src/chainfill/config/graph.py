@@ -1,13 +1,12 @@
-"""Resolves the factory graph on each chain, and computes fingerprints."""
+"""Resolves the factory graph on each chain."""
 
-from collections import Counter
 from collections.abc import Mapping
 from graphlib import CycleError, TopologicalSorter
-from hashlib import sha256
 
 import msgspec
 
 from chainfill.config.errors import ConfigError
+from chainfill.config.fingerprints import add_version, build_match_rule
 from chainfill.config.model import MAX_SOURCES_PER_CHAIN, ChainDefinition, FactoryRule, Source
 from chainfill.config.schema import ChainTable
 from chainfill.config.sources import DeclaredSource, Deployment
@@ -20,21 +19,15 @@ def build_definition(
     parents_first = _find_chain_sources(chain, declared)
     names = [name for name in declared if name in parents_first]
     sources: dict[str, Source] = {}
-    address_digests: dict[str, str] = {}
-    digest_counts: Counter[str] = Counter()
+    contract_digests: dict[str, str] = {}
     for name in parents_first:
         source = _build_source(name, chain, declared[name], sources, names)
-        # A child depends on which contracts its parent stands for, but not on the parent's other
-        # events. So adding an event to a factory does not fetch its children again.
-        rules = {(address_digests[names[r.parent_index]], r.event.layout, r.path) for r in source.factories}
-        address_digests[name] = _compute_digest(
-            table.chain_id, source.addresses, source.matches_any_address, source.start_block, sorted(rules)
+        factories = (
+            (contract_digests[names[r.parent_index]], r.event.layout, r.path) for r in source.factories
         )
-        digest = _compute_digest(address_digests[name], _list_match_keys(source), table.block_timestamps)
-        # Sources that differ only in names still need one fingerprint each.
-        digest_counts[digest] += 1
-        fingerprint = _compute_digest(digest, digest_counts[digest])
-        sources[name] = msgspec.structs.replace(source, fingerprint=fingerprint)
+        rule = build_match_rule(source, factories, table.chain_id, table.block_timestamps)
+        contract_digests[name] = rule.contract_digest
+        sources[name] = msgspec.structs.replace(source, fingerprint=rule.fingerprint)
 
     first_block = min(source.start_block for source in sources.values())
     if table.end_block is not None and table.end_block < first_block:
@@ -51,7 +44,7 @@ def build_definition(
         finality_depth=table.finality_depth,
         block_timestamps=table.block_timestamps,
     )
-    return msgspec.structs.replace(definition, version=_compute_digest(definition))
+    return add_version(definition)
 
 
 def _find_chain_sources(chain: str, declared: Mapping[str, DeclaredSource]) -> list[str]:
@@ -110,21 +103,3 @@ def _build_source(
         factories=tuple(FactoryRule(names.index(f.parent), f.event, f.path) for f in factories),
         depth=max((parent.depth + 1 for parent in parents), default=0),
     )
-
-
-def _list_match_keys(source: Source) -> list[tuple[bytes, int]]:
-    """Return (topic0, topic count) of each event, without the part that matching ignores."""
-    return sorted(
-        {
-            (
-                b"" if event.anonymous else event.topic0,
-                event.topic_count if event.anonymous or source.matches_any_address else -1,
-            )
-            for event in source.events
-        }
-    )
-
-
-def _compute_digest(*values: object) -> str:
-    # Stored records name fingerprints, so a change to this encoding discards all progress.
-    return sha256(msgspec.json.encode(values)).hexdigest()[:16]

@@ -7,6 +7,7 @@ from msgspec import Meta, Struct
 
 from chainfill.abi.model import Event
 
+MAX_BLOCK = 2**63 - 2
 MAX_SOURCES_PER_CHAIN = 64
 """Each stored row names its sources in a 64-bit mask."""
 
@@ -21,7 +22,7 @@ class FactoryRule(Struct, frozen=True):
 
 
 class Source(Struct, frozen=True):
-    """One source on one chain."""
+    """One source on one chain, or one of its parts (see `config.parts`)."""
 
     name: str
     fingerprint: str
@@ -34,13 +35,19 @@ class Source(Struct, frozen=True):
     factories: tuple[FactoryRule, ...]
     depth: int
     """0 without factories, else 1 more than the deepest parent."""
+    end_block: int = MAX_BLOCK
+    """No log above it matches. Lower only in the part that a lowered `start_block` added."""
+    discovery_end_block: int = MAX_BLOCK
+    """The highest `end_block` of its parents."""
+    part_indexes: tuple[int, ...] = ()
+    """Of its parts in `ChainDefinition.divided`."""
 
 
 class ChainDefinition(Struct, frozen=True):
     name: str
     chain_id: int
     version: str
-    """Digest of all other fields."""
+    """Digest of all other fields, before any source is divided."""
     sources: tuple[Source, ...]
     """In config order."""
     end_block: int | None = None
@@ -48,6 +55,21 @@ class ChainDefinition(Struct, frozen=True):
     finality_depth: int | None = None
     """None selects the `finalized` tag, and a default depth where the tag fails."""
     block_timestamps: bool = True
+    divided: "ChainDefinition | None" = None
+    """Has the parts as its sources. None if each source is its own only part."""
+
+    @property
+    def parts(self) -> "ChainDefinition":
+        """The definition under which logs are fetched and stored."""
+        return self.divided or self
+
+    @property
+    def cache_key(self) -> tuple[str, str]:
+        """A version that is applied again later may be divided differently."""
+        return self.version, self.parts.version
+
+    def list_parts(self, source: Source) -> list[Source]:
+        return [self.parts.sources[index] for index in source.part_indexes] or [source]
 
     @property
     def key(self) -> str:

@@ -4,7 +4,7 @@ from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
 from chainfill.config.model import ChainDefinition
-from chainfill.metadata.coverage import MAX_BLOCK, BlockSet, Coverage
+from chainfill.metadata.coverage import MAX_BLOCK, BlockSet, Coverage, list_blocks_past_end
 from chainfill.metadata.records import RecordKind
 
 
@@ -50,7 +50,10 @@ def list_timelines(
             kind,
             1 << index,
             source.start_block,
-            tuple(coverage.get_blocks(kind, source.fingerprint) for coverage in coverages),
+            (
+                *(coverage.get_blocks(kind, source.fingerprint) for coverage in coverages),
+                *list_blocks_past_end(kind, source),
+            ),
             BlockSet() if memo is None else memo.get_blocks(kind, source.fingerprint),
         )
         for kind in kinds

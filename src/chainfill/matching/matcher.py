@@ -16,7 +16,7 @@ from numpy.typing import NDArray
 
 from chainfill import abi
 from chainfill.abi.model import Event
-from chainfill.config.model import ChainDefinition, Source
+from chainfill.config.model import MAX_BLOCK, ChainDefinition, Source
 from chainfill.logs import MAX_TOPIC_COUNT, LogBatch
 from chainfill.logs.intrinsics import nonallocating_kernel
 from chainfill.matching.address_table import (
@@ -76,6 +76,8 @@ class Matcher:
             for index, source in self._iterate_sources(source_mask):
                 if source.start_block > first_block:
                     masks[logs.block_number < source.start_block] &= ~np.uint64(1 << index)
+                if source.end_block < MAX_BLOCK:
+                    masks[logs.block_number > source.end_block] &= ~np.uint64(1 << index)
         return masks
 
     def find_children(self, logs: LogBatch, source_mask: int) -> tuple[NDArray[np.uint64], Children]:

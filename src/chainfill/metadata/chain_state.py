@@ -7,6 +7,8 @@ Rules:
 - `blocks` is a hash-linked run that contains `base_block`. Workers cover blocks at or below the
   base, which are finalized. The head follower covers those above it.
 - A rollback cuts records and blocks back to the ancestor and raises the branch epoch.
+- Queries see the config's sources, in `query_definitions`. Records and tasks see their parts, in
+  `definitions`.
 
 `apply` trusts its input: the leader validates each mutation before it commits it.
 """
@@ -20,9 +22,11 @@ from itertools import takewhile
 from operator import attrgetter
 
 import msgspec
-from msgspec import Struct
+from msgspec import Struct, field
 
-from chainfill.config.model import ChainDefinition
+from chainfill.config.fingerprints import MatchRule
+from chainfill.config.model import ChainDefinition, Source
+from chainfill.config.parts import divide_sources
 from chainfill.metadata.coverage import MAX_BLOCK, Coverage
 from chainfill.metadata.records import (
     ActivateDefinition,
@@ -109,9 +113,9 @@ class Snapshot:
         """Return the lowest ancestor of the rollbacks after `epoch`, or None if there were none."""
         return _find_ancestor(self.rollbacks, epoch)
 
-    def count_events(self, fingerprints: Iterable[str], last_block: int = MAX_BLOCK) -> int:
-        """Count the rows of these sources, in the records that end at or below `last_block`."""
-        selected = set(fingerprints)
+    def count_events(self, parts: Iterable[Source], last_block: int = MAX_BLOCK) -> int:
+        """Count the rows of `parts`, in the records that end at or below `last_block`."""
+        selected = {part.fingerprint for part in parts}
         total = 0
         for key, layer in self.layers.items():
             kind, sources = key
@@ -125,14 +129,14 @@ class Snapshot:
     @cached_property
     def saved_event_count(self) -> int:
         """All saved events, those above the watermark included."""
-        return self.count_events(source.fingerprint for source in self.definition.sources)
+        return self.count_events(self.definition.parts.sources)
 
 
 class _Checkpoint(Struct):
     """The stored fields of `ChainState`, under the same names."""
 
-    definition: ChainDefinition | None
-    pending_definition: ChainDefinition | None
+    query_definition: ChainDefinition | None = field(name="definition")
+    pending_query_definition: ChainDefinition | None = field(name="pending_definition")
     blocks: list[BlockId]
     base_block: int | None
     finalized_block: int | None
@@ -144,15 +148,18 @@ class _Checkpoint(Struct):
     object_generation: int
     unverified_records: dict[str, int]
     end_block: BlockId | None = None
+    match_rules: dict[str, MatchRule] = field(default_factory=dict)
 
 
 class ChainState:
     def __init__(self) -> None:
         self.sequence = 0
-        self.definition: ChainDefinition | None = None
+        self.query_definition: ChainDefinition | None = None
         """The active definition, which answers queries."""
-        self.pending_definition: ChainDefinition | None = None
+        self.pending_query_definition: ChainDefinition | None = None
         """Backfills beside the active definition and then replaces it."""
+        self.match_rules: dict[str, MatchRule] = {}
+        """By fingerprint, for the parts in use and for earlier ones that still have records."""
         self.blocks: list[BlockId] = []
         self.base_block: int | None = None
         self.finalized_block: int | None = None
@@ -176,12 +183,24 @@ class ChainState:
         self.inline_bytes = 0
         self.layers: dict[LayerKey, list[Record]] = {}
         self._row_counts: dict[LayerKey, Counter[int]] = {}
-        self._snapshots: dict[str, Snapshot] = {}
+        self._snapshots: dict[tuple[str, str], Snapshot] = {}
+
+    @property
+    def query_definitions(self) -> list[ChainDefinition]:
+        """The active definition, then the pending one."""
+        return [item for item in (self.query_definition, self.pending_query_definition) if item]
 
     @property
     def definitions(self) -> list[ChainDefinition]:
-        """The active definition, then the pending one."""
-        return [definition for definition in (self.definition, self.pending_definition) if definition]
+        return [definition.parts for definition in self.query_definitions]
+
+    @property
+    def definition(self) -> ChainDefinition | None:
+        return self.query_definition and self.query_definition.parts
+
+    @property
+    def pending_definition(self) -> ChainDefinition | None:
+        return self.pending_query_definition and self.pending_query_definition.parts
 
     @property
     def tip(self) -> BlockId | None:
@@ -214,7 +233,8 @@ class ChainState:
         limit = (
             self.tip.number if definition.end_block is None else min(self.tip.number, definition.end_block)
         )
-        ends = (self.coverage.get_prefix_end(kind, source) for kind in kinds for source in definition.sources)
+        parts = definition.parts.sources
+        ends = (self.coverage.get_prefix_end(kind, part) for kind in kinds for part in parts)
         end = min([limit, *ends])
         return None if end < min(source.start_block for source in definition.sources) <= limit else end
 
@@ -228,12 +248,12 @@ class ChainState:
 
     def get_snapshot(self, definition: ChainDefinition) -> Snapshot:
         """Return the view under `definition`. It is the same object until the records change."""
-        if definition.version not in self._snapshots:
-            fingerprints = {source.fingerprint for source in definition.sources}
+        if definition.cache_key not in self._snapshots:
+            fingerprints = {part.fingerprint for part in definition.parts.sources}
             keys = [key for key in self.layers if not fingerprints.isdisjoint(key[1])]
             watermark = self.get_watermark(definition)
             finalized = self.finalized_block
-            self._snapshots[definition.version] = Snapshot(
+            self._snapshots[definition.cache_key] = Snapshot(
                 definition=definition,
                 watermark=watermark,
                 watermark_hash=None if watermark is None else self.get_watermark_hash(watermark),
@@ -244,7 +264,7 @@ class ChainState:
                 layers={key: tuple(self.layers[key]) for key in keys},
                 row_counts={key: dict(self._row_counts[key]) for key in keys},
             )
-        return self._snapshots[definition.version]
+        return self._snapshots[definition.cache_key]
 
     def apply(self, sequence: int, mutations: Iterable[Mutation]) -> None:
         if sequence != self.sequence + 1:
@@ -284,16 +304,34 @@ class ChainState:
                 if mutation.confirmed_block is not None:
                     self.confirmation = mutation
             case ProposeDefinition(definition):
-                if self.definition is None or self.definition.version == definition.version:
-                    self.definition, self.pending_definition = definition, None
-                else:
-                    self.pending_definition = definition
+                self._propose_definition(definition)
             case ActivateDefinition():
-                self.definition, self.pending_definition = self.pending_definition, None
+                self.query_definition, self.pending_query_definition = self.pending_query_definition, None
             case SetStallReason(reason):
                 self.stall_reason = reason
             case RaiseObjectGeneration():
                 self.object_generation += 1
+
+    def _propose_definition(self, definition: ChainDefinition) -> None:
+        active, pending = self.query_definition, self.pending_query_definition
+        if active is None:
+            self.query_definition = self._divide_sources(definition)
+        elif active.version == definition.version:
+            self.pending_query_definition = None
+        elif pending is None or pending.version != definition.version:
+            self.pending_query_definition = self._divide_sources(definition)
+
+    def _divide_sources(self, definition: ChainDefinition) -> ChainDefinition:
+        row_counts: Counter[str] = Counter()
+        for (_, fingerprints), counts in self._row_counts.items():
+            for bit, fingerprint in enumerate(fingerprints):
+                row_counts[fingerprint] += sum(count for mask, count in counts.items() if mask >> bit & 1)
+        stored = {rule: row_counts[key] for key, rule in self.match_rules.items() if key in row_counts}
+        definition, new_rules = divide_sources(definition, stored, self.query_definitions)
+        retained = {*row_counts, *(part.fingerprint for item in self.definitions for part in item.sources)}
+        self.match_rules = {key: rule for key, rule in self.match_rules.items() if key in retained}
+        self.match_rules.update((rule.fingerprint, rule) for rule in new_rules)
+        return definition
 
     def _add_record(self, record: Record) -> None:
         key = (record.kind, record.sources)

@@ -4,10 +4,9 @@ from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from collections.abc import Iterator
 
+from chainfill.config.model import MAX_BLOCK as MAX_BLOCK
 from chainfill.config.model import ChainDefinition, Source
 from chainfill.metadata.records import Record, RecordKind
-
-MAX_BLOCK = 2**63 - 2
 
 
 class BlockSet:
@@ -93,7 +92,19 @@ class Coverage:
         """Return the last block of the gap-free prefix, which begins at the source's start block."""
         if kind is RecordKind.CHILDREN and not source.factories:
             return MAX_BLOCK
-        return self._sets[kind, source.fingerprint].find_first_missing(source.start_block) - 1
+        end = self._sets[kind, source.fingerprint].find_first_missing(source.start_block) - 1
+        return MAX_BLOCK if end >= _get_end_block(kind, source) else end
+
+    def find_missing_blocks(self, definition: ChainDefinition) -> BlockSet:
+        """Return the blocks, future ones included, for which the events of any source are not saved."""
+        missing = BlockSet()
+        for source in definition.sources:
+            blocks, first_block = self._sets[RecordKind.EVENTS, source.fingerprint], source.start_block
+            while (first_block := blocks.find_first_missing(first_block)) <= source.end_block:
+                last_block = min(blocks.find_first_present(first_block) - 1, source.end_block)
+                missing.add(first_block, last_block)
+                first_block = last_block + 1
+        return missing
 
     def get_frontier(self, definition: ChainDefinition, source_mask: int) -> int:
         """Return the block through which the children of all sources in `source_mask` are known."""
@@ -101,6 +112,19 @@ class Coverage:
         return min(
             (self.get_prefix_end(RecordKind.CHILDREN, source) for source in sources), default=MAX_BLOCK
         )
+
+
+def _get_end_block(kind: RecordKind, source: Source) -> int:
+    return source.end_block if kind is RecordKind.EVENTS else source.discovery_end_block
+
+
+def list_blocks_past_end(kind: RecordKind, source: Source) -> list[BlockSet]:
+    """Return, as at most one set, the blocks that need no record because `source` has ended."""
+    if (end_block := _get_end_block(kind, source)) == MAX_BLOCK:
+        return []
+    blocks = BlockSet()
+    blocks.add(end_block + 1, MAX_BLOCK)
+    return [blocks]
 
 
 def select_sources(definition: ChainDefinition, source_mask: int) -> list[Source]:

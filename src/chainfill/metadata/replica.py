@@ -70,7 +70,7 @@ class ChainReplica:
             self._reads.pop()
         self._reads.append((start_time, self.state.sequence))
         if self.state.sequence > previous_sequence:
-            self._seen_versions.update(definition.version for definition in self.state.definitions[-1:])
+            self._seen_versions.update(definition.version for definition in self.state.query_definitions[-1:])
             self._change.set()
             self._change = asyncio.Event()
 

@@ -4,7 +4,7 @@ import asyncio
 from collections import defaultdict
 from collections.abc import Iterable
 
-from chainfill.config.model import ChainDefinition
+from chainfill.config.model import MAX_BLOCK, ChainDefinition
 from chainfill.matching import Children, ChildSet, Matcher
 from chainfill.metadata.chain_state import Snapshot
 from chainfill.metadata.coverage import Coverage
@@ -20,6 +20,8 @@ class ChildIndex:
         self.coverage = Coverage()
         """The blocks whose children are loaded."""
         self.branch_epoch = 0
+        self._unions: defaultdict[str, set[str]] = defaultdict(set)
+        """For a part's fingerprint, those of the divided sources whose sets include its children."""
         self._blobs = blobs
         self._read_slots = asyncio.Semaphore(CONCURRENT_READS)
         self._lock = asyncio.Lock()
@@ -49,7 +51,17 @@ class ChildIndex:
         for index, fingerprint in enumerate(sources):
             rows = in_range & (children.source_index == index)
             if fingerprint and rows.any():
-                self.child_sets[fingerprint].add(children.address[rows], children.block_number[rows])
+                for key in (fingerprint, *self._unions[fingerprint]):
+                    self.child_sets[key].add(children.address[rows], children.block_number[rows])
+
+    def _join_parts(self, definition: ChainDefinition) -> None:
+        for source in definition.sources:
+            for part in definition.list_parts(source):
+                if source.fingerprint not in (part.fingerprint, *self._unions[part.fingerprint]):
+                    self._unions[part.fingerprint].add(source.fingerprint)
+                    loaded = self.child_sets[part.fingerprint]
+                    addresses = loaded.get_addresses(MAX_BLOCK)
+                    self.child_sets[source.fingerprint].add(addresses, loaded.get_creation_blocks(addresses))
 
     async def load(self, records: Iterable[Record]) -> None:
         """Load records of the current branch epoch. Those that a rollback overtakes are discarded."""
@@ -72,11 +84,12 @@ class ChildIndex:
 
     async def synchronize(self, snapshot: Snapshot) -> None:
         """Catch up with `snapshot`, unless the index is already on a later branch epoch."""
+        self._join_parts(snapshot.definition)
         async with self._lock:
             if snapshot.branch_epoch < self.branch_epoch:
                 return
             ancestor = snapshot.get_ancestor(self.branch_epoch)
             if ancestor is not None:
                 self.roll_back(snapshot.branch_epoch, ancestor)
-            frontier = self.coverage.get_frontier(snapshot.definition, -1)
+            frontier = self.coverage.get_frontier(snapshot.definition.parts, -1)
             await self.load(snapshot.get_records(RecordKind.CHILDREN, frontier + 1))

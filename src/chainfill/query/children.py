@@ -208,7 +208,7 @@ class ChildLister:
 
     async def _get_matcher(self, snapshot: Snapshot, last_block: int, index: ChildIndex) -> Matcher:
         await index.synchronize(snapshot)
-        if index.coverage.get_frontier(snapshot.definition, -1) < last_block:
+        if index.coverage.get_frontier(snapshot.definition.parts, -1) < last_block:
             raise UnavailableError("the children are being loaded again after a rollback")
         key = index, snapshot.definition.version
         if key not in self._matchers:

@@ -55,7 +55,7 @@ def _can_share_logs(first: Source, second: Source) -> bool:
 
 
 def _list_comparisons(snapshot: Snapshot, watermark: int) -> Iterator[_Comparison]:
-    sources = {source.fingerprint: source for source in snapshot.definition.sources}
+    sources = {source.fingerprint: source for source in snapshot.definition.parts.sources}
     layers = {key[1]: layer for key, layer in snapshot.layers.items() if key[0] is RecordKind.EVENTS}
     masks = {key: sum(1 << index for index, item in enumerate(key) if item in sources) for key in layers}
 
@@ -93,8 +93,10 @@ class EventCounter:
             return EventCount(0, 0)
         if self._last_result is not None and self._last_result[0] is snapshot:
             return self._last_result[1]
-        fingerprints = (source.fingerprint for source in snapshot.definition.sources)
-        row_count, duplicate_count = snapshot.count_events(fingerprints, snapshot.watermark), 0
+        row_count, duplicate_count = (
+            snapshot.count_events(snapshot.definition.parts.sources, snapshot.watermark),
+            0,
+        )
         for comparison in _list_comparisons(snapshot, snapshot.watermark):
             count = self._counts.get(_get_cache_key(comparison))
             if count is None:

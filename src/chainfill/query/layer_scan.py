@@ -41,14 +41,22 @@ class SourceMap:
     """Translates the source masks of a layer's rows to the bit order of a definition."""
 
     def __init__(self, fingerprints: Sequence[str], definition: ChainDefinition) -> None:
-        indexes = {source.fingerprint: index for index, source in enumerate(definition.sources)}
-        self._pairs = [(bit, indexes[value]) for bit, value in enumerate(fingerprints) if value in indexes]
-        self.source_mask = sum(1 << index for _, index in self._pairs)
+        self._pairs = [
+            (fingerprints.index(part.fingerprint), index)
+            for index, source in enumerate(definition.sources)
+            for part in definition.list_parts(source)
+            if part.fingerprint in fingerprints
+        ]
+        self.source_mask = sum({1 << index for _, index in self._pairs})
         """The sources of the definition that the layer covers."""
-        self.layer_mask = sum(1 << bit for bit, _ in self._pairs)
+        self.layer_mask = sum({1 << bit for bit, _ in self._pairs})
+        self.undivided_mask = sum(
+            1 << index for _, index in self._pairs if len(definition.sources[index].part_indexes) <= 1
+        )
+        """Those of `source_mask` that no other layer has rows of in this layer's blocks."""
 
     def get_layer_mask(self, source_mask: int) -> int:
-        return sum(1 << bit for bit, index in self._pairs if source_mask >> index & 1)
+        return sum({1 << bit for bit, index in self._pairs if source_mask >> index & 1})
 
     def translate(self, logs: LogBatch) -> LogBatch:
         masks = logs.source_mask & np.uint64(self.layer_mask)

@@ -122,8 +122,13 @@ class _MergedScan:
             return logs
         masks = logs.source_mask.copy()
         for layer in self._layers:
-            related = _find_related_sources(self._filter.definition, layer.sources.source_mask)
-            is_open = (masks & np.uint64(layer.sources.source_mask) == 0) & (masks & np.uint64(related) != 0)
+            open_masks = [
+                mask
+                for mask in np.unique(masks).tolist()
+                if not mask & layer.sources.undivided_mask
+                and _find_related_sources(self._filter.definition, mask) & layer.sources.source_mask & ~mask
+            ]
+            is_open = np.isin(masks, np.array(open_masks, np.uint64))
             blocks = np.unique(logs.block_number[is_open])
             if len(blocks) == 0 or not find_overlap(layer.catalog.spans, int(blocks[0]), int(blocks[-1])):
                 continue
@@ -144,7 +149,7 @@ class Scanner:
         self._reader = SegmentReader(blobs)
         self._indexes: dict[str, MergedIndex] = {}
         self._catalogs: dict[tuple[str, LayerKey], LayerCatalog] = {}
-        self._source_maps: dict[tuple[str, LayerKey], SourceMap] = {}
+        self._source_maps: dict[tuple[tuple[str, str], LayerKey], SourceMap] = {}
 
     async def read_page(
         self,
@@ -259,7 +264,7 @@ class Scanner:
             catalog = self._catalogs.get((definition.key, key))
             if catalog is None or catalog.layer is not records or catalog.locations is not locations:
                 catalog = self._catalogs[definition.key, key] = LayerCatalog(records, locations, catalog)
-            if (definition.version, key) not in self._source_maps:
-                self._source_maps[definition.version, key] = SourceMap(key[1], definition)
-            layers.append(Layer(catalog, self._source_maps[definition.version, key]))
+            if (definition.cache_key, key) not in self._source_maps:
+                self._source_maps[definition.cache_key, key] = SourceMap(key[1], definition)
+            layers.append(Layer(catalog, self._source_maps[definition.cache_key, key]))
         return layers

@@ -197,7 +197,7 @@ class ChainReader:
 
     def _observe_state(self) -> None:
         state = self.replica.state
-        self._definitions.update((definition.version, definition) for definition in state.definitions)
+        self._definitions.update((definition.version, definition) for definition in state.query_definitions)
         if state.head_report is not None and state.head_report not in self._head_reports:
             self._head_reports.append(state.head_report)
             self._report_time = time.monotonic()
@@ -206,7 +206,7 @@ class ChainReader:
 
     def get_active_snapshot(self) -> Snapshot | None:
         state = self.replica.state
-        return None if state.definition is None else state.get_snapshot(state.definition)
+        return None if state.query_definition is None else state.get_snapshot(state.query_definition)
 
     def get_indexing_state(self) -> tuple[IndexingState, str | None]:
         """Return the state and the stall reason."""
@@ -231,9 +231,9 @@ class ChainReader:
     def select_definition(self, selection: Selection[FilterT]) -> ChainDefinition:
         """Return the definition that answers `selection` now."""
         state = self.replica.state
-        if state.definition is not None and self.is_ready:
+        if state.query_definition is not None and self.is_ready:
             try:
-                return selection.choose_definition(state.definition, state.pending_definition)
+                return selection.choose_definition(state.query_definition, state.pending_query_definition)
             except InvalidFilterError:
                 if self.has_current_config:
                     raise
@@ -364,7 +364,7 @@ class ChainReader:
         else:
             definition = self._select_cursor_definition(cursor, selection)
             self._check_cursor(
-                cursor, not request.descending and definition in self.replica.state.definitions
+                cursor, not request.descending and definition in self.replica.state.query_definitions
             )
         snapshot = self.replica.state.get_snapshot(definition)
         last_block = self.resolve_to_block(snapshot, request)

@@ -2,7 +2,7 @@
 
 import itertools
 import re
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Iterator, Sequence
 from concurrent.futures import Future
 from dataclasses import dataclass, replace
@@ -14,6 +14,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.dataset
 
+from chainfill.config.model import ChainDefinition
 from chainfill.metadata.chain_state import Snapshot
 from chainfill.metadata.records import RecordKind
 from chainfill.query.catalog import find_overlap
@@ -56,10 +57,7 @@ class TableDataset(pyarrow.dataset.Dataset):  # type: ignore[misc]
         """Without `last_block` the table can only be described."""
         self._table = table
         # Each task carries the definition, and a scan has no use for its address lists.
-        sources = tuple(msgspec.structs.replace(item, addresses=()) for item in snapshot.definition.sources)
-        self._snapshot = replace(
-            snapshot, definition=msgspec.structs.replace(snapshot.definition, sources=sources)
-        )
+        self._snapshot = replace(snapshot, definition=_remove_addresses(snapshot.definition))
         self._last_block = last_block
         self._group = group
         self._schema = TableDecoder(table, table.column_names, use_bignum=True).schema
@@ -117,6 +115,12 @@ class _TableScan:
             raise
 
 
+def _remove_addresses(definition: ChainDefinition) -> ChainDefinition:
+    sources = tuple(msgspec.structs.replace(item, addresses=()) for item in definition.sources)
+    divided = definition.divided and _remove_addresses(definition.divided)
+    return msgspec.structs.replace(definition, sources=sources, divided=divided)
+
+
 def _narrow_task(task: PartitionTask, scan_range: ScanRange) -> PartitionTask:
     layers = {
         key: records[overlap.start : overlap.stop]
@@ -131,14 +135,14 @@ def _plan_partitions(task: PartitionTask, reader_count: int) -> list[ScanRange]:
     first_block, last_block = task.lookup.scan_range[:2]
     if first_block > last_block:
         return []
-    sources = task.snapshot.definition.sources
-    fingerprint = next(source.fingerprint for source in sources if source.name == task.table.source)
-    row_counts = {}
+    definition = task.snapshot.definition
+    source = next(source for source in definition.sources if source.name == task.table.source)
+    fingerprints = {part.fingerprint for part in definition.list_parts(source)}
+    row_counts: Counter[int] = Counter()
     for record in task.snapshot.get_records(RecordKind.EVENTS, first_block, last_block):
-        if fingerprint in record.sources:
-            bit = 1 << record.sources.index(fingerprint)
-            row_counts[record.first_block] = sum(
-                item.count for item in record.row_counts if item.source_mask & bit
+        if bits := sum(1 << bit for bit, value in enumerate(record.sources) if value in fingerprints):
+            row_counts[max(record.first_block, first_block)] += sum(
+                item.count for item in record.row_counts if item.source_mask & bits
             )
     target_count = PARTITION_ROWS
     if task.lookup.is_selective:

@@ -1,0 +1,52 @@
+"""Set arithmetic on logs that are given as contracts x events x blocks."""
+
+from collections.abc import Hashable, Iterable
+from typing import Generic, NamedTuple, TypeVar
+
+from chainfill.config.fingerprints import EventKey
+
+Contract = TypeVar("Contract", bound=Hashable)
+
+
+class Region(NamedTuple, Generic[Contract]):
+    contracts: frozenset[Contract]
+    events: frozenset[EventKey]
+    first_block: int
+    last_block: int
+
+    @property
+    def is_empty(self) -> bool:
+        return not self.contracts or not self.events or self.first_block > self.last_block
+
+
+def intersect_regions(left: Region[Contract], right: Region[Contract]) -> Region[Contract]:
+    return Region(
+        left.contracts & right.contracts,
+        left.events & right.events,
+        max(left.first_block, right.first_block),
+        min(left.last_block, right.last_block),
+    )
+
+
+def subtract_regions(region: Region[Contract], removed: Iterable[Region[Contract]]) -> list[Region[Contract]]:
+    """Return the difference as disjoint regions, none of them empty."""
+    remainder = [] if region.is_empty else [region]
+    for other in removed:
+        remainder = [piece for item in remainder for piece in _subtract_region(item, other)]
+    contracts: dict[tuple[frozenset[EventKey], int, int], frozenset[Contract]] = {}
+    for item in remainder:
+        contracts[item[1:]] = item.contracts.union(contracts.get(item[1:], ()))
+    return [Region(value, *key) for key, value in contracts.items()]
+
+
+def _subtract_region(region: Region[Contract], removed: Region[Contract]) -> list[Region[Contract]]:
+    common = intersect_regions(region, removed)
+    if common.is_empty:
+        return [region]
+    pieces = [
+        region._replace(contracts=region.contracts - common.contracts),
+        region._replace(contracts=common.contracts, last_block=common.first_block - 1),
+        region._replace(contracts=common.contracts, first_block=common.last_block + 1),
+        common._replace(events=region.events - common.events),
+    ]
+    return [piece for piece in pieces if not piece.is_empty]
