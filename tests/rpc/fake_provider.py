@@ -33,7 +33,11 @@ class FakeProvider:
         self.corrupt = lambda logs, first_block, last_block: logs
         self.corrupt_block = lambda logs: logs
         self.draw_head = lambda: self.head_block
+        self.max_range = None
         self.pruned_before = 0
+        self.deployment_block = min(blocks, default=0)
+        self.state_start = None
+        """State below this block is served as zeros. None refuses all state queries."""
         self.max_body_bytes = 1 << 20
         self.receipts_refusal = None
         self.call_count = 0
@@ -53,17 +57,19 @@ class FakeProvider:
     def _reply(self, call):
         self.call_count += 1
         try:
-            return {"id": call["id"], "result": self._get_result(call["method"], *call["params"][:1])}
+            return {"id": call["id"], "result": self._get_result(call["method"], *call["params"])}
         except RefusalError as error:
             return {"id": call["id"], "error": {"code": -1, "message": str(error)}}
 
-    def _get_result(self, method, parameter=None):
+    def _get_result(self, method, parameter=None, option=None):
         head_block = self.draw_head()
+        if method in ("eth_getCode", "eth_getBalance", "eth_getTransactionCount"):
+            return self._get_state(method, int(option, 16))
         if method == "eth_chainId":
             return "0x1"
         if method == "eth_getBlockByNumber":
             number = head_block if parameter in ("latest", "finalized") else int(parameter, 16)
-            return self._format_header(number) if number <= head_block else None
+            return self._format_header(number, option) if number <= head_block else None
         if method == "eth_getBlockReceipts":
             if self.receipts_refusal is not None:
                 raise RefusalError(self.receipts_refusal)
@@ -75,13 +81,23 @@ class FakeProvider:
                 raise RefusalError("unknown block")
             return self.corrupt_block(self._list_logs(number, number))
         first_block, last_block = int(parameter["fromBlock"], 16), int(parameter["toBlock"], 16)
+        if self.max_range is not None and last_block - first_block >= self.max_range:
+            raise RefusalError(f"block range exceeds limit of {self.max_range}")
         if f"0x{ADDRESS.hex()}" not in parameter.get("address", [f"0x{ADDRESS.hex()}"]):
             return []
         return self.corrupt(
             self._list_logs(first_block, min(last_block, head_block)), first_block, last_block
         )
 
-    def _format_header(self, number):
+    def _get_state(self, method, number):
+        if self.state_start is None:
+            raise RefusalError("the method does not exist")
+        if method == "eth_getCode":
+            return "0x60" if number >= max(self.deployment_block, self.state_start) else "0x"
+        return hex(number if number >= self.state_start else 0)
+
+    def _format_header(self, number, has_full_transactions):
+        transaction = {"from": f"0x{'ab' * 20}", "nonce": hex(number - 1)}
         has_logs = bool(self.list_keys(number, number))
         return {
             "number": hex(number),
@@ -89,7 +105,7 @@ class FakeProvider:
             "parentHash": format_hash(max(0, number - 1)),
             "timestamp": hex(1_000 + number),
             "logsBloom": "0x" + ("00" if not has_logs else "ff" * 255 + "fe").ljust(512, "0"),
-            "transactions": [format_hash(0)] * has_logs,
+            "transactions": [transaction if has_full_transactions else format_hash(0)] * has_logs,
         }
 
     def _list_logs(self, first_block, last_block):
@@ -116,9 +132,9 @@ def list_batch_keys(logs):
 
 
 @asynccontextmanager
-async def open_client(provider):
+async def open_client(provider, definition=DEFINITION):
     async with RawTestServer(provider.handle_request) as server, RpcTransport() as transport:
         endpoint = Endpoint(str(server.make_url(f"/{API_KEY}")), "provider", max_requests_per_second=100_000)
-        chain = ChainConfig(DEFINITION, (endpoint,))
+        chain = ChainConfig(definition, (endpoint,))
         with closing(LocalPermitSource({"test": chain})) as permits:
             yield ChainClient(chain, transport, permits), permits

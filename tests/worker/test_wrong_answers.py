@@ -33,8 +33,8 @@ def create_provider(log_count, seed):
     return FakeProvider(blocks, HEAD_BLOCK, seed)
 
 
-async def fetch_keys(client, first_block, last_block, definition=DEFINITION):
-    fetcher = RangeFetcher(client, Matcher(definition, {}), 1, 0, first_block, last_block, HEAD_BLOCK, None)
+async def fetch_keys(client, first_block, last_block, definition=DEFINITION, hint=None):
+    fetcher = RangeFetcher(client, Matcher(definition, {}), 1, 0, first_block, last_block, HEAD_BLOCK, hint)
     async with aclosing(aiter(fetcher)) as ranges:
         return [key async for fetched in ranges for key in list_batch_keys(fetched.logs)]
 
@@ -134,6 +134,18 @@ async def test_history_that_is_pruned_without_any_error_stalls(log_count):
         task, reason = await wait_for_stall_reason(client, permits)
         task.cancel()
     assert reason.startswith("no endpoint can serve blocks 0-60000 (provider: its log history starts at")
+
+
+async def test_no_request_overlaps_the_pruned_history_below_the_start_block():
+    provider = create_provider(3_000, seed=1)
+    provider.corrupt = lambda logs, first_block, _: logs if first_block >= 20_000 else []
+    source = msgspec.structs.replace(DEFINITION.sources[0], start_block=20_000)
+    definition = msgspec.structs.replace(DEFINITION, sources=(source,))
+    async with open_client(provider, definition) as (client, _):
+        fetcher = RangeFetcher(client, Matcher(definition, {}), 1, 0, 40_000, 59_999, HEAD_BLOCK, None)
+        assert [fetched async for fetched in fetcher]
+        keys = await fetch_keys(client, 20_000, 39_999, definition, fetcher.hint)
+    assert keys == provider.list_keys(20_000, 39_999)
 
 
 async def test_a_range_that_always_fails_is_named_without_the_api_key_and_resumes():

@@ -129,7 +129,8 @@ class ChainClient:
             if len(self.chain.endpoints) > 1:
                 await client.get_tagged_header("finalized")
             if not permit.checks_head_only:
-                report.history_start = await find_history_start(client, start_block, head.number)
+                sources = self.chain.definition.sources
+                report.history_start = await find_history_start(client, sources, start_block, head.number)
                 if report.history_start != permit.limits.history_start:
                     logger.warning(
                         "%s serves logs from about block %d", client.endpoint.label, report.history_start

@@ -1,164 +1,178 @@
 """Finds where an endpoint's log history begins. A pruned node may answer `[]` instead of an error.
 
-Headers outlive logs, so a block with a bloom or with transactions, but without logs or receipts, is pruned.
+Pruning removes a prefix, so only the blocks below the lowest visible log are in doubt. Headers outlive logs,
+so a block there with a bloom or with transactions, but without logs or receipts, is pruned.
+
+See journal/pruned-history.md.
 """
 
 from collections.abc import Sequence
 from enum import Enum
-from typing import NamedTuple
 
-import numpy as np
-
+from chainfill.config.model import Source
 from chainfill.logs import LogBatch
+from chainfill.rpc.deployment_probe import find_first_deployment
 from chainfill.rpc.endpoint_client import EndpointClient
-from chainfill.rpc.exchange import Call, CallResult
+from chainfill.rpc.exchange import Call
 from chainfill.rpc.headers import BlockHeader
 from chainfill.rpc.log_filter import LogFilter
+from chainfill.rpc.log_scan import (
+    EXPECTED_BLOCK_COUNT,
+    UNFILTERED,
+    WINDOW_BLOCKS,
+    Scan,
+    call_endpoint,
+    find_lowest_log,
+    is_visible_from,
+    scan_blocks,
+)
 from chainfill.rpc.permits import Canary, Outcome
-from chainfill.rpc.validation import drop_stray_logs
 
-SCAN_WIDTHS = (1, 32, 1_000)
 SAMPLE_COUNT = 16
+MIN_HEADER_COUNT = 4
+MAX_HEADER_COUNT = 12_000
+MAX_HEADER_BATCH = 100
 SURPRISING_BLOCK_COUNT = 8
-"""A gap is suspect if the density after it would put this many blocks with logs into it."""
-EXPECTED_BLOCK_COUNT = 12
-MAX_HEADER_COUNT = 1_000
-MAX_SEARCH_COUNT = 3
+GENESIS_SHARE = 1 / 64
+"""A first log this early is believed, unless the spacing puts `SURPRISING_BLOCK_COUNT` others before it."""
+DEPLOYMENT_PROBE_CALLS = 64
 EMPTY_ANSWER_COUNT = 12
 """Answers that must agree before a block counts as pruned: some providers answer `[]` at random."""
 PRUNED_ERROR_COUNT = 3
 BISECTION_STEPS = 8
-
-_UNFILTERED = LogFilter(None, None)
-_ENDPOINT_FAILURES = (Outcome.RATE_LIMITED, Outcome.QUOTA_EXCEEDED, Outcome.UNAVAILABLE, Outcome.TIMEOUT)
 
 
 class _Verdict(Enum):
     RETAINED = 1
     PRUNED = 2
     UNKNOWN = 3
+    NO_RECEIPTS = 4
 
 
-class _VisibleLogs(NamedTuple):
-    first_block: int
-    density: float
-    """The share of the blocks from `first_block` on that have logs."""
-    logs: LogBatch | None
-
-
-_NOTHING_VISIBLE = _VisibleLogs(0, 0.0, None)
-
-
-async def find_history_start(client: EndpointClient, start_block: int, head_block: int) -> int:
-    """Return 0 if no block from `start_block` on is found pruned, else a block above those that are.
+async def find_history_start(
+    client: EndpointClient, sources: Sequence[Source], start_block: int, head_block: int
+) -> int:
+    """Return 0 if no block that `sources` need is found pruned, else a block above those that are.
 
     Raises `RpcError`.
     """
     if start_block > head_block:
         return 0
-    pruned_block = await _find_pruned_block(client, start_block, head_block)
-    if pruned_block is None:
-        return 0
-    retained_block = head_block + 1
-    for _ in range(BISECTION_STEPS):
-        middle = (pruned_block + retained_block) // 2
-        if middle == pruned_block:
-            break
-        verdict, block = await _examine_blocks(client, list(range(middle, min(middle + 8, retained_block))))
-        if verdict is _Verdict.RETAINED:
-            retained_block = block
-        else:
-            pruned_block = middle
-    return retained_block
-
-
-async def _find_pruned_block(client: EndpointClient, start_block: int, head_block: int) -> int | None:
-    blocks = await _scan_blocks(client, start_block, head_block)
-    if blocks.logs is not None and await _examine_filtered(client, blocks.logs) is _Verdict.PRUNED:
-        return blocks.first_block
-    if (
-        blocks.logs is not None
-        and (blocks.first_block - start_block) * blocks.density < SURPRISING_BLOCK_COUNT
-    ):
-        sample = list(range(max(start_block, blocks.first_block - SAMPLE_COUNT // 4), blocks.first_block))
+    scan = await scan_blocks(client, start_block, min(start_block + WINDOW_BLOCKS, head_block), width=1)
+    if scan.logs is not None:
+        verdict, block = await _examine_filtered(client, scan.logs), scan.blocks[0]
     else:
         block_count = head_block + 1 - start_block
         offsets = {int(block_count ** (index / SAMPLE_COUNT)) - 1 for index in range(SAMPLE_COUNT)}
-        sample = sorted(start_block + offset for offset in offsets)
-    verdict, block = await _examine_blocks(client, sample)
-    if verdict is _Verdict.PRUNED:
-        return block
+        verdict, block = await _examine_blocks(client, sorted(start_block + offset for offset in offsets))
+    if verdict is not _Verdict.PRUNED:
+        lowest_block = head_block + 1 if block < 0 else block
+        verdict, block = await _search_below(client, sources, scan, start_block, lowest_block, head_block)
+    if verdict is _Verdict.UNKNOWN and scan.logs is None:
+        logs = (await scan_blocks(client, max(start_block, block), head_block, width=1)).logs
+        if logs is not None:
+            verdict, block = await _examine_filtered(client, logs), int(logs.block_number.min())
+    return await _bisect_history_start(client, block, head_block) if verdict is _Verdict.PRUNED else 0
 
-    # Few blocks may have logs. Where the visible ones begin abruptly, look at enough blocks just below.
-    end_block = block if verdict is _Verdict.RETAINED else head_block
-    for _ in range(MAX_SEARCH_COUNT):
-        visible = blocks if blocks.density else await _search_visible_logs(client, start_block, end_block)
-        if (visible.first_block - start_block) * visible.density < SURPRISING_BLOCK_COUNT:
+
+async def _search_below(
+    client: EndpointClient,
+    sources: Sequence[Source],
+    first_scan: Scan,
+    start_block: int,
+    lowest_block: int,
+    head_block: int,
+) -> tuple[_Verdict, int]:
+    """Return `PRUNED` and such a block, or `UNKNOWN` and the lowest block that shows logs."""
+    deployment_block = None
+    while lowest_block > start_block:
+        numbers = range(start_block, lowest_block, 1 + (lowest_block - start_block) // MAX_HEADER_COUNT)
+        accepts_scans = first_scan.next_block > start_block
+        if accepts_scans and len(numbers) > MIN_HEADER_COUNT:
+            lowest_block, spacing = await find_lowest_log(
+                client, first_scan.next_block, lowest_block, head_block
+            )
+            header_count = _count_required_headers(lowest_block, spacing, head_block)
+            numbers = range(max(start_block, lowest_block - header_count), lowest_block)[::-1]
+        if len(numbers) > DEPLOYMENT_PROBE_CALLS and deployment_block is None:
+            deployment_block = await find_first_deployment(client, sources, start_block, head_block)
+            if deployment_block > start_block and not await is_visible_from(
+                client, start_block, lowest_block
+            ):
+                deployment_block = start_block
+        doubtful = [number for number in numbers if number >= (deployment_block or 0)]
+        needs_receipts = len(doubtful) > MIN_HEADER_COUNT and not await _has_bloom(client, lowest_block)
+        verdict, block = await _examine_blocks(client, doubtful, len(doubtful) if needs_receipts else 1)
+        if verdict is _Verdict.PRUNED:
+            return verdict, block
+        if verdict is _Verdict.UNKNOWN:
             break
-        header_count = min(int(EXPECTED_BLOCK_COUNT / visible.density), MAX_HEADER_COUNT)
-        lowest_block = max(start_block, visible.first_block - header_count)
-        verdict, end_block = await _examine_blocks(client, list(range(lowest_block, visible.first_block)))
-        if verdict is not _Verdict.RETAINED:
-            return end_block if verdict is _Verdict.PRUNED else None
-        blocks = _NOTHING_VISIBLE
-    return None
+        lowest_block = block
+    return _Verdict.UNKNOWN, lowest_block
 
 
-async def _search_visible_logs(client: EndpointClient, start_block: int, end_block: int) -> _VisibleLogs:
-    """Bisect for the lowest blocks that show logs."""
-    lowest = _NOTHING_VISIBLE
-    while start_block < end_block:
-        middle = (start_block + end_block) // 2
-        visible = await _scan_blocks(client, middle, end_block, SCAN_WIDTHS[-1:])
-        if not visible.density:
-            start_block = middle + SCAN_WIDTHS[-1]
-            continue
-        lowest = visible
-        end_block = middle if middle - start_block > SCAN_WIDTHS[-1] // 8 else start_block
-    return lowest
+def _count_required_headers(lowest_block: int, spacing: int, head_block: int) -> int:
+    if lowest_block < min(GENESIS_SHARE * head_block, SURPRISING_BLOCK_COUNT * spacing):
+        return MIN_HEADER_COUNT
+    return min(EXPECTED_BLOCK_COUNT * spacing, MAX_HEADER_COUNT)
 
 
-async def _scan_blocks(
-    client: EndpointClient, first_block: int, end_block: int, widths: Sequence[int] = SCAN_WIDTHS
-) -> _VisibleLogs:
-    """Ask for all logs from `first_block` on, in ever wider ranges until there are some."""
-    for width in widths:
-        last_block = min(first_block + min(width, client.limits.max_range or width) - 1, end_block)
-        result = await _get_logs(client, _UNFILTERED, first_block, last_block)
-        if result.failure is not None:
-            is_dense = result.failure.outcome is Outcome.TOO_MANY_RESULTS
-            return _VisibleLogs(first_block, 1.0, None) if is_dense else _NOTHING_VISIBLE
-        logs = drop_stray_logs(result.logs or LogBatch.empty(), _UNFILTERED, first_block, last_block)
-        if len(logs):
-            numbers = np.unique(logs.block_number)
-            # The first block is no evidence of the density: the range was chosen to begin with it.
-            density = max(len(numbers) - 1, 0.5) / max(last_block - int(numbers[0]), width // 4, 1)
-            return _VisibleLogs(int(numbers[0]), density, logs)
-        if last_block == end_block:
+async def _bisect_history_start(client: EndpointClient, pruned_block: int, head_block: int) -> int:
+    doubtful_block, retained_block = pruned_block, head_block + 1
+    for _ in range(BISECTION_STEPS):
+        middle = (doubtful_block + retained_block) // 2
+        if middle == doubtful_block:
             break
-    return _NOTHING_VISIBLE
+        verdict, block = await _examine_blocks(client, range(middle, min(middle + 8, retained_block)))
+        if verdict is _Verdict.RETAINED:
+            retained_block = block
+        else:
+            doubtful_block, pruned_block = middle, max(pruned_block, block)
+    if doubtful_block > pruned_block:  # Too few blocks have logs for a bisection by headers.
+        lowest_block, _ = await find_lowest_log(client, pruned_block, retained_block, head_block)
+        if (
+            lowest_block > pruned_block
+            and (await _examine_blocks(client, [lowest_block]))[0] is _Verdict.RETAINED
+        ):
+            return lowest_block
+    return retained_block
 
 
-async def _examine_blocks(client: EndpointClient, numbers: list[int]) -> tuple[_Verdict, int]:
-    """Return the verdict on the lowest of `numbers` that allows one."""
-    has_tried_receipts = False
-    batch_size = max(4, len(numbers) // 10)
-    for start in range(0, len(numbers), batch_size):
-        for header in filter(None, await client.get_headers(numbers[start : start + batch_size])):
+async def _has_bloom(client: EndpointClient, block_number: int) -> bool:
+    [header] = await client.get_headers([block_number])
+    return header is not None and header.logs_bloom is not None
+
+
+async def _examine_blocks(
+    client: EndpointClient, numbers: Sequence[int], receipt_budget: int = 1
+) -> tuple[_Verdict, int]:
+    """Return the verdict on the first of `numbers` that allows one, or `UNKNOWN` and -1.
+
+    At most `receipt_budget` blocks with transactions and without a bloom are judged by their receipts.
+    """
+    start = 0
+    while start < len(numbers):
+        stop = start + min(max(MIN_HEADER_COUNT, start // 4), MAX_HEADER_BATCH)
+        for header in filter(None, await client.get_headers(numbers[start:stop])):
             verdict = _Verdict.UNKNOWN
             if header.logs_bloom is not None:
                 verdict = await _examine_logs(client, header)
-            elif not has_tried_receipts and (header.has_transactions or header.number in numbers[:2]):
-                has_tried_receipts = header.has_transactions
+            elif receipt_budget and (header.has_transactions or header.number in numbers[:2]):
                 verdict = await _examine_receipts(client, header)
-            if verdict is not _Verdict.UNKNOWN:
+                receipt_budget -= (
+                    receipt_budget if verdict is _Verdict.NO_RECEIPTS else header.has_transactions
+                )
+            if verdict in (_Verdict.RETAINED, _Verdict.PRUNED):
                 return verdict, header.number
+            if verdict is _Verdict.NO_RECEIPTS and header.logs_bloom is not None and start > SAMPLE_COUNT:
+                return _Verdict.UNKNOWN, -1  # The endpoint has no way to show all logs of a block.
+        start = stop
     return _Verdict.UNKNOWN, -1
 
 
 async def _examine_logs(client: EndpointClient, header: BlockHeader) -> _Verdict:
     for empty_count in range(EMPTY_ANSWER_COUNT):
-        result = await _get_logs(client, _UNFILTERED, header.number, header.number)
+        result = await call_endpoint(client, UNFILTERED.build_range_call(header.number, header.number))
         if result.failure is not None and result.failure.outcome is not Outcome.PRUNED:
             return await _examine_receipts(client, header, has_logs=True)
         if result.logs is not None and len(result.logs):
@@ -169,10 +183,9 @@ async def _examine_logs(client: EndpointClient, header: BlockHeader) -> _Verdict
 
 async def _examine_receipts(client: EndpointClient, header: BlockHeader, has_logs: bool = False) -> _Verdict:
     for attempt_count in range(1, EMPTY_ANSWER_COUNT + 1):
-        [result] = await client.call([Call("eth_getBlockReceipts", (hex(header.number),))])
-        _check_endpoint_failure(client, result)
+        result = await call_endpoint(client, Call("eth_getBlockReceipts", (hex(header.number),)))
         if result.failure is not None and result.failure.outcome is not Outcome.PRUNED:
-            return _Verdict.UNKNOWN
+            return _Verdict.NO_RECEIPTS
         if result.logs is not None and len(result.logs):
             return await _examine_filtered(client, result.logs)
         if result.failure is not None and attempt_count >= PRUNED_ERROR_COUNT:
@@ -189,7 +202,7 @@ async def _examine_filtered(client: EndpointClient, logs: LogBatch) -> _Verdict:
     row = int(logs.block_number.argmin())
     log_filter = LogFilter(tuple(logs.get_topics(row)[:1]) or None, logs.address[row : row + 1])
     for empty_count in range(EMPTY_ANSWER_COUNT):
-        result = await _get_logs(client, log_filter, block, block)
+        result = await call_endpoint(client, log_filter.build_range_call(block, block))
         if result.failure is not None and result.failure.outcome is not Outcome.PRUNED:
             return _Verdict.UNKNOWN
         if result.logs is not None and len(result.logs):
@@ -201,16 +214,3 @@ async def _examine_filtered(client: EndpointClient, logs: LogBatch) -> _Verdict:
             )
             return _Verdict.RETAINED
     return _Verdict.PRUNED
-
-
-async def _get_logs(
-    client: EndpointClient, log_filter: LogFilter, first_block: int, last_block: int
-) -> CallResult:
-    [result] = await client.call([log_filter.build_range_call(first_block, last_block)])
-    _check_endpoint_failure(client, result)
-    return result
-
-
-def _check_endpoint_failure(client: EndpointClient, result: CallResult) -> None:
-    if result.failure is not None and result.failure.outcome in _ENDPOINT_FAILURES:
-        raise client.build_error(result.failure.message)

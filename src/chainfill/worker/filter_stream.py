@@ -185,7 +185,9 @@ class FilterStream:
         if overlap <= block_count * MAX_OVERLAP_SHARE or (
             has_spare_blocks and overlap <= task_end - first_block + 64
         ):
-            first_block = min(first_block, max(first_block - overlap, limits.history_start))
+            # The history below the sources' start is unchecked, and may be pruned.
+            checked_block = min(source.start_block for source in self._client.chain.definition.sources)
+            first_block = min(first_block, max(first_block - overlap, limits.history_start, checked_block))
 
         last_block = first_block + block_count - 1
         if proof.next_log_block is not None:
