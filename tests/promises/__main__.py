@@ -12,6 +12,7 @@ from typing import Annotated
 
 import typer
 
+from tests.promises.configs import CONFIG_VARIANTS
 from tests.promises.node import NODE_FAULTS, Node
 
 app = typer.Typer(add_completion=False, pretty_exceptions_enable=False)
@@ -61,9 +62,29 @@ def check_directory(directory: Path, example_count: int = 5):
 
 
 @app.command("create-node")
-def create_node(state_directory: Path, disk_directory: Path, name: str, api_url: str, command: list[str]):
-    """Save a `chainfill node` command, without --name and --data-dir, for `start-node` and `inject`."""
-    Node.create(state_directory.resolve(), disk_directory.resolve(), name, api_url, command)
+def create_node(
+    state_directory: Path,
+    disk_directory: Path,
+    name: str,
+    api_url: str,
+    command: list[str],
+    changes_config: bool = False,
+):
+    """Save a `chainfill node` command, without --name and --data-dir, for the commands below.
+
+    With --changes-config the node starts without some sources, and the run must end with `apply full`.
+    """
+    Node.create(state_directory.resolve(), disk_directory.resolve(), name, api_url, command, changes_config)
+
+
+@app.command("apply")
+def apply_config(
+    state_directory: Path,
+    variant: Annotated[str, typer.Argument(help=", ".join(CONFIG_VARIANTS))],
+    seed: int = 1,
+):
+    """Apply a variant of the config through this machine's node. Exits with 1 unless it is confirmed."""
+    raise typer.Exit(0 if Node(state_directory.resolve()).apply_config(variant, seed) else 1)
 
 
 @app.command("start-node")

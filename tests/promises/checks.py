@@ -12,9 +12,20 @@ from dataclasses import dataclass, field
 
 import msgspec
 
-from tests.promises.history import Audit, ChainAction, Exchange, Fault, ProviderSample, read_history
+from tests.promises.filters import Condition, parse_conditions
+from tests.promises.history import (
+    ROW_FORMATS,
+    Audit,
+    ChainAction,
+    Exchange,
+    Fault,
+    InitialConfig,
+    ProviderSample,
+    create_aggregate_rows,
+    read_history,
+)
 from tests.promises.promises import STALENESS_LIMIT_SECONDS, Promise, Violation
-from tests.promises.truth import FILTER_FIELDS, TRUTH_FILE_NAME, BlockTree, ProviderTimeline, Truth
+from tests.promises.truth import TRUTH_FILE_NAME, BlockTree, ProviderTimeline, Truth
 
 REFUSALS = {(409, "reorg"), (503, "incomplete_range"), (503, "stale_head"), (503, "unavailable")}
 RPC_REFUSALS = {-32002, -32005, -32602}
@@ -29,6 +40,8 @@ class Report:
     action_counts: Counter = field(default_factory=Counter)
     row_count: int = 0
     reorg_count: int = 0
+    config_switch_counts: Counter = field(default_factory=Counter)
+    """By server."""
     max_staleness: float = 0
     """Seconds from a reorg to the last request that still got its unfinalized blocks."""
 
@@ -40,6 +53,7 @@ class Report:
         lines = [
             f"faults: {self.fault_counts.total()} {dict(self.fault_counts)}",
             f"reorgs: {self.reorg_count}; chain actions: {dict(self.action_counts)}",
+            f"config switches: {max(self.config_switch_counts.values(), default=0)}",
             f"answers: {self.answer_counts.total()} with {self.row_count} rows {dict(self.answer_counts)}",
             f"refusals: {dict(self.refusal_counts)}",
             f"latest request answered from an abandoned branch: {self.max_staleness:.2f} s after its reorg",
@@ -65,6 +79,8 @@ class Session:
     is_end_finalized: bool = False
     blocks: list | None = None
     """The last blocks of the chains that agree with all its rows. None before the first answer."""
+    source_sets: set | None = None
+    """The sources of each config that it may be reading under. None in the set stands for all sources."""
 
 
 class BrokenPromiseError(Exception):
@@ -87,14 +103,24 @@ def get_last_block(stop):
     return stop[0] - 1 if len(stop) == 1 else stop[0]
 
 
+def create_expected_rows(exchange, items):
+    if exchange.interface != "sql aggregate":
+        row_format = ROW_FORMATS[exchange.interface]
+        return [item.rows[row_format] for item in items]
+    total = sum(int(item.values[exchange.request["sum"]]) for item in items)
+    return create_aggregate_rows(items and items[-1].position[0], len(items), total)
+
+
 class Checker:
-    def __init__(self, tree, provider, report):
+    def __init__(self, tree, provider, initial_config, report):
+        self._initial_config = initial_config
         self._tree = tree
         self._provider = provider
         self._report = report
         self._sessions = {}
         self._failed_sessions = set()
         self._progress_by_server = {}
+        self._config_by_server = {}
 
     def check_exchange(self, exchange):
         if exchange.session in self._failed_sessions:
@@ -128,13 +154,33 @@ class Checker:
         is_documented = (exchange.status, code) in REFUSALS or (
             exchange.interface == "rpc" and code in RPC_REFUSALS
         )
-        require(is_documented or not exchange.status, Promise.REFUSALS, "undocumented refusal")
+        if (exchange.status, code) == (400, "invalid_request"):
+            is_old_cursor = "cursor" in exchange.request and "config version" in error["message"]
+            is_documented = is_old_cursor or self._names_added_source(exchange)
+        elif not exchange.status:
+            is_documented = "Traceback" not in exchange.response["failure"]
+        require(is_documented, Promise.REFUSALS, "undocumented refusal")
         session = self._sessions.get(exchange.session)
         if code == "reorg" and session and session.blocks:
             ancestor = error["ancestor_block"]
             is_shared = any(self._is_shared(block, ancestor, exchange.received) for block in session.blocks)
             require(is_shared, Promise.ANCESTOR, f"no branch after {session.blocks} has its block {ancestor}")
             self._roll_back(session, ancestor)
+
+    def _names_added_source(self, exchange):
+        """Whether the request has a source, an event or an argument that the initial config lacks."""
+        config = self._initial_config
+        known_values = {"source": config.sources, "event": config.events}
+        return any(
+            name not in config.arguments
+            if name.startswith("args.")
+            else name in known_values and not set(operand).issubset(known_values[name])
+            for name, _, operand in parse_conditions(exchange.request)
+        )
+
+    def _get_sources(self, config_version):
+        config = self._initial_config
+        return tuple(config.sources) if config_version == config.version else None
 
     def _is_shared(self, block, ancestor_number, time):
         """Whether a branch that followed that of `block` contains its ancestor."""
@@ -160,19 +206,24 @@ class Checker:
         require(progress >= previous, Promise.MONOTONIC, f"(epoch, watermark) was {previous} before")
         if status["watermark"] is None:
             return
+        version = status["config_version"]
+        if self._config_by_server.get(exchange.server, version) != version:
+            self._report.config_switch_counts[exchange.server] += 1
+        self._config_by_server[exchange.server] = version
         blocks = self._tree.list_blocks(status["watermark"])
         if status["watermark_hash"] is not None:
             blocks = [
                 block for block in blocks if block == self._tree.blocks_by_hash.get(status["watermark_hash"])
             ]
             require(blocks, Promise.COUNTS, "watermark_hash is not a hash of the block at the watermark")
-        counts = [self._tree.count_events(block) for block in blocks]
+        counts = [self._tree.count_events(block, self._get_sources(version)) for block in blocks]
         require(status["event_count"] in counts, Promise.COUNTS, f"expected an event_count in {counts}")
         self._check_labels(exchange, blocks)
 
     def _get_session(self, exchange):
         start = (exchange.request.get("from_block", 0),)
-        session = Session(start, start)
+        # A stream does not name the config that it starts under.
+        session = Session(start, start, source_sets={None, tuple(self._initial_config.sources)})
         return self._sessions.setdefault(exchange.session, session) if exchange.session else session
 
     def _check_page(self, exchange):
@@ -184,6 +235,7 @@ class Checker:
             # A reorg that moves the end may be older than the first page, by as much as that may be stale.
             session.valid_time = exchange.sent - STALENESS_LIMIT_SECONDS
             session.is_end_finalized = to_block <= (response.get("finalized_block") or 0)
+            session.source_sets = {self._get_sources(response.get("config_version"))}
             self._check_range_end(exchange)
         elif to_block != session.to_block:
             is_replaced = self._provider.was_replaced(session.to_block, session.valid_time, exchange.received)
@@ -204,6 +256,7 @@ class Checker:
             session.position = max(start, stop)
         session.to_block = to_block if is_partial else None
         require(not rows or rows[-1][0] <= to_block, Promise.RANGE, "a row is above to_block")
+        require(rows or "block_hash" not in request, Promise.COMPLETE, "the block has a matching event")
         if blocks := self._check_claim(exchange, session, rows, start, stop):
             self._check_freshness(exchange, blocks)
 
@@ -223,9 +276,15 @@ class Checker:
         session = self._get_session(exchange)
         if message["type"] == "rollback":
             self._roll_back(session, message["ancestor_block"])
+        elif message["type"] == "config":
+            session.source_sets = {self._get_sources(message["config_version"])}
         elif message["type"] == "finalized" and session.blocks:
             self._check_labels(exchange, session.blocks)
         elif message["type"] in ("events", "heartbeat"):
+            is_allowed = (
+                exchange.request.get("to_block") != "finalized" or not exchange.first_unfinalized_label
+            )
+            require(is_allowed, Promise.LABELED, "a stream of finalized events has an unfinalized one")
             start = session.position
             if message["to_block"] is not None:
                 session.position = max(start, (message["to_block"] + 1,))
@@ -240,17 +299,20 @@ class Checker:
         if start >= stop:
             require(not rows, Promise.COMPLETE, f"rows {rows[:3]} repeat or lie outside the range")
             return []
-        interface = "events" if exchange.interface in ("export", "stream") else exchange.interface
-        filters = {name: exchange.request[name] for name in FILTER_FIELDS if name in exchange.request}
-        expected_rows = {
-            block: self._tree.list_rows(block, interface, filters, start, stop)
-            for block in self._tree.list_blocks(get_last_block(stop))
-            if self._provider.get_last_canonical_time(block, exchange.received) > -math.inf
-        }
+        collection = "children" if exchange.interface == "children" else "events"
+        conditions, expected_rows = parse_conditions(exchange.request), {}
+        for block in self._tree.list_blocks(get_last_block(stop)):
+            if self._provider.get_last_canonical_time(block, exchange.received) > -math.inf:
+                for sources in session.source_sets:
+                    scope = [Condition("source", "IN", sources)] if sources else []
+                    items = self._tree.list_items(block, collection, conditions + scope, start, stop)
+                    expected_rows[block, sources] = create_expected_rows(exchange, items)
         require(expected_rows, Promise.RANGE, f"block {get_last_block(stop)} did not exist yet")
-        blocks = [block for block, expected in expected_rows.items() if expected == rows]
-        if not blocks:
+        matches = [key for key, expected in expected_rows.items() if expected == rows]
+        if not matches:
             raise self._describe_difference(rows, expected_rows)
+        blocks = list({block for block, _ in matches})
+        session.source_sets = {sources for _, sources in matches}
         if session.blocks is not None:
             pairs = [
                 (new, old) for new in blocks for old in session.blocks if self._tree.is_one_chain(new, old)
@@ -324,10 +386,12 @@ class Checker:
 def check_history(directory):
     truth = msgspec.msgpack.decode((directory / TRUTH_FILE_NAME).read_bytes(), type=Truth)
     report = Report(reorg_count=len(truth.reorgs))
-    samples, clock_offsets = [], []
+    samples, clock_offsets, initial_config = [], [], None
     for entry in read_history(directory):
         if isinstance(entry, ProviderSample):
             samples.append(entry)
+        elif isinstance(entry, InitialConfig):
+            initial_config = entry
         elif isinstance(entry, Fault):
             report.fault_counts[entry.kind] += 1
         elif isinstance(entry, Audit) and entry.failure:
@@ -338,7 +402,7 @@ def check_history(directory):
                 clock_offsets.append(entry.simulator_time - (entry.sent + entry.received) / 2)
     tree = BlockTree(truth)
     provider = ProviderTimeline(truth, tree, samples, statistics.median(clock_offsets or [0]))
-    checker = Checker(tree, provider, report)
+    checker = Checker(tree, provider, initial_config, report)
     for entry in read_history(directory):
         if isinstance(entry, Exchange):
             checker.check_exchange(entry)

@@ -1,18 +1,39 @@
 """Sends requests to the API servers and records each with its response."""
 
+import asyncio
+import contextlib
+import re
+import sys
+import tempfile
 import time
 from collections import deque
+from pathlib import Path
 
 import aiohttp
 import msgspec
+import pyarrow.parquet
 
-from tests.promises.history import IDENTITY_FIELDS, ROW_FIELDS, Exchange, create_row
+from tests.promises.filters import format_column, format_predicate
+from tests.promises.formats import convert_log, convert_table_row, read_arrow_events, read_ndjson_events
+from tests.promises.history import (
+    ROW_FIELDS,
+    ROW_FORMATS,
+    Exchange,
+    InitialConfig,
+    create_aggregate_rows,
+    create_row,
+)
 
 TRANSPORT_ERRORS = (aiohttp.ClientError, TimeoutError)
 # Longer than any pause of a server, so that the responses that it was about to send are checked too.
 REQUEST_TIMEOUT = aiohttp.ClientTimeout(sock_connect=1, sock_read=15)
 STREAM_TIMEOUT = aiohttp.ClientTimeout(sock_connect=1, sock_read=2.5)
 MAX_MESSAGE_BYTES = 1 << 26
+EXPORT_PARAMETERS = {
+    "ndjson": {"format": "ndjson"},
+    "arrow": {"format": "arrow"},
+    "raw arrow": {"format": "arrow", "decode": "false"},
+}
 
 
 def decode_body(body):
@@ -20,16 +41,6 @@ def decode_body(body):
         return msgspec.json.decode(body)
     except msgspec.DecodeError:
         return {"error": {"message": body[:200].decode(errors="replace")}}
-
-
-def convert_log(log):
-    return {
-        "block_number": int(log["blockNumber"], 16),
-        "transaction_index": int(log["transactionIndex"], 16),
-        "log_index": int(log["logIndex"], 16),
-        "block_hash": log["blockHash"],
-        "transaction_hash": log["transactionHash"],
-    } | log
 
 
 class RecordingClient:
@@ -40,8 +51,9 @@ class RecordingClient:
         self._chain = chain
         self._history = history
         self.api_urls = api_urls
-        self.recent_events = deque(maxlen=500)
-        """A sample of the events received, from which readers take filter values."""
+        self.recent_items = {"events": deque(maxlen=500), "children": deque(maxlen=100)}
+        """A sample of what was received, from which readers take filter values."""
+        self.initial_config = None
         self.statuses = {}
         self.watermark_hashes = set()
         self._topics = {}
@@ -49,16 +61,19 @@ class RecordingClient:
     def _get_url(self, server, path=""):
         return f"{self.api_urls[server]}/v1/chains/{self._chain}{path}"
 
-    def _add_rows(self, exchange, items, interface):
-        exchange.rows += [create_row(item, ROW_FIELDS[interface]) for item in items]
+    def _add_rows(self, exchange, items):
+        fields = ROW_FIELDS[ROW_FORMATS[exchange.interface]]
         for item in items:
+            exchange.rows.append(create_row(item, fields))
             number = item["block_number"]
             if item.get("finalized"):
                 exchange.last_finalized_label = max(number, exchange.last_finalized_label or 0)
-            elif interface in ("events", "children"):
+            elif exchange.interface != "rpc":
                 exchange.first_unfinalized_label = min(number, exchange.first_unfinalized_label or number)
-        if items and interface == "events":
-            self.recent_events.append(items[len(items) // 2])
+
+    def _add_table_rows(self, exchange, rows):
+        table = {name: exchange.request[name] for name in ("source", "event")}
+        self._add_rows(exchange, (convert_table_row(row) | table for row in rows))
 
     def _record(self, exchange):
         exchange.received = time.time()
@@ -85,66 +100,123 @@ class RecordingClient:
     async def get_page(self, reader, interface, server, request, session=0):
         exchange = Exchange(reader, interface, server, request, time.time(), session=session)
         if await self._send(exchange, "GET", self._get_url(server, f"/{interface}"), params=request):
-            self._add_rows(exchange, exchange.response.pop(interface), interface)
+            items = exchange.response.pop(interface)
+            self._add_rows(exchange, items)
+            if items:
+                self.recent_items[interface].append(items[len(items) // 2])
         return self._record(exchange)
 
-    async def export_events(self, reader, server, request):
-        exchange = Exchange(reader, "export", server, request, time.time())
-        url, parameters = self._get_url(server, "/events"), request | {"format": "ndjson"}
+    async def export_events(self, reader, server, request, interface="ndjson"):
+        exchange = Exchange(reader, interface, server, request, time.time())
+        url, parameters, body = (
+            self._get_url(server, "/events"),
+            request | EXPORT_PARAMETERS[interface],
+            bytearray(),
+        )
         try:
             async with self._http.get(url, params=parameters, timeout=REQUEST_TIMEOUT) as response:
                 if response.status != 200:
                     exchange.response, exchange.status = decode_body(await response.read()), response.status
                     return self._record(exchange)
-                exchange.response = {"to_block": int(response.headers["Chainfill-To-Block"]), "aborted": True}
-                exchange.status, remainder = 200, b""
-                async for data in response.content.iter_chunked(1 << 18):
-                    *lines, remainder = (remainder + data).split(b"\n")
-                    self._add_rows(exchange, [msgspec.json.decode(line) for line in lines], "events")
+                exchange.status = 200
+                exchange.response = {
+                    "to_block": int(response.headers["Chainfill-To-Block"]),
+                    "config_version": response.headers["Chainfill-Config-Version"],
+                    "aborted": True,
+                }
+                async for data in response.content.iter_any():
+                    body += data
                 exchange.response["aborted"] = False
         except TRANSPORT_ERRORS as error:
             exchange.response["failure"] = type(error).__name__
+        self._add_rows(
+            exchange, read_ndjson_events(body) if interface == "ndjson" else read_arrow_events(body)
+        )
         return self._record(exchange)
 
-    async def get_logs(self, server, request, source):
-        if not self._topics:
-            exchange = Exchange("rpc", "sources", server, {}, time.time())
-            if not await self._send(exchange, "GET", self._get_url(server, "/sources")):
+    async def export_file(self, server, request, file_format):
+        """Run `chainfill export`. A file that exists counts as an answer, whatever the exit code."""
+        exchange = Exchange("export command", f"{file_format} file", server, request, time.time())
+        options = [f"--{name.replace('_', '-')}={value}" for name, value in request.items()]
+        with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as directory:
+            path = Path(directory) / f"events.{file_format}"
+            command = ["-m", "chainfill", "export", path, "--url", self.api_urls[server], *options]
+            process = await asyncio.create_subprocess_exec(
+                sys.executable, *command, stderr=asyncio.subprocess.PIPE
+            )
+            try:
+                message = (await process.communicate())[1].decode()
+            finally:
+                with contextlib.suppress(ProcessLookupError):
+                    process.kill()
+                await process.wait()
+            if not path.exists():
+                exchange.response = {"failure": message}
                 return self._record(exchange)
-            self._topics = {
-                (item["name"], event["name"]): event["topic0"]
-                for item in exchange.response["sources"]
-                for event in item["events"]
-            }
-        log_filter = {
-            "address": request["address"],
-            "topics": [self._topics[source, request["event"]]],
-            "fromBlock": hex(request["from_block"]),
-            "toBlock": hex(request["to_block"]),
-        }
+            exchange.status = 200
+            exchange.response = {"to_block": int(re.search(r"through block (\d+)", message)[1])}
+            if file_format == "parquet":
+                self._add_table_rows(exchange, pyarrow.parquet.ParquetFile(path).read().to_pylist())
+            else:
+                self._add_rows(exchange, read_ndjson_events(path.read_bytes()))
+        return self._record(exchange)
+
+    async def read_sources(self, server):
+        """Learn the topics of the events. The first answer is recorded as the initial config."""
+        exchange = Exchange("sources", "sources", server, {}, time.time())
+        if not await self._send(exchange, "GET", self._get_url(server, "/sources")):
+            self._record(exchange)
+            return
+        sources = exchange.response["sources"]
+        events = {(source["name"], event["name"]): event for source in sources for event in source["events"]}
+        self._topics |= {key: event["topic0"] for key, event in events.items()}
+        if self.initial_config is None:
+            self.initial_config = InitialConfig(
+                exchange.response["config_version"],
+                [source["name"] for source in sources],
+                [name for _, name in events],
+                [f"args.{argument['name']}" for event in events.values() for argument in event["arguments"]],
+            )
+            self._history.append(self.initial_config)
+
+    async def get_logs(self, server, request, source):
+        if (source, request["event"]) not in self._topics:
+            await self.read_sources(server)
+            return
+        log_filter = {"address": request["address"], "topics": [self._topics[source, request["event"]]]}
+        if "block_hash" in request:
+            log_filter["blockHash"] = request["block_hash"]
+        else:
+            log_filter |= {"fromBlock": hex(request["from_block"]), "toBlock": hex(request["to_block"])}
         call = {"jsonrpc": "2.0", "id": 1, "method": "eth_getLogs", "params": [log_filter]}
         exchange = Exchange("rpc", "rpc", server, request, time.time())
         if await self._send(exchange, "POST", self._get_url(server, "/rpc"), json=call):
-            self._add_rows(exchange, [convert_log(log) for log in exchange.response["result"]], "rpc")
+            self._add_rows(exchange, map(convert_log, exchange.response["result"]))
             exchange.response = {"to_block": request["to_block"]}
-        return self._record(exchange)
+        self._record(exchange)
 
     async def run_sql(self, server, request):
-        columns = ("block_number", "transaction_index", "log_index", *IDENTITY_FIELDS)
-        query = (
-            f"SELECT {', '.join(columns)} FROM {self._chain}.{request['source']}_{request['event']} "
-            f"WHERE block_number >= {request['from_block']} ORDER BY 1, 2, 3"
-        )
-        exchange = Exchange("sql", "sql", server, request, time.time())
+        """Select all columns, or with `sum` in `request` aggregate that argument."""
+        table = f"{self._chain}.{request['source']}_{request['event']} WHERE {format_predicate(request)}"
+        if "sum" in request:
+            interface = "sql aggregate"
+            query = f"SELECT max(block_number), count(*), sum({format_column(request['sum'])}) FROM {table}"
+        else:
+            interface, query = (
+                "sql",
+                f"SELECT * FROM {table} ORDER BY block_number, transaction_index, log_index",
+            )
+        exchange = Exchange("sql", interface, server, request, time.time())
         body = {"query": query, "to_block": request["to_block"]}
         if await self._send(exchange, "POST", f"{self.api_urls[server]}/v1/sql", json=body):
             result = exchange.response
-            items = [
-                dict(zip(columns, (*map(int, row[:3]), *row[3:]), strict=True)) for row in result["rows"]
-            ]
-            self._add_rows(exchange, items, "sql")
+            if "sum" in request:
+                exchange.rows = create_aggregate_rows(*result["rows"][0])
+            else:
+                names = [column["name"] for column in result["columns"]]
+                self._add_table_rows(exchange, (dict(zip(names, row, strict=True)) for row in result["rows"]))
             exchange.response = {name: result[name][self._chain] for name in ("to_block", "finalized_block")}
-        return self._record(exchange)
+        self._record(exchange)
 
     async def read_stream(self, server, request, session, last_event_id, deadline):
         """Read until the connection fails or `deadline` passes. Return the id to resume from."""
@@ -167,7 +239,7 @@ class RecordingClient:
                     fields = dict(line.split(": ", 1) for line in text.decode().splitlines() if line)
                     exchange.status, last_event_id = 200, fields["id"]
                     exchange.response = msgspec.json.decode(fields["data"]) | {"type": fields["event"]}
-                    self._add_rows(exchange, exchange.response.pop("events", []), "events")
+                    self._add_rows(exchange, exchange.response.pop("events", []))
                     sent = self._record(exchange).received
                     exchange = Exchange("stream", "stream", server, request, sent, session=session)
         except TRANSPORT_ERRORS as error:

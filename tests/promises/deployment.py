@@ -75,7 +75,7 @@ class IsolatedMachines:
 
 
 class Deployment:
-    def __init__(self, cleanups, directory, seed, settings, is_isolated, planted_bug):
+    def __init__(self, cleanups, directory, seed, settings, is_isolated, planted_bug, changes_config):
         self.machines = IsolatedMachines(cleanups) if is_isolated else None
         host = self.machines.client_host if self.machines else "127.0.0.1"
         self.simulator = cleanups.enter_context(
@@ -113,7 +113,13 @@ class Deployment:
                 self.machines.mount_disk(disk_directory)
                 command = self.machines.prefixes[index].split() + command
             node = Node.create(
-                directory / name, disk_directory, name, self.api_urls[index], command, environment
+                directory / name,
+                disk_directory,
+                name,
+                self.api_urls[index],
+                command,
+                changes_config,
+                environment,
             )
             cleanups.callback(node.kill)
             node.start()
@@ -121,7 +127,7 @@ class Deployment:
 
 
 @contextlib.contextmanager
-def start_deployment(directory, seed, settings, is_isolated=False, planted_bug=None):
+def start_deployment(directory, seed, settings, is_isolated, planted_bug, changes_config):
     """`settings` are the simulator's. `planted_bug` names a function of planted_bugs/sitecustomize.py."""
     with contextlib.ExitStack() as cleanups:
-        yield Deployment(cleanups, directory, seed, settings, is_isolated, planted_bug)
+        yield Deployment(cleanups, directory, seed, settings, is_isolated, planted_bug, changes_config)

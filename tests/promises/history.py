@@ -73,7 +73,16 @@ class Fault(msgspec.Struct, tag=True):
     end: float
 
 
-Entry = Exchange | ProviderSample | ChainAction | Audit | Fault
+class InitialConfig(msgspec.Struct, tag=True):
+    """The config of the first start. Every other version must have all sources of the simulator."""
+
+    version: str
+    sources: list[str]
+    events: list[str]
+    arguments: list[str]
+
+
+Entry = Exchange | ProviderSample | ChainAction | Audit | Fault | InitialConfig
 
 
 class HistoryWriter:
@@ -94,16 +103,40 @@ def read_history(directory):
         yield from map(decode, file)
 
 
+def compute_checksum(values):
+    return zlib.crc32(_encode_sorted(values))
+
+
 def create_row(item, fields):
-    checksum = zlib.crc32(_encode_sorted([item.get(field) for field in fields]))
+    checksum = compute_checksum([item[field] for field in fields])
     return item["block_number"], item["transaction_index"], item["log_index"], checksum
+
+
+def create_aggregate_rows(last_block, event_count, total):
+    """One row that stands for all events of a SQL aggregate, or none without events."""
+    return [(last_block, 0, 0, compute_checksum([event_count, str(total)]))] if event_count else []
 
 
 IDENTITY_FIELDS = ("block_hash", "transaction_hash", "address")
 ROW_FIELDS = {
-    "events": (*IDENTITY_FIELDS, "block_timestamp", "source", "event", "args"),
-    "children": (*IDENTITY_FIELDS, "source", "parent", "creation_block", "args"),
-    "rpc": (*IDENTITY_FIELDS, "topics", "data"),
-    "sql": IDENTITY_FIELDS,
+    "decoded": (*IDENTITY_FIELDS, "block_timestamp", "source", "event", "args"),
+    "raw": (*IDENTITY_FIELDS, "topics", "data"),
+    "decoded and raw": (*IDENTITY_FIELDS, "block_timestamp", "source", "event", "args", "topics", "data"),
+    "child": (
+        *IDENTITY_FIELDS,
+        "block_timestamp",
+        "source",
+        "parent",
+        "parent_source",
+        "creation_block",
+        "args",
+    ),
 }
-"""The fields in a row's checksum, by interface. Exports and streams have those of `events`."""
+"""The fields in a row's checksum, by row format."""
+ROW_FORMATS = {
+    **dict.fromkeys(("events", "stream", "ndjson", "sql", "ndjson file", "parquet file"), "decoded"),
+    **dict.fromkeys(("rpc", "raw arrow"), "raw"),
+    "arrow": "decoded and raw",
+    "children": "child",
+}
+"""By interface."""

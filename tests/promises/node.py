@@ -15,9 +15,12 @@ from pathlib import Path
 
 import psutil
 
+from tests.promises.configs import create_config
+
 ROLES = ("metadata", "storage", "coordinator", "worker", "api")
 DISK_ROLES = ("metadata", "storage", "api")
 FILLER_FILE_NAME = "filler"
+APPLY_TIMEOUT_SECONDS = 20
 
 
 def is_running(process):
@@ -44,11 +47,22 @@ class Node:
         self.name = self._settings["name"]
 
     @classmethod
-    def create(cls, state_directory, disk_directory, name, api_url, command, environment=None):
-        """`command` lacks --name and --data-dir. The faults change only what is in `disk_directory`."""
+    def create(
+        cls, state_directory, disk_directory, name, api_url, command, changes_config, environment=None
+    ):
+        """`command` lacks --name and --data-dir. The faults change only what is in `disk_directory`.
+
+        With `changes_config`, the node starts with the `initial` variant of the config in `command`.
+        """
         state_directory.mkdir(parents=True, exist_ok=True)
         disk_directory.mkdir(parents=True, exist_ok=True)
+        command, config_index = list(command), command.index("node") + 1
+        full_config = Path(command[config_index]).read_text()
+        if changes_config:
+            command[config_index] = str(state_directory / "initial.toml")
+            Path(command[config_index]).write_text(create_config(full_config, "initial"))
         settings = {
+            "full_config": full_config,
             "disk_directory": str(disk_directory),
             "name": name,
             "api_url": api_url,
@@ -75,6 +89,20 @@ class Node:
                 start_new_session=True,
             )
         (self._state_directory / "pid").write_text(str(process.pid))
+
+    def apply_config(self, variant, seed):
+        """Return whether `chainfill apply` confirmed the change. If not, it may still take effect."""
+        path, command = self._state_directory / "applied.toml", self._settings["command"]
+        path.write_text(create_config(self._settings["full_config"], variant, seed))
+        command = [*command[: command.index("node")], "apply", path, "--data-dir", self._data_directory]
+        with (self._state_directory / "apply.log").open("ab") as log_file:
+            try:
+                subprocess.run(
+                    command, stdout=log_file, stderr=log_file, timeout=APPLY_TIMEOUT_SECONDS, check=True
+                )
+            except subprocess.SubprocessError:
+                return False
+        return True
 
     def _read_roles(self):
         with contextlib.suppress(FileNotFoundError, json.JSONDecodeError):

@@ -4,8 +4,19 @@ import asyncio
 import itertools
 import time
 
+from tests.promises.client import EXPORT_PARAMETERS
+from tests.promises.filters import (
+    CHILD_FILTER_KINDS,
+    EVENT_FILTER_KINDS,
+    draw_filter,
+    list_integer_arguments,
+    parse_conditions,
+)
+
 PROBE_INTERVAL_SECONDS = 0.1
 MAX_PAGE_COUNT = 12
+FOLLOWER_FILTER_KINDS = ("source", "event", "address", "argument", "comparison")
+TABLE_FILTER_KINDS = ("address", "transaction_hash", "argument", "comparison", "time")
 
 
 class Readers:
@@ -27,6 +38,7 @@ class Readers:
             self.run_poller,
             self.run_stream,
             self.run_exporter,
+            self.run_export_command,
             self.run_rpc,
             self.run_sql,
         ]
@@ -58,16 +70,19 @@ class Readers:
         last_block = to_block if isinstance(to_block, int) else end.get(to_block, watermark)
         return {"from_block": max(last_block - block_count, 0), "to_block": to_block}
 
-    def _draw_filter(self, generator, fields=("source", "event", "address", "transaction_hash")):
-        if not self._client.recent_events or generator.random() < 0.5:
-            return {}
-        field = generator.choice(fields)
-        return {field: generator.choice(self._client.recent_events)[field]}
+    def _draw_filters(self, generator, kinds=EVENT_FILTER_KINDS, collection="events", item=None):
+        """Up to two filters that `item` satisfies, or by default one that was recently received."""
+        items, filters = self._client.recent_items[collection], {}
+        if items:
+            item = item or generator.choice(items)
+            for kind in generator.sample(kinds, generator.choice([0, 0, 0, 1, 1, 2])):
+                filters |= draw_filter(generator, kind, item, generator.choice(items))
+        return filters
 
     async def _draw_event(self, generator):
-        while not self._client.recent_events:
+        while not self._client.recent_items["events"]:
             await asyncio.sleep(PROBE_INTERVAL_SECONDS)
-        return generator.choice(self._client.recent_events)
+        return generator.choice(self._client.recent_items["events"])
 
     async def run_status_probe(self, server, generator):
         while True:
@@ -91,8 +106,11 @@ class Readers:
     async def run_pager(self, server, generator):
         while True:
             interface = generator.choice(["events", "events", "events", "children"])
-            filters = self._draw_filter(generator) if interface == "events" else {}
-            is_selective = interface == "children" or filters.keys() & {"address", "transaction_hash"}
+            kinds = EVENT_FILTER_KINDS if interface == "events" else CHILD_FILTER_KINDS
+            filters = self._draw_filters(generator, kinds, interface)
+            is_selective = interface == "children" or any(
+                condition.field not in ("source", "event") for condition in parse_conditions(filters)
+            )
             request = filters | self._draw_range(generator, self._chain.head_block if is_selective else 300)
             request |= {"order": generator.choice(["asc", "desc"]), "limit": generator.choice([7, 60, 400])}
             session = next(self._sessions)
@@ -110,7 +128,7 @@ class Readers:
     async def run_poller(self, server, generator):
         """Follows the watermark with `poll_cursor`, as docs/api.md shows."""
         while True:
-            request = self._draw_filter(generator, ("source", "event")) | {
+            request = self._draw_filters(generator, FOLLOWER_FILTER_KINDS) | {
                 "to_block": "watermark",
                 "limit": 500,
             }
@@ -130,7 +148,7 @@ class Readers:
 
     async def run_stream(self, server, generator):
         while True:
-            request = self._draw_filter(generator, ("source", "event"))
+            request = self._draw_filters(generator, FOLLOWER_FILTER_KINDS)
             request["from_block"] = max(self._get_watermark() - generator.randint(0, 300), 0)
             if generator.random() < 0.2:
                 request["to_block"] = "finalized"
@@ -145,9 +163,21 @@ class Readers:
 
     async def run_exporter(self, server, generator):
         while True:
-            request = self._draw_filter(generator) | self._draw_range(generator, 1_000)
-            await self._client.export_events("exporter", server, request)
+            request = self._draw_filters(generator) | self._draw_range(generator, 1_000)
+            request["order"] = generator.choice(["asc", "asc", "desc"])
+            await self._client.export_events(
+                "exporter", server, request, generator.choice([*EXPORT_PARAMETERS])
+            )
             await self._pause(generator, 10)
+
+    async def run_export_command(self, server, generator):
+        while True:
+            await self._pause(generator, 200)
+            event, file_format = await self._draw_event(generator), generator.choice(["parquet", "ndjson"])
+            request = {"source": event["source"], "event": event["event"]} | self._draw_range(
+                generator, 5_000
+            )
+            await self._client.export_file(server, request, file_format)
 
     async def run_rpc(self, server, generator):
         while True:
@@ -159,12 +189,18 @@ class Readers:
                 "from_block": event["block_number"],
             }
             request["to_block"] = max(last_block, event["block_number"])
+            if not event["finalized"] and generator.random() < 0.3:
+                request |= {"block_hash": event["block_hash"], "to_block": event["block_number"]}
             await self._client.get_logs(server, request, event["source"])
             await self._pause(generator, 4)
 
     async def run_sql(self, server, generator):
         while True:
             event = await self._draw_event(generator)
-            request = {"source": event["source"], "event": event["event"]} | self._draw_range(generator, 300)
+            request = self._draw_filters(generator, TABLE_FILTER_KINDS, item=event)
+            request |= {"source": event["source"], "event": event["event"]}
+            if (names := list_integer_arguments(event)) and generator.random() < 0.4:
+                request["sum"] = generator.choice(names)
+            request |= self._draw_range(generator, self._chain.head_block if "sum" in request else 300)
             await self._client.run_sql(server, request)
             await self._pause(generator, 20)

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import random
 import time
 from dataclasses import dataclass
@@ -46,6 +47,13 @@ class Recorder:
                 return False
             await asyncio.sleep(0.05)
         return True
+
+    async def read_initial_config(self):
+        for server in itertools.cycle(self._servers):
+            if self.client.initial_config:
+                return
+            await self.client.read_sources(server)
+            await asyncio.sleep(0.05)
 
     async def audit_export(self, promise, to_block):
         """Demand everything through `to_block` from each server."""
@@ -92,6 +100,7 @@ async def record_history(directory, api_urls, simulator_url, workload):
             readers = Readers(recorder.client, recorder.chain, workload.pause_seconds)
             async with asyncio.TaskGroup() as group:
                 tasks = [group.create_task(recorder.chain.run_sampler())]
+                tasks.append(group.create_task(recorder.read_initial_config()))
                 for server in range(len(api_urls)):
                     for run_reader in readers.list_probes() + readers.list_clients():
                         generator = random.Random(f"{workload.seed} {server} {run_reader.__name__}")

@@ -2,11 +2,13 @@
 
 import asyncio
 import contextlib
+import itertools
 import random
 import time
 
 import aiohttp
 
+from tests.promises.configs import CONFIG_VARIANTS
 from tests.promises.deployment import CLUSTER_SIZE, start_deployment
 from tests.promises.history import Audit, Fault
 from tests.promises.node import NODE_FAULTS
@@ -15,6 +17,7 @@ from tests.promises.recorder import Workload, record_history
 
 START_TIMEOUT_SECONDS = 300
 """Includes the first compilation of the kernels and the installation of etcd and Garage."""
+CONFIG_INTERVAL_SECONDS = 15
 ALL_NODES = list(range(CLUSTER_SIZE))
 CHAIN_SETTINGS = {
     "chain.block_count": 20_000,
@@ -88,6 +91,24 @@ class Scenario:
         await asyncio.sleep(delay)
         await self.chain.apply_action(kind)
         await task
+
+    async def apply_config(self, variant):
+        """Try on one node after the other until one confirms the change."""
+        seed, deadline = self.generator.getrandbits(32), time.monotonic() + START_TIMEOUT_SECONDS
+        for node in itertools.cycle(self.deployment.nodes):
+            if await asyncio.to_thread(node.apply_config, variant, seed):
+                return
+            assert time.monotonic() < deadline, f"no node confirmed the {variant} config"
+
+    async def run_config_changes(self, generator, stop):
+        """Apply random variants, whatever the state of the nodes, until `stop` is set."""
+        while True:
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(stop.wait(), generator.uniform(0, 2 * CONFIG_INTERVAL_SECONDS))
+                return
+            node, variant = generator.choice(self.deployment.nodes), generator.choice(CONFIG_VARIANTS)
+            print(f"{time.time():.3f} apply the {variant} config on {node.name}", flush=True)
+            await asyncio.to_thread(node.apply_config, variant, generator.getrandbits(32))
 
     def get_finalized_block(self):
         return max(status["finalized_block"] or 0 for status in self.recorder.client.statuses.values())
@@ -184,28 +205,52 @@ async def resume_deposed_leader(scenario):
     await scenario.wait_for_head()
 
 
+async def add_sources(scenario):
+    """Hold one request of the added sources' backfill, and kill the leader during a reorg meanwhile."""
+    await scenario.wait_for_head()
+    stall = {"first_block": 9_000, "last_block": 9_000, "seconds": 3_600}
+    await scenario.chain.control.post("/provider", stalls=[stall])
+    await scenario.apply_config("full")
+    await scenario.run_with_reorg(
+        scenario.inject_fault("kill", "coordinator", [await scenario.find_leader()])
+    )
+    await scenario.wait_for_head()
+    await scenario.chain.control.post("/provider", stalls=[])
+
+
 @contextlib.asynccontextmanager
-async def start_scenario(directory, workload, settings, is_isolated=False, planted_bug=None):
+async def start_scenario(
+    directory, workload, settings, is_isolated=False, planted_bug=None, changes_config=False
+):
     """Record from the first start of the nodes. `settings` override `CHAIN_SETTINGS`."""
     with start_deployment(
-        directory, workload.seed, CHAIN_SETTINGS | settings, is_isolated, planted_bug
+        directory, workload.seed, CHAIN_SETTINGS | settings, is_isolated, planted_bug, changes_config
     ) as deployment:
         async with record_history(
             directory, deployment.api_urls, deployment.simulator.url, workload
         ) as recorder:
             assert await recorder.wait_for_status(bool, START_TIMEOUT_SECONDS), "the nodes did not start"
             assert deployment.marker_path.exists() == bool(planted_bug), f"cannot plant {planted_bug}"
+            await recorder.read_initial_config()
             yield Scenario(deployment, recorder, workload.seed)
 
 
 async def run_random_faults(directory, seed, fault_count, is_isolated, rate_limit):
     """The provider's `rate_limit` stretches the backfill. It ends after a third of the faults."""
     settings = {"chain.event_count": 5_000 * fault_count, "provider.requests_per_second": rate_limit}
-    async with start_scenario(directory, Workload(seed), settings, is_isolated) as scenario:
-        faults = []
+    async with start_scenario(
+        directory, Workload(seed), settings, is_isolated, changes_config=True
+    ) as scenario:
+        faults, stop = [], asyncio.Event()
+        config_changes = asyncio.create_task(
+            scenario.run_config_changes(random.Random(f"{seed} config"), stop)
+        )
         for index in range(fault_count):
             if index == fault_count // 3:
                 await scenario.chain.control.post("/provider", requests_per_second=None)
             faults = faults or scenario.generator.sample(scenario.list_faults(), len(scenario.list_faults()))
             await scenario.inject_drawn_fault(*faults.pop())
             await asyncio.sleep(scenario.generator.uniform(0, 6))
+        stop.set()
+        await config_changes
+        await scenario.apply_config("full")

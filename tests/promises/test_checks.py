@@ -2,28 +2,39 @@
 
 Branch 0 has blocks 0 to 10. At time 100, branch 1 replaces those above 7. Each block has one event,
 whose checksum is its branch. The provider has finalized block 5, and block 10 from `finality_time`.
+The events of odd blocks belong to a source that the initial config lacks.
 """
 
 import math
 
 import pytest
+from msgspec.structs import replace
 
 from tests.promises.checks import Checker, Report
-from tests.promises.history import Exchange, ProviderSample
+from tests.promises.history import Exchange, InitialConfig, ProviderSample, create_aggregate_rows
 from tests.promises.promises import Promise
-from tests.promises.truth import Block, BlockTree, Branch, ProviderTimeline, Reorg, Truth
+from tests.promises.truth import Block, BlockTree, Branch, Item, ProviderTimeline, Reorg, Truth
 
 
 def create_rows(first_block, last_block, branch=0):
     return [(number, 0, 0, branch) for number in range(first_block, last_block + 1)]
 
 
+def create_event(row):
+    number = row[0]
+    values = {
+        "source": "Added" if number % 2 else "Pool",
+        "address": f"0xa{number}",
+        "block_timestamp": 60 * number,
+        "args.amount": str(number),
+    }
+    return Item(row[:3], {"decoded": row, "raw": row}, values)
+
+
 def find_broken_promises(exchanges, finality_time=math.inf):
     def create_branch(index, parent, fork_block, head_block):
-        rows = [
-            (row, ("Pool", "Swap", "0xa", "0xb")) for row in create_rows(fork_block + 1, head_block, index)
-        ]
-        return Branch(parent, fork_block, head_block, {"events": rows})
+        events = list(map(create_event, create_rows(fork_block + 1, head_block, index)))
+        return Branch(parent, fork_block, head_block, events)
 
     branches = {0: create_branch(0, None, -1, 10), 1: create_branch(1, 0, 7, 11)}
     truth = Truth(branches, [Reorg(100, 7, 0, 10, 1, 11)], {"old": Block(0, 10), "new": Block(1, 11)})
@@ -32,16 +43,17 @@ def find_broken_promises(exchanges, finality_time=math.inf):
         for time in range(200)
     ]
     tree, report = BlockTree(truth), Report()
-    checker = Checker(tree, ProviderTimeline(truth, tree, samples, 0), report)
+    initial_config = InitialConfig("initial", ["Pool"], ["Swap"], ["args.amount"])
+    checker = Checker(tree, ProviderTimeline(truth, tree, samples, 0), initial_config, report)
     for exchange in exchanges:
         checker.check_exchange(exchange)
     return report.broken_promises
 
 
-def create_page(time, rows, to_block, request=(), label=None, **response):
+def create_page(time, rows, to_block, request=(), label=None, interface="events", **response):
     request = {"from_block": 6, "to_block": "watermark"} | dict(request)
     response = {"to_block": to_block, "finalized_block": 5} | response
-    return Exchange("pager", "events", 0, request, time, time, 1, 200, response, rows, label)
+    return Exchange("pager", interface, 0, request, time, time, 1, 200, response, rows, label)
 
 
 def create_message(time, message_type, rows=(), **fields):
@@ -49,17 +61,25 @@ def create_message(time, message_type, rows=(), **fields):
     return Exchange("stream", "stream", 0, {"from_block": 6}, time, time, 1, 200, response, list(rows))
 
 
-def create_status(epoch, watermark, block_hash, event_count):
+def create_status(epoch, watermark, block_hash, event_count, config_version="full"):
     status = {"branch_epoch": epoch, "watermark": watermark, "watermark_hash": block_hash}
-    return Exchange("status", "status", 0, {}, 101, 101, 0, 200, status | {"event_count": event_count})
+    status |= {"event_count": event_count, "config_version": config_version}
+    return Exchange("status", "status", 0, {}, 101, 101, 0, 200, status)
 
 
-def create_refusal(status, **error):
-    return Exchange("pager", "events", 0, {}, 101, 101, 1, status, {"error": error})
+def create_refusal(status, request=(), **error):
+    return Exchange("pager", "events", 0, dict(request), 101, 101, 1, status, {"error": error})
+
+
+def create_aggregate(event_count, total):
+    rows = create_aggregate_rows(10, event_count, total)
+    return create_page(99, rows, 10, {"sum": "args.amount"}, interface="sql aggregate")
 
 
 OLD, NEW = create_rows(6, 10), create_rows(6, 7) + create_rows(8, 11, branch=1)
 OLD_PAGE, OLD_MESSAGE = create_page(99, OLD, 10), create_message(99, "events", OLD, to_block=10)
+INITIAL_MESSAGE = create_message(99, "events", OLD[:3:2], to_block=8)
+FULL_MESSAGE = create_message(99, "events", OLD[3:], to_block=10)
 DESCENDING = {"order": "desc"}
 
 CASES = {
@@ -120,6 +140,41 @@ CASES = {
     "watermark falls": ([create_status(0, 10, "old", 11), create_status(0, 7, None, 8)], Promise.MONOTONIC),
     "wrong count": ([create_status(0, 10, "old", 10)], Promise.COUNTS),
     "wrong hash": ([create_status(0, 10, "new", 11)], Promise.COUNTS),
+    "unfinalized event in a finalized stream": (
+        [replace(OLD_MESSAGE, request={"from_block": 6, "to_block": "finalized"}, first_unfinalized_label=6)],
+        Promise.LABELED,
+    ),
+    "no logs for a block hash": (
+        [create_page(99, [], 10, {"block_hash": "0xc"}, interface="rpc")],
+        Promise.COMPLETE,
+    ),
+    "right sum": ([create_aggregate(5, 40)], None),
+    "wrong sum": ([create_aggregate(5, 41)], Promise.COMPLETE),
+    "initial config": ([create_page(99, OLD[::2], 10, config_version="initial")], None),
+    "added source is missing": ([create_page(99, OLD[::2], 10, config_version="full")], Promise.COMPLETE),
+    "sources change between pages": (
+        [
+            create_page(99, OLD[:1], 10, next_cursor="c", config_version="initial"),
+            create_page(99, OLD[1:], 10, config_version="full"),
+        ],
+        Promise.COMPLETE,
+    ),
+    "announced config": (
+        [INITIAL_MESSAGE, create_message(99, "config", config_version="full"), FULL_MESSAGE],
+        None,
+    ),
+    "unannounced config": ([INITIAL_MESSAGE, FULL_MESSAGE], Promise.COMPLETE),
+    "count of the initial config": ([create_status(0, 10, "old", 6, "initial")], None),
+    "count without the added source": ([create_status(0, 10, "old", 6)], Promise.COUNTS),
+    "added source is unknown": ([create_refusal(400, {"source": "Added"}, code="invalid_request")], None),
+    "initial source is unknown": (
+        [create_refusal(400, {"source": "Pool"}, code="invalid_request")],
+        Promise.REFUSALS,
+    ),
+    "command crashes": (
+        [Exchange("", "ndjson file", 0, {}, 99, response={"failure": "Traceback"})],
+        Promise.REFUSALS,
+    ),
 }
 
 
@@ -133,3 +188,19 @@ def test_finalized_end_moves_late_only_after_a_reorg_below_finality(finality_tim
     first_page = create_page(150, OLD[:2], 10, next_cursor="c", finalized_block=10)
     exchanges = [first_page, create_page(151, NEW[2:], 11)]
     assert find_broken_promises(exchanges, finality_time) == expected_promises
+
+
+@pytest.mark.parametrize(
+    "filters",
+    [
+        {"address": ["0xA8", "0xa9"]},
+        {"args.amount": ["9", "8"]},
+        {"args.amount.gte": "8", "args.amount.lte": "9"},
+        {"from_time": 480, "to_time": "1970-01-01T00:09:00"},
+    ],
+)
+def test_filter_admits_exactly_blocks_8_and_9(filters):
+    assert not find_broken_promises([create_page(99, create_rows(8, 9), 10, filters)])
+    for first_block, last_block in [(7, 9), (8, 10), (8, 8), (9, 9)]:
+        page = create_page(99, create_rows(first_block, last_block), 10, filters)
+        assert find_broken_promises([page]) == {Promise.COMPLETE}

@@ -47,8 +47,17 @@ async def test_promises_hold_under_faults(directory):
             await scenario.wait_for_head()
     report = check_history(directory)
     assert not report.violations, report.format()
-    assert report.answer_counts.keys() >= {"status", "events", "children", "export", "stream", "rpc", "sql"}
+    assert report.answer_counts.keys() >= {"status", "events", "children", "ndjson", "stream", "rpc", "sql"}
     assert report.refusal_counts.keys() >= {"incomplete_range", "stale_head", "reorg"}
+
+
+async def test_promises_hold_while_sources_are_added(directory):
+    workload = Workload(seed=1, pause_seconds=0.15, action_interval=None)
+    async with scenarios.start_scenario(directory, workload, {}, changes_config=True) as scenario:
+        await scenarios.add_sources(scenario)
+    report = check_history(directory)
+    assert not report.violations, report.format()
+    assert report.config_switch_counts == dict.fromkeys(scenarios.ALL_NODES, 1)
 
 
 @pytest.mark.parametrize(

@@ -4,16 +4,17 @@ import bisect
 import functools
 import itertools
 import math
+import operator
 from collections import defaultdict
 from typing import NamedTuple
 
 import msgspec
 
+from tests.promises.filters import apply_condition, get_filter_values
 from tests.promises.history import ROW_FIELDS, Row, create_row
 
 TRUTH_FILE_NAME = "truth.msgpack"
 EVENTS_PER_DOWNLOAD = 20_000
-FILTER_FIELDS = ("source", "event", "address", "transaction_hash")
 
 
 class Block(NamedTuple):
@@ -23,14 +24,32 @@ class Block(NamedTuple):
     number: int
 
 
+class Item(msgspec.Struct, array_like=True, gc=False):
+    """An event or a child."""
+
+    position: tuple[int, int, int]
+    rows: dict[str, Row]
+    """By row format."""
+    values: dict[str, str | int]
+    """What filters compare."""
+
+
+get_position = operator.attrgetter("position")
+
+
+def create_item(fields, row_formats):
+    rows = {row_format: create_row(fields, ROW_FIELDS[row_format]) for row_format in row_formats}
+    return Item(rows[row_formats[0]][:3], rows, get_filter_values(fields))
+
+
 class Branch(msgspec.Struct):
     """The blocks that one branch produced: above `fork_block`, through `head_block`."""
 
     parent: int | None
     fork_block: int
     head_block: int
-    rows: dict[str, list[tuple[Row, tuple[str, ...]]]] = {}
-    """By interface, each row with its values of `FILTER_FIELDS`."""
+    events: list[Item] = []
+    children: list[Item] = []
 
 
 class Reorg(msgspec.Struct):
@@ -59,8 +78,7 @@ async def download_truth(control, block_hashes):
     for index, head_block in [*heads, (status["branch"], status["head_block"])]:
         branches[index].head_block = max(branches[index].head_block, head_block)
     for index, branch in branches.items():
-        branch.rows = {interface: [] for interface in ROW_FIELDS}
-        await _download_rows(control, branch.rows, index, branch.fork_block + 1, branch.head_block)
+        await _download_items(control, branch, index, branch.fork_block + 1, branch.head_block)
     blocks_by_hash = {}
     for block_hash in block_hashes:
         location = await control.get("/locate", allow_error=True, hash=block_hash)
@@ -69,35 +87,29 @@ async def download_truth(control, block_hashes):
     return Truth(branches, reorgs, blocks_by_hash)
 
 
-async def _download_rows(control, rows, branch, first_block, last_block):
-    scope = {"branch": branch, "from_block": first_block, "to_block": last_block}
+async def _download_items(control, branch, branch_index, first_block, last_block):
+    scope = {"branch": branch_index, "from_block": first_block, "to_block": last_block}
     if (
         first_block < last_block
         and (await control.get("/truth", **scope))["event_count"] > EVENTS_PER_DOWNLOAD
     ):
         middle = (first_block + last_block) // 2
-        await _download_rows(control, rows, branch, first_block, middle)
-        await _download_rows(control, rows, branch, middle + 1, last_block)
+        await _download_items(control, branch, branch_index, first_block, middle)
+        await _download_items(control, branch, branch_index, middle + 1, last_block)
         return
     events = (await control.get("/events", **scope))["events"]
     logs = (await control.get("/events", raw="true", **scope))["events"]
     children = {child["address"]: child for child in (await control.get("/children", **scope))["children"]}
-
-    def append_row(interface, item):
-        values = tuple(item[field] for field in FILTER_FIELDS)
-        rows[interface].append((create_row(item, ROW_FIELDS[interface]), values))
-
     for event, log in zip(events, logs, strict=True):
-        append_row("events", event)
-        append_row("sql", event)
-        append_row("rpc", log)
+        branch.events.append(create_item(log | event, ("decoded", "raw", "decoded and raw")))
         for value in event["args"].values():
             child = children.get(value)
             if child and (child["parent"], child["creation_block"]) == (
                 event["address"],
                 event["block_number"],
             ):
-                append_row("children", event | children.pop(value))
+                fields = event | children.pop(value) | {"parent_source": event["source"]}
+                branch.children.append(create_item(fields, ("child",)))
     assert not children, f"no creation event for the children {list(children)}"
 
 
@@ -107,6 +119,7 @@ class BlockTree:
         self.blocks_by_hash = truth.blocks_by_hash
         self.get_block = functools.cache(self._get_block)
         self.list_blocks = functools.cache(self._list_blocks)
+        self.count_events = functools.cache(self._count_events)
         self._get_index = functools.cache(self._build_index)
 
     def _get_block(self, branch, number):
@@ -128,33 +141,37 @@ class BlockTree:
     def is_one_chain(self, first, second):
         return self.get_ancestor(first, second.number) == self.get_ancestor(second, first.number)
 
-    def _build_index(self, branch, interface, fields):
-        columns = [FILTER_FIELDS.index(field) for field in fields]
+    def _build_index(self, branch, collection, field):
         index = defaultdict(list)
-        for row, values in self._branches[branch].rows[interface]:
-            index[tuple(values[column] for column in columns)].append(row)
+        for item in getattr(self._branches[branch], collection):
+            index[item.values.get(field)].append(item)
         return index
 
-    def _list_slices(self, block, interface, filters, start, stop):
+    def _list_slices(self, block, collection, field, values, start, stop):
         while block.number >= max(start[0], 0):
-            rows = self._get_index(block.branch, interface, tuple(filters)).get(tuple(filters.values()), [])
-            yield (
-                rows,
-                bisect.bisect_left(rows, start),
-                bisect.bisect_left(rows, min(stop, (block.number + 1,))),
-            )
+            for value in values:
+                items = self._get_index(block.branch, collection, field).get(value, [])
+                low = bisect.bisect_left(items, start, key=get_position)
+                yield items, low, bisect.bisect_left(items, min(stop, (block.number + 1,)), key=get_position)
             branch = self._branches[block.branch]
             block = self.get_block(branch.parent or 0, branch.fork_block)
 
-    def list_rows(self, block, interface, filters, start, stop):
-        """The rows of the chain that ends in `block` with `start <= row < stop`."""
-        slices = [
-            rows[low:high] for rows, low, high in self._list_slices(block, interface, filters, start, stop)
-        ]
-        return list(itertools.chain.from_iterable(reversed(slices)))
+    def list_items(self, block, collection, conditions, start, stop):
+        """The matching `events` or `children` with `start <= position < stop` on the chain of `block`."""
+        field, values = None, [None]
+        if conditions and conditions[0].operator == "IN":
+            (field, _, values), *conditions = conditions
+        items = []
+        for candidates, low, high in self._list_slices(block, collection, field, values, start, stop):
+            items += candidates[low:high]
+        return sorted(functools.reduce(apply_condition, conditions, items), key=get_position)
 
-    def count_events(self, block):
-        return sum(high - low for _, low, high in self._list_slices(block, "events", {}, (0,), (math.inf,)))
+    def _count_events(self, block, sources):
+        """`sources` is None for all."""
+        slices = self._list_slices(
+            block, "events", sources and "source", sources or [None], (0,), (math.inf,)
+        )
+        return sum(high - low for _, low, high in slices)
 
 
 class Period(NamedTuple):

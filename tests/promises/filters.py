@@ -1,0 +1,101 @@
+"""The filters of /events: how readers draw them, and what they mean in Python and in SQL."""
+
+import operator
+from datetime import UTC, datetime
+from typing import NamedTuple
+
+EQUALITY_FIELDS = ("transaction_hash", "block_hash", "address", "parent", "event", "source")
+"""The most selective comes first."""
+OPERATORS = {"IN": lambda value, values: value in values, ">=": operator.ge, "<=": operator.le}
+EVENT_FILTER_KINDS = ("source", "event", "address", "transaction_hash", "argument", "comparison", "time")
+CHILD_FILTER_KINDS = ("source", "address", "parent", "argument", "comparison", "time")
+
+
+class Condition(NamedTuple):
+    field: str
+    operator: str
+    operand: int | list
+
+
+def get_filter_values(item):
+    """The values of an event or a child, by the field names of `Condition`."""
+    values = {field: item[field] for field in (*EQUALITY_FIELDS, "block_timestamp") if field in item}
+    return values | {f"args.{name}": format_value(value) for name, value in item["args"].items()}
+
+
+def format_value(value):
+    return str(value).lower() if isinstance(value, bool) else value
+
+
+def list_integer_arguments(item):
+    values = get_filter_values(item)
+    return [name for name in values if name.startswith("args.") and values[name].lstrip("-").isdigit()]
+
+
+def parse_time(value):
+    if isinstance(value, int):
+        return value
+    return int(datetime.fromisoformat(str(value)).replace(tzinfo=UTC).timestamp())
+
+
+def format_time(seconds):
+    return datetime.fromtimestamp(seconds, UTC).strftime("%Y-%m-%dT%H:%M:%S")
+
+
+def parse_conditions(request):
+    """Equalities come first, the most selective of them at the front."""
+    equalities, comparisons = [], []
+    for name in [*(name for name in request if name.startswith("args.")), *EQUALITY_FIELDS]:
+        field, _, suffix = name.rpartition(".")
+        if suffix in ("gte", "lte"):
+            comparisons.append(Condition(field, ">=" if suffix == "gte" else "<=", int(request[name])))
+        elif name in request:
+            values = request[name] if isinstance(request[name], list) else [request[name]]
+            values = {value.lower() if value.startswith("0x") else value for value in values}
+            equalities.append(Condition(name, "IN", sorted(values)))
+    for name, comparison in (("from_time", ">="), ("to_time", "<=")):
+        if name in request:
+            comparisons.append(Condition("block_timestamp", comparison, parse_time(request[name])))
+    return equalities + comparisons
+
+
+def apply_condition(items, condition):
+    field, compare, operand = condition.field, OPERATORS[condition.operator], condition.operand
+    convert = str if condition.operator == "IN" else int
+    return [item for item in items if field in item.values and compare(convert(item.values[field]), operand)]
+
+
+def format_column(field):
+    return f'"{field.removeprefix("args.")}"'
+
+
+def format_predicate(request):
+    """The WHERE clause for the table of the request's source and event."""
+    predicates = [f"block_number >= {request['from_block']}"]
+    for field, comparison, operand in parse_conditions(request):
+        if field == "block_timestamp":
+            predicates.append(f"block_timestamp {comparison} '{format_time(operand)}'")
+        elif field not in ("source", "event"):
+            constants = ", ".join(f"'{value}'" for value in (operand if comparison == "IN" else [operand]))
+            predicates.append(f"{format_column(field)} {comparison} ({constants})")
+    return " AND ".join(predicates)
+
+
+def draw_filter(generator, kind, item, other_item):
+    """A filter that `item` satisfies, with its own value as the bound. Some also match `other_item`."""
+    values = get_filter_values(item)
+    if kind == "time":
+        convert = generator.choice([int, format_time])
+        first_time = item["block_timestamp"] - generator.choice([0, 0, 1, 200])
+        last_time = item["block_timestamp"] + generator.choice([0, 0, 1, 200])
+        bounds = [("from_time", convert(first_time)), ("to_time", convert(last_time))]
+        return dict(generator.sample(bounds, generator.randint(1, 2)))
+    if kind == "comparison":
+        names = list_integer_arguments(item)
+        names = generator.sample(names, min(len(names), 1))
+        return {f"{name}.{generator.choice(['gte', 'lte'])}": values[name] for name in names}
+    name = f"args.{generator.choice(list(item['args']))}" if kind == "argument" else kind
+    value, other_value = values[name], get_filter_values(other_item).get(name)
+    if value.startswith("0x") and generator.random() < 0.2:
+        value = "0x" + value[2:].upper()
+    return {name: [value, other_value] if other_value and generator.random() < 0.25 else value}
