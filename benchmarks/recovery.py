@@ -18,11 +18,12 @@ import aiohttp
 import psutil
 import typer
 
+from tests.promises.chain_driver import SimulatorControl
 from tests.promises.checks import check_history
 from tests.promises.history import Exchange, Fault, read_history
-from tests.promises.node import apply_to_processes
+from tests.promises.node import ALL_NODES, apply_to_processes
 from tests.promises.recorder import Workload
-from tests.promises.scenarios import ALL_NODES, Scenario, start_scenario
+from tests.promises.scenarios import Scenario, start_scenario
 
 FAULT_SECONDS = 7
 REJOIN_SECONDS = 6
@@ -113,7 +114,9 @@ async def rebuild_node(scenario: Scenario, directory: Path, index: int) -> None:
 async def measure_live(directory: Path, seed: int, round_count: int, kinds: list[str], isolate: bool) -> None:
     labels = []
     settings = {"chain.event_count": 400_000, "provider.max_results": 10_000}
-    async with start_scenario(directory, Workload(seed, action_interval=None), settings, isolate) as scenario:
+    async with start_scenario(
+        directory, Workload(seed, action_interval=None), settings, is_isolated=isolate
+    ) as scenario:
         await scenario.wait_for_head()
         for _, kind, target in itertools.product(range(round_count), kinds, ("leader", "other")):
             await asyncio.sleep(REJOIN_SECONDS)
@@ -132,13 +135,20 @@ async def measure_live(directory: Path, seed: int, round_count: int, kinds: list
     print_interruptions(directory, labels)
 
 
-async def count_served_events(scenario: Scenario, ranges: list[tuple[int, int]]) -> int:
-    """Count each event of `ranges` that was served since the last reset once, however often it was."""
-    counts = [
-        await scenario.chain.control.get("/served", from_block=first_block, to_block=last_block)
-        for first_block, last_block in ranges
-    ]
-    return sum(count["events_served"] - count["events_served_again"] for count in counts)
+async def find_served_blocks(control: SimulatorControl, first_block: int, last_block: int) -> dict[int, int]:
+    """Return the number of distinct events served since the last reset, by block."""
+    served = await control.get("/served", from_block=first_block, to_block=last_block)
+    if not served["events_served"]:
+        return {}
+    if first_block == last_block:
+        return {first_block: count_distinct_events(served)}
+    middle = (first_block + last_block) // 2
+    lower_half = await find_served_blocks(control, first_block, middle)
+    return lower_half | await find_served_blocks(control, middle + 1, last_block)
+
+
+def count_distinct_events(served: dict[str, int]) -> int:
+    return served["events_served"] - served["events_served_again"]
 
 
 async def measure_refetch(directory: Path, seed: int, kind: str, target: str) -> None:
@@ -171,17 +181,23 @@ async def measure_refetch(directory: Path, seed: int, kind: str, target: str) ->
         if nodes:
             await scenario.inject_fault(kind, None, indexes, FAULT_SECONDS)
         await scenario.wait_for_head()
-        after_count = await count_served_events(scenario, [(0, last_block)])
-        saved_again_count = await count_served_events(scenario, saved_ranges)
+        after = await control.get("/served", to_block=last_block)
+        refetches = [
+            (min(block - first, last - block), event_count)
+            for first, last in saved_ranges
+            for block, event_count in (await find_served_blocks(control, first, last)).items()
+        ]
         total_count, *saved_counts = [
             (await control.get("/truth", from_block=first, to_block=last))["event_count"]
             for first, last in [(0, last_block), *saved_ranges]
         ]
-    before_count, saved_count = before["events_served"] - before["events_served_again"], sum(saved_counts)
+    before_count, saved_count = count_distinct_events(before), sum(saved_counts)
     print(
         f"backfill, {kind} {target}: {saved_count:,} events saved in {len(saved_ranges)} ranges and "
-        f"{before_count - saved_count:,} in flight; {before_count + after_count - total_count:,} "
-        f"fetched again, {saved_again_count:,} of them saved"
+        f"{before_count - saved_count:,} in flight; "
+        f"{before_count + count_distinct_events(after) - total_count:,} fetched again; "
+        f"{before['events_served_again'] + after['events_served_again']:,} repeated apart from the fault; "
+        f"saved blocks fetched again, as (distance to the edge, events): {sorted(refetches)}"
     )
 
 

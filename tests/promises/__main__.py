@@ -2,25 +2,28 @@
 
 import asyncio
 import gc
-import json
-import random
 import signal
 import time
-import urllib.request
 from pathlib import Path
 from typing import Annotated
 
 import typer
 
 from tests.promises.configs import CONFIG_VARIANTS
-from tests.promises.node import NODE_FAULTS, Node
+from tests.promises.node import Node
+from tests.promises.schedule import run_schedule
 
 app = typer.Typer(add_completion=False, pretty_exceptions_enable=False)
 
 
 @app.command("run")
 def run_locally(
-    directory: Path, seed: int = 1, fault_count: int = 60, isolate: bool = False, rate_limit: float = 30
+    directory: Path,
+    seed: int = 1,
+    fault_count: int = 60,
+    isolate: bool = False,
+    rate_limit: float = 30,
+    endpoint: Annotated[list[str] | None, typer.Option(help="As for `chainfill simulate`.")] = None,
 ):
     """Start a simulator and three nodes, inject faults, record and check.
 
@@ -28,7 +31,11 @@ def run_locally(
     """
     from tests.promises.scenarios import run_random_faults
 
-    asyncio.run(run_random_faults(directory.resolve(), seed, fault_count, isolate, rate_limit))
+    asyncio.run(
+        run_random_faults(
+            directory.resolve(), seed, fault_count, rate_limit, is_isolated=isolate, endpoints=endpoint or ()
+        )
+    )
     check_directory(directory)
 
 
@@ -94,27 +101,17 @@ def start_node(state_directory: Path):
 
 
 @app.command("inject")
-def inject_fault(
-    state_directory: Path,
-    kind: Annotated[str, typer.Argument(help=", ".join(NODE_FAULTS))],
-    role: Annotated[str | None, typer.Option(help="A role, or `node`. Drawn from --seed by default.")] = None,
-    seconds: float = 3,
-    seed: int = 1,
-    if_leader: bool = False,
+def inject_faults(
+    state_directory: Path, index: int, seed: int = 1, interval: float = 4, seconds: float = 900
 ):
-    """Inject one fault into this machine's node, end it, and print it as JSON."""
-    node = Node(state_directory.resolve())
-    if not node.list_processes():
-        raise SystemExit(f"{node.name} is not running")
-    if if_leader:
-        with urllib.request.urlopen(f"{node.api_url}/v1/cluster", timeout=2) as response:
-            if json.load(response)["leader"] != node.name:
-                return
-    role = role or random.Random(seed).choice(NODE_FAULTS[kind]) or "node"
-    start = time.time()
-    if node.inject_fault(kind, None if role == "node" else role, seconds, seed):
-        fault = {"kind": kind, "role": role, "node": node.name, "leader": if_leader, "seed": seed}
-        print(json.dumps(fault | {"start": start, "end": time.time()}))
+    """Inject the faults and config changes of node `index`. Start it on all nodes at once with one --seed.
+
+    Started again after a power loss, it continues the schedule.
+    """
+    path = state_directory / "schedule-start"
+    if not path.exists():
+        path.write_text(str(time.monotonic()))
+    run_schedule(Node(state_directory.resolve()), index, seed, interval, float(path.read_text()), seconds)
 
 
 app()

@@ -10,11 +10,10 @@ from pathlib import Path
 
 from chainfill.testbed.ports import PortRange
 from chainfill.testbed.simulator import Simulator
-from tests.promises.node import Node
+from tests.promises.node import CLUSTER_SIZE, Node
 
 PLANTED_BUGS_DIRECTORY = Path(__file__).with_name("planted_bugs")
 REPOSITORY_DIRECTORY = Path(__file__).parents[2]
-CLUSTER_SIZE = 3
 SECRET = "promise-checker-cluster-secret-0123456789"
 SUBNET = "192.168.231"
 UNUSED_LINK_ADDRESS = "02:00:00:00:00:ff"
@@ -75,11 +74,23 @@ class IsolatedMachines:
 
 
 class Deployment:
-    def __init__(self, cleanups, directory, seed, settings, is_isolated, planted_bug, changes_config):
+    def __init__(
+        self,
+        cleanups,
+        directory,
+        seed,
+        settings,
+        is_isolated=False,
+        planted_bug=None,
+        changes_config=False,
+        endpoints=(),
+    ):
+        """`settings` and `endpoints` are the simulator's. planted_bugs/sitecustomize.py has `planted_bug`."""
         self.machines = IsolatedMachines(cleanups) if is_isolated else None
         host = self.machines.client_host if self.machines else "127.0.0.1"
+        arguments = ["--host", host, *(f"--endpoint={profiles}" for profiles in endpoints)]
         self.simulator = cleanups.enter_context(
-            Simulator(directory, "small,nested", settings, seed=seed, arguments=["--host", host])
+            Simulator(directory, "small,nested", settings, seed=seed, arguments=arguments)
         )
         with self.simulator.config_path.open("a") as config_file:
             config_file.write("\n[api]\npublic = true\n")
@@ -124,10 +135,3 @@ class Deployment:
             cleanups.callback(node.kill)
             node.start()
             self.nodes.append(node)
-
-
-@contextlib.contextmanager
-def start_deployment(directory, seed, settings, is_isolated, planted_bug, changes_config):
-    """`settings` are the simulator's. `planted_bug` names a function of planted_bugs/sitecustomize.py."""
-    with contextlib.ExitStack() as cleanups:
-        yield Deployment(cleanups, directory, seed, settings, is_isolated, planted_bug, changes_config)

@@ -1,6 +1,6 @@
 """One `chainfill node` command, and the faults that need nothing but its machine.
 
-Its state is in files, so that each fault can also be a separate command of an external schedule.
+Its state is in files, so that it outlasts a power loss that ends the process which injects the faults.
 """
 
 import contextlib
@@ -17,6 +17,9 @@ import psutil
 
 from tests.promises.configs import create_config
 
+CLUSTER_SIZE = 3
+ALL_NODES = list(range(CLUSTER_SIZE))
+FAULT_SECONDS = (2, 4, 7)
 ROLES = ("metadata", "storage", "coordinator", "worker", "api")
 DISK_ROLES = ("metadata", "storage", "api")
 FILLER_FILE_NAME = "filler"
@@ -264,3 +267,17 @@ NODE_FAULTS = {
     "full-disk": (None,),
 }
 """The roles that each kind of fault applies to."""
+
+
+def list_node_faults():
+    """Every fault on every role, as (kind, role, target)."""
+    faults = [(kind, role, "any") for kind, roles in NODE_FAULTS.items() for role in roles]
+    for kind in ("kill", "pause"):
+        faults += [(kind, role, "leader") for role in (None, "coordinator")]
+        faults += [(kind, role, "majority") for role in (None, "metadata", "storage")]
+    faults += [("kill", None, "all"), ("pause", "coordinator", "all"), ("flip-bits", "storage", "all")]
+    return [*faults, ("full-disk", None, "leader"), ("full-disk", None, "all")]
+
+
+def draw_nodes(generator, target):
+    return generator.sample(ALL_NODES, {"majority": 2, "all": CLUSTER_SIZE}.get(target, 1))

@@ -9,16 +9,15 @@ import time
 import aiohttp
 
 from tests.promises.configs import CONFIG_VARIANTS
-from tests.promises.deployment import CLUSTER_SIZE, start_deployment
+from tests.promises.deployment import Deployment
 from tests.promises.history import Audit, Fault
-from tests.promises.node import NODE_FAULTS
+from tests.promises.node import ALL_NODES, FAULT_SECONDS, draw_nodes, list_node_faults
 from tests.promises.promises import STALENESS_LIMIT_SECONDS, Promise
 from tests.promises.recorder import Workload, record_history
 
 START_TIMEOUT_SECONDS = 300
 """Includes the first compilation of the kernels and the installation of etcd and Garage."""
 CONFIG_INTERVAL_SECONDS = 15
-ALL_NODES = list(range(CLUSTER_SIZE))
 CHAIN_SETTINGS = {
     "chain.block_count": 20_000,
     "chain.event_count": 60_000,
@@ -139,22 +138,17 @@ class Scenario:
 
     def list_faults(self):
         """Every fault on every role, as (kind, role or direction, target)."""
-        faults = [(kind, role, "any") for kind, roles in NODE_FAULTS.items() for role in roles]
-        for kind in ("kill", "pause"):
-            faults += [(kind, role, "leader") for role in (None, "coordinator")]
-            faults += [(kind, role, "majority") for role in (None, "metadata", "storage")]
-        faults += [("kill", None, "all"), ("pause", "coordinator", "all"), ("flip-bits", "storage", "all")]
+        faults = list_node_faults()
         if not self.deployment.machines:
             return [fault for fault in faults if fault[0] != "full-disk"]
         faults += [
             ("partition", direction, "leader") for direction in ("both", "outbound", "inbound", "one link")
         ]
-        faults += [("partition", "both", "any"), ("partition", "all", "any")]
-        return [*faults, ("full-disk", None, "leader"), ("full-disk", None, "all")]
+        return [*faults, ("partition", "both", "any"), ("partition", "all", "any")]
 
     async def inject_drawn_fault(self, kind, role, target):
-        seconds = self.generator.choice([2, 4, 7])
-        indexes = self.generator.sample(ALL_NODES, {"majority": 2, "all": CLUSTER_SIZE}.get(target, 1))
+        seconds = self.generator.choice(FAULT_SECONDS)
+        indexes = draw_nodes(self.generator, target)
         if target == "leader":
             indexes = [await self.find_leader()]
         print(f"{time.time():.3f} {kind} {role or 'node'} on {indexes} for {seconds} s", flush=True)
@@ -219,27 +213,24 @@ async def add_sources(scenario):
 
 
 @contextlib.asynccontextmanager
-async def start_scenario(
-    directory, workload, settings, is_isolated=False, planted_bug=None, changes_config=False
-):
-    """Record from the first start of the nodes. `settings` override `CHAIN_SETTINGS`."""
-    with start_deployment(
-        directory, workload.seed, CHAIN_SETTINGS | settings, is_isolated, planted_bug, changes_config
-    ) as deployment:
+async def start_scenario(directory, workload, settings, **options):
+    """Record from the first start. `settings` override `CHAIN_SETTINGS`; `options` are for `Deployment`."""
+    with contextlib.ExitStack() as cleanups:
+        deployment = Deployment(cleanups, directory, workload.seed, CHAIN_SETTINGS | settings, **options)
         async with record_history(
             directory, deployment.api_urls, deployment.simulator.url, workload
         ) as recorder:
             assert await recorder.wait_for_status(bool, START_TIMEOUT_SECONDS), "the nodes did not start"
-            assert deployment.marker_path.exists() == bool(planted_bug), f"cannot plant {planted_bug}"
+            assert deployment.marker_path.exists() == ("planted_bug" in options), f"cannot plant {options}"
             await recorder.read_initial_config()
             yield Scenario(deployment, recorder, workload.seed)
 
 
-async def run_random_faults(directory, seed, fault_count, is_isolated, rate_limit):
+async def run_random_faults(directory, seed, fault_count, rate_limit, **options):
     """The provider's `rate_limit` stretches the backfill. It ends after a third of the faults."""
     settings = {"chain.event_count": 5_000 * fault_count, "provider.requests_per_second": rate_limit}
     async with start_scenario(
-        directory, Workload(seed), settings, is_isolated, changes_config=True
+        directory, Workload(seed), settings, changes_config=True, **options
     ) as scenario:
         faults, stop = [], asyncio.Event()
         config_changes = asyncio.create_task(

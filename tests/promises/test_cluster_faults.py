@@ -6,6 +6,7 @@ import pytest
 
 from tests.promises import scenarios
 from tests.promises.checks import check_history
+from tests.promises.node import ALL_NODES
 from tests.promises.promises import Promise
 from tests.promises.recorder import Workload
 
@@ -40,7 +41,7 @@ async def test_promises_hold_under_faults(directory):
             ("same height", ("old-disk", None, [1], 2)),
             ("shorter", ("flip-bits", "api", [0])),
             ("A-B-A", ("empty-disk", None, [2])),
-            ("below finality", ("flip-bits", "storage", scenarios.ALL_NODES)),
+            ("below finality", ("flip-bits", "storage", ALL_NODES)),
             ("burst", ("kill", None, [0, 1], 2)),
         ]:
             await scenario.run_with_reorg(scenario.inject_fault(*fault), reorg_kind)
@@ -57,7 +58,7 @@ async def test_promises_hold_while_sources_are_added(directory):
         await scenarios.add_sources(scenario)
     report = check_history(directory)
     assert not report.violations, report.format()
-    assert report.config_switch_counts == dict.fromkeys(scenarios.ALL_NODES, 1)
+    assert report.config_switch_counts == dict.fromkeys(ALL_NODES, 1)
 
 
 @pytest.mark.parametrize(

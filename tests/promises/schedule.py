@@ -1,0 +1,74 @@
+"""A fault schedule for separate machines. Each node derives it from the seed and injects its own part."""
+
+import contextlib
+import itertools
+import json
+import random
+import time
+import urllib.request
+from concurrent.futures import ThreadPoolExecutor
+from typing import NamedTuple
+
+from tests.promises.configs import CONFIG_VARIANTS
+from tests.promises.node import CLUSTER_SIZE, FAULT_SECONDS, draw_nodes, list_node_faults
+
+QUIET_SECONDS = 15
+FAULTS_PER_CONFIG_CHANGE = 5
+
+
+class ScheduledFault(NamedTuple):
+    offset: float
+    kind: str
+    role: str | None
+    target: str
+    indexes: list[int]
+    seconds: int
+    seed: int
+
+
+def generate_faults(seed, interval):
+    """Each round has every fault once.
+
+    Losing the metadata disks of a majority may lose commits. So only one node loses its own in a round,
+    and it has `QUIET_SECONDS` to catch up before the next.
+    """
+    generator, faults, offset = random.Random(seed), list_node_faults(), 0
+    for round_index in itertools.count():
+        for kind, role, target in generator.sample(faults, len(faults)):
+            loses_metadata = kind in ("empty-disk", "old-disk") and role in (None, "metadata")
+            indexes = [round_index % CLUSTER_SIZE] if loses_metadata else draw_nodes(generator, target)
+            offset += interval
+            seconds = generator.choice(FAULT_SECONDS)
+            yield ScheduledFault(offset, kind, role, target, indexes, seconds, generator.getrandbits(32))
+        offset += QUIET_SECONDS
+
+
+def is_leader(node):
+    with (
+        contextlib.suppress(OSError),
+        urllib.request.urlopen(f"{node.api_url}/v1/cluster", timeout=2) as response,
+    ):
+        return json.load(response)["leader"] == node.name
+    return False
+
+
+def run_schedule(node, index, seed, interval, start_time, duration):
+    """Print each fault that found something to act on. `start_time` is monotonic, as the clock may jump."""
+    with ThreadPoolExecutor(1) as executor:
+        for number, fault in enumerate(generate_faults(seed, interval), 1):
+            delay = start_time + fault.offset - time.monotonic()
+            if fault.offset > duration:
+                return
+            if delay < -interval:
+                continue
+            time.sleep(max(delay, 0))
+            if not node.list_processes():
+                print(json.dumps({"offset": fault.offset, "error": f"{node.name} has exited"}), flush=True)
+                node.start()
+            if number % FAULTS_PER_CONFIG_CHANGE == 0 and number % CLUSTER_SIZE == index:
+                executor.submit(
+                    node.apply_config, random.Random(fault.seed).choice(CONFIG_VARIANTS), fault.seed
+                )
+            is_target = is_leader(node) if fault.target == "leader" else index in fault.indexes
+            if is_target and node.inject_fault(fault.kind, fault.role, fault.seconds, fault.seed):
+                print(json.dumps(fault._asdict()), flush=True)
