@@ -6,7 +6,7 @@ topics alone, which also returns the logs of unrelated contracts (decoys). See j
 
 import math
 from collections.abc import Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cached_property
 from typing import NamedTuple, TypeVar
 
@@ -16,6 +16,7 @@ from msgspec import Struct, field
 from numpy.typing import NDArray
 
 from chainfill.abi.model import Event
+from chainfill.config.model import FactoryRule
 from chainfill.logs import LogBatch
 from chainfill.matching import Matcher
 from chainfill.rpc.endpoint_caps import MAX_RESULTS
@@ -66,6 +67,9 @@ class Demand:
     events: tuple[Event, ...]
     address_count: int | None
     """None if the addresses are unknown or unlimited."""
+    contracts: frozenset[bytes | FactoryRule]
+    has_stored_part: bool
+    """The task leaves out another part of the same source, whose logs are stored."""
 
     @cached_property
     def topics(self) -> tuple[bytes, ...] | None:
@@ -276,6 +280,8 @@ class Planner:
         return (tuple(chosen) if chosen_share > MIN_PILOT_SHARE else ()), chosen_share
 
     def _get_addresses(self, demand: Demand) -> NDArray[np.uint8]:
+        if not demand.address_count:
+            return pack_addresses([])
         source = self._matcher.definition.sources[demand.source_index]
         addresses = pack_addresses(source.addresses)
         if not source.factories:
@@ -289,6 +295,7 @@ def _build_demands(
 ) -> list[Demand]:
     sources = matcher.definition.sources
     creation_events = {(rule.parent_index, rule.event) for source in sources for rule in source.factories}
+    omitted_names = {source.name for index, source in enumerate(sources) if not source_mask >> index & 1}
     demands = []
     for index, source in enumerate(sources):
         if not source_mask >> index & 1 or source.start_block > last_block:
@@ -303,18 +310,42 @@ def _build_demands(
             child_count = matcher.child_sets[source.fingerprint].count_children(last_block)
             address_count = len(source.addresses) + child_count
         if events and address_count != 0:
-            demands.append(Demand(source.fingerprint + "c" * creation_only, index, events, address_count))
+            key = source.fingerprint + "c" * creation_only
+            contracts = frozenset[bytes | FactoryRule]((*source.addresses, *source.factories))
+            demands.append(Demand(key, index, events, address_count, contracts, source.name in omitted_names))
     return demands
 
 
 def _build_plan(scanned: Sequence[Demand], listed: Sequence[Demand], limits: EndpointLimits) -> Plan:
+    # A scan would return the logs of the stored part, so it must save more than one address list.
+    short_lists = [
+        demand
+        for demand in scanned
+        if demand.has_stored_part and (demand.address_count or math.inf) <= limits.max_addresses
+    ]
+    scanned, listed = [demand for demand in scanned if demand not in short_lists], [*listed, *short_lists]
     groups = [Group(tuple(scanned), 1, True)] if scanned else []
-    # An anonymous event lifts the topic condition, which would return all events of the other addresses.
-    for has_topics in (True, False):
-        if demands := tuple(demand for demand in listed if (demand.topics is not None) == has_topics):
-            address_count = sum(demand.address_count or 0 for demand in demands)
-            groups.append(Group(demands, math.ceil(address_count / limits.max_addresses), False))
+    listed_groups: dict[object, list[Demand]] = {}
+    for demand in listed:
+        # A filter returns each of its topics for each of its addresses, and an anonymous event lifts the
+        # topic condition. Under a range cap, fetching a stored part again costs less than another filter.
+        needs_own_topics = demand.topics is None or (demand.has_stored_part and not limits.max_range)
+        listed_groups.setdefault(demand.topics if needs_own_topics else (), []).append(demand)
+    for demands in map(_list_contracts_once, listed_groups.values()):
+        address_count = sum(demand.address_count or 0 for demand in demands)
+        groups.append(Group(demands, math.ceil(address_count / limits.max_addresses), False))
     return Plan(tuple(groups))
+
+
+def _list_contracts_once(demands: Sequence[Demand]) -> tuple[Demand, ...]:
+    """Clear `address_count` where a larger or earlier demand has the same contracts for other events."""
+    ordered = sorted(demands, key=lambda demand: -len(demand.contracts))
+    repeated = {
+        demand
+        for index, demand in enumerate(ordered)
+        if any(demand.contracts <= other.contracts for other in ordered[:index])
+    }
+    return tuple(replace(demand, address_count=0) if demand in repeated else demand for demand in demands)
 
 
 def _get_weight(log_count: float) -> float:

@@ -1,0 +1,107 @@
+"""Adding an address, an event, a factory rule or earlier blocks to a source fetches only the difference."""
+
+import tomllib
+
+import pytest
+
+from chainfill.testbed.verification import split_blocks, verify_ranges
+from chainfill.testbed.waiting import wait_until
+from tests.end_to_end.test_apply import apply_config
+
+FAMILIES = {"V2Factory": "V2Pair", "V3Factory": "V3Pool", "LendingProvider": "LendingPool"}
+FIRST_OPTIONS = {"address_count": 1, "rule_count": 2, "omitted_event": "Sync", "start_block": 3_000}
+LAST_OPTIONS = {"address_count": 3, "omitted_event": None, "rule_count": 3, "start_block": 0}
+
+
+def format_config(simulator, address_count, rule_count, omitted_event, start_block):
+    """The simulator's config with one source for all factories, and one for all their children."""
+    text = simulator.config_path.read_text()
+    sources = tomllib.loads(text)["sources"]
+    factories, pools = ([sources[name] for name in names] for names in (FAMILIES, FAMILIES.values()))
+    addresses = [factory["chains"]["sim"]["addresses"][0] for factory in factories[:address_count]]
+    rules = [
+        '{{ source = "Factory", event = "{event}", parameter = "{parameter}" }}'.format(
+            **pool["factories"][0]
+        )
+        for pool in pools[:rule_count]
+    ]
+    return f"""{text[: text.index("[sources.")]}
+[sources.Factory]
+events = {[event for factory in factories for event in factory["events"]]}
+chains.sim = {{ addresses = {addresses}, start_block = {start_block} }}
+[sources.Pool]
+events = {[event for pool in pools for event in pool["events"] if f" {omitted_event}(" not in event]}
+factories = [{", ".join(rules)}]
+"""
+
+
+def write_first_config(testbed, simulator):
+    path = testbed.directory / "first.toml"
+    path.write_text(format_config(simulator, **FIRST_OPTIONS))
+    return path
+
+
+def assert_has_whole_chain(indexer, chain):
+    status, truth = indexer.wait_for_paused_head(chain), chain.get("truth")
+    ranges = split_blocks(0, status["watermark"], 6)
+    assert verify_ranges(indexer.get_clients(), [chain], ranges) == truth["event_count"]
+    children = indexer.api.list_children(to_block=status["watermark"], timeout=30)
+    assert sorted((child["address"], child["creation_block"]) for child in children) == sorted(
+        (child["address"], child["creation_block"]) for child in chain.list_children()
+    )
+    status = indexer.wait_for_status(lambda status: status["event_count"], "event_count")
+    assert (status["event_count"], status["child_count"]) == (truth["event_count"], truth["child_count"])
+
+
+@pytest.mark.parametrize(
+    "changes",
+    [[{key: value} for key, value in LAST_OPTIONS.items()], [LAST_OPTIONS]],
+    ids=["one by one", "at once"],
+)
+def test_additions_fetch_only_their_own_events_and_undoing_them_fetches_nothing(testbed, changes):
+    simulator = testbed.start_simulator("small", {"chain.block_time": 0})
+    chain, options = simulator.chain, FIRST_OPTIONS
+    indexer = testbed.start_indexer(write_first_config(testbed, simulator))
+    first_count = event_count = indexer.wait_for_paused_head(chain)["event_count"]
+    first_events = indexer.api.list_events(from_block=19_000)
+
+    def apply_options(options):
+        chain.post("counters/reset")
+        version = indexer.api.get_status()["config_version"]
+        apply_config(testbed, indexer, format_config(simulator, **options), "--wait")
+        return indexer.wait_for_status(
+            lambda status: status["config_version"] != version and status["event_count"], "the new config"
+        )["event_count"]
+
+    for change in changes:
+        options = options | change
+        previous_count, event_count = event_count, apply_options(options)
+        added_count = event_count - previous_count
+        # Discovery and the proofs of completeness repeat about 1,000 events. The first config has 34,000.
+        assert 0 < added_count <= chain.get("served")["events_served"] < added_count + previous_count // 3
+    assert_has_whole_chain(indexer, chain)
+
+    assert apply_options(FIRST_OPTIONS) == first_count
+    assert indexer.api.list_events(from_block=19_000, timeout=30) == first_events
+    assert chain.get("served")["events_served"] == 0
+
+
+def test_additions_survive_a_crash_and_a_reorg_below_finality(testbed):
+    simulator = testbed.start_simulator("small", {"chain.block_time": 0.5})
+    chain = simulator.chain
+    indexer = testbed.start_cluster(write_first_config(testbed, simulator))
+    indexer.wait_for_head()
+    stall = {"first_block": 9_000, "last_block": 9_000, "seconds": 3600, "target": "events"}
+    chain.post("provider", stalls=[stall])
+
+    apply_config(testbed, indexer, format_config(simulator, **LAST_OPTIONS))
+    wait_until(lambda: chain.get("counters")["stalled_requests"], "a fetch of the new parts", timeout=60)
+    indexer.signal_processes("coordinator")
+    indexer.signal_processes("worker")
+    chain.run_action("reorg", depth=100)
+    indexer.wait_for_status(lambda status: status["branch_epoch"] > 0, "the rollback")
+    chain.post("provider", stalls=[])
+    indexer.wait_for_head()
+    chain.run_action("reorg", depth=20)
+
+    assert_has_whole_chain(indexer, chain)
