@@ -38,7 +38,12 @@ EVENT_COUNT_TIMEOUT_SECONDS = 2.0
 
 class Chain:
     def __init__(
-        self, definition: ChainDefinition, store: MetadataStore, blobs: BlobStore, scanner: Scanner
+        self,
+        definition: ChainDefinition,
+        store: MetadataStore,
+        blobs: BlobStore,
+        scanner: Scanner,
+        shared_directory: Path,
     ) -> None:
         self.name = definition.name
         self.reader = ChainReader(ChainReplica(store, definition.key), definition)
@@ -48,7 +53,7 @@ class Chain:
         self._scanner = scanner
         self._renderers: dict[str, EventRenderer] = {}
         self._child_load: asyncio.Task[int | None] | None = None
-        self._event_counter = EventCounter(blobs)
+        self._event_counter = EventCounter(blobs, self.children, shared_directory / "counts" / definition.key)
         self._event_count_load: asyncio.Task[bool] | None = None
 
     async def run(self, process_count: int) -> None:

@@ -1,20 +1,29 @@
 """The exact number of events at or below the watermark.
 
-The records' row counts give it, except in two cases that follow a config change: a record straddles
-the watermark, or records of different sources hold the same log. Those records are read, once each.
+The records' row counts give it, except in two cases that follow a config change: a record straddles the
+watermark, or two layers hold the same log. A row is a copy if it also matches a part that a larger layer
+covers in its block. So only the smaller layer is read, and only if the parts share a contract and an event.
 """
 
 import asyncio
-from collections.abc import AsyncIterator, Iterator
+import contextlib
+import random
+from collections.abc import Iterator, Sequence
+from pathlib import Path
 from typing import NamedTuple
 
+import msgspec
 import numpy as np
+import xxhash
 from numpy.typing import NDArray
 
-from chainfill.config.model import Source
+from chainfill.config.model import ChainDefinition, Source
+from chainfill.matching import ChildSet, Matcher
 from chainfill.metadata.chain_state import Snapshot, slice_layer
+from chainfill.metadata.coverage import BlockSet, select_sources
 from chainfill.metadata.records import Record, RecordKind
-from chainfill.query.scan import build_sort_keys
+from chainfill.query.child_index import ChildIndex
+from chainfill.query.layer_scan import SourceMap
 from chainfill.segments import BlobStore
 
 
@@ -24,113 +33,189 @@ class EventCount(NamedTuple):
     """Rows at or below the watermark that are copies of another record's rows."""
 
 
-class _Rows(NamedTuple):
-    """The rows of one record that have a source of `source_mask`, through `last_block`."""
+class _Correction(NamedTuple):
+    straddling_count: int
+    """Rows at or below the watermark in a record that ends above it."""
+    duplicate_count: int
 
-    record: Record
-    source_mask: int
+
+class _Layer(NamedTuple):
+    records: tuple[Record, ...]
+    row_mask: int
+    part_mask: int
+    """The same parts as `row_mask`, in the bit order of the definition's parts."""
+
+
+class _Overlap(NamedTuple):
+    part_mask: int
+    first_block: int
     last_block: int
 
-    @property
-    def is_empty(self) -> bool:
-        return not any(entry.source_mask & self.source_mask for entry in self.record.row_counts)
+
+class _LayerComparison(NamedTuple):
+    """All that decides one layer's correction. New blocks leave it equal, unless they are in the layer."""
+
+    parts: ChainDefinition
+    last_block: int
+    layer: _Layer
+    larger_layers: list[_Layer]
 
 
-_Comparison = tuple[_Rows, ...]
-"""The rows to count, then the rows of earlier layers that may hold copies of them."""
-_CacheKey = tuple[tuple[str, int, int], ...]
+class _RecordComparison(NamedTuple):
+    record: Record
+    row_mask: int
+    last_block: int
+    overlaps: list[_Overlap]
 
 
-def _get_cache_key(comparison: _Comparison) -> _CacheKey:
-    return tuple((rows.record.id, rows.source_mask, rows.last_block) for rows in comparison)
+def _share_events(first: Source, second: Source) -> bool:
+    return any(
+        left.anonymous or right.anonymous or left.topic0 == right.topic0
+        for left in first.events
+        for right in second.events
+    )
 
 
-def _can_share_logs(first: Source, second: Source) -> bool:
-    has_fixed_addresses = not any(item.factories or item.matches_any_address for item in (first, second))
-    if has_fixed_addresses and set(first.addresses).isdisjoint(second.addresses):
-        return False
-    return any(event.anonymous for event in first.events + second.events) or not {
-        event.topic0 for event in first.events
-    }.isdisjoint(event.topic0 for event in second.events)
+def _list_contracts(matcher: Matcher, source: Source, last_block: int) -> NDArray[np.uint8]:
+    declared = np.frombuffer(b"".join(source.addresses), np.uint8).reshape(-1, 20)
+    children = matcher.child_sets.get(source.fingerprint, ChildSet())
+    return np.concatenate([declared, children.get_addresses(last_block)])
 
 
-def _list_comparisons(snapshot: Snapshot, watermark: int) -> Iterator[_Comparison]:
-    sources = {source.fingerprint: source for source in snapshot.definition.parts.sources}
-    layers = {key[1]: layer for key, layer in snapshot.layers.items() if key[0] is RecordKind.EVENTS}
-    masks = {key: sum(1 << index for index, item in enumerate(key) if item in sources) for key in layers}
+def _share_contracts(matcher: Matcher, first: Source, second: Source, last_block: int) -> bool:
+    if first.matches_any_address or second.matches_any_address:
+        return True
+    contracts, contract_set = _list_contracts(matcher, first, last_block), ChildSet()
+    contract_set.add(contracts, np.zeros(len(contracts), np.int64))
+    return bool((contract_set.get_creation_blocks(_list_contracts(matcher, second, last_block)) >= 0).any())
 
-    def can_overlap(first: tuple[str, ...], second: tuple[str, ...]) -> bool:
-        # Records of one source never overlap.
-        return not any(set(first) & set(second)) and any(
-            _can_share_logs(sources[left], sources[right])
-            for left in sources.keys() & first
-            for right in sources.keys() & second
+
+def _list_layer_comparisons(snapshot: Snapshot, watermark: int) -> Iterator[_LayerComparison]:
+    parts = snapshot.definition.parts
+    keys = (key for key in snapshot.layers if key[0] is RecordKind.EVENTS)
+    layers: list[_Layer] = []
+    for key in sorted(keys, key=lambda key: (-sum(snapshot.row_counts[key].values()), key)):
+        records, sources = snapshot.layers[key], SourceMap(key[1], parts)
+        last_block = min(watermark, records[-1].last_block)
+        # Layers that have a part in common never cover the same block.
+        larger_layers = [
+            other
+            for other in layers
+            if not other.part_mask & sources.source_mask
+            and slice_layer(other.records, records[0].first_block, last_block)
+        ]
+        layers.append(_Layer(records, sources.layer_mask, sources.source_mask))
+        if larger_layers or any(
+            item.last_block > watermark for item in slice_layer(records, watermark, watermark)
+        ):
+            yield _LayerComparison(parts, last_block, layers[-1], larger_layers)
+
+
+def _list_record_comparisons(comparison: _LayerComparison, matcher: Matcher) -> Iterator[_RecordComparison]:
+    parts, layer = comparison.parts, comparison.layer
+    sharing_layers = [
+        other
+        for other in comparison.larger_layers
+        if any(
+            _share_events(first, second) and _share_contracts(matcher, first, second, comparison.last_block)
+            for first in select_sources(parts, layer.part_mask)
+            for second in select_sources(parts, other.part_mask)
         )
+    ]
+    for record in slice_layer(
+        layer.records, 0 if sharing_layers else comparison.last_block, comparison.last_block
+    ):
+        last_block = min(record.last_block, comparison.last_block)
+        overlaps = []
+        for other in sharing_layers:
+            blocks = BlockSet()
+            for item in slice_layer(other.records, record.first_block, last_block):
+                blocks.add(max(item.first_block, record.first_block), min(item.last_block, last_block))
+            overlaps += [_Overlap(other.part_mask, *block_range) for block_range in blocks]
+        if record.logs is not None and (overlaps or record.last_block > last_block):
+            yield _RecordComparison(record, layer.row_mask, last_block, overlaps)
 
-    def select_rows(key: tuple[str, ...], first_block: int, last_block: int) -> list[_Rows]:
-        records = slice_layer(layers[key], first_block, last_block)
-        selected = (_Rows(record, masks[key], min(record.last_block, last_block)) for record in records)
-        return [rows for rows in selected if not rows.is_empty]
 
-    for key in layers:
-        earlier_keys = [other for other in layers if other < key and can_overlap(key, other)]
-        for rows in select_rows(key, 0 if earlier_keys else watermark, watermark):
-            block_range = rows.record.first_block, rows.last_block
-            others = [item for other in earlier_keys for item in select_rows(other, *block_range)]
-            if others or rows.record.last_block > watermark:
-                yield (rows, *others)
+def _add_corrections(corrections: Sequence[_Correction]) -> _Correction:
+    return _Correction(
+        sum(item.straddling_count for item in corrections), sum(item.duplicate_count for item in corrections)
+    )
+
+
+def _get_file_name(comparison: _RecordComparison, parts: ChainDefinition) -> str:
+    overlaps = [
+        (sorted(part.fingerprint for part in select_sources(parts, mask)), blocks)
+        for mask, *blocks in comparison.overlaps
+    ]
+    key = comparison.record.id, comparison.row_mask, comparison.last_block, overlaps
+    return xxhash.xxh3_128_hexdigest(msgspec.json.encode(key))
 
 
 class EventCounter:
-    def __init__(self, blobs: BlobStore) -> None:
+    def __init__(self, blobs: BlobStore, children: ChildIndex, directory: Path) -> None:
+        """The processes of a node share each record's result through `directory`, also across restarts."""
         self._blobs = blobs
-        self._counts: dict[_CacheKey, EventCount] = {}
-        self._last_result: tuple[Snapshot, EventCount] | None = None
+        self._children = children
+        self._directory = directory
+        self._corrections: list[tuple[_LayerComparison, _Correction]] = []
 
     def get_count(self, snapshot: Snapshot) -> EventCount | None:
-        """Return None if `load_counts` has to read records first."""
+        """Return None if `load_counts` has to run first."""
         if snapshot.watermark is None:
             return EventCount(0, 0)
-        if self._last_result is not None and self._last_result[0] is snapshot:
-            return self._last_result[1]
-        row_count, duplicate_count = (
-            snapshot.count_events(snapshot.definition.parts.sources, snapshot.watermark),
-            0,
-        )
-        for comparison in _list_comparisons(snapshot, snapshot.watermark):
-            count = self._counts.get(_get_cache_key(comparison))
-            if count is None:
-                return None
-            duplicate_count += count.duplicate_count
-            if comparison[0].record.last_block > snapshot.watermark:
-                row_count += count.event_count + count.duplicate_count
-        self._last_result = snapshot, EventCount(row_count - duplicate_count, duplicate_count)
-        return self._last_result[1]
+        comparisons = list(_list_layer_comparisons(snapshot, snapshot.watermark))
+        corrections = [
+            correction for comparison, correction in self._corrections if comparison in comparisons
+        ]
+        if len(corrections) < len(comparisons):
+            return None
+        straddling_count, duplicate_count = _add_corrections(corrections)
+        row_count = snapshot.count_events(snapshot.definition.parts.sources, snapshot.watermark)
+        return EventCount(row_count + straddling_count - duplicate_count, duplicate_count)
 
     async def load_counts(self, snapshot: Snapshot) -> None:
-        """Read the records that `get_count` needs. Raises `ObjectStoreError`."""
+        """Compute what `get_count` needs, unless a rollback intervenes. Raises `ObjectStoreError`."""
         assert snapshot.watermark is not None
-        comparisons = {_get_cache_key(item): item for item in _list_comparisons(snapshot, snapshot.watermark)}
-        self._counts = {key: count for key, count in self._counts.items() if key in comparisons}
-        for key, comparison in comparisons.items():
-            if key not in self._counts:
-                self._counts[key] = await self._compare_rows(*comparison)
+        await self._children.synchronize(snapshot)
+        matcher = self._children.create_matcher(snapshot.definition.parts)
+        corrections, paths = [], set()
+        for layer_comparison in _list_layer_comparisons(snapshot, snapshot.watermark):
+            comparisons = list(_list_record_comparisons(layer_comparison, matcher))
+            random.shuffle(comparisons)  # Processes that start together read different records.
+            results = []
+            for comparison in comparisons:
+                paths.add(path := self._directory / _get_file_name(comparison, matcher.definition))
+                results.append(await self._load_correction(comparison, matcher, path, snapshot.branch_epoch))
+                await asyncio.sleep(0)
+            corrections.append((layer_comparison, _add_corrections(results)))
+        if self._children.branch_epoch == snapshot.branch_epoch:
+            self._corrections = corrections
+            for path in set(self._directory.glob("*")) - paths:
+                path.unlink(missing_ok=True)
 
-    async def _compare_rows(self, rows: _Rows, *others: _Rows) -> EventCount:
-        keys = np.concatenate([np.empty(0, "S16"), *[batch async for batch in self._read_keys(rows)]])
-        if len(keys) == 0:
-            return EventCount(0, 0)
-        is_duplicate = np.zeros(len(keys), np.bool_)
-        for other in others:
-            async for other_keys in self._read_keys(other):
-                indexes = keys.searchsorted(other_keys).clip(max=len(keys) - 1)
-                is_duplicate[indexes[keys[indexes] == other_keys]] = True
-        duplicate_count = int(is_duplicate.sum())
-        return EventCount(len(keys) - duplicate_count, duplicate_count)
+    async def _load_correction(
+        self, comparison: _RecordComparison, matcher: Matcher, path: Path, branch_epoch: int
+    ) -> _Correction:
+        with contextlib.suppress(OSError, msgspec.DecodeError):
+            return msgspec.json.decode(path.read_bytes(), type=_Correction)
+        correction = await self._compute_correction(comparison, matcher)
+        if self._children.branch_epoch == branch_epoch:
+            with contextlib.suppress(OSError):
+                path.parent.mkdir(parents=True, exist_ok=True)
+                path.write_bytes(msgspec.json.encode(correction))
+        return correction
 
-    async def _read_keys(self, rows: _Rows) -> AsyncIterator[NDArray[np.bytes_]]:
-        assert rows.record.logs is not None
-        async for batch in self._blobs.read_logs(rows.record.logs):
-            logs = batch.slice_blocks(rows.record.first_block, rows.last_block)
-            yield build_sort_keys(logs)[logs.source_mask & np.uint64(rows.source_mask) != 0]
-            await asyncio.sleep(0)
+    async def _compute_correction(self, comparison: _RecordComparison, matcher: Matcher) -> _Correction:
+        record = comparison.record
+        assert record.logs is not None
+        row_count = duplicate_count = 0
+        async for batch in self._blobs.read_logs(record.logs):
+            logs = batch.slice_blocks(record.first_block, comparison.last_block)
+            is_row = logs.source_mask & np.uint64(comparison.row_mask) != 0
+            is_copy = np.zeros(len(logs), np.bool_)
+            for part_mask, first_block, last_block in comparison.overlaps:
+                is_in_range = (logs.block_number >= first_block) & (logs.block_number <= last_block)
+                is_copy |= is_in_range & (matcher.match(logs, part_mask) != 0)
+            row_count += int(is_row.sum())
+            duplicate_count += int((is_row & is_copy).sum())
+        return _Correction(row_count if record.last_block > comparison.last_block else 0, duplicate_count)
