@@ -1,8 +1,11 @@
 import re
 from pathlib import Path
+from unittest.mock import AsyncMock
 
 from prometheus_client.parser import text_string_to_metric_families
 
+from chainfill.metadata.commit_log import CommitLog
+from chainfill.metadata.store import MetadataUnavailableError
 from tests.api.deployment import wait_until
 
 ALERT_RULES_PATH = Path(__file__).parents[2] / "deploy" / "alerts.yml"
@@ -37,6 +40,14 @@ async def test_any_process_reports_the_chain_and_the_requests_of_its_node(deploy
     assert sum_samples(families, "chainfill_chain_state", state="live") == 1
     assert sum_samples(families, "chainfill_endpoint_calls_total", endpoint="rpc.example") == 1200
     assert sum_samples(families, "chainfill_workers") == 2
+
+
+async def test_server_that_has_never_read_the_log_omits_the_chain(deployment, monkeypatch):
+    monkeypatch.setattr(CommitLog, "read", AsyncMock(side_effect=MetadataUnavailableError("no quorum")))
+    families = await scrape_metrics(await deployment.start_server())
+
+    names = {sample.name for family in families for sample in family.samples if "chain" in sample.labels}
+    assert names == {"chainfill_metadata_read_age_seconds"}
 
 
 async def test_alert_rules_name_only_exported_metrics(server):

@@ -11,10 +11,12 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Histo
 from prometheus_client.registry import Collector
 
 from chainfill.api import models
-from chainfill.api.context import CONTEXT, Context
+from chainfill.api.context import CONTEXT, Chain, Context
 from chainfill.api.request_metrics import LATENCY_BOUNDS_SECONDS, ProcessCounters
-from chainfill.api.status_routes import describe_chains, describe_cluster
+from chainfill.api.status import describe_chain
+from chainfill.api.status_routes import describe_cluster
 from chainfill.metadata.progress import Progress
+from chainfill.query.refusals import UnavailableError
 from chainfill.query.snapshots import IndexingState
 
 Samples = Iterable[tuple[list[str], float | None]]
@@ -59,6 +61,18 @@ def _create_metric(name: str, description: str, labels: list[str], samples: Samp
     return metric
 
 
+async def _describe_readable_chains(context: Context) -> list[models.ChainStatus]:
+    """A chain whose state is unknown has no series. Zeros would look like lost data and a counter reset."""
+
+    async def describe_if_readable(chain: Chain) -> models.ChainStatus | None:
+        try:
+            return await describe_chain(context, chain)
+        except UnavailableError:
+            return None
+
+    return list(filter(None, await asyncio.gather(*map(describe_if_readable, context.chains.values()))))
+
+
 def _collect_chains(context: Context, statuses: list[models.ChainStatus]) -> Iterator[Metric]:
     for name, (field, description) in STATUS_GAUGES.items():
         yield _create_metric(name, description, ["chain"], (([s.chain], getattr(s, field)) for s in statuses))
@@ -66,7 +80,8 @@ def _collect_chains(context: Context, statuses: list[models.ChainStatus]) -> Ite
     yield _create_metric("chain_state", "1 for the chain's current state.", ["chain", "state"], states)
     epochs = (([status.chain], status.branch_epoch) for status in statuses)
     yield _create_metric("rollbacks_total", "Reorgs and repairs.", ["chain"], epochs)
-    replicas = [([name], chain.reader.replica) for name, chain in context.chains.items()]
+    names = {status.chain for status in statuses}
+    replicas = [([name], chain.reader.replica) for name, chain in context.chains.items() if name in names]
     errors = (
         (labels, sum(entry.reason != "reorg" for entry in replica.state.rollbacks))
         for labels, replica in replicas
@@ -74,7 +89,7 @@ def _collect_chains(context: Context, statuses: list[models.ChainStatus]) -> Ite
     yield _create_metric(
         "error_rollbacks", "Retained rollbacks of finalized or wrong data.", ["chain"], errors
     )
-    read_ages = ((labels, replica.get_read_age()) for labels, replica in replicas)
+    read_ages = (([name], chain.reader.replica.get_read_age()) for name, chain in context.chains.items())
     yield _create_metric(
         "metadata_read_age_seconds", "Time since the last read of the log.", ["chain"], read_ages
     )
@@ -124,7 +139,7 @@ def _collect_requests(processes: list[ProcessCounters]) -> Iterator[Metric]:
 @routes.get("/metrics")
 async def get_metrics(request: web.Request) -> web.Response:
     context = request.app[CONTEXT]
-    statuses, cluster = await asyncio.gather(describe_chains(context), describe_cluster(context))
+    statuses, cluster = await asyncio.gather(_describe_readable_chains(context), describe_cluster(context))
     metrics = [
         *_collect_chains(context, statuses),
         *_collect_cluster(cluster, await context.progress.get_progress()),

@@ -2,18 +2,22 @@
 
 import asyncio
 import contextlib
-from collections.abc import Sequence
+import math
+from collections.abc import AsyncIterator, Sequence
 
 from chainfill.abi import get_parameter
 from chainfill.abi.model import Parameter
 from chainfill.api import models
 from chainfill.api.context import Chain, Context
+from chainfill.api.reported_sequences import ReportedSequences
 from chainfill.config.model import MAX_BLOCK, ChainDefinition, FactoryRule, Source
 from chainfill.metadata.chain_state import ChainState
 from chainfill.metadata.coverage import BlockSet
 from chainfill.metadata.progress import ChainProgress
 from chainfill.metadata.records import RecordKind
 from chainfill.metadata.store import MetadataUnavailableError
+from chainfill.query.event_counter import EventCount
+from chainfill.query.refusals import UnavailableError
 from chainfill.query.sql.tables import EventTable, list_tables
 
 SYNCHRONIZE_TIMEOUT_SECONDS = 0.5
@@ -22,11 +26,33 @@ MAX_LISTED_ROLLBACKS = 20
 BlockRanges = list[tuple[int, int]]
 
 
-async def synchronize_chain(chain: Chain) -> None:
-    """Read the log, so that the watermark does not seem to fall when a client changes servers."""
+async def synchronize_chain(chain: Chain) -> bool:
+    """Return whether the log could be read in time."""
     with contextlib.suppress(MetadataUnavailableError, TimeoutError):
         async with asyncio.timeout(SYNCHRONIZE_TIMEOUT_SECONDS):
             await chain.reader.replica.synchronize()
+        return True
+    return False
+
+
+@contextlib.asynccontextmanager
+async def report_current_state(context: Context, chain: Chain) -> AsyncIterator[None]:
+    """Read the log first, so that the watermark does not seem to fall when a client changes servers.
+
+    A node that is cut off still reports its stall, but only from a process that knows all it has reported.
+    """
+    replica = chain.reader.replica
+    directory = context.shared_directory / "reported" / chain.reader.configured_definition.key
+    reported = ReportedSequences(directory, context.settings.name)
+    if not await synchronize_chain(chain):
+        if math.isinf(replica.get_read_age()):
+            raise UnavailableError(
+                f"This server has not loaded the metadata of chain {chain.name} yet."
+            ) from None
+        if replica.state.sequence < reported.read_highest_sequence():
+            raise UnavailableError("The metadata store cannot be reached.") from None
+    yield
+    reported.record_sequence(replica.state.sequence)
 
 
 async def _get_chain_progress(context: Context, chain: Chain) -> ChainProgress | None:
@@ -63,11 +89,21 @@ def _get_saved_fraction(state: ChainState, definition: ChainDefinition) -> float
 
 
 async def describe_chain(context: Context, chain: Chain) -> models.ChainStatus:
-    reader = chain.reader
     progress = await _get_chain_progress(context, chain)
-    await synchronize_chain(chain)
-    child_count = await chain.count_children()
-    count = await chain.count_events()
+    async with report_current_state(context, chain):
+        return _build_chain_status(
+            context, chain, progress, await chain.count_children(), await chain.count_events()
+        )
+
+
+def _build_chain_status(
+    context: Context,
+    chain: Chain,
+    progress: ChainProgress | None,
+    child_count: int | None,
+    count: EventCount | None,
+) -> models.ChainStatus:
+    reader = chain.reader
     state, snapshot = reader.replica.state, reader.get_active_snapshot()
     newest = _get_newest_definition(chain)
     active_version = snapshot.definition.version if snapshot else None

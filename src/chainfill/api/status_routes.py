@@ -1,40 +1,26 @@
 """Status, sources, cluster health and probes."""
 
 import asyncio
-import math
-from collections.abc import Iterable
 
 from aiohttp import web
 
 from chainfill.api import models
-from chainfill.api.context import CONTEXT, Chain, Context
+from chainfill.api.context import CONTEXT, Context
 from chainfill.api.parameters import check_no_parameters
 from chainfill.api.responses import create_json_response
-from chainfill.api.status import describe_activity, describe_chain, describe_sources, synchronize_chain
+from chainfill.api.status import describe_activity, describe_chain, describe_sources, report_current_state
 from chainfill.metadata.replica import MAX_REPORT_AGE_SECONDS
 from chainfill.query.refusals import UnavailableError
 
 routes = web.RouteTableDef()
 
 
-async def _wait_for_first_read(chains: Iterable[Chain]) -> None:
-    """A server that has never read a chain's log would report an empty store."""
-    for chain in chains:
-        if math.isinf(chain.reader.replica.get_read_age()):
-            await synchronize_chain(chain)
-        if math.isinf(chain.reader.replica.get_read_age()):
-            raise UnavailableError(f"This server has not loaded the metadata of chain {chain.name} yet.")
-
-
-async def describe_chains(context: Context) -> list[models.ChainStatus]:
-    return await asyncio.gather(*(describe_chain(context, chain) for chain in context.chains.values()))
-
-
 @routes.get("/v1/chains")
 async def list_chains(request: web.Request) -> web.Response:
     check_no_parameters(request)
-    await _wait_for_first_read(request.app[CONTEXT].chains.values())
-    return create_json_response(models.ChainList(await describe_chains(request.app[CONTEXT])))
+    context = request.app[CONTEXT]
+    statuses = await asyncio.gather(*(describe_chain(context, chain) for chain in context.chains.values()))
+    return create_json_response(models.ChainList(statuses))
 
 
 @routes.get("/v1/chains/{chain}")
@@ -42,7 +28,6 @@ async def get_chain_status(request: web.Request) -> web.Response:
     context = request.app[CONTEXT]
     check_no_parameters(request)
     chain = context.get_chain(request)
-    await _wait_for_first_read([chain])
     return create_json_response(await describe_chain(context, chain))
 
 
@@ -50,9 +35,8 @@ async def get_chain_status(request: web.Request) -> web.Response:
 async def list_sources(request: web.Request) -> web.Response:
     chain = request.app[CONTEXT].get_chain(request)
     check_no_parameters(request)
-    await _wait_for_first_read([chain])
-    await synchronize_chain(chain)
-    return create_json_response(describe_sources(chain))
+    async with report_current_state(request.app[CONTEXT], chain):
+        return create_json_response(describe_sources(chain))
 
 
 @routes.get("/v1/chains/{chain}/activity")
@@ -60,8 +44,8 @@ async def get_activity(request: web.Request) -> web.Response:
     context = request.app[CONTEXT]
     check_no_parameters(request)
     chain = context.get_chain(request)
-    await _wait_for_first_read([chain])
-    return create_json_response(await describe_activity(context, chain))
+    async with report_current_state(context, chain):
+        return create_json_response(await describe_activity(context, chain))
 
 
 async def describe_cluster(context: Context) -> models.ClusterStatus:
