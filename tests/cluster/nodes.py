@@ -1,14 +1,19 @@
 """A cluster of `chainfill node` commands on loopback, with the means to fail them."""
 
 import asyncio
+import contextlib
 import json
 import os
 import shutil
 import signal
 import time
 
+import aiohttp
+import msgspec
+
 from chainfill.cluster.data_directory import read_store_locations
-from chainfill.metadata.etcd_client import EtcdCallError, EtcdClient
+from chainfill.metadata.etcd_client import EtcdClient, create_tls_context
+from chainfill.metadata.etcd_messages import DeleteRange, Operation, Put, TransactionRequest
 from chainfill.testbed.ports import PortRange
 from chainfill.testbed.processes import CHAINFILL_COMMAND, BackgroundProcess
 from chainfill.testbed.waiting import wait_until
@@ -33,6 +38,39 @@ async def wait_until_async(condition, description, timeout=60):
         assert time.monotonic() < deadline, f"timeout of {timeout} s waiting for {description}"
         await asyncio.sleep(0.05)
     return result
+
+
+async def call_gateway(location, method, request, timeout):
+    """Call the first member through etcd's JSON gateway, which is independent of `etcd_messages`."""
+    context = create_tls_context(location)
+    context.set_alpn_protocols(["http/1.1"])
+    async with (
+        aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(timeout), raise_for_status=True) as session,
+        session.post(
+            f"{location.urls[0]}/v3/{method}", data=msgspec.json.encode(request), ssl=context
+        ) as response,
+    ):
+        return await response.json()
+
+
+async def write_value(client, url, key, value):
+    """`value` None deletes `key`. Return the revision."""
+    operation = Operation(delete_range=DeleteRange(key)) if value is None else Operation(put=Put(key, value))
+    return (await client.call(url, TransactionRequest([], [operation]), timeout=60)).header.revision
+
+
+async def assert_watch_delivers_changes(location):
+    """Uses the client, because a store hides a failing watch by reading the key again."""
+    client, url, key = EtcdClient(location), location.urls[0], b"watched"
+    try:
+        revision = await write_value(client, url, key, b"1")
+        async with contextlib.aclosing(client.watch_key(url, key, revision)) as values:
+            assert await anext(values) == b"1"
+            for value in (b"", bytes(1 << 20), None):
+                await write_value(client, url, key, value)
+                assert await anext(values) == value
+    finally:
+        await client.close()
 
 
 class Node:
@@ -102,13 +140,10 @@ class Node:
 
     async def call_etcd(self, method, request=None):
         """Call this node's own member. Return None if that fails."""
-        client = EtcdClient(self.stores.metadata)
         try:
-            return await client.call(self.stores.metadata.urls[0], method, request or {}, timeout=2)
-        except EtcdCallError:
+            return await call_gateway(self.stores.metadata, method, request or {}, timeout=2)
+        except (aiohttp.ClientError, OSError):
             return None
-        finally:
-            await client.close()
 
 
 class NodeCluster:

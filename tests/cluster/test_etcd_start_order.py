@@ -10,6 +10,7 @@ from chainfill.cluster import etcd_member
 from chainfill.cluster.etcd_wal import EMPTY_POSITION, LogPosition
 from chainfill.cluster.topology import Peer, get_quorum
 from chainfill.metadata.etcd_client import EtcdCallError
+from chainfill.metadata.etcd_messages import Member
 
 RECENT_POSITION = LogPosition(2, 9)
 OUTDATED_POSITION = LogPosition(2, 8)
@@ -60,7 +61,7 @@ class ModelledMember(etcd_member.EtcdMember):
         await self.cluster.delay()
         if not self.cluster.members[peer.name].is_serving:
             raise EtcdCallError(peer.name, "timeout")
-        return [etcd_member._Member([self._get_peer_url(peer)]) for peer in self.cluster.peers]
+        return [Member(peer_urls=[self._get_peer_url(peer)]) for peer in self.cluster.peers]
 
 
 class ModelledCluster:
@@ -81,7 +82,7 @@ class ModelledCluster:
         for _ in range(self._random.randint(1, max_step_count)):
             await asyncio.sleep(0)
 
-    async def call(self, url, method, request, timeout):
+    async def call(self, url, request, timeout):
         raise EtcdCallError(url, "no quorum")
 
     async def collect(self, role, peers, report_type):

@@ -13,7 +13,6 @@ import pytest
 from chainfill.cluster.binaries import find_program
 from chainfill.cluster.topology import Service
 from chainfill.metadata.connect import create_metadata_store
-from chainfill.metadata.etcd_client import EtcdClient
 from chainfill.metadata.store import MetadataUnavailableError
 from chainfill.protocol import WORKER_PATH
 from chainfill.settings import EtcdLocation
@@ -21,7 +20,7 @@ from chainfill.testbed.api_client import ApiClient
 from chainfill.testbed.processes import BackgroundProcess
 from chainfill.testbed.verification import split_blocks, verify_ranges
 from chainfill.testbed.waiting import wait_until
-from tests.cluster.nodes import START_TIMEOUT, NodeCluster
+from tests.cluster.nodes import START_TIMEOUT, NodeCluster, assert_watch_delivers_changes, call_gateway
 
 
 def assert_indexes_chain(node, chain):
@@ -75,12 +74,13 @@ async def test_existing_etcd_with_a_login_and_existing_bucket(testbed):
     wait_until(
         lambda: socket.create_connection(("127.0.0.1", cluster.first_port + 190)).close() is None, "etcd"
     )
-    client = EtcdClient(EtcdLocation((url,)))
-    await client.call(url, "auth/user/add", {"name": "root", "password": "pass:word"})
-    await client.call(url, "auth/role/add", {"name": "root"})
-    await client.call(url, "auth/user/grant", {"user": "root", "role": "root"})
-    await client.call(url, "auth/enable", {})
-    await client.close()
+    for method, request in {
+        "user/add": {"name": "root", "password": "pass:word"},
+        "role/add": {"name": "root"},
+        "user/grant": {"user": "root", "role": "root"},
+        "enable": {},
+    }.items():
+        await call_gateway(EtcdLocation((url,)), f"auth/{method}", request, START_TIMEOUT)
 
     cluster.arguments = [f"--etcd={url}", "--etcd-prefix=indexer", f"--s3-bucket={bucket.bucket}"]
     cluster.arguments += [f"--s3-endpoint={bucket.endpoints[0]}", f"--s3-region={bucket.region}"]
@@ -93,6 +93,7 @@ async def test_existing_etcd_with_a_login_and_existing_bucket(testbed):
     assert_indexes_chain(node.start(), simulator.chain)
     async with create_metadata_store(dataclasses.replace(node.stores.metadata, key_prefix="")) as store:
         assert await store.get("indexer/format_version") is not None
+    await assert_watch_delivers_changes(node.stores.metadata)
     async with create_metadata_store(dataclasses.replace(node.stores.metadata, password="wrong")) as store:
         with pytest.raises(MetadataUnavailableError, match="authentication failed"):
             await store.get("format_version")

@@ -24,13 +24,14 @@ class StallingMember:
         self.methods = []
         relay_call = EtcdClient.call
 
-        async def call(client, url, method, request, timeout):
-            self.methods.append("serializable" if request.get("serializable") else method)
-            while self.is_stalled and method == "kv/range" and not request.get("serializable"):
+        async def call(client, url, request, timeout):
+            method = "serializable" if getattr(request, "is_serializable", False) else request.method
+            self.methods.append(method)
+            while self.is_stalled and method == "KV/Range":
                 await asyncio.sleep(0.05)
             await asyncio.sleep(self.latency)
-            reply = await relay_call(client, url, method, request, timeout)
-            reply["header"]["raft_term"] = int(reply["header"]["raft_term"]) + self.election_count
+            reply = await relay_call(client, url, request, timeout)
+            reply.header.raft_term += self.election_count
             return reply
 
         monkeypatch.setattr(EtcdClient, "call", call)
@@ -56,13 +57,13 @@ async def test_reads_use_the_raft_log_while_a_new_term_is_stalled(store, member)
     member.methods.clear()
     assert await store.transact({"a": b"1"}, {"a": b"3"})
     assert (await store.get_range("a", "z", limit=1), await store.get("absent")) == ([("a", b"3")], None)
-    assert "kv/range" not in member.methods
+    assert "KV/Range" not in member.methods
 
     member.is_stalled = False
     await asyncio.sleep(etcd_store.READ_INDEX_TIMEOUT_SECONDS)
     member.methods.clear()
     assert await store.get("a") == b"3"
-    assert "kv/txn" not in member.methods
+    assert "KV/Txn" not in member.methods
 
 
 @pytest.mark.parametrize(("election_count", "latency"), [(0, 0), (1, 0.6)], ids=["same term", "overloaded"])
@@ -70,7 +71,7 @@ async def test_other_delays_cause_no_raft_entry(store, member, election_count, l
     member.is_stalled, member.election_count, member.latency = True, election_count, latency
     results = await asyncio.gather(*(store.get("a") for _ in range(50)), return_exceptions=True)
     assert all(isinstance(result, MetadataUnavailableError) for result in results)
-    assert "kv/txn" not in member.methods
+    assert "KV/Txn" not in member.methods
     assert member.methods.count("serializable") <= 15
 
 
@@ -80,4 +81,4 @@ async def test_slow_member_gets_no_stall_check(store, member):
     member.latency, member.election_count = 1.5, 1
     member.methods.clear()
     assert await store.get("a") == b"1"
-    assert member.methods == ["kv/range"]
+    assert member.methods == ["KV/Range"]

@@ -7,6 +7,7 @@ import aiohttp
 
 from chainfill.api.models import ReplicaHealth
 from chainfill.metadata.etcd_client import EtcdCallError, EtcdClient
+from chainfill.metadata.etcd_messages import NO_MEMBER_ID, StatusRequest
 from chainfill.settings import EtcdLocation, ProcessSettings, S3Location
 
 PROBE_TIMEOUT_SECONDS = 1.0
@@ -28,8 +29,8 @@ class ReplicaProbe:
     async def _probe_member(self, url: str) -> ReplicaHealth:
         assert self._etcd is not None
         try:
-            status = await self._etcd.call(url, "maintenance/status", {}, PROBE_TIMEOUT_SECONDS)
-            is_healthy = status.get("leader", "0") != "0" and not status.get("errors")
+            status = await self._etcd.call(url, StatusRequest(), PROBE_TIMEOUT_SECONDS)
+            is_healthy = status.leader_id != NO_MEMBER_ID and not status.errors
         except EtcdCallError:
             is_healthy = False
         return ReplicaHealth("metadata", urlsplit(url).netloc, is_healthy)

@@ -17,6 +17,7 @@ import tempfile
 import time
 from collections.abc import Sequence
 from pathlib import Path
+from typing import Any
 
 import aiohttp
 import msgspec
@@ -40,6 +41,19 @@ from chainfill.cluster.topology import NodePlan, Peer, Role, Service, get_quorum
 from chainfill.cluster.waiting import Waiter
 from chainfill.errors import ChainfillError
 from chainfill.metadata.etcd_client import EtcdCallError, EtcdClient
+from chainfill.metadata.etcd_messages import (
+    ALARM_DEACTIVATE,
+    ALARM_NO_SPACE,
+    AlarmRequest,
+    DefragmentRequest,
+    Member,
+    MemberAddRequest,
+    MemberListRequest,
+    MemberPromoteRequest,
+    MemberRemoveRequest,
+    RangeRequest,
+    StatusRequest,
+)
 
 logger = logging.getLogger(__name__)
 
@@ -57,14 +71,6 @@ MIN_DEFRAGMENTED_BYTES = 128 << 20
 
 class _NotYetError(ChainfillError):
     """The member cannot start now. The message says what it waits for."""
-
-
-class _Member(msgspec.Struct, frozen=True):
-    peer_urls: list[str] = msgspec.field(name="peerURLs")
-    name: str = ""
-    """Empty until the member has started."""
-    is_learner: bool = msgspec.field(name="isLearner", default=False)
-    member_id: str = msgspec.field(name="ID", default="")
 
 
 class EtcdMember:
@@ -118,7 +124,7 @@ class EtcdMember:
 
         async def read_from(peer: Peer) -> str:
             url = f"https://{peer.get_address(Service.ETCD_CLIENT)}"
-            await self._client.call(url, "kv/range", {"key": b"probe"}, QUORUM_TIMEOUT_SECONDS)
+            await self._client.call(url, RangeRequest(b"probe"), QUORUM_TIMEOUT_SECONDS)
             return url
 
         tasks = [asyncio.create_task(read_from(peer)) for peer in self._others]
@@ -140,18 +146,18 @@ class EtcdMember:
             reports, _ = await self._reports.collect(Role.METADATA, self._others, MemberReport)
             if joining := [other for other, report in reports.items() if report.state == MemberState.JOINING]:
                 raise _NotYetError(f"{', '.join(joining)} joins first")
-        members = await self._call_cluster(url, "list", {})
+        members = (await self._client.call(url, MemberListRequest(), CALL_TIMEOUT_SECONDS)).members
         kept = [member for member in members if not member.is_learner and self._get_name(member) != name]
         if len(kept) < len(self._others):
             raise _NotYetError("another member has to join first, or a minority could commit writes")
         # etcd allows one learner, so one that another node left behind is removed too.
         for member in members:
             if member not in kept:
-                await self._call_cluster(url, "remove", {"ID": member.member_id})
+                await self._client.call(url, MemberRemoveRequest(member.member_id), CALL_TIMEOUT_SECONDS)
         write_file(self._learner_marker, b"")
         clear_directory(self._directory / "member")
-        request = {"peerURLs": [self._get_peer_url(self._plan.peer)], "isLearner": True}
-        members = await self._call_cluster(url, "add", request)
+        request = MemberAddRequest([self._get_peer_url(self._plan.peer)], is_learner=True)
+        members = (await self._client.call(url, request, CALL_TIMEOUT_SECONDS)).members
         logger.info("etcd on %s joins as a learner", name)
         return await self._launch(members)
 
@@ -194,21 +200,21 @@ class EtcdMember:
 
     async def _check_laggard_may_start(
         self, reports: dict[str, MemberReport], is_overdue: bool
-    ) -> list[_Member]:
+    ) -> list[Member]:
         """Return the members to join, or raise `_NotYetError`."""
         members = await self._get_configuration(reports)
         if not may_start_laggard(self._plan.name, reports, self._get_voters(members), is_overdue):
             raise _NotYetError("other members have more recent logs and have to elect a leader first")
         return members
 
-    def _get_voters(self, members: Sequence[_Member]) -> list[str]:
+    def _get_voters(self, members: Sequence[Member]) -> list[str]:
         return [self._get_name(member) for member in members if not member.is_learner]
 
     def _discard_disk(self) -> None:
         clear_directory(self._directory / "member")
         self._learner_marker.unlink(missing_ok=True)
 
-    async def _get_configuration(self, reports: dict[str, MemberReport]) -> list[_Member]:
+    async def _get_configuration(self, reports: dict[str, MemberReport]) -> list[Member]:
         """Return the members according to a most advanced one. Their peer port answers without a quorum."""
         running = [
             peer for peer in self._others
@@ -222,7 +228,7 @@ class EtcdMember:
                 return configurations[name]
         raise _NotYetError(f"etcd on {', '.join(most_advanced)} has the most recent log and is not running")
 
-    async def _fetch_members(self, peer: Peer) -> list[_Member]:
+    async def _fetch_members(self, peer: Peer) -> list[Member]:
         url = self._get_peer_url(peer)
         connector: aiohttp.BaseConnector
         with tempfile.TemporaryDirectory() as link_directory:
@@ -239,15 +245,15 @@ class EtcdMember:
                     aiohttp.ClientSession(connector=connector, timeout=timeout) as session,
                     session.get(f"{url}/members") as response,
                 ):
-                    return msgspec.json.decode(await response.read(), type=list[_Member])
+                    items = msgspec.json.decode(await response.read(), type=list[dict[str, Any]])
             except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
                 raise _NotYetError(
                     f"etcd on {peer.name} does not answer: {str(error) or 'timeout'}"
                 ) from error
-
-    async def _call_cluster(self, url: str, method: str, request: object) -> list[_Member]:
-        reply = await self._client.call(url, f"cluster/member/{method}", request, CALL_TIMEOUT_SECONDS)
-        return msgspec.convert(reply.get("members", []), list[_Member])
+        return [
+            Member(item["id"], item.get("name", ""), item["peerURLs"], item.get("isLearner", False))
+            for item in items
+        ]
 
     def _get_peer_url(self, peer: Peer) -> str:
         if self._plan.peer_socket_directory is not None:
@@ -255,13 +261,13 @@ class EtcdMember:
             return f"unix://{peer.name}:0"
         return f"https://{peer.get_address(Service.ETCD_PEER)}"
 
-    def _get_name(self, member: _Member) -> str:
+    def _get_name(self, member: Member) -> str:
         names = (
             peer.name for peer in self._plan.metadata_peers if self._get_peer_url(peer) in member.peer_urls
         )
         return next(names, member.name)
 
-    async def _launch(self, members: Sequence[_Member] | None) -> Process:
+    async def _launch(self, members: Sequence[Member] | None) -> Process:
         """Start etcd. With an empty disk it joins `members`, or founds the cluster if that is None."""
         plan = self._plan
         peer_urls = {peer.name: self._get_peer_url(peer) for peer in plan.metadata_peers}
@@ -342,26 +348,23 @@ class EtcdMember:
 
     async def _become_voter(self) -> None:
         # A member opens its client port only after it has applied an entry that it proposed itself.
-        status = await self._client.call(self._local_url, "maintenance/status", {}, CALL_TIMEOUT_SECONDS)
+        status = await self._client.call(self._local_url, StatusRequest(), CALL_TIMEOUT_SECONDS)
         self._learner_marker.unlink(missing_ok=True)
         sync_path(self._directory)
-        if status.get("isLearner"):
+        if status.is_learner:
             if (url := await self._find_quorum()) is None:
                 raise EtcdCallError(self._local_url, "the other members have no quorum")
-            await self._call_cluster(url, "promote", {"ID": status["header"]["member_id"]})
+            await self._client.call(url, MemberPromoteRequest(status.header.member_id), CALL_TIMEOUT_SECONDS)
 
 
 async def reclaim_space(client: EtcdClient, url: str, min_bytes: int = MIN_DEFRAGMENTED_BYTES) -> None:
     """Defragment the member at `url` if most of its file is free, and clear its alarm once it has space."""
-    status = await client.call(url, "maintenance/status", {}, CALL_TIMEOUT_SECONDS)
-    file_bytes, used_bytes = int(status["dbSize"]), int(status["dbSizeInUse"])
+    status = await client.call(url, StatusRequest(), CALL_TIMEOUT_SECONDS)
+    file_bytes, used_bytes = status.file_bytes, status.used_bytes
     if file_bytes > max(min_bytes, 2 * used_bytes):
-        await client.call(url, "maintenance/defragment", {}, timeout=60.0)
+        await client.call(url, DefragmentRequest(), timeout=60.0)
         logger.info("Defragmented etcd at %s, which used %d of %d bytes", url, used_bytes, file_bytes)
     elif file_bytes < QUOTA_BYTES * 0.9:
-        reply = await client.call(url, "maintenance/alarm", {"action": "GET"}, CALL_TIMEOUT_SECONDS)
-        for alarm in reply.get("alarms", ()):
-            if alarm["alarm"] == "NOSPACE":
-                await client.call(
-                    url, "maintenance/alarm", {**alarm, "action": "DEACTIVATE"}, CALL_TIMEOUT_SECONDS
-                )
+        for alarm in (await client.call(url, AlarmRequest(ALARM_NO_SPACE), CALL_TIMEOUT_SECONDS)).alarms:
+            request = AlarmRequest(ALARM_NO_SPACE, ALARM_DEACTIVATE, alarm.member_id)
+            await client.call(url, request, CALL_TIMEOUT_SECONDS)

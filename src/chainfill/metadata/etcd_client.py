@@ -1,17 +1,28 @@
-"""Calls to one etcd member at a time, through its JSON gateway."""
+"""Calls to one etcd member at a time, through its gRPC API.
 
+etcd's JSON gateway doesn't scale: it needs a TLS connection for each concurrent call, and relays those of all
+clients over one connection with 250 streams, which their watches exhaust.
+"""
+
+import asyncio
 import ssl
 from collections.abc import AsyncGenerator
-from typing import Any
 
-import aiohttp
-import msgspec
+from grpclib.client import Stream
+from grpclib.const import Cardinality, Status
+from grpclib.exceptions import GRPCError
 
 from chainfill.errors import ChainfillError
+from chainfill.metadata.etcd_channel import EtcdChannel, discard_exception
+from chainfill.metadata.etcd_messages import (
+    AuthenticateRequest,
+    Request,
+    Response,
+    WatchCreation,
+    WatchRequest,
+)
 from chainfill.metadata.store import MetadataUnavailableError
 from chainfill.settings import EtcdLocation
-
-GRPC_UNAUTHENTICATED = 16
 
 
 class EtcdCallError(MetadataUnavailableError):
@@ -20,6 +31,10 @@ class EtcdCallError(MetadataUnavailableError):
     def __init__(self, url: str, cause: object, was_sent: bool = True) -> None:
         super().__init__(f"etcd at {url}: {str(cause) or type(cause).__name__}")
         self.was_sent = was_sent
+
+
+class _ExpiredTokenError(EtcdCallError):
+    """The member does not accept the authentication token."""
 
 
 def create_tls_context(location: EtcdLocation) -> ssl.SSLContext:
@@ -31,79 +46,98 @@ def create_tls_context(location: EtcdLocation) -> ssl.SSLContext:
         paths = (location.ca_file, location.certificate_file, location.key_file)
         names = ", ".join(str(path) for path in paths if path is not None)
         raise ChainfillError(f"Cannot load the TLS files for etcd ({names}): {error}") from error
+    context.set_alpn_protocols(["h2"])
     return context
 
 
 class EtcdClient:
-    """Requests and replies are etcd's protobuf messages as JSON: bytes in base64, 64-bit integers as text."""
+    """Wraps every exception of grpclib, which raises even `AttributeError` on a closing connection."""
 
     def __init__(self, location: EtcdLocation) -> None:
         self._location = location
+        self._tls_context = create_tls_context(location)
         self._tokens: dict[str, str] = {}
-        self._session = aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(ssl=create_tls_context(location), limit=0),
-            timeout=aiohttp.ClientTimeout(),
-        )
+        self._channels: dict[str, EtcdChannel] = {}
 
-    async def call(self, url: str, method: str, request: object, timeout: float | None = None) -> Any:
-        """Call `method`, such as `kv/range`, on the member at `url`. Raises `EtcdCallError`."""
+    async def call(self, url: str, request: Request[Response], timeout: float) -> Response:
+        """Send `request` to the member at `url`. Raises `EtcdCallError`."""
+        # grpclib cancels a task to deliver an error, and would swallow a simultaneous cancellation of ours.
+        task = asyncio.create_task(self._send_authenticated(url, request))
+        task.add_done_callback(discard_exception)
         try:
-            return await self._post(url, method, request, await self._get_headers(url), timeout)
-        except _ExpiredTokenError:
-            self._tokens.pop(url, None)
-            return await self._post(url, method, request, await self._get_headers(url), timeout)
+            await asyncio.wait([task], timeout=timeout)
+            if not task.done():
+                raise EtcdCallError(url, f"no reply in {timeout:g} s")
+            return task.result()
+        finally:
+            task.cancel()
 
-    async def stream(self, url: str, method: str, request: object) -> AsyncGenerator[Any, None]:
-        """Yield the messages of a streaming call until the member ends it. Raises `EtcdCallError`."""
-        headers = await self._get_headers(url)
-        body = msgspec.json.encode(request)
+    async def watch_key(
+        self, url: str, key: bytes, start_revision: int
+    ) -> AsyncGenerator[bytes | None, None]:
+        """Yield the latest value of `key`, or None after a deletion. Ends only with `EtcdCallError`.
+
+        It uses the authentication token of the last call to `url`.
+        """
+        request = WatchRequest(WatchCreation(key, start_revision))
         try:
-            async with self._session.post(f"{url}/v3/{method}", data=body, headers=headers) as response:
-                async for line in response.content:
-                    message = msgspec.json.decode(line)
-                    if "result" not in message:
-                        raise EtcdCallError(url, message)
-                    yield message["result"]
-        except (aiohttp.ClientError, aiohttp.http.HttpProcessingError, OSError, ValueError) as error:
+            async with await self._open_stream(url, request, Cardinality.STREAM_STREAM) as stream:
+                await stream.send_message(request)
+                while (response := await stream.recv_message()) is not None and not response.is_canceled:
+                    for event in response.events[-1:]:
+                        yield None if event.is_deletion else event.item.value
+                raise ConnectionError("the member ended the watch")
+        except Exception as error:
             raise EtcdCallError(url, error) from error
 
     async def close(self) -> None:
-        await self._session.close()
+        for channel in self._channels.values():
+            channel.close()
 
-    async def _get_headers(self, url: str) -> dict[str, str]:
+    async def _send_authenticated(self, url: str, request: Request[Response]) -> Response:
         if self._location.username is None:
-            return {}
-        if url not in self._tokens:
-            credentials = {"name": self._location.username, "password": self._location.password}
-            self._tokens[url] = (await self._post(url, "auth/authenticate", credentials, {}, 5.0))["token"]
-        return {"Authorization": self._tokens[url]}
+            return await self._send(url, request)
+        if url in self._tokens:
+            try:
+                return await self._send(url, request)
+            except _ExpiredTokenError:
+                self._tokens.pop(url, None)
+        credentials = AuthenticateRequest(self._location.username, self._location.password)
+        self._tokens[url] = (await self._send(url, credentials)).token
+        return await self._send(url, request)
 
-    async def _post(
-        self, url: str, method: str, request: object, headers: dict[str, str], timeout: float | None
-    ) -> Any:
+    async def _send(self, url: str, request: Request[Response]) -> Response:
+        stream = await self._open_stream(url, request, Cardinality.UNARY_UNARY)
         try:
-            async with self._session.post(
-                f"{url}/v3/{method}",
-                data=msgspec.json.encode(request),
-                headers=headers,
-                timeout=aiohttp.ClientTimeout(total=timeout),
-            ) as response:
-                body = await response.read()
-        except aiohttp.ClientConnectorCertificateError as error:
-            cause = f"{error.certificate_error}. Check the host name, and the secret or --etcd-ca-file"
+            async with stream:
+                await stream.send_message(request)
+                response = await stream.recv_message()
+        except GRPCError as error:
+            if error.status == Status.UNAUTHENTICATED:
+                raise _ExpiredTokenError(url, error.message, was_sent=False) from error
+            raise EtcdCallError(url, error.message or error.status.name) from error
+        except Exception as error:
+            raise EtcdCallError(url, error) from error
+        if response is None:
+            raise EtcdCallError(url, f"the reply to {request.method} has no message")
+        return response
+
+    async def _open_stream(
+        self, url: str, request: Request[Response], cardinality: Cardinality
+    ) -> Stream[Request[Response], Response]:
+        try:
+            if url not in self._channels:
+                self._channels[url] = EtcdChannel(url, self._tls_context)
+            await self._channels[url].connect()
+        except ssl.SSLCertVerificationError as error:
+            cause = f"{error}. Check the host name, and the secret or --etcd-ca-file"
             raise EtcdCallError(url, cause, was_sent=False) from error
-        except (aiohttp.ClientError, OSError) as error:
-            raise EtcdCallError(url, error, not isinstance(error, aiohttp.ClientConnectorError)) from error
-        try:
-            reply = msgspec.json.decode(body)
-        except msgspec.DecodeError as error:
-            raise EtcdCallError(url, f"HTTP {response.status} {body[:200]!r}") from error
-        if response.status == 200:
-            return reply
-        if reply.get("code") == GRPC_UNAUTHENTICATED:
-            raise _ExpiredTokenError(url, reply.get("message"), was_sent=False)
-        raise EtcdCallError(url, reply.get("message", reply))
-
-
-class _ExpiredTokenError(EtcdCallError):
-    """The member does not accept the authentication token."""
+        except (OSError, ValueError) as error:
+            raise EtcdCallError(url, error, was_sent=False) from error
+        return self._channels[url].request(
+            f"/etcdserverpb.{request.method}",
+            cardinality,
+            type(request),
+            request.get_response_type(),
+            metadata={"token": self._tokens[url]} if url in self._tokens else None,
+        )

@@ -5,7 +5,7 @@ instead, and the member that answers first gets the later calls. A write is sent
 delayed copy could undo a later write; while it is pending, hedged reads show whether to keep waiting.
 
 Under overload this must not add load. So the delays follow the observed latency, and a call that is no
-longer needed still runs to its end: cancelling it would close its connection and cost a TLS handshake.
+longer needed still runs to its end, so that its latency counts.
 
 etcd 3.4 drops a ReadIndex request that reaches a new leader before its first commit, and the member then
 holds all linearizable range requests until that one times out. Reads go through the Raft log meanwhile.
@@ -15,12 +15,24 @@ import asyncio
 import contextlib
 import statistics
 import time
-from base64 import b64decode
 from collections import deque
 from collections.abc import AsyncGenerator, Iterable, Mapping, Sequence
 from typing import Any
 
 from chainfill.metadata.etcd_client import EtcdCallError, EtcdClient
+from chainfill.metadata.etcd_messages import (
+    COMPARE_VALUE,
+    Comparison,
+    DeleteRange,
+    Operation,
+    Put,
+    RangeRequest,
+    RangeResponse,
+    Request,
+    Response,
+    TransactionRequest,
+    TransactionResponse,
+)
 from chainfill.metadata.store import MetadataStore, MetadataUnavailableError, OutcomeUnknownError
 from chainfill.settings import EtcdLocation
 
@@ -37,10 +49,6 @@ READ_INDEX_TIMEOUT_SECONDS = 7.0
 """etcd's request timeout: 5 s plus two election timeouts."""
 MAX_STALL_CHECK_DELAY_SECONDS = 0.5
 """A longer hedge delay means overload, and then no read is checked for a dropped ReadIndex request."""
-
-
-class _ReplyTooLargeError(MetadataUnavailableError):
-    """The JSON gateway of etcd 3.4 relays no reply above 4 MiB."""
 
 
 class EtcdStore(MetadataStore):
@@ -61,26 +69,8 @@ class EtcdStore(MetadataStore):
         """The Raft term of the last read that did not go through the log."""
 
     async def get_range(self, start: str, end: str, limit: int = 0) -> list[tuple[str, bytes]]:
-        items: list[tuple[str, bytes]] = []
-        page_limit, revision = limit, 0
-        while True:
-            try:
-                reply = await self._read(
-                    {**self._encode_range(start, end), "limit": page_limit, "revision": revision}
-                )
-            except _ReplyTooLargeError:
-                if page_limit == 1:
-                    raise
-                page_limit = (min(page_limit or 1024, 1024) + 3) // 4
-                continue
-            items += [
-                (b64decode(item["key"])[len(self._prefix) :].decode(), b64decode(item.get("value", "")))
-                for item in reply.get("kvs", ())
-            ]
-            if not reply.get("more") or 0 < limit <= len(items):
-                return items[: limit or None]
-            # All pages come from the revision of the first one.
-            start, revision = items[-1][0] + "\0", revision or int(reply["header"]["revision"])
+        reply = await self._read(RangeRequest(self._encode_key(start), self._encode_key(end), limit))
+        return [(item.key[len(self._prefix) :].decode(), item.value) for item in reply.items]
 
     async def transact(
         self,
@@ -89,21 +79,22 @@ class EtcdStore(MetadataStore):
         delete_ranges: Sequence[tuple[str, str]] = (),
     ) -> bool:
         comparisons = [
-            {"key": self._encode_key(key), "target": "VERSION", "version": 0}
+            Comparison(self._encode_key(key), version=0)
             if value is None
-            else {"key": self._encode_key(key), "target": "VALUE", "value": value}
+            else Comparison(self._encode_key(key), COMPARE_VALUE, value=value)
             for key, value in conditions.items()
         ]
-        operations = [{"request_delete_range": self._encode_range(*keys)} for keys in delete_ranges] + [
-            {"request_put": {"key": self._encode_key(key), "value": value}} for key, value in puts.items()
+        operations = [
+            *(Operation(delete_range=DeleteRange(*map(self._encode_key, keys))) for keys in delete_ranges),
+            *(Operation(put=Put(self._encode_key(key), value)) for key, value in puts.items()),
         ]
-        request = {"compare": comparisons, "success": operations}
+        request = TransactionRequest(comparisons, operations)
         attempts_left = len(self._urls)
         while True:
             if not self._is_preferred_healthy:
                 await self._probe()
             try:
-                return bool((await self._write(request)).get("succeeded"))
+                return (await self._write(request)).has_succeeded
             except EtcdCallError as error:
                 self._is_preferred_healthy = False
                 if error.was_sent:
@@ -120,7 +111,7 @@ class EtcdStore(MetadataStore):
         await asyncio.gather(*tasks, return_exceptions=True)
         await self._client.close()
 
-    def _start_call(self, url: str, method: str, request: Mapping[str, object]) -> asyncio.Task[Any]:
+    def _start_call(self, url: str, request: Request[Response]) -> asyncio.Task[Response]:
         start_time = time.monotonic()
 
         def finish_call(call: asyncio.Task[Any]) -> None:
@@ -128,7 +119,7 @@ class EtcdStore(MetadataStore):
             if not call.cancelled() and call.exception() is None:
                 self._latencies.append(time.monotonic() - start_time)
 
-        call = asyncio.create_task(self._client.call(url, method, request, CALL_TIMEOUT_SECONDS))
+        call = asyncio.create_task(self._client.call(url, request, CALL_TIMEOUT_SECONDS))
         call.add_done_callback(finish_call)
         self._calls.add(call)
         return call
@@ -141,13 +132,10 @@ class EtcdStore(MetadataStore):
     def _encode_key(self, key: str) -> bytes:
         return self._prefix + key.encode()
 
-    def _encode_range(self, start: str, end: str) -> dict[str, bytes]:
-        return {"key": self._encode_key(start), "range_end": self._encode_key(end)}
-
     async def _probe(self) -> None:
-        await self._read({"key": self._encode_key(PROBE_KEY)})
+        await self._read(RangeRequest(self._encode_key(PROBE_KEY)))
 
-    async def _read(self, request: Mapping[str, object]) -> Any:
+    async def _read(self, request: RangeRequest) -> RangeResponse:
         """Send a linearizable range request to more and more members, and return the first reply."""
         first_index = self._urls.index(self._preferred_url)
         queue = list(self._urls[first_index:] + self._urls[:first_index]) * ATTEMPTS_PER_MEMBER
@@ -172,19 +160,17 @@ class EtcdStore(MetadataStore):
                 try:
                     return self._accept_reply(url, task.result())
                 except EtcdCallError as error:
-                    if "received message larger than max" in str(error):
-                        raise _ReplyTooLargeError(str(error)) from error
                     errors[url] = str(error)
         self._is_preferred_healthy = False
         errors |= {url: f"etcd at {url}: no reply in {timeout:.0f} s" for url in pending.values()}
         raise MetadataUnavailableError("; ".join(errors.values()))
 
-    def _start_read(self, url: str, request: Mapping[str, object], is_logged: bool) -> asyncio.Task[Any]:
+    def _start_read(self, url: str, request: RangeRequest, is_logged: bool) -> asyncio.Task[Any]:
         if not is_logged:
-            return self._start_call(url, "kv/range", request)
+            return self._start_call(url, request)
         # Deleting an absent key makes the transaction a Raft entry, and creates no revision.
-        deletion = {"request_delete_range": {"key": self._encode_key(PROBE_KEY)}}
-        return self._start_call(url, "kv/txn", {"success": [{"request_range": request}, deletion]})
+        deletion = Operation(delete_range=DeleteRange(self._encode_key(PROBE_KEY)))
+        return self._start_call(url, TransactionRequest([], [Operation(range=request), deletion]))
 
     def _start_stall_checks(self, urls: Iterable[str]) -> None:
         """All reads share one check for each member."""
@@ -194,31 +180,32 @@ class EtcdStore(MetadataStore):
 
     async def _check_stall(self, url: str) -> None:
         """Detect a member that answers promptly from a new term in which no linearizable read succeeds."""
-        request = {"key": self._encode_key(PROBE_KEY), "serializable": True}
+        request = RangeRequest(self._encode_key(PROBE_KEY), is_serializable=True)
         start_time, raft_term = time.monotonic(), 0
         with contextlib.suppress(EtcdCallError):
-            reply = await self._client.call(url, "kv/range", request, CALL_TIMEOUT_SECONDS)
+            reply = await self._client.call(url, request, CALL_TIMEOUT_SECONDS)
             if time.monotonic() - start_time < MAX_STALL_CHECK_DELAY_SECONDS:
-                raft_term = int(reply["header"]["raft_term"])
+                raft_term = reply.header.raft_term
         await asyncio.sleep(self._get_hedge_delay())
         if raft_term > self._read_index_term:
             self._stall_end_time = time.monotonic() + READ_INDEX_TIMEOUT_SECONDS
 
-    def _accept_reply(self, url: str, reply: Any) -> Any:
-        self._raft_term = int(reply["header"]["raft_term"])
+    def _accept_reply(self, url: str, reply: RangeResponse | TransactionResponse) -> RangeResponse:
+        self._raft_term = reply.header.raft_term
         self._is_preferred_healthy = True
         if url != self._preferred_url:
             self._preferred_url = url
             self._preference_changed.set()
             self._preference_changed = asyncio.Event()
-        if "responses" in reply:
-            return reply["responses"][0]["response_range"] | {"header": reply["header"]}
+        if isinstance(reply, TransactionResponse):
+            assert reply.responses[0].range is not None
+            return RangeResponse(reply.header, reply.responses[0].range.items)
         self._read_index_term = self._raft_term
         return reply
 
-    async def _write(self, request: Mapping[str, object]) -> Any:
+    async def _write(self, request: TransactionRequest) -> TransactionResponse:
         url = self._preferred_url
-        call = self._start_call(url, "kv/txn", request)
+        call = self._start_call(url, request)
         failover = asyncio.create_task(self._wait_for_failover(url, self._raft_term))
         try:
             await asyncio.wait((call, failover), return_when=asyncio.FIRST_COMPLETED)
@@ -238,24 +225,21 @@ class EtcdStore(MetadataStore):
         await asyncio.sleep(self._get_hedge_delay() / 2)
 
     async def _follow_key(self, key: str) -> AsyncGenerator[bytes | None, None]:
-        reply = await self._read({"key": self._encode_key(key)})
-        url = self._preferred_url
+        reply = await self._read(RangeRequest(self._encode_key(key)))
         # The stream of a paused member stays open and silent, so it ends when the reads move on.
         failover = asyncio.create_task(self._preference_changed.wait())
-        request = {"key": self._encode_key(key), "start_revision": int(reply["header"]["revision"]) + 1}
-        messages = self._client.stream(url, "watch", {"create_request": request})
-        receive = asyncio.ensure_future(anext(messages, None))
+        values = self._client.watch_key(self._preferred_url, self._encode_key(key), reply.header.revision + 1)
+        receive = asyncio.ensure_future(anext(values))
         try:
-            yield b64decode(reply["kvs"][0].get("value", "")) if "kvs" in reply else None
+            yield reply.items[0].value if reply.items else None
             while True:
                 await asyncio.wait((receive, failover), return_when=asyncio.FIRST_COMPLETED)
-                if failover.done() or (message := receive.result()) is None or message.get("canceled"):
+                if failover.done():
                     return
-                receive = asyncio.ensure_future(anext(messages, None))
-                for event in message.get("events", ())[-1:]:
-                    yield None if event.get("type") == "DELETE" else b64decode(event["kv"].get("value", ""))
+                yield receive.result()
+                receive = asyncio.ensure_future(anext(values))
         finally:
             failover.cancel()
             receive.cancel()
             await asyncio.gather(receive, return_exceptions=True)
-            await messages.aclose()
+            await values.aclose()
