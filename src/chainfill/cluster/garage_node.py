@@ -34,6 +34,10 @@ STOP_TIMEOUT_SECONDS = 0.5
 MAX_FAILED_START_COUNT = 4
 NODE_CAPACITY = 1024
 """Only a relative weight. Each node checks a layout by a costly binary search up to this value."""
+MIN_THREAD_COUNT = 4
+THREADS_PER_PEER = 3
+"""Garage waits for its database on the threads that also serve the network, and all peers update the bucket's
+counters on the same three nodes. With a thread per core, those stall every upload."""
 
 
 class GarageReport(msgspec.Struct, frozen=True):
@@ -94,7 +98,13 @@ class GarageNode:
             if path.stat().st_size == 0 or path.name in ("data_layout", "peer_list"):
                 path.unlink()
         write_file(self._config_path, self._render_config().encode())
-        environment = {**MALLOC_ENVIRONMENT, "RUST_LOG": "warn", "NO_COLOR": "1"}
+        thread_count = MIN_THREAD_COUNT + THREADS_PER_PEER * len(self._others)
+        environment = {
+            **MALLOC_ENVIRONMENT,
+            "TOKIO_WORKER_THREADS": str(thread_count),
+            "RUST_LOG": "warn",
+            "NO_COLOR": "1",
+        }
         command: list[str | Path] = [self._program, "--config", self._config_path, "server"]
         process = await start_server(command, environment, self._log_path, self._plan.runtime_directory)
         self._failed_start_count += 1
