@@ -60,7 +60,7 @@ async def test_failover_passes_dead_and_silent_gateways(
     garage, prefix, refusing_endpoint, silent_endpoint, monkeypatch
 ):
     monkeypatch.setattr(s3_store, "get_replica_timeout", lambda gateway_count: 0)
-    monkeypatch.setattr(s3_store, "WRITE_HEDGE_MARGIN", 0.1)
+    monkeypatch.setattr(s3_store, "WRITE_TIMEOUT_MARGIN", 0.1)
     location = replace(garage, endpoints=(silent_endpoint, refusing_endpoint, *garage.endpoints))
     objects = ObjectStore.open(location)
     for attempt in range(2):

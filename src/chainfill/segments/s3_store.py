@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import math
 import time
 from collections.abc import Awaitable, Callable, Sequence
 from datetime import timedelta
@@ -18,9 +19,12 @@ from chainfill.settings import S3Location, get_replica_timeout
 
 Result = TypeVar("Result")
 
-READ_HEDGE_DELAY = 0.5
+MIN_READ_HEDGE_DELAY = 0.5
 """Seconds without an answer after which the next gateway is asked too."""
-WRITE_HEDGE_MARGIN = 4.0
+MAX_READ_HEDGE_DELAY = 5.0
+READ_HEDGE_QUANTILE = 0.95
+"""The delay follows this quantile of the read times: on a saturated link, a fixed one doubles every read."""
+WRITE_TIMEOUT_MARGIN = 4.0
 """Added to the time that Garage waits for a paused replica, since a second upload is costly."""
 MAX_WRITE_TIMEOUT_FACTOR = 64
 HEDGE_BYTES_PER_SECOND = 10e6
@@ -82,7 +86,8 @@ class S3Store(ObjectStore):
         self._write_timeout_factor = 1.0
         self._turns = itertools.count()
         self._avoid_until = [0.0] * len(self._gateways)
-        self._write_hedge_delay = WRITE_HEDGE_MARGIN + get_replica_timeout(len(self._gateways))
+        self._read_hedge_delay = MIN_READ_HEDGE_DELAY
+        self._quorum_timeout = WRITE_TIMEOUT_MARGIN + get_replica_timeout(len(self._gateways))
 
     async def put(self, key: str, data: bytes) -> None:
         """Make one attempt on one gateway. A caller that tries again must use a new key.
@@ -91,7 +96,7 @@ class S3Store(ObjectStore):
         one, and is then aborted because its request was cancelled. See journal/object-store-ingest.md.
         """
         index = self._choose_gateways()[0]
-        timeout = self._write_timeout_factor * (self._write_hedge_delay + len(data) / HEDGE_BYTES_PER_SECOND)
+        timeout = self._write_timeout_factor * (self._quorum_timeout + len(data) / HEDGE_BYTES_PER_SECOND)
         try:
             async with asyncio.timeout(timeout):
                 await obstore.put_async(self._writers[index], key, data, use_multipart=False)
@@ -105,11 +110,10 @@ class S3Store(ObjectStore):
         self._write_timeout_factor = max(1.0, 0.95 * self._write_timeout_factor)
 
     async def get(self, key: str) -> bytes:
-        return await self._request(key, partial(_download, key=key, options={}), READ_HEDGE_DELAY, 16 << 20)
+        return await self._read(key, {}, 16 << 20)
 
     async def get_range(self, key: str, start: int, stop: int) -> bytes:
-        download = partial(_download, key=key, options={"range": (start, stop)})
-        return await self._request(key, download, READ_HEDGE_DELAY, stop - start) if start < stop else b""
+        return await self._read(key, {"range": (start, stop)}, stop - start) if start < stop else b""
 
     async def delete(self, keys: Sequence[str]) -> None:
         async def delete_objects(gateway: Gateway, batch: Sequence[str]) -> None:
@@ -122,14 +126,22 @@ class S3Store(ObjectStore):
 
         for start in range(0, len(keys), 100):
             batch = list(keys[start : start + 100])
-            await self._request(batch[0], partial(delete_objects, batch=batch), self._write_hedge_delay)
+            await self._request(batch[0], partial(delete_objects, batch=batch), self._quorum_timeout)
 
     async def list_keys(self, prefix: str) -> list[str]:
         async def list_objects(gateway: Gateway) -> list[str]:
             stream = obstore.list(gateway, prefix.rstrip("/") or None, chunk_size=1000)
             return sorted([entry["path"] async for entries in stream for entry in entries])
 
-        return await self._request(prefix, list_objects, self._write_hedge_delay, 32 << 20)
+        return await self._request(prefix, list_objects, self._quorum_timeout, 32 << 20)
+
+    async def _read(self, key: str, options: Any, size: int) -> bytes:
+        start_time, delay = time.monotonic(), self._read_hedge_delay
+        data = await self._request(key, partial(_download, key=key, options=options), delay, size)
+        was_hedged = time.monotonic() - start_time > delay + size / HEDGE_BYTES_PER_SECOND
+        delay = self._read_hedge_delay * math.exp(0.1 * (was_hedged - (1 - READ_HEDGE_QUANTILE)))
+        self._read_hedge_delay = min(max(delay, MIN_READ_HEDGE_DELAY), MAX_READ_HEDGE_DELAY)
+        return data
 
     async def _request(
         self, key: str, operation: Callable[[Gateway], Awaitable[Result]], hedge_delay: float, size: int = 0
