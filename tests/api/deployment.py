@@ -7,6 +7,7 @@ import socket
 from dataclasses import dataclass
 
 import aiohttp
+import psutil
 
 from chainfill.api.server import run_api
 from chainfill.metadata.connect import open_metadata_store
@@ -22,6 +23,12 @@ async def wait_until(get_value, timeout=30):
         while not (value := await get_value()):
             await asyncio.sleep(0.02)
     return value
+
+
+def find_bulk_service():
+    children = [child for child in psutil.Process().children() if child.status() != psutil.STATUS_ZOMBIE]
+    (service,) = [child for child in children if "chainfill.query.bulk" in child.cmdline()]
+    return service
 
 
 @dataclass

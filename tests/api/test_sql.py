@@ -3,9 +3,9 @@ import time
 from collections import Counter
 from datetime import UTC, datetime
 
-import psutil
 import pytest
 
+from tests.api.deployment import find_bulk_service
 from tests.api.scripted_leader import (
     GENESIS_TIME,
     POOL_A,
@@ -174,12 +174,8 @@ async def test_limits_refuse_a_query_and_the_next_one_works(deployment):
 
 
 async def test_running_query_leaves_lookups_alone_and_ends_with_its_request(server):
-    def list_sql_processes():
-        children = psutil.Process().children()
-        return [child for child in children if child.status() != "zombie" and "sql" in child.cmdline()[-1]]
-
     await fetch_rows(server, "SELECT 1")
-    (process,) = list_sql_processes()
+    (process,) = find_bulk_service().children()
     request = asyncio.create_task(post_query(server, ENDLESS_QUERY))
     await asyncio.sleep(0.3)
     assert len((await server.get("events", limit=5))["events"]) == 5

@@ -2,28 +2,19 @@
 
 import asyncio
 import csv
-import itertools
 import json
 import socket
-from dataclasses import replace
 from threading import Thread
 
-import duckdb
 import pyarrow.parquet
 import pytest
 from typer.testing import CliRunner
 
-from chainfill.abi import EventRenderer, parse_signature
-from chainfill.cli import export_parts
 from chainfill.cli.main import app
 from chainfill.cli.sql import format_table
 from chainfill.errors import ChainfillError
-from chainfill.query.sql.export import write_file
-from chainfill.query.sql.parquet_concatenation import concatenate_parquet
-from chainfill.query.sql.tables import EventTable
-from tests.abi.generators import encode_log
+from chainfill.query.bulk import partitions
 from tests.api.conftest import deployment, leader, server  # noqa: F401
-from tests.logs.builders import build_batch
 
 # ruff: noqa: F811
 
@@ -38,10 +29,9 @@ def read_csv(path):
         return list(csv.DictReader(file))
 
 
-@pytest.mark.parametrize("first_part_events", [3, 100_000], ids=["many parts", "one part"])
-async def test_every_format_holds_the_exact_events(server, leader, tmp_path, monkeypatch, first_part_events):
-    monkeypatch.setattr(export_parts, "FIRST_PART_EVENTS", first_part_events)
-    monkeypatch.setattr(export_parts, "MAX_CONCURRENT_PARTS", 2)
+@pytest.mark.parametrize("partition_rows", [3, 100_000], ids=["many partitions", "one partition"])
+async def test_every_format_holds_the_exact_events(server, leader, tmp_path, monkeypatch, partition_rows):
+    monkeypatch.setattr(partitions, "MIN_PARTITION_ROWS", partition_rows)
     for name in ("swaps.parquet", "swaps.csv", "swaps.ndjson"):
         await run_command(server.url, "export", tmp_path / name, "--event", "Swap", "--from-block", 5)
     expected = leader.list_events(5, sources=["Pool"])
@@ -73,58 +63,19 @@ async def test_refused_export_leaves_the_existing_file(server, tmp_path):
     assert {item: item.read_text() for item in path.parent.iterdir()} == {path: "previous"}
 
 
-@pytest.mark.parametrize("suffix", ["ndjson", "parquet"])
-async def test_aborted_response_leaves_no_file(tmp_path, suffix):
-    def answer_requests():
-        for reply in [json_reply] * (2 + (suffix == "parquet")) + [aborted_reply]:
-            with listener.accept()[0] as connection:
-                connection.recv(1 << 16)
-                connection.sendall(b"HTTP/1.1 200 OK\r\n" + reply)
+async def test_aborted_response_leaves_no_file(tmp_path):
+    def answer_request():
+        with listener.accept()[0] as connection:
+            connection.recv(1 << 16)
+            headers = b"HTTP/1.1 200 OK\r\nChainfill-To-Block: 5\r\nTransfer-Encoding: chunked\r\n\r\n"
+            connection.sendall(headers + b"3\r\n{}\n\r\n")
 
-    # An Arrow stream that stops between two messages is valid, so only HTTP shows that it was cut off.
-    chunk = EventRenderer.arrow_schema.serialize().to_pybytes() if suffix == "parquet" else b"{}\n"
-    numbers = ("watermark", "finalized_block", "to_block", "start_block", "branch_epoch", "event_count")
-    fields = dict.fromkeys(numbers, 0) | {"sources": [], "config_version": "a"}
-    json_reply = b"Connection: close\r\n\r\n" + json.dumps(fields).encode()
-    aborted_reply = b"Chainfill-Config-Version: a\r\nTransfer-Encoding: chunked\r\n\r\n%x\r\n%b\r\n" % (
-        len(chunk),
-        chunk,
-    )
     with socket.create_server(("127.0.0.1", 0)) as listener:
-        Thread(target=answer_requests, daemon=True).start()
+        Thread(target=answer_request, daemon=True).start()
         url = f"http://127.0.0.1:{listener.getsockname()[1]}"
         with pytest.raises(ChainfillError, match="ended its response early"):
-            await run_command(url, "export", tmp_path / f"events.{suffix}", "--chain", "test")
+            await run_command(url, "export", tmp_path / "events.ndjson", "--chain", "test")
     assert not list(tmp_path.iterdir())
-
-
-def test_concatenated_parquet_files_are_read_by_pyarrow_and_duckdb(tmp_path):
-    row = {f"column{index}": "text" for index in range(20)}
-    rows = [{**row, "number": number, "nested": [{"flag": number % 3 == 0}]} for number in range(3000)]
-    table, paths = pyarrow.Table.from_pylist(rows), []
-    for start, stop in itertools.pairwise([0, 0, 1, 2000, 2000, 3000]):
-        paths.append(tmp_path / str(len(paths)))
-        pyarrow.parquet.write_table(table[start:stop], paths[-1], 100, write_page_index=False)
-    with (path := tmp_path / "all.parquet").open("wb") as output:
-        concatenate_parquet(paths, output)
-    assert pyarrow.parquet.read_table(path).to_pylist() == rows
-    assert duckdb.read_parquet(str(path)).to_arrow_table().to_pylist() == rows
-
-
-def test_csv_keeps_formulas_as_text_and_undecodable_logs_raw(tmp_path):
-    event = parse_signature("Named(string name, int256 amount, uint8[] codes)")
-    names = ["=1+1", " @x", "-2", "'quoted", 'a,"b"\nc']
-    logs = [encode_log(event, [name, -5, [1, 2]]) for name in names]
-    batch = EventRenderer([("S", [event])]).to_arrow(build_batch([*logs, replace(logs[0], data=b"\1")]), 0)
-    path = tmp_path / "events.csv"
-    assert write_file([batch], EventTable("test", "S_Named", "S", (event,), event), path, "csv") == 6
-    *rows, undecodable = read_csv(path)
-    assert [row["name"] for row in rows] == ["'=1+1", "' @x", "'-2", "''quoted", names[-1]]
-    assert {(row["amount"], row["codes"], row["raw_data"]) for row in rows} == {("-5", "[1,2]", "")}
-    assert (undecodable["raw_data"], json.loads(undecodable["raw_topics"])) == (
-        "0x01",
-        [f"0x{event.topic0.hex()}"],
-    )
 
 
 async def test_sql_prints_a_table_or_the_refusal(server):

@@ -20,6 +20,8 @@ from chainfill.config.model import ApiConfig, ChainDefinition
 from chainfill.metadata.chain_state import Snapshot
 from chainfill.metadata.replica import ChainReplica
 from chainfill.metadata.store import MetadataStore
+from chainfill.query.bulk.launcher import BulkLauncher, count_readers
+from chainfill.query.bulk.parallel_scan import ReaderClient
 from chainfill.query.cache_filler import maintain_cache
 from chainfill.query.child_index import ChildIndex
 from chainfill.query.children import ChildLister
@@ -139,6 +141,8 @@ class Context:
         """Pages, most of whose time is spent waiting for the object store."""
         self.bulk_queue = FairQueue(capacity=16, client_capacity=8, target_delay=2, max_delay=30)
         """Exports and other work that holds much memory."""
+        self.bulk_launcher = BulkLauncher(settings, config)
+        self.readers = ReaderClient(self.bulk_launcher.connect, count_readers(config))
 
     @functools.cached_property
     def shared_directory(self) -> Path:

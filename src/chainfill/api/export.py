@@ -1,92 +1,128 @@
-"""A whole range as one NDJSON or Arrow response."""
+"""A whole range as one response."""
 
 import asyncio
 import contextlib
 import dataclasses
 import logging
-import math
+import socket
+import struct
 import time
-from collections import deque
-from collections.abc import AsyncGenerator, Callable
+from collections.abc import AsyncGenerator, Iterable
 
 from aiohttp import web
 
-from chainfill.abi import EventRenderer
-from chainfill.api.context import CLIENT, CONTEXT, Chain
+from chainfill.api.context import CLIENT, CONTEXT, Chain, Context
 from chainfill.api.parameters import Query
 from chainfill.api.responses import abort_connection, write_with_timeout
-from chainfill.logs import LogBatch
 from chainfill.metadata.object_keys import MAX_SNAPSHOT_AGE_SECONDS
+from chainfill.query.bulk.frames import Buffer
+from chainfill.query.bulk.launcher import is_large_chain
+from chainfill.query.bulk.parallel_scan import ParallelScan
+from chainfill.query.bulk.tasks import Partition, ScanTask
+from chainfill.query.export.formats import CONTENT_TYPES, ExportFormat, create_format
 from chainfill.query.filters import EventFilter
 from chainfill.query.positions import Position, get_position
-from chainfill.query.refusals import InvalidRequestError, RefusalError, ReorgError
+from chainfill.query.refusals import InvalidRequestError, RefusalError, ReorgError, UnavailableError
 from chainfill.query.snapshots import PinnedRange, RangeRequest, Selection
 
 logger = logging.getLogger(__name__)
 
-ROWS_PER_WRITE = 8192
-RENDER_AHEAD_COUNT = 3
-"""Slices that threads render while the event loop scans and writes."""
-ARROW_END_OF_STREAM = b"\xff\xff\xff\xff\0\0\0\0"
+MAX_LOCAL_ROWS = 10_000
+MAX_WRITE_BYTES = 3 << 20
+"""The branch is confirmed before each write, and the event loop serves other requests after it."""
 
 
-@dataclasses.dataclass(frozen=True)
-class _Format:
-    content_type: str
-    render: Callable[[EventRenderer, LogBatch, int], memoryview]
-    """(renderer, logs, finalized block)"""
-    prefix: bytes = b""
-    suffix: bytes = b""
-
-
-_NDJSON = _Format(
-    "application/x-ndjson",
-    lambda renderer, logs, finalized: renderer.render_json_view(logs, finalized, b"\n"),
-)
-
-
-def _create_arrow_format(decode: bool) -> _Format:
-    """The schema has no dictionaries, so each batch is an IPC message that any thread can serialize."""
-
-    def render(renderer: EventRenderer, logs: LogBatch, finalized_block: int) -> memoryview:
-        return memoryview(renderer.to_arrow(logs, finalized_block, decode).serialize()).cast("B")
-
-    schema = EventRenderer.arrow_schema.serialize().to_pybytes()
-    return _Format("application/vnd.apache.arrow.stream", render, schema, ARROW_END_OF_STREAM)
-
-
-async def _render_slices(
-    batches: AsyncGenerator[LogBatch], render: Callable[[LogBatch], memoryview]
-) -> AsyncGenerator[tuple[LogBatch, memoryview]]:
-    loop = asyncio.get_running_loop()
-    pending: deque[tuple[LogBatch, asyncio.Future[memoryview]]] = deque()
-    async with contextlib.aclosing(batches):
-        async for batch in batches:
-            # After a small batch the next one may be far off, so nothing waits for it.
-            ahead_count = RENDER_AHEAD_COUNT if len(batch) >= ROWS_PER_WRITE else 0
-            slice_size = math.ceil(len(batch) / max(1, len(batch) // ROWS_PER_WRITE))
-            for start in range(0, len(batch), slice_size):
-                logs = batch.slice(start, min(start + slice_size, len(batch)))
-                pending.append((logs, loop.run_in_executor(None, render, logs)))
-                while len(pending) > ahead_count:
-                    logs, future = pending.popleft()
-                    yield logs, await future
-    for logs, future in pending:
-        yield logs, await future
+async def _read_partitions(
+    context: Context, task: ScanTask, needs_readers: bool
+) -> AsyncGenerator[Partition]:
+    """The first rows are read in this process, so that a short result costs no more than a page."""
+    if not needs_readers:
+        row_count = 0
+        scan = context.scanner.scan(task.snapshot, task.event_filter, task.scan_range)
+        async with contextlib.aclosing(scan):
+            async for logs in scan:
+                buffers = await asyncio.to_thread(task.encoder.encode_logs, logs, task.finalized_block)
+                positions = get_position(logs, 0), get_position(logs, len(logs) - 1)
+                yield Partition(buffers, positions)
+                row_count += len(logs)
+                if row_count >= MAX_LOCAL_ROWS and is_large_chain(task.snapshot):
+                    task = task._replace(scan_range=task.scan_range._replace(after=positions[1]))
+                    break
+            else:
+                return
+    async with contextlib.aclosing(ParallelScan(task, context.readers).stream_partitions()) as partitions:
+        async for partition in partitions:
+            yield partition
 
 
 class _Export:
     def __init__(
-        self, request: web.Request, chain: Chain, selection: Selection[EventFilter], output_format: _Format
+        self,
+        request: web.Request,
+        chain: Chain,
+        selection: Selection[EventFilter],
+        output_format: ExportFormat,
+        range_request: RangeRequest,
     ) -> None:
-        self.response = web.StreamResponse(headers={"Content-Type": output_format.content_type})
+        self.response = web.StreamResponse()
         self._request = request
         self._chain = chain
         self._selection = selection
         self._format = output_format
+        self._range_request = range_request
         self._last_sent: tuple[PinnedRange, Position] | None = None
 
-    async def _write(self, pinned: PinnedRange, data: bytes | memoryview) -> None:
+    async def send_events(self, pinned: PinnedRange) -> None:
+        """Send the range. After a reorg above the last sent event, continue on the new branch."""
+        config_version = pinned.snapshot.definition.version
+        while pinned.snapshot.definition.version == config_version:
+            with contextlib.suppress(ReorgError):
+                if await self._send_range(pinned):
+                    return
+            range_request = dataclasses.replace(self._range_request, start_time=time.monotonic())
+            if self._last_sent is not None:
+                sent_range, position = self._last_sent
+                cursor = sent_range.create_cursor(0, self._selection, position)
+                range_request = dataclasses.replace(range_request, cursor=cursor)
+            if self.response.prepared:
+                range_request = dataclasses.replace(range_request, to_block=pinned.last_block)
+            pinned = await self._chain.reader.pin(range_request, self._selection)
+        raise UnavailableError("The config changed during the export.")
+
+    async def _send_range(self, pinned: PinnedRange) -> bool:
+        """Return False if the rest needs a newer snapshot, because this one's objects may be deleted."""
+        expiry_time = time.monotonic() + MAX_SNAPSHOT_AGE_SECONDS / 2
+        event_filter = self._selection.get_filter(pinned.snapshot.definition)
+        task = ScanTask(pinned.snapshot, event_filter, pinned.scan_range, self._format.encoder)
+        partitions = _read_partitions(self._request.app[CONTEXT], task, self._format.needs_readers)
+        async with self._chain.reader.guard_reads(), contextlib.aclosing(partitions):
+            async for partition in partitions:
+                await self._send_partition(pinned, partition)
+                if partition.positions is not None and time.monotonic() > expiry_time:
+                    return False
+        # A complete response also states that the rest of the range has no events.
+        await self._confirm_block(pinned, pinned.last_block)
+        await self._write(pinned, self._format.build_suffix())
+        return True
+
+    async def _send_partition(self, pinned: PinnedRange, partition: Partition) -> None:
+        if partition.positions is None:
+            self._format.append_partition(partition.buffers)
+            return
+        highest_block = max(partition.positions).block_number
+        await self._confirm_block(pinned, highest_block)
+        # From here on, a reorg of the partition's blocks aborts the response.
+        self._last_sent = pinned, partition.positions[1]
+        for data in _split_buffers(self._format.append_partition(partition.buffers)):
+            await self._confirm_block(pinned, highest_block)
+            await self._write(pinned, data)
+            await asyncio.sleep(0)
+
+    async def _confirm_block(self, pinned: PinnedRange, block_number: int) -> None:
+        deadline = time.monotonic() + self._range_request.timeout
+        await self._chain.reader.confirm(pinned.snapshot, block_number, deadline)
+
+    async def _write(self, pinned: PinnedRange, data: Buffer) -> None:
         # The headers wait for the first batch, so that an early failure is a refusal with a message.
         if not self.response.prepared:
             snapshot = pinned.snapshot
@@ -97,40 +133,22 @@ class _Export:
             await self.response.write(self._format.prefix)
         await write_with_timeout(self.response, data)
 
-    async def _send_range(self, pinned: PinnedRange, timeout: float) -> bool:
-        """Return False if the rest needs a newer snapshot, because this one's objects may be deleted."""
-        reader, snapshot = self._chain.reader, pinned.snapshot
-        expiry_time = time.monotonic() + MAX_SNAPSHOT_AGE_SECONDS / 2
-        renderer = self._chain.get_renderer(snapshot.definition)
-        event_filter = self._selection.get_filter(snapshot.definition)
-        slices = _render_slices(
-            self._request.app[CONTEXT].scanner.scan(snapshot, event_filter, pinned.scan_range),
-            lambda logs: self._format.render(renderer, logs, pinned.finalized_block),
-        )
-        async with reader.guard_reads(), contextlib.aclosing(slices):
-            async for logs, data in slices:
-                await reader.confirm(snapshot, int(logs.block_number.max()), time.monotonic() + timeout)
-                await self._write(pinned, data)
-                self._last_sent = pinned, get_position(logs, len(logs) - 1)
-                if time.monotonic() > expiry_time:
-                    return False
-        # A complete response also states that the rest of the range has no events.
-        await reader.confirm(snapshot, pinned.last_block, time.monotonic() + timeout)
-        await self._write(pinned, self._format.suffix)
-        return True
 
-    async def send(self, range_request: RangeRequest, pinned: PinnedRange) -> None:
-        """Send the range. After a reorg above the last sent event, continue on the new branch."""
-        while True:
-            with contextlib.suppress(ReorgError):
-                if await self._send_range(pinned, range_request.timeout):
-                    return
-            range_request = dataclasses.replace(range_request, start_time=time.monotonic())
-            if self._last_sent is not None:
-                sent_range, position = self._last_sent
-                cursor = sent_range.create_cursor(0, self._selection, position)
-                range_request = dataclasses.replace(range_request, to_block=pinned.last_block, cursor=cursor)
-            pinned = await self._chain.reader.pin(range_request, self._selection)
+def _split_buffers(buffers: Iterable[Buffer]) -> list[memoryview]:
+    return [
+        memoryview(buffer)[start : start + MAX_WRITE_BYTES]
+        for buffer in buffers
+        for start in range(0, len(buffer), MAX_WRITE_BYTES)
+    ]
+
+
+def _reset_connection(request: web.Request) -> None:
+    """HTTP/1.0, which proxies use, has no final chunk. Only a TCP reset shows that the body is incomplete."""
+    if request.transport is not None:
+        with contextlib.suppress(OSError):
+            connection = request.transport.get_extra_info("socket")
+            connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+    abort_connection(request)
 
 
 async def export_events(
@@ -144,16 +162,17 @@ async def export_events(
     if "limit" in query:
         raise InvalidRequestError(f"limit applies to JSON pages. format={format_name} sends the whole range.")
     pinned = await chain.reader.pin(range_request, selection)
-    decode = query.get_choice("decode") == "true"
-    output_format = _create_arrow_format(decode) if format_name == "arrow" else _NDJSON
-    export = _Export(request, chain, selection, output_format)
+    event_filter = selection.get_filter(pinned.snapshot.definition)
+    output_format = create_format(format_name, event_filter, query.get_choice("decode") == "true")
+    export = _Export(request, chain, selection, output_format, range_request)
+    export.response.content_type = CONTENT_TYPES[format_name]
     try:
         async with request.app[CONTEXT].bulk_queue.acquire(request[CLIENT].name):
-            await export.send(range_request, pinned)
+            await export.send_events(pinned)
     except BaseException as error:
         if not export.response.prepared:
             raise
-        abort_connection(request)
+        _reset_connection(request)
         if not isinstance(error, RefusalError | TimeoutError | ConnectionError):
             raise
         logger.info("Aborted an export of chain %s: %r", chain.name, error)

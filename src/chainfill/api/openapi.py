@@ -13,6 +13,7 @@ from chainfill.api.middleware import OPEN_ROUTES
 from chainfill.api.parameters import CHILD_PARAMETERS, EVENT_PARAMETERS, PARAMETERS, STREAM_PARAMETERS
 from chainfill.api.responses import create_json_response
 from chainfill.api.sql_routes import SqlRequest, SqlResponse
+from chainfill.query.export.formats import CONTENT_TYPES
 
 Json = dict[str, Any]
 
@@ -97,7 +98,7 @@ def _describe_paths() -> Json:
     any_object = _describe_json({"type": "object"})
     rpc_message = {"type": ["object", "array"], "items": {"type": "object"}}
     last_event_id = {"name": "Last-Event-ID", "in": "header", "schema": {"type": "string"}}
-    exports = _describe_text("application/x-ndjson", "application/vnd.apache.arrow.stream")
+    exports = _describe_text(*CONTENT_TYPES)
     sql_request = {"$ref": "#/components/schemas/SqlRequest"}
     paths = [
         _describe_path("/v1/chains", "listChains", "The status of each chain", _describe_json("ChainList")),

@@ -13,6 +13,7 @@ from chainfill.config.model import ChainDefinition
 from chainfill.metadata.coverage import MAX_BLOCK
 from chainfill.query.children import ChildFilter, build_child_filter
 from chainfill.query.cursors import Cursor, decode_cursor
+from chainfill.query.export.formats import CONTENT_TYPES
 from chainfill.query.filters import EventFilter, build_event_filter
 from chainfill.query.refusals import InvalidRequestError
 from chainfill.query.snapshots import DEFAULT_TIMEOUT_SECONDS, Anchor, BlockTag, RangeRequest, Selection
@@ -75,7 +76,7 @@ PARAMETERS = {
     "branch_epoch": Parameter(
         "From the chain's status. Goes with `anchor_block`.", {"type": "integer", "minimum": 0}
     ),
-    "format": _describe_choice("`json` is one page. The others stream the range.", "json", "ndjson", "arrow"),
+    "format": _describe_choice("`json` is one page. The others stream the range.", "json", *CONTENT_TYPES),
     "decode": _describe_choice("With `format=arrow`, `false` leaves `args` null.", "true", "false"),
 }
 

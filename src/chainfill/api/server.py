@@ -19,6 +19,7 @@ from chainfill.api import (
     status_routes,
     stream_routes,
 )
+from chainfill.api.bulk_service import run_bulk_service
 from chainfill.api.context import CONTEXT, Chain, Context
 from chainfill.api.middleware import add_common_headers, handle_request
 from chainfill.api.request_metrics import PUBLISH_INTERVAL_SECONDS
@@ -45,13 +46,14 @@ overloaded server would wait for seconds in the kernel's backlog, ahead of the f
 def create_application(context: Context) -> web.Application:
     application = web.Application(middlewares=[handle_request], client_max_size=MAX_BODY_BYTES)
     application[CONTEXT] = context
+    application.on_startup.append(sql_routes.create_service)
+    application.cleanup_ctx.append(run_bulk_service)
     application.on_response_prepare.append(add_common_headers)
     application.add_routes(event_routes.routes)
     application.add_routes(status_routes.routes)
     application.add_routes(stream_routes.routes)
     application.add_routes(rpc_routes.routes)
     application.add_routes(sql_routes.routes)
-    application.cleanup_ctx.append(sql_routes.run_service)
     application.add_routes(metrics_routes.routes)
     application.add_routes(openapi.routes)
     application.add_routes(dashboard_routes.routes)

@@ -3,7 +3,6 @@
 import contextlib
 import re
 import time
-from collections.abc import AsyncIterator
 from dataclasses import replace
 from typing import Annotated, Any, cast
 
@@ -18,7 +17,13 @@ from chainfill.api.responses import create_json_response
 from chainfill.config.model import ChainDefinition
 from chainfill.metadata.coverage import MAX_BLOCK
 from chainfill.query.filters import InvalidFilterError
-from chainfill.query.refusals import InvalidRequestError, ReorgError, StaleHeadError, UnknownChainError
+from chainfill.query.refusals import (
+    InvalidRequestError,
+    ReorgError,
+    StaleHeadError,
+    UnavailableError,
+    UnknownChainError,
+)
 from chainfill.query.snapshots import (
     DEFAULT_TIMEOUT_SECONDS,
     MAX_READ_ATTEMPTS,
@@ -28,16 +33,16 @@ from chainfill.query.snapshots import (
     Selection,
 )
 from chainfill.query.sql import messages
-from chainfill.query.sql.client import SqlClient
+from chainfill.query.sql.client import request_query
 from chainfill.query.sql.tables import EventTable, list_tables
 from chainfill.segments import MissingObjectError, ObjectStoreError
 
 MAX_QUERY_LENGTH = 100_000
-MAX_CONCURRENT_QUERIES = 2
 
 ToBlock = Annotated[int, Meta(ge=0, le=MAX_BLOCK)] | BlockTag
 
-_NAME = re.compile(r'(?:"([\w-]+)"|([\w$]+))(\s*\.\s*)?')
+_NAME = re.compile(r'(?:"([\w-]+)"|([\w$]+))(\.(?=[\w"]))?')
+"""A name, and a dot if it qualifies the next one. A full stop in a comment must not count as that."""
 _DESCRIPTION = re.compile(r"\s*(describe|show)\b", re.IGNORECASE)
 _CATALOG_NAMES = re.compile(r"^\s*show\b|\binformation_schema\b", re.IGNORECASE)
 
@@ -62,17 +67,13 @@ class SqlService:
     def __init__(self, context: Context) -> None:
         config = context.api_config
         self._context = context
-        self._client = SqlClient(context.settings, config)
         self._queue = FairQueue(
-            MAX_CONCURRENT_QUERIES,
-            MAX_CONCURRENT_QUERIES,
+            messages.MAX_CONCURRENT_QUERIES,
+            messages.MAX_CONCURRENT_QUERIES,
             target_delay=2,
             max_delay=config.sql_timeout_seconds,
         )
         self._tables: dict[str, list[EventTable]] = {}
-
-    async def close(self) -> None:
-        await self._client.close()
 
     async def run_query(self, request: web.Request) -> web.Response:
         check_no_parameters(request)
@@ -154,9 +155,10 @@ class SqlService:
                 messages.ChainInput(snapshot, last_block, selection.get_filter(snapshot.definition))
             )
         async with self._queue.acquire(client):
-            reply = await self._client.run_query(body.query, inputs)
+            context = self._context
+            reply = await request_query(context.bulk_launcher, context.api_config, body.query, inputs)
         if isinstance(reply, messages.QueryFailure):
-            raise InvalidRequestError(reply.message)
+            raise (UnavailableError if reply.is_temporary else InvalidRequestError)(reply.message)
         if isinstance(reply, messages.StoreFailure):
             async with next(chain for chain in pins if chain.name == reply.chain).reader.guard_reads():
                 raise MissingObjectError(reply.key) if reply.is_damaged else ObjectStoreError(reply.key, "")
@@ -178,11 +180,8 @@ SERVICE = web.AppKey("sql", SqlService)
 routes = web.RouteTableDef()
 
 
-async def run_service(application: web.Application) -> AsyncIterator[None]:
-    """A cleanup context of the application."""
-    service = application[SERVICE] = SqlService(application[CONTEXT])
-    yield
-    await service.close()
+async def create_service(application: web.Application) -> None:
+    application[SERVICE] = SqlService(application[CONTEXT])
 
 
 @routes.post("/v1/sql")

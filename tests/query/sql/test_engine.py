@@ -1,21 +1,18 @@
 """The engine on stored chains, in this process."""
 
-import asyncio
 import json
-from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from random import Random
-from types import SimpleNamespace
 
 import duckdb
 import pytest
 from msgspec.structs import replace as replace_struct
 
 from chainfill.config import ApiConfig
-from chainfill.query.sql import partitions, scan
+from chainfill.query.bulk import partitions
+from chainfill.query.sql import scan
 from chainfill.query.sql.engine import QueryEngine
 from chainfill.query.sql.tables import EventTable, TableDecoder, list_tables
-from chainfill.settings import DirectoryLocation, ProcessSettings, SqliteLocation
 from tests.abi.generators import (
     decode_with_reference,
     encode_log,
@@ -24,6 +21,7 @@ from tests.abi.generators import (
     generate_integer,
 )
 from tests.logs.builders import build_batch
+from tests.query.bulk.local_readers import LocalReaders
 from tests.query.stored_chain import StoredChain, parse_definition
 
 SOURCES = """
@@ -39,21 +37,7 @@ SENDERS = [f"0x{index:040x}" for index in range(0xA0, 0xC0)]
 
 @pytest.fixture
 def run_query(tmp_path):
-    settings = ProcessSettings(
-        "node",
-        "api",
-        SqliteLocation(tmp_path),
-        DirectoryLocation(tmp_path / "store"),
-        1,
-        "",
-        tmp_path,
-        tmp_path,
-    )
-    reader = partitions.PartitionReader(settings)
-    executor = ThreadPoolExecutor(1)
-    readers = SimpleNamespace(
-        count=3, submit=lambda task, _: executor.submit(asyncio.run, reader.read_partition(task))
-    )
+    readers = LocalReaders(tmp_path)
 
     def run(query, *chains):
         group = scan.ScanGroup(readers)
@@ -89,8 +73,8 @@ async def store_swaps(directory, definition, row_count):
 
 
 async def test_divided_scan_returns_every_row_once_and_in_order(tmp_path, run_query, monkeypatch):
-    monkeypatch.setattr(scan, "PARTITION_ROWS", 100)
-    monkeypatch.setattr(partitions, "MAX_PARTITION_BYTES", 1)
+    monkeypatch.setattr(partitions, "MIN_PARTITION_ROWS", 100)
+    monkeypatch.setattr(scan.TableEncoder, "partition_bytes", 1)
     monkeypatch.setattr("chainfill.query.scan.BATCH_ROWS", 100)
     chain, values = await store_swaps(tmp_path, parse_definition(SOURCES), 8000)
     assert run_query("SELECT sender, amount, detail.fee FROM my_pool_Swap", chain) == [

@@ -6,6 +6,7 @@ import pytest
 
 from chainfill.query.sql.pushdown import plan_lookup
 from chainfill.query.sql.tables import TableDecoder, list_tables
+from chainfill.segments import layout
 from tests.query.stored_chain import parse_definition
 
 DEFINITION = parse_definition("""
@@ -57,8 +58,5 @@ def test_ranges_and_arguments_narrow_the_lookup():
     lookup = plan_predicate(
         f"block_number BETWEEN 5 AND 2000 AND block_timestamp >= '1970-01-02' AND sender = '{A}'"
     )
-    assert (lookup.scan_range[:2], lookup.event_filter.from_time, lookup.is_selective) == (
-        (5, 1000),
-        86400,
-        True,
-    )
+    assert (lookup.scan_range[:2], lookup.event_filter.from_time) == ((5, 1000), 86400)
+    assert lookup.event_filter.clauses[0].column_mask == 1 << layout.TOPIC0 + 1

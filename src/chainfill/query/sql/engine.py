@@ -35,27 +35,33 @@ _JSON_TYPES = frozenset(
 _FETCH_ROWS = 2048
 
 
+def open_database(thread_count: int) -> duckdb.DuckDBPyConnection:
+    """Open a database in memory that neither spills to disk nor loads extensions."""
+    connection = duckdb.connect(
+        config={
+            "threads": thread_count,
+            "async_threads": 0,
+            "temp_directory": "",
+            "autoinstall_known_extensions": False,
+            "autoload_known_extensions": False,
+            "python_enable_replacements": False,
+        }
+    )
+    return connection.execute("SET enable_progress_bar = false")
+
+
 class QueryEngine:
     """Create it ahead of the query, since opening a database takes longer than a small query does."""
 
     def __init__(self, config: ApiConfig, thread_count: int) -> None:
         self._config = config
-        self._connection = duckdb.connect(
-            config={
-                "threads": thread_count,
-                "memory_limit": f"{config.sql_memory_mib}MiB",
-                "temp_directory": "",
-                "autoinstall_known_extensions": False,
-                "autoload_known_extensions": False,
-                "python_enable_replacements": False,
-            }
-        )
+        self._connection = open_database(thread_count)
         define_exact_functions(self._connection)
         for statement in (
             f"CREATE SCHEMA {_UNION_SCHEMA}",
             f"SET search_path = '{_UNION_SCHEMA},main'",
             "SET TimeZone = 'UTC'",
-            "SET enable_progress_bar = false",
+            f"SET memory_limit = '{config.sql_memory_mib}MiB'",
             "SET enable_external_access = false",
             "SET lock_configuration = true",
         ):
@@ -77,7 +83,8 @@ class QueryEngine:
         self._create_tables(datasets, is_placeholder=False)
         relation = self._connection.sql(query)
         columns = [Column(name, str(type_)) for name, type_ in zip(names, relation.types, strict=True)]
-        casts = [f"#{index + 1}::{_get_json_type(type_)}" for index, type_ in enumerate(relation.types)]
+        json_types = [_get_json_type(self._connection, type_) for type_ in relation.types]
+        casts = [f"#{index + 1}::{type_}" for index, type_ in enumerate(json_types)]
         return Result(columns, self._fetch_rows(f"SELECT {', '.join(casts)} FROM (\n{query}\n)"))
 
     def _serialize(self, function: str, query: str) -> Any:
@@ -150,11 +157,11 @@ def _remove_semicolons(query: str) -> str:
     return text.decode()
 
 
-def _get_json_type(type_: DuckDBPyType) -> DuckDBPyType:
+def _get_json_type(connection: duckdb.DuckDBPyConnection, type_: DuckDBPyType) -> DuckDBPyType:
     """Return `type_` with text in place of each type that a JSON value can't hold exactly."""
     children: Any = type_.children if type_.id in ("list", "array", "struct") else None
     if type_.id in ("list", "array"):
-        return duckdb.list_type(_get_json_type(children[0][1]))
+        return connection.list_type(_get_json_type(connection, children[0][1]))
     if type_.id == "struct" and all(name for name, _ in children):
-        return duckdb.struct_type({name: _get_json_type(child) for name, child in children})
+        return connection.struct_type({name: _get_json_type(connection, child) for name, child in children})
     return type_ if type_.id in _JSON_TYPES else VARCHAR

@@ -1,28 +1,27 @@
-"""What an API process and its SQL process send each other: MessagePack frames over pipes."""
-
-import struct
+"""What an API process and an engine process send each other as MessagePack, after the engine's pid."""
 
 from msgspec import Struct
 
 from chainfill.metadata.chain_state import LayerKey, Snapshot
 from chainfill.metadata.records import Record
 
-FRAME_HEADER = struct.Struct("<Q")
+MAX_CONCURRENT_QUERIES = 2
+"""Per API process."""
+MEMORY_LIMIT_MESSAGE = "The query exceeded its memory limit, api.sql_memory_mib."
 MAX_RESULT_BYTES = 64 << 20
 
 
-class LayerUpdate(Struct, tag=True):
-    """Cuts the SQL process's copy of a layer to `kept_count` records, and appends `records`."""
+class LayerRecords(Struct, tag=True):
+    """The next records of a layer."""
 
     chain: str
     key: LayerKey
-    kept_count: int
     records: tuple[Record, ...]
 
 
 class ChainInput(Struct):
     snapshot: Snapshot
-    """Without its layers, which `LayerUpdate` has sent."""
+    """Without its layers, which `LayerRecords` has sent."""
     last_block: int | None
     """None if the query only describes the tables."""
     table_names: list[str]
@@ -46,6 +45,7 @@ class Result(Struct, tag=True):
 
 class QueryFailure(Struct, tag=True):
     message: str
+    is_temporary: bool = False
 
 
 class StoreFailure(Struct, tag=True):
@@ -54,5 +54,5 @@ class StoreFailure(Struct, tag=True):
     is_damaged: bool
 
 
-Request = LayerUpdate | QueryRequest
+Request = LayerRecords | QueryRequest
 Reply = Result | QueryFailure | StoreFailure

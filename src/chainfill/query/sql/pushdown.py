@@ -27,7 +27,6 @@ _HEX_LITERAL = re.compile(r'"(0x[0-9a-f]+)"')
 class Lookup(NamedTuple):
     event_filter: EventFilter
     scan_range: ScanRange
-    is_selective: bool
 
 
 def plan_lookup(table: EventTable, definition: ChainDefinition, last_block: int, predicate: str) -> Lookup:
@@ -45,13 +44,11 @@ def plan_lookup(table: EventTable, definition: ChainDefinition, last_block: int,
             if match[2] in ("==", "<=", "<"):
                 upper_bounds[match[1]] = min(bound, upper_bounds.get(match[1], bound))
     arguments = {
-        name: values[column]
-        for column, name in table.argument_names.items()
+        table.argument_names[column]: values[column]
+        for column in table.list_columns("address", "bytes32")
         if column in values
-        and any(p.name == name and p.type in ("address", "bytes32") for p in table.event.parameters)
     }
     event_filter = build_event_filter(definition, sources=[table.source])
-    is_selective = False
     # An invalid value matches no row, which the scan finds out as well.
     with suppress(InvalidFilterError):
         event_filter = build_event_filter(
@@ -64,11 +61,10 @@ def plan_lookup(table: EventTable, definition: ChainDefinition, last_block: int,
             from_time=lower_bounds.get("block_timestamp"),
             to_time=upper_bounds.get("block_timestamp"),
         )
-        is_selective = bool(arguments or event_filter.addresses or event_filter.transaction_hashes)
     # The table's decoder selects the event, so the scan need not decode every row a second time.
     event_filter = replace(event_filter, event_tests=None)
     first_block = max(lower_bounds.get("block_number", 0), 0)
-    return Lookup(event_filter, ScanRange(first_block, upper_bounds["block_number"]), is_selective)
+    return Lookup(event_filter, ScanRange(first_block, upper_bounds["block_number"]))
 
 
 def _split_operands(expression: str, operator: str) -> list[str]:

@@ -58,6 +58,11 @@ class EventTable:
     def column_names(self) -> tuple[str, ...]:
         return *LEADING_COLUMNS, *self.argument_names, *TRAILING_COLUMNS
 
+    def list_columns(self, *abi_types: str) -> list[str]:
+        """Return the columns of the arguments that have one of `abi_types`."""
+        columns = zip(self.argument_names, self.event.parameters, strict=True)
+        return [column for column, parameter in columns if parameter.type in abi_types]
+
 
 def quote_identifier(name: str) -> str:
     return '"' + name.replace('"', '""') + '"'
@@ -93,7 +98,10 @@ class TableDecoder:
         self._column_names = list(column_names)
         names = [table.argument_names[name] for name in column_names if name in table.argument_names]
         self._arguments = ColumnDecoder(table.source_events, table.event, names, use_bignum)
-        self.schema: pa.Schema = self.build_batch(LogBatch.empty(), -1).schema
+
+    @cached_property
+    def schema(self) -> pa.Schema:
+        return self.build_batch(LogBatch.empty(), -1).schema
 
     def build_batch(self, logs: LogBatch, finalized_block: int) -> pa.RecordBatch:
         """Return the rows of `logs` that are the table's event. All of `logs` must be of its source."""

@@ -1,0 +1,70 @@
+"""Connects an API process to its node's bulk service, and starts the service if none is running."""
+
+import fcntl
+import pickle
+import socket
+import subprocess
+import sys
+from contextlib import ExitStack, suppress
+from dataclasses import replace
+
+from chainfill.config.model import ApiConfig
+from chainfill.metadata.chain_state import Snapshot
+from chainfill.query.bulk.sockets import Role, create_listener, open_connection, open_socket_directory
+from chainfill.settings import ProcessSettings, count_usable_cores
+
+MAX_DEFAULT_READERS = 16
+LARGE_CHAIN_EVENTS = 500_000
+"""A node with such a chain starts the service before its first use. Others save its memory until then."""
+
+
+def is_large_chain(snapshot: Snapshot) -> bool:
+    return snapshot.saved_event_count >= LARGE_CHAIN_EVENTS
+
+
+def count_readers(config: ApiConfig) -> int:
+    return config.sql_threads or min(count_usable_cores(), MAX_DEFAULT_READERS)
+
+
+class BulkLauncher:
+    """Thread-safe. Its methods block, and raise `OSError`."""
+
+    def __init__(self, settings: ProcessSettings, config: ApiConfig) -> None:
+        self._settings = replace(settings, secret="")
+        self._config = config
+        self._process: subprocess.Popen[bytes] | None = None
+
+    def connect(self, role: Role) -> socket.socket:
+        """While the service starts, the connection waits in the listener's backlog."""
+        with suppress(FileNotFoundError, ConnectionRefusedError):
+            return open_connection(self._settings, role)
+        with open_socket_directory(self._settings) as directory:
+            fcntl.flock(directory, fcntl.LOCK_EX)
+            with suppress(FileNotFoundError, ConnectionRefusedError):
+                return open_connection(self._settings, role)
+            self.stop_service()
+            self._start_service(directory)
+            return open_connection(self._settings, role)
+
+    def ensure_service(self) -> None:
+        self.connect(Role.ENGINE).close()
+
+    def stop_service(self) -> None:
+        """Stop the service if this process started it."""
+        if self._process is not None:
+            with suppress(BrokenPipeError), self._process:
+                self._process.kill()
+
+    def _start_service(self, directory: int) -> None:
+        with ExitStack() as stack:
+            listeners = {
+                role: stack.enter_context(create_listener(directory, role)).fileno() for role in Role
+            }
+            # -P keeps the working directory off the module path.
+            command = [sys.executable, "-P", "-m", "chainfill.query.bulk"]
+            self._process = subprocess.Popen(
+                command, stdin=subprocess.PIPE, pass_fds=list(listeners.values())
+            )
+        assert self._process.stdin is not None
+        pickle.dump((self._settings, self._config, listeners), self._process.stdin)
+        self._process.stdin.flush()

@@ -1,0 +1,82 @@
+"""Joins the partitions of an export into one stream of its format."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import Any
+
+from chainfill.abi import EventRenderer
+from chainfill.query.bulk.frames import Buffer
+from chainfill.query.bulk.tasks import Encoder
+from chainfill.query.export.encoders import ArrowEncoder, CsvEncoder, NdjsonEncoder, ParquetEncoder
+from chainfill.query.export.parquet_concatenation import ParquetConcatenation
+from chainfill.query.filters import EventFilter
+from chainfill.query.sql.tables import EventTable, list_tables
+from chainfill.segments.parquet import MAGIC
+
+CONTENT_TYPES = {
+    "ndjson": "application/x-ndjson",
+    "arrow": "application/vnd.apache.arrow.stream",
+    "parquet": "application/vnd.apache.parquet",
+    "csv": "text/csv",
+}
+_ARROW_END_OF_STREAM = b"\xff\xff\xff\xff\0\0\0\0"
+
+
+@dataclass
+class ExportFormat:
+    """The state of one export."""
+
+    encoder: Encoder[Any]
+    prefix: bytes = b""
+    suffix: bytes = b""
+    needs_readers: bool = False
+    """The encoder uses libraries that only the bulk service loads."""
+
+    def append_partition(self, buffers: Sequence[Buffer]) -> Sequence[Buffer]:
+        """Return what to send for the encoder's output."""
+        return buffers
+
+    def build_suffix(self) -> bytes:
+        return self.suffix
+
+
+class _ParquetFormat(ExportFormat):
+    def __init__(self, encoder: ParquetEncoder) -> None:
+        super().__init__(encoder, MAGIC, needs_readers=True)
+        self._concatenation = ParquetConcatenation()
+
+    def append_partition(self, buffers: Sequence[Buffer]) -> Sequence[Buffer]:
+        return [self._concatenation.append_file(memoryview(content)) for content in buffers]
+
+    def build_suffix(self) -> bytes:
+        return self._concatenation.build_footer()
+
+
+def create_format(name: str, event_filter: EventFilter, include_args: bool) -> ExportFormat:
+    """`name` is a key of `CONTENT_TYPES`. `include_args` applies to Arrow."""
+    sources = tuple((source.name, source.events) for source in event_filter.definition.sources)
+    if name == "ndjson":
+        return ExportFormat(NdjsonEncoder(sources))
+    if name == "arrow":
+        schema = EventRenderer.arrow_schema.serialize().to_pybytes()
+        return ExportFormat(ArrowEncoder(sources, include_args), schema, _ARROW_END_OF_STREAM)
+    if name == "parquet":
+        return _ParquetFormat(ParquetEncoder(sources, _find_only_table(event_filter)))
+    encoder = CsvEncoder(sources, _find_only_table(event_filter))
+    return ExportFormat(encoder, f"{','.join(encoder.column_names)}\n".encode(), needs_readers=True)
+
+
+def _find_only_table(event_filter: EventFilter) -> EventTable | None:
+    """Return the table if the filter selects exactly one event of one source."""
+    tests = event_filter.event_tests
+    selected = {
+        (source.name, event)
+        for source_index, source in enumerate(event_filter.definition.sources)
+        if event_filter.source_mask >> source_index & 1
+        for event_index, event in enumerate(source.events)
+        if tests is None or event_index in tests[source_index]
+    }
+    tables = [
+        table for table in list_tables(event_filter.definition) if (table.source, table.event) in selected
+    ]
+    return tables[0] if len(tables) == 1 else None
