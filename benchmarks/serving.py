@@ -8,7 +8,6 @@ With --api-url and --simulator-url it measures a running deployment instead.
 
 import argparse
 import contextlib
-import itertools
 import math
 import multiprocessing
 import random
@@ -20,30 +19,26 @@ import sys
 import tempfile
 import time
 from collections import Counter
-from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
-from functools import partial
+from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 import numpy as np
 import psutil
-import pyarrow
+from exports import measure_file_exports, measure_http_exports
 from serving_lookups import KINDS, check_sample, collect_keys, generate_lookups
 from serving_streams import run_subscribers
-from sql import measure_file_exports, measure_queries
+from sql import measure_queries
 
 from chainfill.errors import ChainfillError
 from chainfill.segments.disk_cache import measure_directory
 from chainfill.testbed.api_client import ApiClient
-from chainfill.testbed.http import open_response
 from chainfill.testbed.indexer import Indexer
 from chainfill.testbed.simulator import Simulator, SimulatorClient
-from chainfill.testbed.verification import split_blocks
 from chainfill.testbed.waiting import wait_until
 
 PARTS = ("lookups", "streams", "exports", "sql", "files")
 REPEAT_COUNT = 3
 TARGET_SECONDS = 0.05
-EXPORT_CONNECTIONS = 4
 MAX_CHECKED_SAMPLES = 300
 BLOCK_SECONDS = 2.0
 UNFILTERED_SHARE = 0.05
@@ -258,39 +253,6 @@ class Benchmark:
         if self._indexer:
             print(f"  API CPU: {cpu_seconds.sum() / block_count / BLOCK_SECONDS:.2f} cores")
 
-    def _count_exported_events(self, parameters, index, block_range):
-        url = self._chain_urls[index % len(self._chain_urls)]
-        parameters = {**parameters, "from_block": block_range[0], "to_block": block_range[1]}
-        with open_response(f"{url}/events", parameters) as response:
-            if parameters["format"] == "arrow":
-                return sum(batch.num_rows for batch in pyarrow.ipc.open_stream(response))
-            buffer, line_count = np.empty(1 << 20, np.uint8), 0
-            while size := response.readinto(buffer):
-                line_count += np.count_nonzero(buffer[:size] == ord("\n"))
-            return line_count
-
-    def _time_export(self, parameters, blocks, connection_count, expected_count):
-        ranges = split_blocks(*blocks, 1 if connection_count == 1 else 8 * connection_count)
-        start_time = time.monotonic()
-        with ThreadPoolExecutor(connection_count) as executor:
-            counts = executor.map(
-                partial(self._count_exported_events, parameters), range(len(ranges)), ranges
-            )
-            if (count := sum(counts)) != expected_count:
-                raise ChainfillError(f"the export with {parameters} has {count} events")
-        return time.monotonic() - start_time
-
-    def measure_exports(self):
-        last_block = self._keys.last_block
-        share = min(1, self._options.export_events / self._clients[0].get_status()["event_count"])
-        blocks = round(last_block * (1 - share)), last_block
-        count = self._chain.get("truth", from_block=blocks[0], to_block=last_block)["event_count"]
-        print(f"\nExport of {count} events, events a second")
-        for name, connection_count in itertools.product(("ndjson", "arrow"), (1, EXPORT_CONNECTIONS)):
-            arguments = {"format": name}, blocks, connection_count, count
-            rates = [f"{count / self._time_export(*arguments):>10.0f}" for _ in range(REPEAT_COUNT)]
-            print(f"  {name:<7}{connection_count} connections{''.join(rates)}")
-
 
 def run_benchmark(options, stack):
     indexer, chain = (None, SimulatorClient(options.simulator_url))
@@ -310,11 +272,11 @@ def run_benchmark(options, stack):
         benchmark.measure_overload()
     if "streams" in options.parts:
         benchmark.measure_streams()
-    if "exports" in options.parts:
-        benchmark.measure_exports()
     url = (options.api_url or indexer.api_urls)[0]
     if "sql" in options.parts:
         measure_queries(url, REPEAT_COUNT)
+    if "exports" in options.parts:
+        measure_http_exports(url, chain, options.export_events, REPEAT_COUNT)
     if "files" in options.parts:
         measure_file_exports(url, directory, options.file_events, REPEAT_COUNT)
     if options.faults:

@@ -1,4 +1,4 @@
-"""Measure SQL queries and `chainfill export` on a freshly backfilled simulated chain, and check them.
+"""Measure SQL queries and exports on a freshly backfilled simulated chain, and check them.
 
 python benchmarks/sql.py --scale 0.1
 """
@@ -7,19 +7,20 @@ import argparse
 import contextlib
 import json
 import secrets
-import subprocess
 import tempfile
 import time
 from collections import Counter
 from pathlib import Path
 
-import pyarrow.parquet
+from exports import measure_file_exports, measure_http_exports, time_command
 
 from chainfill.testbed.http import open_response, request_json
 from chainfill.testbed.indexer import Indexer
-from chainfill.testbed.processes import CHAINFILL_COMMAND
 from chainfill.testbed.simulator import Simulator
 
+SETTLING_SECONDS = 10
+"""After the backfill, the node merges its last indexes and starts its bulk service."""
+FIRST_ROWS = "FROM V3Pool_Swap LIMIT 10"
 VOLUMES = """
     SELECT address, abs(amount0) AS volume FROM V3Pool_Swap
     UNION ALL SELECT address, amount0In + amount0Out FROM V2Pair_Swap"""
@@ -35,22 +36,11 @@ def parse_options():
     add("--scale", type=float, default=0.1, help="of the full chain; 0.1 is 200 million events")
     add("--seed", type=int, default=secrets.randbelow(2**31), help="default: a fresh one")
     add("--workers", type=int, default=4)
-    add("--sql-threads", type=int, default=16)
-    add("--export-events", type=int, default=5_000_000)
+    add("--sql-threads", type=int, nargs="+", default=[None], help="one round each; default: the indexer's")
+    add("--export-events", type=int, default=2_000_000, help="over HTTP")
+    add("--file-events", type=int, default=12_000_000, help="for `chainfill export`")
     add("--repeats", type=int, default=3)
-    add("--api-url", help="measure this running API server, which indexes the simulator's chain")
     return parser.parse_args()
-
-
-def start_indexer(options, directory, stack):
-    simulator = stack.enter_context(
-        Simulator(directory, "full", seed=options.seed, scale=options.scale, node_count=3)
-    )
-    with simulator.config_path.open("a") as file:
-        file.write(f"\n[api]\nsql_threads = {options.sql_threads}\nsql_timeout_seconds = 300\n")
-    indexer = stack.enter_context(Indexer(simulator.config_path, directory, "run", options.workers)).start()
-    indexer.wait_for_head(timeout=3600)
-    return indexer.api_urls[0]
 
 
 def measure_query(url, label, query, to_block, repeat_count):
@@ -59,7 +49,7 @@ def measure_query(url, label, query, to_block, repeat_count):
         start_time = time.perf_counter()
         rows = request_json(f"{url}/v1/sql", body={"query": query, "to_block": to_block})["rows"]
         seconds.append(f"{time.perf_counter() - start_time:.3f}")
-    print(f"{label}: {', '.join(seconds)} s", flush=True)
+    print(f"  {label}: {', '.join(seconds)} s", flush=True)
     return rows
 
 
@@ -74,46 +64,16 @@ def check_volume(url, address, to_block, rows):
     assert {day: int(volume) for day, volume, _ in rows} == volumes
 
 
-def measure_export(url, path, first_block, last_block, expected_count):
-    command = [
-        *CHAINFILL_COMMAND,
-        "export",
-        path,
-        "--url",
-        url,
-        "--chain=sim",
-        "--source",
-        "V3Pool",
-        "--event",
-        "Swap",
-    ]
-    start_time = time.perf_counter()
-    subprocess.run(
-        [*command, f"--from-block={first_block}", f"--to-block={last_block}"],
-        check=True,
-        stdout=subprocess.DEVNULL,
-    )
-    seconds = time.perf_counter() - start_time
-    if path.suffix == ".parquet":
-        row_count = pyarrow.parquet.read_metadata(path).num_rows
-    else:
-        with path.open("rb") as file:
-            row_count = sum(1 for _ in file) - (path.suffix == ".csv")
-    assert row_count == expected_count
-    size = path.stat().st_size / row_count
-    print(
-        f"export {path.suffix}: {row_count / seconds:,.0f} events/s, {seconds:.1f} s, {size:.0f} bytes each"
-    )
-    path.unlink()
-
-
 def measure_queries(url, repeat_count):
     to_block = request_json(f"{url}/v1/chains/sim")["finalized_block"]
 
     def measure(label, query, repeat_count=repeat_count):
         return measure_query(url, label, query, to_block, repeat_count)
 
-    measure("first rows (the first run starts the SQL process)", "FROM V3Pool_Swap LIMIT 10")
+    print("\nSQL")
+    measure("10 rows, from the node's first query on", FIRST_ROWS)
+    times = [f"{time_command(url, 'sql', FIRST_ROWS):.3f}" for _ in range(repeat_count)]
+    print(f"  the same by chainfill sql: {', '.join(times)} s")
     ((swap_count,),) = measure("count of all swaps", f"SELECT count(*) FROM ({VOLUMES})", 1)
     measure(f"top 10 pools over {swap_count:,} swaps", TOP_POOLS)
     pools = measure(
@@ -129,25 +89,23 @@ def measure_queries(url, repeat_count):
             check_volume(url, address, to_block, rows)
 
 
-def measure_file_exports(url, directory, event_count, repeat_count):
-    to_block = request_json(f"{url}/v1/chains/sim")["finalized_block"]
-    query = f"SELECT min(#1), max(#1) FROM (SELECT block_number FROM V3Pool_Swap LIMIT {event_count})"
-    ((first_block, last_block),) = measure_query(url, "range", query, to_block, 1)
-    query = f"SELECT count(*) FROM V3Pool_Swap WHERE block_number BETWEEN {first_block} AND {last_block}"
-    ((count,),) = measure_query(url, "count in a block range", query, to_block, 1)
-    for suffix in ("parquet", "ndjson", "csv"):
-        for _ in range(repeat_count):
-            measure_export(url, directory / f"swaps.{suffix}", first_block, last_block, count)
-
-
 def main():
     options = parse_options()
     with contextlib.ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="chainfill-benchmark-")))
-        url = options.api_url or start_indexer(options, directory, stack)
-        print(f"{request_json(f'{url}/v1/chains/sim')['event_count']:,} events, seed {options.seed}")
-        measure_queries(url, options.repeats)
-        measure_file_exports(url, directory, options.export_events, options.repeats)
+        simulator = Simulator(directory, "full", seed=options.seed, scale=options.scale, node_count=6)
+        config_text = stack.enter_context(simulator).config_path.read_text()
+        for thread_count in options.sql_threads:
+            api_text = f"\n[api]\nsql_threads = {thread_count}\n" if thread_count else ""
+            simulator.config_path.write_text(config_text + api_text)
+            with Indexer(simulator.config_path, directory, "run", options.workers) as indexer:
+                event_count = indexer.start().wait_for_head(timeout=3600)["event_count"]
+                print(f"{event_count:,} events, seed {options.seed}, sql_threads {thread_count}")
+                time.sleep(SETTLING_SECONDS)
+                url = indexer.api_urls[0]
+                measure_queries(url, options.repeats)
+                measure_http_exports(url, simulator.chain, options.export_events, options.repeats)
+                measure_file_exports(url, directory, options.file_events, options.repeats)
 
 
 if __name__ == "__main__":
