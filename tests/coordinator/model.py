@@ -11,7 +11,14 @@ import msgspec
 from chainfill.config import parse_config
 from chainfill.coordinator import commit_rules
 from chainfill.coordinator.compaction import plan_merge
-from chainfill.coordinator.follower import Commit, FetchHeaders, HeadFollower, IndexBlocks, Observation
+from chainfill.coordinator.follower import (
+    Commit,
+    FetchHeaders,
+    FinalityCheck,
+    HeadFollower,
+    IndexBlocks,
+    Observation,
+)
 from chainfill.coordinator.scheduler import ProviderLimits, Scheduler
 from chainfill.metadata.chain_state import ChainState
 from chainfill.metadata.coverage import get_gate_mask, split_by_depth
@@ -323,8 +330,9 @@ class World:
             if self.poll is None:
                 lag = self.rng.randint(1, 4) if is_faulty else 0
                 head = self.chain.blocks[max(0, len(self.chain.blocks) - 1 - lag)].header
+                finality = FinalityCheck(None) if self.rng.random() < 0.5 else None
                 observation = Observation(
-                    0, head, self.state.sequence, self.state.branch_epoch, self.time, 0.0
+                    0, head, self.state.sequence, self.state.branch_epoch, self.time, 0.0, finality
                 )
                 is_following = self.follower.can_index(DEFINITION) and not self.scheduler.has_unleased_blocks(
                     DEFINITION

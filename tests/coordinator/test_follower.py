@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from chainfill.config import parse_config
-from chainfill.coordinator.follower import DEFAULT_FINALITY_DEPTH, FetchHeaders, HeadFollower, Observation
+from chainfill.coordinator.follower import DEFAULT_FINALITY_DEPTH, FinalityCheck, HeadFollower, Observation
 from chainfill.metadata.records import ActivateDefinition, ProposeDefinition
 from tests.coordinator.model import CONFIG, DEFINITION, World
 
@@ -35,15 +35,14 @@ class Poller:
         """Return whether the poll confirmed blocks."""
         self.time += seconds
         self.world.chain.blocks, sequence = blocks, self.state.sequence
+        finality = FinalityCheck(self.finalized_header)
         observation = Observation(
-            endpoint_index, blocks[-1].header, sequence, self.state.branch_epoch, self.time, 0
+            endpoint_index, blocks[-1].header, sequence, self.state.branch_epoch, self.time, 0, finality
         )
         steps, result = self.follower.handle_observation(observation, is_following=True), None
         try:
             while True:
-                command = steps.send(result)
-                is_tag = command == FetchHeaders("finalized")
-                result = [self.finalized_header] if is_tag else self.world.execute(command)
+                result = self.world.execute(steps.send(result))
         except StopIteration:
             return self.state.confirmation is not None and self.state.confirmation.after_sequence == sequence
 

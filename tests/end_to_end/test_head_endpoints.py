@@ -2,6 +2,7 @@
 
 import time
 
+from chainfill.testbed.verification import verify_ranges
 from tests.harness.scripted_chain import RpcError, build_address, build_log
 
 CONTRACT = build_address("contract")
@@ -31,3 +32,15 @@ def test_endpoint_that_is_always_ahead_but_serves_no_logs_does_not_stall_the_hea
     indexer.wait_for_status(mine_block, "the next blocks", timeout=30)
     events = indexer.api.list_events(to_block=101, timeout=10)
     assert [event["block_number"] for event in events] == [101]
+
+
+def test_overlapping_polls_that_finish_out_of_order_keep_one_branch(testbed):
+    simulator = testbed.start_simulator("small", {"chain.block_time": 0.25, "chain.event_count": 20_000})
+    chain = simulator.chain
+    indexer = testbed.start_indexer(simulator.config_path)
+    indexer.wait_for_head()
+    chain.post("provider", latency_ms=400, tail_latency_ms=700, tail_share=0.3)
+    for action, fields in [("reorg", {"depth": 9}), ("restore", {}), ("reorg", {"depth": 12, "length": 4})]:
+        indexer.wait_for_watermark(chain.run_action(action, **fields)["head_block"] + 12)
+    watermark = indexer.wait_for_paused_head(chain)["watermark"]
+    assert verify_ranges([indexer.api], [chain], [(0, watermark)], 1) == chain.get("truth")["event_count"]

@@ -218,6 +218,8 @@ async def test_creation_only_yields_the_creation_events(one):
         "address-required",
         "zero-bloom",
         "no-batches",
+        "block-hash-error,no-receipts",
+        "block-hash-ignored,no-receipts",
     ],
 )
 async def test_block_logs_by_hash_are_exact(one, profiles):
@@ -229,6 +231,21 @@ async def test_block_logs_by_hash_are_exact(one, profiles):
             headers, build_head_filter(driver.chain.definition.sources), 0
         )
         matched = logs.select(driver.matcher.match(logs, driver.source_mask))
+        driver.check_digest(digest_logs(matched), first_block, last_block)
+
+
+@pytest.mark.parametrize("profile", ["block-hash-error", "block-hash-ignored"])
+@pytest.mark.parametrize("empty_share", [0.5, 1])
+async def test_an_empty_answer_by_block_number_is_not_believed(one, profile, empty_share):
+    one.configure(**get_settings(f"{profile},no-receipts,zero-bloom"), empty_share=empty_share)
+    async with one.open_driver() as driver:
+        first_block, last_block = driver.finalized_block - 4, driver.finalized_block
+        headers = await driver.client.get_headers(range(first_block, last_block + 1), 0)
+        logs = await driver.client.get_block_logs(
+            headers, build_head_filter(driver.chain.definition.sources), 0
+        )
+        matched = logs.select(driver.matcher.match(logs, driver.source_mask))
+        assert len(matched)
         driver.check_digest(digest_logs(matched), first_block, last_block)
 
 

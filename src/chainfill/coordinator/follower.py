@@ -15,7 +15,7 @@ import contextlib
 from collections import deque
 from collections.abc import Generator, Sequence
 from dataclasses import dataclass
-from typing import Any, Literal, TypeVar
+from typing import Any, TypeVar
 
 from chainfill.config.model import ChainDefinition
 from chainfill.coordinator.endpoint_views import EndpointView
@@ -39,8 +39,6 @@ from chainfill.rpc.client import BlockHeader
 from chainfill.rpc.errors import RpcError
 
 DEFAULT_FINALITY_DEPTH = 256
-FINALITY_INTERVAL_SECONDS = 2.0
-BACKFILL_FINALITY_INTERVAL_SECONDS = 30.0
 FINALITY_TAG_GRACE_SECONDS = 600.0
 """A tag that has worked may fail for this long before the depth, which may be too shallow, replaces it."""
 MIN_FINALITY_TAG_FAILURES = 4
@@ -65,6 +63,12 @@ Result = TypeVar("Result")
 
 
 @dataclass(frozen=True)
+class FinalityCheck:
+    header: BlockHeader | None
+    """Of the `finalized` tag. None if the tag failed, or if `finality_depth` replaces it."""
+
+
+@dataclass(frozen=True)
 class Observation:
     endpoint_index: int
     head: BlockHeader | None
@@ -74,13 +78,15 @@ class Observation:
     """Both as committed when the poll started."""
     monotonic_time: float
     unix_time: float
+    finality: FinalityCheck | None
+    """None when no check was due."""
 
 
 @dataclass(frozen=True)
 class FetchHeaders:
     """Result: a header or None for each block."""
 
-    blocks: Sequence[int] | Literal["finalized"]
+    blocks: Sequence[int]
 
 
 @dataclass(frozen=True)
@@ -114,7 +120,6 @@ class HeadFollower:
         """More blocks can be fetched at once, with no wait for the next poll."""
         self._state = state
         self._step_size = INITIAL_BLOCKS_PER_STEP
-        self._finality_time = float("-inf")
         self._finality_tag_time = float("-inf")
         self._finality_error_count = 0
         self._abandoned_hashes: deque[bytes] = deque(maxlen=2048)
@@ -125,6 +130,15 @@ class HeadFollower:
         if base_block is None or (definition.end_block is not None and definition.end_block <= base_block):
             return False
         return self._state.coverage.get_frontier(definition, -1) >= base_block
+
+    def list_current_definitions(self, head_block: int) -> list[ChainDefinition]:
+        """Return the definitions that are indexed through the tip, and need the blocks up to `head_block`."""
+        return [
+            definition
+            for definition in filter(self.can_index, self._state.definitions)
+            if self._state.blocks[-1].number < self._find_first_missing(definition)
+            and head_block <= _get_end_block(definition)
+        ]
 
     def record_step(self, seconds: float, has_failed: bool) -> None:
         if has_failed or seconds > 2 * STEP_SECONDS:
@@ -145,7 +159,7 @@ class HeadFollower:
             self.is_behind = state.tip is None
             return
         is_outranked = any(view.is_outranked_by(other) for other in self.views)
-        finalized = None if is_outranked else (yield from self._fetch_finalized(observation, is_following))
+        finalized = None if is_outranked else self._resolve_finalized(observation)
         report = ReportHead(head.number, None, observation.after_sequence)
         tip = state.tip
         if tip is None:
@@ -204,22 +218,15 @@ class HeadFollower:
             return True
         return head.hash in self._abandoned_hashes
 
-    def _fetch_finalized(
-        self, observation: Observation, is_following: bool
-    ) -> Steps[tuple[int, bytes | None] | None]:
-        """Return the finalized block and, if it comes from the tag, its hash. None when it is not due."""
+    def _resolve_finalized(self, observation: Observation) -> tuple[int, bytes | None] | None:
+        """Return the finalized block and, if it comes from the tag, its hash."""
         assert observation.head is not None
+        if observation.finality is None:
+            return None
         now = observation.monotonic_time
         depth = self._state.definitions[-1].finality_depth
-        interval = FINALITY_INTERVAL_SECONDS if is_following else BACKFILL_FINALITY_INTERVAL_SECONDS
-        if self._state.tip is not None and now - self._finality_time < interval:
-            return None
-        self._finality_time = now
         if depth is None:
-            try:
-                (header,) = yield FetchHeaders("finalized")
-            except RpcError:
-                header = None
+            header = observation.finality.header
             if header is not None:
                 self._finality_tag_time, self._finality_error_count = now, 0
                 return header.number, header.hash

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import math
 import time
 from collections.abc import Callable
 from typing import Any
@@ -13,26 +14,25 @@ from chainfill.coordinator.follower import (
     Command,
     Commit,
     FetchHeaders,
+    FinalityCheck,
     HeadFollower,
     IndexBlocks,
     Observation,
 )
 from chainfill.coordinator.head_indexer import build_head_records
+from chainfill.coordinator.head_prefetcher import MAX_HEADER_COUNT, HeadPrefetcher
+from chainfill.coordinator.poll_schedule import MAX_LIVE_POLL_SECONDS, ROUND_TRIPS_PER_POLL, PollSchedule
 from chainfill.metadata.chain_state import ChainState
-from chainfill.metadata.records import Record, RecordKind
+from chainfill.metadata.records import Mutation, Record, RecordKind, ReportHead
 from chainfill.metadata.replica import ChainReplica
 from chainfill.query.child_index import ChildIndex
-from chainfill.rpc.client import ChainClient, RpcTransport
+from chainfill.rpc.client import BlockHeader, ChainClient, RpcTransport
 from chainfill.rpc.errors import RpcError
 from chainfill.rpc.local_permits import LocalPermitSource
-from chainfill.rpc.log_filter import build_head_filter
 from chainfill.segments import BlobStore, CorruptObjectError, MissingObjectError, ObjectStoreError
 
 logger = logging.getLogger(__name__)
 
-LIVE_POLL_SECONDS = 0.3
-MAX_LIVE_POLL_SECONDS = 0.9
-"""With several endpoints each is polled less often, but one alone must still keep the head fresh."""
 IDLE_POLL_SECONDS = 2.0
 BACKFILL_POLL_SECONDS = 10.0
 MIN_FAILED_STEP_COUNT = 2
@@ -42,6 +42,8 @@ FAILING_POLL_SECONDS = 60.0
 Each of its steps holds up the other endpoints, and its head may outrank theirs in every poll.
 """
 STALL_SECONDS = 5.0
+MAX_PREFETCH_SECONDS = 8.0
+"""Under a rate limit, more headers at once would delay the head report until readers see a stall."""
 MAX_INLINE_BLOB_BYTES = 256 << 10
 MAX_INLINE_CHAIN_BYTES = 32 << 20
 """Past it, head records go to the object store until merges have made room."""
@@ -77,8 +79,12 @@ class HeadDriver:
         self._last_error: str | None = None
         self._success_time = time.monotonic()
         self._doubt_time = float("-inf")
-        self._failure_counts = [0] * len(chain.endpoints)
-        """Consecutive failed polls of each endpoint."""
+        self._prefetcher = HeadPrefetcher(self._state, self._client)
+        self._schedules = [PollSchedule() for _ in chain.endpoints]
+        self._checked_endpoints: set[int] = set()
+        self._finality_checks: dict[int, tuple[int, FinalityCheck]] = {}
+        """By endpoint, the branch epoch and the result of a check that the follower has not seen."""
+        self._was_following = False
 
     def request_poll(self) -> None:
         """A worker has seen something that the stored branch may explain."""
@@ -88,10 +94,11 @@ class HeadDriver:
         return self._last_error if time.monotonic() - self._success_time > STALL_SECONDS else None
 
     async def run(self) -> None:
-        async with asyncio.TaskGroup() as group:
-            for endpoint_index in range(len(self._chain.endpoints)):
-                group.create_task(self._poll_endpoint(endpoint_index))
-            group.create_task(self._preload_children())
+        with contextlib.closing(self._prefetcher):
+            async with asyncio.TaskGroup() as group:
+                for endpoint_index in range(len(self._chain.endpoints)):
+                    group.create_task(self._start_polls(group, endpoint_index))
+                group.create_task(self._preload_children())
 
     def _has_backlog(self) -> bool:
         """Nobody can read the head while lower blocks are missing, so it gets only calls that are spare."""
@@ -110,54 +117,132 @@ class HeadDriver:
         definition = self._state.definition
         return definition is not None and self._follower.can_index(definition) and not self._has_backlog()
 
-    def _get_poll_interval(self, endpoint_index: int, has_failed: bool) -> float:
-        if self._failure_counts[endpoint_index] >= MIN_FAILED_STEP_COUNT and 0 in self._failure_counts:
+    def _get_poll_interval(self, endpoint_index: int) -> float:
+        schedule = self._schedules[endpoint_index]
+        has_alternative = any(not other.failure_count for other in self._schedules)
+        if schedule.failure_count >= MIN_FAILED_STEP_COUNT and has_alternative:
             return FAILING_POLL_SECONDS
         if self._state.tip is None or self._is_following():
-            return min(LIVE_POLL_SECONDS * len(self._chain.endpoints), MAX_LIVE_POLL_SECONDS)
+            return schedule.get_live_interval(len(self._schedules))
         has_conflict = self._follower.views[endpoint_index].conflict_time is not None
         if time.monotonic() < self._doubt_time + IDLE_POLL_SECONDS:
             return MAX_LIVE_POLL_SECONDS
-        is_urgent = has_failed or has_conflict or not self._has_backlog()
+        is_urgent = schedule.failure_count or has_conflict or not self._has_backlog()
         return IDLE_POLL_SECONDS if is_urgent else BACKFILL_POLL_SECONDS
 
-    async def _poll_endpoint(self, endpoint_index: int) -> None:
-        is_checked = False
-        while True:
-            start_time = time.monotonic()
-            sequence, epoch = self._state.sequence, self._state.branch_epoch
-            head = None
-            try:
-                if not is_checked:
-                    await self._client.check_chain_id(endpoint_index)
-                    is_checked = True
-                head = await self._client.get_header("latest", endpoint_index)
-            except RpcError as error:
-                self._last_error = f"cannot follow the head: {error}"
-            async with self._lock:
-                observation = Observation(
-                    endpoint_index, head, sequence, epoch, time.monotonic(), time.time()
-                )
-                has_failed = not await self._handle_observation(observation) or head is None
-                failure_count = self._failure_counts[endpoint_index]
-                # An unanswered poll holds nobody up, so it never delays the next one.
-                self._failure_counts[endpoint_index] = 1 if head is None else (failure_count + 1) * has_failed
-                if head is not None:
-                    self._follower.record_step(time.monotonic() - observation.monotonic_time, has_failed)
-                is_behind = self._follower.is_behind and not has_failed
-            while not is_behind and (
-                (delay := start_time + self._get_poll_interval(endpoint_index, has_failed) - time.monotonic())
-                > 0
-            ):
-                await asyncio.sleep(min(delay, 0.1))
+    def _get_rate(self, endpoint_index: int) -> float:
+        return self._permits.describe_endpoints(self._chain.definition.name)[
+            endpoint_index
+        ].requests_per_second
 
-    async def _handle_observation(self, observation: Observation) -> bool:
-        steps = self._follower.handle_observation(observation, self._is_following())
+    async def _start_polls(self, group: asyncio.TaskGroup, endpoint_index: int) -> None:
+        schedule = self._schedules[endpoint_index]
+        has_finished = asyncio.Event()
+
+        def finish_poll(_: object) -> None:
+            schedule.pending_count -= 1
+            has_finished.set()
+
+        while True:
+            is_following = self._is_following()
+            interval, rate = self._get_poll_interval(endpoint_index), self._get_rate(endpoint_index)
+            delay = schedule.get_next_time(interval, is_following, rate) - time.monotonic()
+            if delay > 0:
+                has_finished.clear()
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(min(delay, 0.1)):
+                        await has_finished.wait()
+                continue
+            schedule.start_time = time.monotonic()
+            schedule.pending_count += 1
+            finality_task = None
+            if self._state.tip is None or schedule.is_finality_due(is_following):
+                schedule.finality_time = math.inf
+                finality_task = group.create_task(self._check_finality(endpoint_index, schedule.start_time))
+            # A live poll does not wait for the check, since the next one can take the result.
+            poll = self._poll_head(
+                endpoint_index, schedule.start_time, None if is_following else finality_task
+            )
+            group.create_task(poll).add_done_callback(finish_poll)
+
+    async def _check_finality(self, endpoint_index: int, start_time: float) -> None:
+        epoch, header = self._state.branch_epoch, None
+        with contextlib.suppress(RpcError):
+            if self._state.definitions[-1].finality_depth is None:
+                header = await self._client.get_header("finalized", endpoint_index)
+        self._finality_checks[endpoint_index] = epoch, FinalityCheck(header)
+        self._schedules[endpoint_index].finality_time = start_time
+
+    async def _poll_head(
+        self, endpoint_index: int, start_time: float, finality_task: asyncio.Task[None] | None
+    ) -> None:
+        schedule = self._schedules[endpoint_index]
+        if schedule.pending_count > 1 and schedule.sequence == self._state.sequence:
+            await self._committer.commit(self._repeat_head_report)
+        sequence, epoch = self._state.sequence, self._state.branch_epoch
+        schedule.sequence = sequence
+        head = await self._fetch_head(endpoint_index)
+        branch = [] if head is None else await self._prefetch_blocks(head, endpoint_index)
+        if finality_task is not None:
+            await finality_task
+        async with self._lock:
+            if start_time < schedule.handled_time:
+                return  # A later poll has overtaken it, and may have seen a later branch.
+            schedule.handled_time = start_time
+            finality_epoch, finality = self._finality_checks.pop(endpoint_index, (epoch, None))
+            finality = finality if finality_epoch == epoch else None
+            observation = Observation(
+                endpoint_index, head, sequence, epoch, time.monotonic(), time.time(), finality
+            )
+            has_failed = not await self._handle_observation(observation, branch) or head is None
+            self._prefetcher.discard_logs()
+            # An unanswered poll holds nobody up, so it never delays the next one.
+            schedule.failure_count = 1 if head is None else (schedule.failure_count + 1) * has_failed
+            if head is not None:
+                # Fewer blocks would not shorten the round trips.
+                seconds = time.monotonic() - observation.monotonic_time
+                self._follower.record_step(seconds - ROUND_TRIPS_PER_POLL * schedule.latency, has_failed)
+            schedule.is_behind = self._follower.is_behind and not has_failed
+
+    def _repeat_head_report(self) -> list[Mutation]:
+        """Readers date a poll by the entry before it, so a recent entry keeps its result fresh for longer."""
+        report = self._state.head_report
+        return [] if report is None else [ReportHead(report.head_block, None, report.after_sequence)]
+
+    async def _fetch_head(self, endpoint_index: int) -> BlockHeader | None:
+        try:
+            if endpoint_index not in self._checked_endpoints:
+                await self._client.check_chain_id(endpoint_index)
+                self._checked_endpoints.add(endpoint_index)
+            start_time = time.monotonic()
+            head = await self._client.get_header("latest", endpoint_index)
+        except RpcError as error:
+            self._last_error = f"cannot follow the head: {error}"
+            return None
+        self._schedules[endpoint_index].latency = time.monotonic() - start_time
+        return head
+
+    async def _prefetch_blocks(self, head: BlockHeader, endpoint_index: int) -> list[BlockHeader]:
+        """Return the hash-linked headers that end with `head`, once their logs are fetched too."""
+        self._prefetcher.add_header(head)
+        if not self._was_following or not self._follower.list_current_definitions(head.number):
+            return [head]
+        max_block_count = min(MAX_HEADER_COUNT, MAX_PREFETCH_SECONDS * self._get_rate(endpoint_index))
+        if head.number - self._state.blocks[-1].number > max_block_count:
+            return [head]
+        branch = await self._prefetcher.fetch_branch(head, endpoint_index)
+        definitions = self._follower.list_current_definitions(head.number)
+        await self._prefetcher.prefetch_logs(definitions, branch, endpoint_index)
+        return branch
+
+    async def _handle_observation(self, observation: Observation, branch: list[BlockHeader]) -> bool:
+        self._was_following = self._is_following()
+        steps = self._follower.handle_observation(observation, self._was_following)
         try:
             command = next(steps)
             while True:
                 try:
-                    result = await self._execute(command, observation)
+                    result = await self._execute(command, observation, branch)
                 except RpcError as error:
                     command = steps.throw(error)
                 else:
@@ -174,12 +259,13 @@ class HeadDriver:
             self._last_error, self._success_time = None, time.monotonic()
         return True
 
-    async def _execute(self, command: Command, observation: Observation) -> Any:
+    async def _execute(self, command: Command, observation: Observation, branch: list[BlockHeader]) -> Any:
         endpoint_index = observation.endpoint_index
         match command:
             case FetchHeaders(blocks):
-                if isinstance(blocks, str):
-                    return [await self._client.get_header("finalized", endpoint_index)]
+                headers = {header.number: header for header in branch}
+                if all(number in headers for number in blocks):
+                    return [headers[number] for number in blocks]
                 return await self._client.get_headers(blocks, endpoint_index)
             case IndexBlocks():
                 try:
@@ -196,8 +282,7 @@ class HeadDriver:
 
     async def _index_blocks(self, command: IndexBlocks, observation: Observation) -> list[Record]:
         state, definition, gap = self._state, command.definition, command.gap
-        log_filter = build_head_filter(definition.sources)
-        logs = await self._client.get_block_logs(command.headers, log_filter, observation.endpoint_index)
+        logs = await self._prefetcher.fetch_logs(definition, command.headers, observation.endpoint_index)
         await self._load_children()
         if self._children.coverage.get_frontier(definition, -1) < gap.first_block - 1:
             raise StaleDecisionError

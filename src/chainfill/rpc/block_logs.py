@@ -7,6 +7,7 @@ from dataclasses import replace
 import numpy as np
 
 from chainfill.logs import LogBatch
+from chainfill.rpc.block_query import check_block_hash_support, may_have_logs, query_block
 from chainfill.rpc.endpoint_client import EndpointClient
 from chainfill.rpc.errors import OversizedBlockError, RpcError
 from chainfill.rpc.exchange import Call, CallResult
@@ -22,7 +23,7 @@ from chainfill.rpc.validation import (
 )
 
 MAX_REPEATED_ANSWERS = 3
-CONCURRENT_BLOCK_COUNT = 8
+CONCURRENT_BLOCK_COUNT = 32
 MIN_RANGE_QUERY_BLOCKS = 6
 
 _ENDPOINT_FAILURES = frozenset(
@@ -42,6 +43,7 @@ async def fetch_block_logs(
     client: EndpointClient, headers: Sequence[BlockHeader], log_filter: LogFilter
 ) -> LogBatch:
     """Return the sorted logs of consecutive `headers`, with timestamps. Raises `RpcError`."""
+    await check_block_hash_support(client)
     batches = [await _fetch_witnessed_blocks(client, headers, log_filter)]
     witnessed = batches[0].block_number
     if len(witnessed):
@@ -102,17 +104,19 @@ async def _fetch_confirmed(client: EndpointClient, header: BlockHeader, log_filt
     """Check an empty answer, unless the header agrees with it."""
     empty_count = 0
     while True:
+        is_by_number = client.supports_block_hash is False and _is_filter_allowed(client, log_filter)
         logs, is_split = await _fetch_untruncated(client, header, log_filter)
         # Each half has been checked already, and a check at every level would multiply the calls.
         if len(logs) or is_split:
             break
         empty_count += 1
         limits = client.limits
-        if header.logs_bloom is None:
-            may_have_logs = header.has_transactions or limits.has_omitted_logs
+        if may_have_logs(header, log_filter):
+            # A query by number has proven its empty answer already.
+            is_doubtful = not is_by_number
         else:
-            may_have_logs = log_filter.may_match_bloom(header.logs_bloom)
-        if not may_have_logs or empty_count >= limits.required_answers:
+            is_doubtful = header.logs_bloom is None and limits.has_omitted_logs
+        if not is_doubtful or empty_count >= limits.required_answers:
             return logs
         if empty_count == 1 and limits.required_answers > MAX_REPEATED_ANSWERS:
             # Receipts with any log at all are no random `[]`, so one call replaces many.
@@ -179,7 +183,7 @@ async def _is_below_cap(
 
 
 async def _query_block(client: EndpointClient, header: BlockHeader, log_filter: LogFilter) -> CallResult:
-    [result] = await client.call([log_filter.build_block_call(header.hash)])
+    result = await query_block(client, header, log_filter)
     _check_endpoint_failure(client, result)
     if result.failure is None and result.logs is None:
         raise client.build_error(f"eth_getLogs returned no array for block {header.number}")

@@ -1,7 +1,8 @@
 """`ChainClient`: the calls that the head follower and the workers make to the endpoints of one chain."""
 
+import asyncio
 import logging
-from collections.abc import Sequence
+from collections.abc import Awaitable, Sequence
 from typing import Any, Literal
 
 from chainfill.config.model import ChainConfig
@@ -121,13 +122,12 @@ class ChainClient:
         client = self.select_endpoint(permit.endpoint_index, 0)
         report = build_release_report(self.chain.definition.name, permit)
         try:
-            if not permit.checks_head_only:
-                await client.check_chain_id()
-            head = await client.get_tagged_header("latest")
+            checks: list[Awaitable[object]] = [] if permit.checks_head_only else [client.check_chain_id()]
+            if len(self.chain.endpoints) > 1:
+                checks.append(client.get_tagged_header("finalized"))
+            head, _ = await asyncio.gather(client.get_tagged_header("latest"), asyncio.gather(*checks))
             if head is None:
                 raise client.build_error("it has no latest block")
-            if len(self.chain.endpoints) > 1:
-                await client.get_tagged_header("finalized")
             if not permit.checks_head_only:
                 sources = self.chain.definition.sources
                 report.history_start = await find_history_start(client, sources, start_block, head.number)

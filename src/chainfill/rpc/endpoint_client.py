@@ -1,5 +1,7 @@
 """Calls to one given endpoint, with a few quick retries."""
 
+import asyncio
+import math
 from collections.abc import Callable, Sequence
 from typing import Any, Literal
 
@@ -25,6 +27,8 @@ from chainfill.rpc.transport import RpcTransport
 
 MAX_ATTEMPTS = 4
 MAX_HOLE_RETRIES = 8
+MIN_HEADER_BATCH = 4
+MAX_CONCURRENT_HEADER_BATCHES = 8
 MAX_TIMEOUTS = 2
 FIRST_TIMEOUT = 1.5
 TIMEOUT_GROWTH = 6
@@ -54,6 +58,8 @@ class EndpointClient:
         self.endpoint = chain.endpoints[endpoint_index]
         self.limits = EndpointLimits()
         """As of the last permit."""
+        self.supports_block_hash: bool | None = None
+        """Whether `blockHash` filters work. None until `block_query` has checked."""
         self._definition = chain.definition
         self._transport = transport
         self._permits = permits
@@ -142,7 +148,16 @@ class EndpointClient:
         return [headers[number] for number in numbers]
 
     async def _request_headers(self, numbers: Sequence[int]) -> list[BlockHeader | None]:
-        results = await self.call([build_header_call(number) for number in numbers], is_block_missing)
+        # A permit may allow only a few calls, and serial batches would multiply the latency.
+        calls = [build_header_call(number) for number in numbers]
+        size = max(MIN_HEADER_BATCH, math.ceil(len(calls) / MAX_CONCURRENT_HEADER_BATCHES))
+        batches = await asyncio.gather(
+            *(
+                self.call(calls[start : start + size], is_block_missing)
+                for start in range(0, len(calls), size)
+            )
+        )
+        results = [result for batch in batches for result in batch]
         return [
             None if is_block_missing(result) else self._parse_header(result, number)
             for number, result in zip(numbers, results, strict=True)

@@ -13,6 +13,7 @@ MAX_BACKOFF_ALONE = 1.0
 MAX_BACKOFF = 8.0
 MIN_HEDGE_DELAY = 1.0
 INITIAL_SLOW_LATENCY = 2.0
+MIN_SLOW_CALL_LATENCY = 0.6
 HEDGE_QUANTILE = 0.97
 
 _HEALTH_FAILURES = frozenset(
@@ -49,7 +50,9 @@ class EndpointState:
         self._failure_count = 0
         self._has_failed_query = False
         self._retry_time = -math.inf
-        self._slow_latency = INITIAL_SLOW_LATENCY
+        self._slow_query_latency = INITIAL_SLOW_LATENCY
+        self._slow_call_latency = MIN_SLOW_CALL_LATENCY
+        """Of the calls other than range queries, which are all that a live chain sends."""
         self._call_count = 0
         self._refused_count = 0
         self._error_count = 0
@@ -87,7 +90,7 @@ class EndpointState:
             accepted_address_count=values.accepted_address_count,
             accepted_batch_size=values.accepted_batch_size,
             has_accepted_topic_scan=values.has_accepted_topic_scan,
-            hedge_delay=max(MIN_HEDGE_DELAY, 1.5 * self._slow_latency),
+            hedge_delay=max(MIN_HEDGE_DELAY, 1.5 * max(self._slow_query_latency, self._slow_call_latency)),
             required_answers=trust.get_required_answers(),
             has_omitted_logs=trust.omission_count > 0,
             has_sent_stray_logs=trust.has_sent_stray_logs,
@@ -171,9 +174,10 @@ class EndpointState:
 
     def _record_success(self, report: CallReport, now: float) -> None:
         if report.query is not None:
-            # A stochastic quantile estimate: up in large steps, down in small ones.
-            is_slow = report.latency > self._slow_latency
-            self._slow_latency *= math.exp(0.3 * (HEDGE_QUANTILE if is_slow else HEDGE_QUANTILE - 1))
+            self._slow_query_latency = _update_quantile(self._slow_query_latency, report.latency)
+        else:
+            estimate = _update_quantile(self._slow_call_latency, report.latency)
+            self._slow_call_latency = max(estimate, MIN_SLOW_CALL_LATENCY)
         # An endpoint may serve headers and fail every `eth_getLogs` call.
         if report.query is not None or not self._has_failed_query:
             self.last_success_time = now
@@ -192,3 +196,8 @@ class EndpointState:
         self._has_failed_query |= report.query is not None
         if not self.is_healthy:
             self._retry_time = now + self.get_backoff()
+
+
+def _update_quantile(estimate: float, latency: float) -> float:
+    """A stochastic estimate of `HEDGE_QUANTILE`: up in large steps, down in small ones."""
+    return estimate * math.exp(0.3 * (HEDGE_QUANTILE if latency > estimate else HEDGE_QUANTILE - 1))

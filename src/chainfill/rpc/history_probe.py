@@ -56,6 +56,7 @@ async def find_history_start(
 
     Raises `RpcError`.
     """
+    start_block = max(start_block, 1)  # The genesis block has no transactions.
     if start_block > head_block:
         return 0
     scan = await scan_blocks(client, start_block, min(start_block + WINDOW_BLOCKS, head_block), width=1)

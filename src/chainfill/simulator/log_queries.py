@@ -159,6 +159,10 @@ async def _wait_for_stalls(query: _Query) -> None:
 
 async def get_logs(backend: Backend, parameters: FilterParameters) -> RenderedLogs:
     provider = backend.provider
+    if parameters.block_hash is not None and provider.block_hash_filter == "error":
+        raise RefusalError("invalid_params", detail="unknown field blockHash")
+    if provider.block_hash_filter == "ignored":
+        parameters.block_hash = None
     view, first_block, last_block = _resolve_range(backend, parameters)
     query = _Query(backend, view, build_filter(view.chain, parameters), first_block, last_block)
     _check_request_caps(query, len(parameters.get_addresses()))

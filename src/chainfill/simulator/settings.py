@@ -126,6 +126,8 @@ class ProviderSettings(Struct, frozen=True, forbid_unknown_fields=True):
     """The range that a refusal suggests: one that works, the refused one, or one over a cap."""
     require_address: bool = False
     receipts: bool = True
+    block_hash_filter: Literal["supported", "error", "ignored"] = "supported"
+    """`ignored` answers for the latest block."""
     serves_orphans: bool = True
     gzip: bool = False
 

@@ -1,0 +1,51 @@
+"""When to poll one endpoint for its head and its finalized block. No I/O and no clock."""
+
+import math
+from dataclasses import dataclass
+
+LIVE_POLL_SECONDS = 0.3
+MAX_LIVE_POLL_SECONDS = 0.9
+"""With several endpoints each is polled less often, but one alone must still keep the head fresh."""
+FINALITY_INTERVAL_SECONDS = 2.0
+BACKFILL_FINALITY_INTERVAL_SECONDS = 30.0
+SLOW_LATENCY_SECONDS = 0.25
+"""From this latency on, polls overlap. In series, confirmations would expire before the next one arrives."""
+ROUND_TRIPS_PER_POLL = 4
+"""For the head, its ancestors, their logs, and the confirmation of an empty answer."""
+MAX_PENDING_POLLS = 24
+MAX_RATE_SHARE = 0.3
+"""Overlapping polls must leave most of a rate limit to the headers and logs."""
+
+
+@dataclass
+class PollSchedule:
+    pending_count: int = 0
+    start_time: float = -math.inf
+    sequence: int = 0
+    """Both as of the start of the newest poll."""
+    handled_time: float = -math.inf
+    """The start of the newest poll that the follower has handled."""
+    finality_time: float = -math.inf
+    latency: float = 0.0
+    failure_count: int = 0
+    """Consecutive failed polls."""
+    is_behind: bool = False
+
+    def get_live_interval(self, endpoint_count: int) -> float:
+        is_slow = self.latency >= SLOW_LATENCY_SECONDS
+        return (
+            LIVE_POLL_SECONDS if is_slow else min(LIVE_POLL_SECONDS * endpoint_count, MAX_LIVE_POLL_SECONDS)
+        )
+
+    def get_next_time(self, interval: float, is_following: bool, calls_per_second: float) -> float:
+        if not self.pending_count:
+            return self.start_time + (0 if self.is_behind else interval)
+        max_pending_count = min(ROUND_TRIPS_PER_POLL * self.latency / interval, MAX_PENDING_POLLS)
+        may_overlap = is_following and not self.failure_count and self.latency >= SLOW_LATENCY_SECONDS
+        if not may_overlap or self.pending_count >= max_pending_count:
+            return math.inf
+        return self.start_time + max(interval, 1 / (MAX_RATE_SHARE * calls_per_second))
+
+    def is_finality_due(self, is_following: bool) -> bool:
+        interval = FINALITY_INTERVAL_SECONDS if is_following else BACKFILL_FINALITY_INTERVAL_SECONDS
+        return self.start_time - self.finality_time >= interval

@@ -1,0 +1,102 @@
+"""Overlapping polls share their requests, and never mix the headers or logs of two branches."""
+
+import asyncio
+import math
+from contextlib import asynccontextmanager, closing
+
+import pytest
+
+from chainfill.coordinator.head_prefetcher import HeadPrefetcher
+from chainfill.coordinator.poll_schedule import PollSchedule
+from chainfill.metadata.chain_state import ChainState
+from chainfill.metadata.records import BlockId, SetBase
+from chainfill.rpc.errors import RpcError
+from chainfill.simulator.digest import digest_logs
+from tests.worker.fetch_driver import open_driver
+
+TIP_DEPTH = 12
+
+
+@pytest.fixture(scope="module")
+def simulator(module_testbed):
+    return module_testbed.start_simulator("small", {"chain.block_time": 0, "chain.live_creation_interval": 0})
+
+
+@asynccontextmanager
+async def open_prefetcher(simulator):
+    async with open_driver(simulator) as driver:
+        tip = await driver.client.get_header(driver.head_block - TIP_DEPTH, 0)
+        state = ChainState()
+        state.apply(1, [SetBase(BlockId(tip.number, tip.hash))])
+        with closing(HeadPrefetcher(state, driver.client)) as prefetcher:
+            yield driver, prefetcher
+
+
+async def prefetch_blocks(driver, prefetcher, head):
+    prefetcher.add_header(head)
+    branch = await prefetcher.fetch_branch(head, 0)
+    await prefetcher.prefetch_logs([driver.chain.definition], branch, 0)
+    return branch
+
+
+async def check_logs(driver, prefetcher, headers):
+    logs = await prefetcher.fetch_logs(driver.chain.definition, headers, 0)
+    matched = logs.select(driver.matcher.match(logs, driver.source_mask))
+    driver.check_digest(digest_logs(matched), headers[0].number, headers[-1].number)
+
+
+async def test_overlapping_polls_request_each_block_once(simulator, monkeypatch):
+    async with open_prefetcher(simulator) as (driver, prefetcher):
+        heads = await driver.client.get_headers([driver.head_block - depth for depth in (7, 7, 3, 0)], 0)
+        requested = {"get_headers": [], "get_block_logs": []}
+        for name, items in requested.items():
+            method = getattr(driver.client, name)
+
+            def record_call(blocks, *arguments, method=method, items=items):
+                items += blocks
+                return method(blocks, *arguments)
+
+            monkeypatch.setattr(driver.client, name, record_call)
+        branches = await asyncio.gather(*(prefetch_blocks(driver, prefetcher, head) for head in heads))
+        await check_logs(driver, prefetcher, branches[-1][:3])
+        await check_logs(driver, prefetcher, branches[-1][3:])
+    assert sorted(header.number for header in requested["get_block_logs"]) == [
+        header.number for header in branches[-1]
+    ]
+    assert len(requested["get_headers"]) == TIP_DEPTH - 3
+
+
+async def test_entries_of_an_abandoned_branch_are_not_used(simulator):
+    async with open_prefetcher(simulator) as (driver, prefetcher):
+        await prefetch_blocks(driver, prefetcher, await driver.client.get_header("latest", 0))
+        head_block = simulator.chain.run_action("reorg", depth=6)["head_block"]
+        branch = await prefetch_blocks(driver, prefetcher, await driver.client.get_header("latest", 0))
+        assert branch == await driver.client.get_headers(range(head_block - TIP_DEPTH, head_block + 1), 0)
+        await check_logs(driver, prefetcher, branch)
+
+
+async def test_a_failed_prefetch_is_raised_once(simulator):
+    async with open_prefetcher(simulator) as (driver, prefetcher):
+        branch = await prefetcher.fetch_branch(await driver.client.get_header("latest", 0), 0)
+        simulator.chain.post("provider", outage="http")
+        await prefetcher.prefetch_logs([driver.chain.definition], branch[:1], 0)
+        simulator.chain.post("provider", outage="none")
+        with pytest.raises(RpcError):
+            await check_logs(driver, prefetcher, branch)
+        prefetcher.discard_logs()
+        await check_logs(driver, prefetcher, branch)
+
+
+@pytest.mark.parametrize(
+    ("changes", "calls_per_second", "expected_time"),
+    [
+        ({}, 100, 0.3),
+        ({}, 2, 1 / 0.6),
+        ({"latency": 0.03}, 100, math.inf),
+        ({"failure_count": 1}, 100, math.inf),
+        ({"pending_count": 14}, 100, math.inf),
+    ],
+)
+def test_polls_overlap_only_on_a_slow_endpoint_that_answers(changes, calls_per_second, expected_time):
+    schedule = PollSchedule(**{"pending_count": 1, "start_time": 0, "latency": 1} | changes)
+    assert schedule.get_next_time(0.3, True, calls_per_second) == pytest.approx(expected_time)
