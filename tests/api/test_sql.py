@@ -5,6 +5,7 @@ from datetime import UTC, datetime
 
 import pytest
 
+from chainfill.api.sql_routes import find_references
 from tests.api.deployment import find_bulk_service
 from tests.api.scripted_leader import (
     GENESIS_TIME,
@@ -185,6 +186,20 @@ async def test_running_query_leaves_lookups_alone_and_ends_with_its_request(serv
     while process.is_running() and time.monotonic() < deadline:
         await asyncio.sleep(0.05)
     assert not process.is_running()
+
+
+@pytest.mark.parametrize(
+    ("query", "expected_chain"),
+    [
+        ("FROM Base.Pool_Swap", "base"),
+        ('FROM "base"."Pool_Swap"', "base"),
+        ("FROM -- not only on base.\nPool_Swap", None),
+        ("FROM /* also base.*/Pool_Swap", None),
+    ],
+)
+def test_only_a_qualifier_restricts_a_table_to_one_chain(query, expected_chain):
+    references = find_references(query, {"base", "other"})
+    assert [chain for chain, name in references if name == "pool_swap"] == [expected_chain]
 
 
 async def test_incomplete_range_is_refused(deployment, leader):

@@ -3,6 +3,7 @@
 import contextlib
 import re
 import time
+from collections.abc import Container
 from dataclasses import replace
 from typing import Annotated, Any, cast
 
@@ -63,6 +64,17 @@ class SqlResponse(Struct):
     finalized_block: dict[str, int | None]
 
 
+def find_references(query: str, chain_names: Container[str]) -> set[tuple[str | None, str]]:
+    """Return each name in `query`, in lower case, with the chain that qualifies it."""
+    references: set[tuple[str | None, str]] = set()
+    qualifier = None
+    for match in _NAME.finditer(query.lower()):
+        name = match[1] or match[2]
+        references.add((qualifier, name))
+        qualifier = name if match[3] and name in chain_names else None
+    return references
+
+
 class SqlService:
     def __init__(self, context: Context) -> None:
         config = context.api_config
@@ -101,12 +113,7 @@ class SqlService:
     def _select_tables(self, query: str) -> dict[Chain, Selection[list[str]]]:
         """Find the tables that `query` may name. One that is missed makes it fail, never read less."""
         chains = {name.lower(): chain for name, chain in self._context.chains.items()}
-        references: set[tuple[str | None, str]] = set()
-        qualifier = None
-        for match in _NAME.finditer(query.lower()):
-            name = match[1] or match[2]
-            references.add((qualifier, name))
-            qualifier = name if match[3] and name in chains else None
+        references = find_references(query, chains)
         is_listing = bool(_CATALOG_NAMES.search(query))
         selections = {}
         for chain_name, chain in chains.items():

@@ -29,6 +29,7 @@ SOURCES = """
 events = [
     "Swap(address indexed sender, int256 amount, (uint256 fee, uint8 tier) detail)",
     "Swap(uint256 address, bool Address)",
+    "Sent(address sender, string recipient, (string[] notes) detail)",
 ]
 chains.test.addresses = ["0x0000000000000000000000000000000000000000"]
 """
@@ -103,8 +104,31 @@ async def test_unqualified_table_spans_all_chains(tmp_path, run_query):
     assert run_query(query.format(table.qualified_name), first, second) == [["arb-one", 20]]
 
 
+async def test_checksummed_address_matches_hex_columns_and_strings(tmp_path, run_query):
+    address, definition = "0x" + "aB" * 20, parse_definition(SOURCES)
+    log = encode_log(
+        definition.sources[0].events[2], [address.lower(), address, ([address],)], block_number=0
+    )
+    chain = StoredChain(tmp_path, definition, 0)
+    await chain.add_record([log], 0, 0)
+    predicates = [
+        "sender = {0}",
+        "recipient = {0}",
+        "t.recipient IN ({0}, 'other')",
+        "recipient IN [{0}]",
+        "recipient LIKE {0}",
+        "renamed = {0}",
+        "lower(recipient) = {0}",
+        "detail.notes[1] = {0}",
+        "sender = {0} AND recipient = {0}",
+    ]
+    columns = ", ".join(predicates).format(f"'{address}'")
+    query = f"SELECT {columns} FROM (SELECT *, recipient AS renamed FROM my_pool_Sent) AS t"
+    assert run_query(query, chain) == [[True] * len(predicates)]
+
+
 def test_repeated_names_are_numbered():
-    first, second = list_tables(parse_definition(SOURCES))
+    first, second, _ = list_tables(parse_definition(SOURCES))
     assert (first.name, second.name) == ("my_pool_Swap", "my_pool_Swap_2")
     assert second.argument_names == {"address_2": "address", "Address_3": "Address"}
 

@@ -13,9 +13,11 @@ from duckdb.sqltypes import VARCHAR, DuckDBPyType
 
 from chainfill.config.model import ApiConfig
 from chainfill.query.refusals import InvalidRequestError
-from chainfill.query.sql.exactness import define_exact_functions, make_exact, walk_nodes
+from chainfill.query.sql.exact_functions import define_exact_functions
+from chainfill.query.sql.exactness import make_exact
 from chainfill.query.sql.messages import MAX_RESULT_BYTES, Column, Result
 from chainfill.query.sql.scan import TableDataset
+from chainfill.query.sql.syntax import lower_hex_literals, remove_semicolons, walk_nodes
 from chainfill.query.sql.tables import EventTable, quote_identifier
 
 TABLE_FUNCTIONS = frozenset({"generate_series", "range", "unnest", "json_each", "json_tree"})
@@ -23,7 +25,6 @@ TABLE_FUNCTIONS = frozenset({"generate_series", "range", "unnest", "json_each", 
 
 _UNION_SCHEMA = quote_identifier("all chains")
 """Unqualified table names resolve here. No chain can have this name."""
-_HEX_LITERAL = re.compile(r"'0[xX]([0-9a-fA-F]{40}|[0-9a-fA-F]{64})'")
 _SHOW_TABLES = re.compile(r"\s*show\s+(all\s+)?tables[\s;]*", re.IGNORECASE)
 _TABLE_LIST = """
     SELECT table_schema AS chain, table_name AS name FROM information_schema.tables
@@ -72,10 +73,9 @@ class QueryEngine:
 
     def run_query(self, query: str, datasets: Mapping[EventTable, TableDataset]) -> Result:
         """Raises `InvalidRequestError`, or `duckdb.Error` for whatever fails during execution."""
-        # Tables hold lower-case hex, and users paste checksummed addresses.
-        query = _HEX_LITERAL.sub(lambda match: match[0].lower(), query)
-        self._check_statement(query)
-        query = _TABLE_LIST if _SHOW_TABLES.fullmatch(query) else _remove_semicolons(query)
+        string_names = {name.lower() for table in datasets for name in table.list_string_names()}
+        query = lower_hex_literals(query, self._parse_statement(query), string_names)
+        query = _TABLE_LIST if _SHOW_TABLES.fullmatch(query) else remove_semicolons(query)
         # DuckDB can serialize the plan over ordinary tables only, so empty ones stand in at first.
         self._create_tables(datasets, is_placeholder=True)
         names = self._connection.sql(query).columns
@@ -96,13 +96,15 @@ class QueryEngine:
             raise InvalidRequestError(document["error_message"])
         return document
 
-    def _check_statement(self, query: str) -> None:
+    def _parse_statement(self, query: str) -> Any:
+        """Return its syntax tree, unless it is of a kind that is not allowed."""
         statements = self._connection.extract_statements(query)
         if [statement.type for statement in statements] != [duckdb.StatementType.SELECT]:
             raise InvalidRequestError(
                 "query must be exactly one SELECT, DESCRIBE, SHOW or SUMMARIZE statement."
             )
-        for node in walk_nodes(self._serialize("json_serialize_sql", query)):
+        tree = self._serialize("json_serialize_sql", query)
+        for node in walk_nodes(tree):
             if (
                 node.get("type") == "TABLE_FUNCTION"
                 and node["function"]["function_name"] not in TABLE_FUNCTIONS
@@ -111,6 +113,7 @@ class QueryEngine:
                     f"The table function {node['function']['function_name']} is not available. "
                     f"The table functions are {', '.join(sorted(TABLE_FUNCTIONS))}."
                 )
+        return tree
 
     def _create_tables(self, datasets: Mapping[EventTable, TableDataset], is_placeholder: bool) -> None:
         unions = defaultdict(list)
@@ -147,14 +150,6 @@ class QueryEngine:
                     f"The result has more than {limit}. Aggregate, add a LIMIT, or use chainfill export."
                 )
         return b"[" + b",".join(parts) + b"]"
-
-
-def _remove_semicolons(query: str) -> str:
-    text = bytearray(query.encode())
-    for position, _ in duckdb.tokenize(query):
-        if text[position] == ord(";"):
-            text[position] = ord(" ")
-    return text.decode()
 
 
 def _get_json_type(connection: duckdb.DuckDBPyConnection, type_: DuckDBPyType) -> DuckDBPyType:

@@ -1,8 +1,8 @@
 """Keeps arithmetic on 256-bit integers exact.
 
-DuckDB adds, subtracts, compares and sums BIGNUM values exactly. For other integer operations it
-converts them to DOUBLE without notice. The bound plan shows those conversions: `abs` and constants such
-as 1e18 are then rewritten, and the rest is refused in favour of the exact functions defined here.
+DuckDB adds, subtracts, compares and sums BIGNUM values exactly. Wherever one meets a DOUBLE or a function
+with no BIGNUM form, it is converted to DOUBLE without notice. The bound plan shows those conversions. Only
+floating-point functions keep them. `abs` and constants such as 1e18 are rewritten, and the rest is refused.
 """
 
 import re
@@ -10,148 +10,144 @@ from collections.abc import Callable, Iterator
 from fractions import Fraction
 from typing import Any
 
-import duckdb
-
 from chainfill.query.refusals import InvalidRequestError
+from chainfill.query.sql.syntax import Node, get_source, replace_tokens, walk_nodes
 
 MAX_REWRITES = 200
 
-_EXACT_FUNCTIONS = {
+_FLOATING_POINT_FUNCTION = re.compile(
+    r"/|\*\*|\^|pow(er)?|sqrt|cbrt|exp|ln|log\d*|sign|bar|f?avg|mean|product|corr|sem|mad|skewness"
+    r"|(stddev|var|covar|regr|kurtosis)\w*|quantile_cont|\w+_quantile|to_(timestamp|seconds|milliseconds)"
+)
+_EXACT_FORMS = {
     **dict.fromkeys(["*", "multiply"], "bignum_multiply(a, b)"),
     **dict.fromkeys(["//", "divide"], "bignum_divide(a, b)"),
     **dict.fromkeys(["%", "mod"], "bignum_remainder(a, b)"),
     **dict.fromkeys(["@", "abs"], "bignum_abs(a)"),
     **dict.fromkeys(["round", "floor", "ceil", "ceiling", "trunc"], "the value itself"),
 }
-_INTEGER_TYPE = re.compile(r"BIGNUM|INTEGER_LITERAL|U?(TINY|SMALL|BIG|HUGE)INT|U?INTEGER")
+_FRACTION_TYPES = frozenset({"DOUBLE", "FLOAT", "DECIMAL"})
+_MISSING_CASTS = {("BIGNUM", "DECIMAL"), ("BIGNUM", "FLOAT"), ("BIGNUM", "BOOLEAN"), ("DECIMAL", "BIGNUM")}
+"""DuckDB does not implement them, so TRY_CAST would return null for every value."""
 _BIGNUM_CONSTANT = re.compile(
     rb"(?i)\d{39,}(?![\w.])|\d+\s*::\s*bignum\b|cast\s*\(\s*-?\d+\s+as\s+bignum\s*\)"
 )
-_EXPONENT_CONSTANT = re.compile(rb"-?\d{1,80}(\.\d{1,80})?[eE]\+?\d{1,2}")
-_WRITTEN_CAST = re.compile(rb"(?is)(::|(try_)?cast\b).*\b(double|precision|float8)\W*")
-
-
-def _divide(dividend: int, divisor: int) -> int:
-    """Round toward zero, as SQL and Solidity do."""
-    quotient = abs(dividend) // abs(divisor)
-    return quotient if (dividend < 0) == (divisor < 0) else -quotient
-
-
-def define_exact_functions(connection: duckdb.DuckDBPyConnection) -> None:
-    connection.execute("CREATE MACRO bignum_abs(a) AS CASE WHEN a < 0 THEN -a ELSE a END")
-    connection.execute("CREATE MACRO _bignum() AS random()::BIGNUM")
-    operations: dict[str, Callable[[int, int], int]] = {
-        "multiply": lambda a, b: a * b,
-        "divide": _divide,
-        "remainder": lambda a, b: a - b * _divide(a, b),
-    }
-    for name, operation in operations.items():
-        _define_operation(connection, f"bignum_{name}", operation)
-
-
-def _define_operation(
-    connection: duckdb.DuckDBPyConnection, name: str, operation: Callable[[int, int], int]
-) -> None:
-    def apply(left: str, right: str) -> str:
-        try:
-            return str(operation(int(left), int(right)))
-        except (ValueError, ZeroDivisionError) as error:
-            raise ValueError(f"{name}({left[:80]}, {right[:80]}): {error}") from None
-
-    connection.create_function(f"{name}_text", apply)
-    connection.execute(f"CREATE MACRO {name}(a, b) AS {name}_text(a::VARCHAR, b::VARCHAR)::BIGNUM")
-
-
-def walk_nodes(tree: Any) -> Iterator[dict[str, Any]]:
-    """Yield every object of a JSON document."""
-    pending = [tree]
-    while pending:
-        node = pending.pop()
-        if isinstance(node, dict):
-            yield node
-            pending += node.values()
-        elif isinstance(node, list):
-            pending += node
+_EXPONENT_CONSTANT = re.compile(r"\d{1,80}(\.\d{1,80})?[eE]\+?\d{1,2}")
+_WRITTEN_CAST = re.compile(r"(?is)(::|(try_)?cast\b).*\b(double|precision|float8)\W*")
 
 
 def make_exact(query: str, get_plan: Callable[[str], Any]) -> str:
-    """Return `query` with exact `abs` calls and comparisons, or refuse it if it would round an integer."""
+    """Return `query` with exact `abs` calls and constants, or refuse it if it would round an integer."""
     for _ in range(MAX_REWRITES):
-        text = query.encode()
-        for node in walk_nodes(get_plan(_hide_constants(query))):
-            if operands := _find_rounding_operands(node, text):
-                is_comparison = _is_comparison(node)
-                query = (_fix_comparison(operands, text) if is_comparison else _fix_call(node, text)).decode()
-                break
-        else:
+        # DuckDB fails to serialize BIGNUM constants. Their replacement keeps all positions.
+        masked = replace_tokens(query, _BIGNUM_CONSTANT, lambda match: b"_bignum()".ljust(len(match[0])))
+        rewrites = (_rewrite_node(node, query) for node in walk_nodes(get_plan(masked)))
+        if (rewritten := next(filter(None, rewrites), None)) is None:
             return query
+        query = rewritten
     raise InvalidRequestError("The query would round BIGNUM values. Use bignum_abs and integer constants.")
 
 
-def _fix_call(call: dict[str, Any], text: bytes) -> bytes:
-    name, source = call["qname"]["path"][-1], _get_source(call, text)
-    if name != "abs" or not source.lower().startswith(b"abs"):
-        raise InvalidRequestError(
-            f"{source.decode(errors='replace')[:200] or name} would round a BIGNUM to a DOUBLE. "
-            f"For the exact result use {_EXACT_FUNCTIONS[name]}. To round, write a::DOUBLE."
-        )
-    # An expression in GROUP BY must stay equal to its copy in the select list.
-    return re.sub(rb"(?<![\w.])" + re.escape(source), lambda match: b"bignum_" + match[0], text)
-
-
-def _fix_comparison(operands: list[dict[str, Any]], text: bytes) -> bytes:
-    """Spell a constant such as 1e18 as an integer. The operands of a comparison all have one type."""
-    for operand in operands:
-        source = _get_source(operand, text)
-        if _EXPONENT_CONSTANT.fullmatch(source) and (value := Fraction(source.decode())).denominator == 1:
-            start, integer = operand["query_location"], b"%d" % value.numerator
-            text = text[:start] + integer + text[start + len(source) :]
-            # As in `_fix_call`, for a copy in the select list.
-            return re.sub(rb"([<>=]\s*)" + re.escape(source) + rb"(?![\w'])", rb"\g<1>" + integer, text)
+def _rewrite_node(node: Node, query: str) -> str | None:
+    """Return `query` with one inexact operand of `node` made exact, or None if it has none."""
+    operands, name = _list_operands(node), _get_function_name(node)
+    if _is_cast(node):
+        return _rewrite_cast(node, query)
+    if _FLOATING_POINT_FUNCTION.fullmatch(name) or not any(_is_rounding(item, query) for item in operands):
+        return None
+    if name not in _EXACT_FORMS and (rewritten := _rewrite_constant(operands, query)):
+        return rewritten
+    if name in ("+", "-", "*") and any(_is_fraction(item, query) for item in operands):
+        return None
+    if name == "abs" and (source := get_source(node, query)).lower().startswith("abs"):
+        # An expression in GROUP BY must stay equal to its copy in the select list.
+        pattern = re.compile(rb"(?<!\.)" + re.escape(source.encode()))
+        return replace_tokens(query, pattern, lambda match: b"bignum_" + match[0])
     raise InvalidRequestError(
-        "A comparison would round a BIGNUM to a DOUBLE. Compare it with an integer, or write a::DOUBLE."
+        f"{f'`{name}`' if name else 'The query'} would round a BIGNUM to a DOUBLE. For the exact result use "
+        f"{_EXACT_FORMS.get(name, 'integer operands')}. To round, write a::DOUBLE."
     )
 
 
-def _hide_constants(query: str) -> str:
-    """Replace BIGNUM constants, which DuckDB fails to serialize, and keep all positions."""
-    text = bytearray(query.encode())
-    for position, _ in duckdb.tokenize(query):
-        if match := _BIGNUM_CONSTANT.match(text, position):
-            text[position : match.end()] = b"_bignum()".ljust(match.end() - position)
-    return text.decode()
+def _rewrite_cast(cast: Node, query: str) -> str | None:
+    source_type, target_type = _get_type(cast["children"][0])["id"], _get_type(cast)["id"]
+    if (source_type, target_type) in _MISSING_CASTS:
+        raise InvalidRequestError(
+            f"There is no cast from {source_type} to {target_type}. Cast to VARCHAR first."
+        )
+    if (source_type, target_type) != ("DOUBLE", "BIGNUM"):
+        return None
+    if _get_function_name(cast["children"][0]) in ("**", "^", "pow", "power"):
+        raise InvalidRequestError(
+            "A power is a DOUBLE, which would round. Write a constant such as 1e30::BIGNUM."
+        )
+    return _rewrite_constant(cast["children"], query)
 
 
-def _get_source(node: dict[str, Any], text: bytes) -> bytes:
-    start = node.get("query_location", len(text))
-    return text[start : start + node.get("query_location_length", 0)]
+def _rewrite_constant(operands: list[Node], query: str) -> str | None:
+    """Spell a constant such as 1e18 as an integer."""
+    for constant in _list_constants(operands):
+        source = get_source(constant, query).lstrip("- ")
+        if _EXPONENT_CONSTANT.fullmatch(source) and (value := Fraction(source)).denominator == 1:
+            start = constant["query_location"] + constant["query_location_length"] - len(source)
+            return _replace_constant(query, start, source, value.numerator)
+    return None
 
 
-def _find_rounding_operands(node: dict[str, Any], text: bytes) -> list[dict[str, Any]]:
-    """Return the operands of an integer operation or a comparison that turns a BIGNUM into a DOUBLE."""
-    is_comparison = _is_comparison(node)
-    is_call = node.get("type") == "BOUND_FUNCTION" and node["qname"]["path"][-1] in _EXACT_FUNCTIONS
-    if not is_comparison and not is_call:
-        return []
-    converted = node.get("children") or [
-        node[key] for key in ("input", "lower", "upper", "left", "right") if key in node
-    ]
-    operands = [
-        item["children"][0]
-        if item["type"] == "OPERATOR_CAST" and not _WRITTEN_CAST.fullmatch(_get_source(item, text))
-        else item
-        for item in converted
-    ]
-    types = list(map(_get_type, operands))
-    if ("BIGNUM", "DOUBLE") not in zip(types, map(_get_type, converted), strict=True):
-        return []
-    return operands if is_comparison or all(map(_INTEGER_TYPE.fullmatch, types)) else []
+def _replace_constant(query: str, start: int, source: str, value: int) -> str:
+    """Replace it wherever it follows the same character as at `start`, which covers a copy in GROUP BY."""
+
+    def get_preceding_character(position: int) -> bytes:
+        return query.encode()[:position].rstrip()[-1:]
+
+    def convert(match: re.Match[bytes]) -> bytes:
+        is_copy = get_preceding_character(match.start()) == get_preceding_character(start)
+        return b"%d" % value if is_copy else match[0]
+
+    return replace_tokens(query, re.compile(re.escape(source.encode()) + rb"\b"), convert)
 
 
-def _is_comparison(node: dict[str, Any]) -> bool:
-    """A join condition has `comparison` where an expression has `type`."""
-    return str(node.get("comparison") or node.get("type")).startswith("COMPARE_")
+def _list_operands(node: Node) -> list[Node]:
+    """Return the expressions that an expression, a join condition or a plan operator evaluates directly."""
+    fields = [*node.values(), *(check["then_expr"] for check in node.get("case_checks", ()))]
+    items = [item for field in fields for item in (field if isinstance(field, list) else [field])]
+    return [item for item in items if isinstance(item, dict) and "expression_class" in item]
 
 
-def _get_type(expression: dict[str, Any]) -> str:
-    return str((expression.get("return_type") or expression.get("value", {}).get("type", {})).get("id"))
+def _list_constants(operands: list[Node]) -> Iterator[Node]:
+    for operand in operands:
+        if operand["type"] == "VALUE_CONSTANT":
+            yield operand
+        elif _get_function_name(operand) in ("list_value", "row"):
+            yield from _list_constants(operand["children"])
+
+
+def _is_cast(node: Node) -> bool:
+    return node.get("type") == "OPERATOR_CAST"
+
+
+def _is_implicit_cast(node: Node, query: str) -> bool:
+    return _is_cast(node) and not _WRITTEN_CAST.fullmatch(get_source(node, query))
+
+
+def _is_rounding(operand: Node, query: str) -> bool:
+    """Lists and structs count too."""
+    if not _is_implicit_cast(operand, query):
+        return False
+    before, after = (
+        [item.get("id") for item in walk_nodes(_get_type(node))] for node in (operand["children"][0], operand)
+    )
+    return after.count("BIGNUM") < before.count("BIGNUM") and after.count("DOUBLE") > before.count("DOUBLE")
+
+
+def _is_fraction(operand: Node, query: str) -> bool:
+    written = operand["children"][0] if _is_implicit_cast(operand, query) else operand
+    return _get_type(written)["id"] in _FRACTION_TYPES
+
+
+def _get_function_name(node: Node) -> str:
+    return str(node["qname"]["path"][-1]) if "qname" in node else ""
+
+
+def _get_type(expression: Node) -> Node:
+    return expression.get("return_type") or dict(expression["value"]["type"])

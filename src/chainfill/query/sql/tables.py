@@ -63,6 +63,17 @@ class EventTable:
         columns = zip(self.argument_names, self.event.parameters, strict=True)
         return [column for column, parameter in columns if parameter.type in abi_types]
 
+    def list_string_names(self) -> list[str]:
+        """Return the columns and struct fields that hold strings, or lists of them."""
+        names = []
+        fields = list(zip(self.argument_names, self.event.parameters, strict=True))
+        while fields:
+            name, parameter = fields.pop()
+            fields += [(component.name, component) for component in parameter.components]
+            if parameter.type.startswith("string") and not parameter.indexed:
+                names.append(name)
+        return names
+
 
 def quote_identifier(name: str) -> str:
     return '"' + name.replace('"', '""') + '"'

@@ -1,0 +1,63 @@
+import json
+from contextlib import closing
+
+import pytest
+
+from chainfill.config import ApiConfig
+from chainfill.query.refusals import InvalidRequestError
+from chainfill.query.sql.engine import QueryEngine
+
+
+@pytest.fixture(scope="module")
+def evaluate():
+    """`a` is 10**18 + 1, which equals 1e18 as a DOUBLE."""
+
+    def evaluate_expression(expression, clause=""):
+        query = f"SELECT {expression} FROM (SELECT '1000000000000000001'::BIGNUM AS a) {clause}"
+        return json.loads(engine.run_query(query, {}).rows)[0][0]
+
+    with closing(QueryEngine(ApiConfig(), 1)) as engine:
+        yield evaluate_expression
+
+
+@pytest.mark.parametrize(
+    ("expression", "expected"),
+    [
+        ("a - 1e18", "1"),
+        ("a IN [1e18]", False),
+        ("(a, 1) = (1e18, 1)", False),
+        ("list_contains([a], 1e18)", False),
+        ("greatest(a, 1e18)", str(10**18 + 1)),
+        ("CASE WHEN a > 0 THEN a ELSE 1e18 END", str(10**18 + 1)),
+        ("CAST(-1e30 AS BIGNUM)", str(-(10**30))),
+        ("bignum_remainder(a, 1e18)", "1"),
+        ("bignum_multiply(a, 1e30)", str(10**48 + 10**30)),
+        ("'abs(a) a > 1e18 ' || (abs(a) > 1e18)", "abs(a) a > 1e18 true"),
+        ("a / 1e18", 1.0),
+        ("a * 0.5", 5e17),
+        ("avg(a) OVER ()", 1e18),
+        ("log10(a)", 18.0),
+    ],
+)
+def test_expression_is_exact_unless_it_is_floating_point(evaluate, expression, expected):
+    assert evaluate(expression) == expected
+
+
+def test_rewritten_expression_stays_equal_to_its_copy_in_group_by(evaluate):
+    assert evaluate("abs(a) - 1e18", "GROUP BY abs(a) - 1e18") == "1"
+
+
+@pytest.mark.parametrize(
+    "expression",
+    [
+        "a % 1e18",
+        "a // 10 ** 18",
+        "fmod(a, 3)",
+        "(SELECT a INTERSECT SELECT 1e18)",
+        "(10 ** 30)::BIGNUM",
+        "TRY_CAST(a AS DECIMAL(38, 0))",
+    ],
+)
+def test_inexact_expression_is_refused(evaluate, expression):
+    with pytest.raises(InvalidRequestError, match=r"would round|no cast"):
+        evaluate(expression)
