@@ -20,7 +20,8 @@ WORKER_PATH = "/v1/worker"
 IDLE_SECONDS = 0.75
 """Any message shows that its sender is alive, so a heartbeat is due only after this much silence."""
 MAX_HEARTBEATS_PER_SECOND = 400
-BATCH_DELAY_SECONDS = 0.03
+MIN_BATCH_SECONDS = 0.03
+MAX_BATCHES_PER_SECOND = 1000
 MAX_MESSAGE_BYTES = 256 << 20
 
 
@@ -166,6 +167,11 @@ def get_leader_idle_seconds(worker_count: int) -> float:
     return IDLE_SECONDS + worker_count / MAX_HEARTBEATS_PER_SECOND
 
 
+def get_batch_seconds(worker_count: int) -> float:
+    """Return how long a worker holds back a message that is not urgent."""
+    return min(max(MIN_BATCH_SECONDS, worker_count / MAX_BATCHES_PER_SECOND), IDLE_SECONDS)
+
+
 WorkerMessage = (
     Hello
     | Heartbeat
@@ -207,11 +213,11 @@ class Channel(Generic[Incoming]):
         self._outbox.append(message)
         self._has_output.set()
 
-    def send_later(self, message: Struct) -> None:
-        """Send with the next other message, or after a short delay. A frame costs more than its content."""
+    def send_later(self, message: Struct, delay: float) -> None:
+        """Send with the next other message, or after `delay`. A frame costs more than its content."""
         self._outbox.append(message)
         if self._timer is None:
-            self._timer = asyncio.get_running_loop().call_later(BATCH_DELAY_SECONDS, self._has_output.set)
+            self._timer = asyncio.get_running_loop().call_later(delay, self._has_output.set)
 
     async def receive(self) -> list[Incoming]:
         """Raise ConnectionError at the end. The caller watches `receive_time` for silence."""

@@ -1,7 +1,5 @@
 """The pool's decisions, in simulated time."""
 
-from itertools import count
-
 import msgspec
 
 from chainfill.config.model import ChainConfig, Endpoint
@@ -21,7 +19,6 @@ class Driver:
     def __init__(self, *chains):
         self.pool = EndpointPool({chain.definition.name: chain for chain in chains})
         self.now = 0.0
-        self._tickets = count(1)
         for chain in chains:
             for index in range(len(chain.endpoints)):
                 self.report(
@@ -33,9 +30,7 @@ class Driver:
                 )
 
     def enqueue(self, priority=0, chain="test", **fields):
-        ticket = next(self._tickets)
-        self.pool.enqueue(ticket, PermitRequest(chain, priority, **fields), self.now)
-        return ticket
+        return self.pool.enqueue(PermitRequest(chain, priority, **fields), self.now)
 
     def collect_permits(self, permit_count=1):
         permits = []
@@ -173,3 +168,33 @@ def test_endpoint_without_a_known_limit_always_has_spare_rate():
         driver.enqueue(block)
     driver.collect_permits(50)
     assert not driver.pool.has_rate_limit("test") and driver.pool.has_spare_rate("test", driver.now)
+
+
+def raise_rate(driver):
+    for _ in range(1000):
+        driver.finish(driver.acquire())
+
+
+def test_spares_are_granted_only_at_a_high_rate_with_no_known_limit():
+    driver = Driver(build_chain())
+    assert driver.acquire(spare_count=5).spares == []
+    raise_rate(driver)
+    permit = driver.acquire(spare_count=5)
+    assert len({entry.permit_id for entry in (permit, *permit.spares)}) == 6
+    driver.finish(permit.spares[0], Outcome.RATE_LIMITED, refused_count=1, retry_after=1)
+    assert driver.acquire(spare_count=5).spares == []
+
+
+def test_endpoint_with_pruned_history_grants_no_spares():
+    driver = Driver(build_chain())
+    raise_rate(driver)
+    driver.report(is_probe=True, history_start=5000)
+    assert driver.acquire(6000, spare_count=5).spares == []
+
+
+def test_next_leader_does_not_repeat_the_slow_start():
+    driver, successor = Driver(build_chain()), Driver(build_chain())
+    raise_rate(driver)
+    successor.pool.import_state(driver.pool.export_state(), 0)
+    rates = [entry.pool.describe_endpoints("test")[0].requests_per_second for entry in (driver, successor)]
+    assert 200 < rates[1] < rates[0]

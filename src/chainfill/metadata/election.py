@@ -28,7 +28,7 @@ RETRY_INTERVAL_SECONDS = 0.1
 TAKEOVER_SECONDS = 1.5
 RECOVERY_SECONDS = 0.6
 """After an outage of the store, the time that the leader gets for its next heartbeat."""
-WATCH_SECONDS = 0.5
+WATCH_SECONDS = 5.0
 MAX_POLL_BACKOFF_SECONDS = 16
 RENEWAL_TIMEOUT_SECONDS = 3.0
 
@@ -87,23 +87,22 @@ class Leadership:
 
 async def get_leader(store: MetadataStore) -> Leader | None:
     """Return the last elected leader, which may have died since."""
-    record = await store.get(LEADER_KEY)
+    return _parse_leader(await store.get(LEADER_KEY))
+
+
+def _parse_leader(record: bytes | None) -> Leader | None:
     leader = None if record is None else _leader_decoder.decode(record)
     return None if leader is None or leader.has_resigned else leader
 
 
 async def wait_for_leader(
-    store: MetadataStore,
-    after_term: int,
-    wait_before_read: Callable[[], Awaitable[None]],
-    may_watch: Callable[[], bool],
+    store: MetadataStore, after_term: int, wait_before_read: Callable[[], Awaitable[None]]
 ) -> Leader:
-    """Return the first leader of a later term. It is polled for, and watched for while `may_watch`."""
+    """Return the first leader of a later term. It is also polled for, since a watch can be silently stale."""
     successor: asyncio.Future[Leader] = asyncio.get_running_loop().create_future()
 
-    def accept_record(record: bytes | None) -> bool:
-        leader = None if record is None else _leader_decoder.decode(record)
-        if leader and leader.term > after_term and not leader.has_resigned and not successor.done():
+    def accept_leader(leader: Leader | None) -> bool:
+        if leader and leader.term > after_term and not successor.done():
             successor.set_result(leader)
         return successor.done()
 
@@ -113,7 +112,7 @@ async def wait_for_leader(
         while True:
             await wait_before_read()
             try:
-                accept_record(await store.get(LEADER_KEY))
+                accept_leader(await get_leader(store))
                 backoff = 1
             except MetadataUnavailableError:
                 backoff = min(2 * backoff, MAX_POLL_BACKOFF_SECONDS)
@@ -121,11 +120,9 @@ async def wait_for_leader(
 
     async def watch_leader() -> None:
         while not successor.done():
-            if may_watch():
-                await store.wait_for_value(LEADER_KEY, accept_record, WATCH_SECONDS)
-            else:
-                store.stop_watching(LEADER_KEY)
-                await asyncio.sleep(WATCH_SECONDS)
+            await store.wait_for_value(
+                LEADER_KEY, lambda record: accept_leader(_parse_leader(record)), WATCH_SECONDS
+            )
 
     async with asyncio.TaskGroup() as group:
         tasks = [group.create_task(poll_leader()), group.create_task(watch_leader())]

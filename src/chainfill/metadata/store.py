@@ -96,11 +96,6 @@ class MetadataStore(ABC):
                 while watch.value is None or not predicate(watch.value):
                     await watch.changed.wait()
 
-    def stop_watching(self, key: str) -> None:
-        """End the watch that `wait_for_value` keeps open between calls."""
-        if (watch := self._watches.pop(key, None)) is not None:
-            watch.task.cancel()
-
     async def close(self) -> None:
         tasks = [watch.task for watch in self._watches.values()]
         for task in tasks:

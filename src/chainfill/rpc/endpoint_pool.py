@@ -6,7 +6,9 @@ turns, and within a chain the lowest block goes first.
 """
 
 import heapq
+import itertools
 import math
+import secrets
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 from typing import NamedTuple
@@ -37,6 +39,8 @@ DEFAULT_FINALITY_DEPTH = 256
 STALE_HEAD_BLOCKS = 64
 PACING_MEMORY_SECONDS = 0.4
 MIN_SPARE_SHARE = 0.12
+SPARE_PERMIT_SECONDS = 0.01
+"""The spares of one permit take at most this much of the rate, so the slow start keeps its pace."""
 
 
 class _Lease(NamedTuple):
@@ -56,6 +60,7 @@ class _SavedEndpoint(msgspec.Struct):
     estimated_limit: float | None
     omission_count: int
     truncation_count: int | None
+    rate: float = 0.0
 
 
 @dataclass
@@ -81,6 +86,8 @@ class EndpointPool:
         self._limiters: dict[str, RateLimiter] = {}
         self._leases: dict[int, _Lease] = {}
         self._requeue_time = -math.inf
+        # A random start keeps reports about a former leader's permits from matching ours.
+        self._tickets = itertools.count(1 + secrets.randbits(48))
         self.update_chains(chains)
 
     def update_chains(self, chains: Mapping[str, ChainConfig]) -> None:
@@ -103,13 +110,14 @@ class EndpointPool:
             self._chains[name] = chain
         self._requeue_time = -math.inf
 
-    def enqueue(self, ticket: int, request: PermitRequest, now: float) -> None:
-        """`ticket` is positive and unique, and becomes the `permit_id`."""
-        chain = self._chains.get(request.chain)
+    def enqueue(self, request: PermitRequest, now: float) -> int:
+        """Return the ticket, which becomes the `permit_id`."""
+        chain, ticket = self._chains.get(request.chain), next(self._tickets)
         if chain is not None:
             chain.requests[ticket] = (request, now)
             chain.backfill_count += request.priority != HEAD_PRIORITY
             self._push(chain, ticket, request)
+        return ticket
 
     def cancel(self, chain_name: str, ticket: int) -> None:
         chain = self._chains.get(chain_name)
@@ -221,6 +229,7 @@ class EndpointPool:
                     state.limiter.estimated_limit,
                     state.trust.omission_count,
                     state.trust.truncation_count,
+                    state.limiter.rate,
                 )
                 for key, state in self._get_endpoints_by_key().items()
             }
@@ -234,8 +243,7 @@ class EndpointPool:
                 # The share of omissions is measured anew, from a cautious start.
                 state.trust.omission_count = min(saved.omission_count, 1)
                 state.trust.truncation_count = saved.truncation_count
-                if saved.estimated_limit is not None:
-                    state.limiter.restore(saved.estimated_limit)
+                state.limiter.restore(saved.estimated_limit, saved.rate)
 
     def _get_endpoints_by_key(self) -> dict[str, EndpointState]:
         return {
@@ -332,6 +340,29 @@ class EndpointPool:
         call_count = min(
             request.call_count, state.caps.values.max_batch_size, max(2, int(state.limiter.rate / 4))
         )
+        permit = self._create_permit(chain, key, endpoint_index, ticket, call_count, now)
+        if request.spare_count and self._allows_spares(chain, state):
+            count = min(request.spare_count, int(state.limiter.rate * SPARE_PERMIT_SECONDS))
+            permit.spares = [
+                self._create_permit(chain, key, endpoint_index, next(self._tickets), 1, now)
+                for _ in range(count)
+            ]
+        return permit
+
+    def _allows_spares(self, chain: _Chain, state: EndpointState) -> bool:
+        """Under a rate limit, each call has to wait for those of lower blocks."""
+        head_block = max(other.trust.head_block or 0 for other in chain.endpoints)
+        any_request = PermitRequest("", chain.start_block, last_block=head_block)
+        return (
+            state.is_healthy
+            and not state.limiter.has_limit
+            and self._get_ineligibility(chain, state, any_request) is None
+        )
+
+    def _create_permit(
+        self, chain: _Chain, key: _QueueKey, endpoint_index: int, ticket: int, call_count: int, now: float
+    ) -> Permit:
+        state = chain.endpoints[endpoint_index]
         grant = state.grant(call_count, key.is_head, key.is_pinned, now)
         self._leases[ticket] = _Lease(state, grant, call_count)
         if not key.is_head:

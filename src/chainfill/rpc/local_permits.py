@@ -2,9 +2,7 @@
 
 import asyncio
 import math
-import secrets
 from collections.abc import Mapping
-from itertools import count
 
 from chainfill.config.model import ChainConfig
 from chainfill.rpc.endpoint_pool import EndpointPool
@@ -22,17 +20,14 @@ class LocalPermitSource:
         self._loop = asyncio.get_running_loop()
         self._waiters: dict[int, asyncio.Future[Permit]] = {}
         self._unclaimed: dict[int, Permit] = {}
-        # A random start keeps reports about a former leader's permits from matching ours.
-        self._tickets = count(1 + secrets.randbits(48))
         self._dispatch_handle: asyncio.Handle | None = None
         self._is_dispatch_imminent = False
         self._is_closed = False
 
     async def acquire(self, request: PermitRequest) -> Permit:
-        ticket = next(self._tickets)
+        ticket = self._pool.enqueue(request, self._loop.time())
         future: asyncio.Future[Permit] = self._loop.create_future()
         self._waiters[ticket] = future
-        self._pool.enqueue(ticket, request, self._loop.time())
         self._request_dispatch()
         try:
             return await future

@@ -46,6 +46,8 @@ class PermitRequest(Struct, omit_defaults=True):
     """Bit mask of endpoints to use only when no other is healthy."""
     last_block: int = 0
     is_topic_scan: bool = False
+    spare_count: int = 0
+    """How many more such requests the caller expects to make soon."""
 
 
 class Canary(Struct, frozen=True, array_like=True):
@@ -102,6 +104,8 @@ class Permit(Struct, omit_defaults=True):
     probe_from_block: int | None = None
     """Set when the holder must first examine the endpoint: chain id, head, and history from this block."""
     checks_head_only: bool = False
+    spares: "list[Permit]" = []
+    """For one call each, on any blocks. See `SparePermits`."""
 
 
 class QueryShape(Struct, frozen=True, array_like=True):

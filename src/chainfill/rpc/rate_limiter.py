@@ -105,9 +105,13 @@ class RateLimiter:
             self.max_rate = max_rate
             self.rate = min(self.rate, max_rate)
 
-    def restore(self, estimated_limit: float) -> None:
-        self.estimated_limit = self.rate = min(estimated_limit, self.max_rate)
-        self._period = MAX_PERIOD / 4
+    def restore(self, estimated_limit: float | None, rate: float) -> None:
+        """Continue from an earlier leader's figures. Its slow start may have been ahead of the refusals."""
+        if estimated_limit is None:
+            self.rate = min(max(self.rate, rate / 4), self.max_rate)
+        else:
+            self.estimated_limit = self.rate = min(estimated_limit, self.max_rate)
+            self._period = MAX_PERIOD / 4
 
     def record_success(self, grant: Grant, call_count: int) -> None:
         if grant.time < self._pause_time:

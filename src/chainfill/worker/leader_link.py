@@ -28,16 +28,16 @@ from chainfill.protocol import (
     Offer,
     OfferResult,
     ReportCall,
+    get_batch_seconds,
     get_leader_idle_seconds,
 )
-from chainfill.rpc.permits import CallReport, Outcome, Permit, PermitRequest
+from chainfill.rpc.permits import CallReport, Permit, PermitRequest
+from chainfill.worker.spare_permits import SparePermits, lowers_limits
 
 logger = logging.getLogger(__name__)
 
 MIN_RETRY_SECONDS = 0.05
 MAX_RETRY_SECONDS = 0.5
-MAX_START_POLL_SECONDS = 1.0
-MAX_WATCHING_WORKERS = 64
 CLOSE_SECONDS = 0.1
 CONNECT_TIMEOUT_SECONDS = 5.0
 PERMIT_DELAY_SECONDS = 0.05
@@ -69,7 +69,8 @@ class LeaderLink:
         self._permit_times: dict[int, float] = {}
         self._request_ids = itertools.count()
         self._must_reconnect = False
-        self._worker_count: int | None = None
+        self._worker_count = 0
+        self._spares = SparePermits()
 
     def send(self, message: Struct) -> None:
         """Send a message that may be lost."""
@@ -78,7 +79,7 @@ class LeaderLink:
 
     @property
     def _idle_seconds(self) -> float:
-        return get_leader_idle_seconds(self._worker_count or 0)
+        return get_leader_idle_seconds(self._worker_count)
 
     @property
     def is_idle(self) -> bool:
@@ -91,13 +92,15 @@ class LeaderLink:
 
     def send_later(self, message: Struct) -> None:
         if self._channel is not None:
-            self._channel.send_later(message)
+            self._channel.send_later(message, get_batch_seconds(self._worker_count))
 
     def reconnect(self) -> None:
         """Start a new session, in which the leader sends all that the worker has not loaded."""
         self._must_reconnect = True
 
     async def acquire(self, request: PermitRequest) -> Permit:
+        if (spare := self._spares.take(request, time.monotonic())) is not None:
+            return spare
         request_id = next(self._request_ids)
         self._permit_times[request_id] = time.monotonic()
         try:
@@ -107,11 +110,15 @@ class LeaderLink:
             raise
         finally:
             del self._permit_times[request_id]
+        self._spares.add(request, permit.spares, time.monotonic())
         return permit
 
     def report(self, report: CallReport) -> None:
-        # A refusal must slow the other workers down at once.
-        (self.send_later if report.outcome is Outcome.SUCCESS else self.send)(ReportCall(report))
+        if lowers_limits(report):
+            self._release_spares(report.chain)
+            self.send(ReportCall(report))  # The other workers must learn of it at once.
+        else:
+            self.send_later(ReportCall(report))
 
     async def offer(self, offer: Offer) -> str | None:
         """Return None once the record is committed, or the reason of its refusal."""
@@ -120,21 +127,16 @@ class LeaderLink:
 
     async def run(self) -> None:
         async with aiohttp.ClientSession(headers={"Authorization": f"Bearer {self._secret}"}) as session:
-            delays = (
-                min(MIN_RETRY_SECONDS * count**2, MAX_START_POLL_SECONDS) for count in itertools.count()
-            )
-            leader = await wait_for_leader(self._store, 0, lambda: asyncio.sleep(next(delays)), lambda: False)
+            leader = await wait_for_leader(self._store, 0, self._wait_for_silence)
             while True:
                 async with asyncio.TaskGroup() as group:
                     connecting = group.create_task(self._stay_connected(session, leader))
-                    leader = await wait_for_leader(
-                        self._store, leader.term, self._wait_for_silence, self._is_cluster_small
-                    )
+                    leader = await wait_for_leader(self._store, leader.term, self._wait_for_silence)
                     connecting.cancel()
 
-    def _is_cluster_small(self) -> bool:
-        """etcd 3.4's gateway serves 250 streams at once, and watches that take them all block every call."""
-        return self._worker_count is not None and self._worker_count <= MAX_WATCHING_WORKERS
+    def _release_spares(self, outdated_chain: str | None = None) -> None:
+        for report in self._spares.release(time.monotonic(), outdated_chain):
+            self.send_later(ReportCall(report))
 
     def _is_silent(self, interval_count: int = SUSPICION_INTERVALS) -> bool:
         seconds = interval_count * self._idle_seconds
@@ -218,6 +220,7 @@ class LeaderLink:
         """Return when the session should end."""
         while not self._must_reconnect and not self._is_silent(SILENCE_INTERVALS):
             await asyncio.sleep(WATCH_SECONDS)
+            self._release_spares()
 
     def _resolve(self, key: int | str, result: object) -> None:
         if key in self._requests and not (future := self._requests[key][1]).done():
