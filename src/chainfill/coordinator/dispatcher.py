@@ -8,6 +8,7 @@ from collections import Counter
 from functools import partial
 
 from chainfill.coordinator.chain_leader import ChainLeader
+from chainfill.coordinator.scheduler import Lease
 from chainfill.coordinator.sessions import IdleQueue, WorkerSession
 from chainfill.metadata.records import RecordKind
 from chainfill.protocol import (
@@ -88,7 +89,9 @@ class Dispatcher:
                     if now - heartbeat_time < 3 * HEARTBEAT_INTERVAL_SECONDS:
                         self._check_sessions(now)
                     heartbeat_time = now
-                    self._send_heartbeats(now)
+                    awaited = self._list_awaited_leases()
+                    self._send_heartbeats(awaited, now)
+                    self._move_unsaved_tasks(awaited, now)
                     for queue in self._idle.values():
                         queue.rebuild(self._sessions.values())
                 self._has_changes.clear()
@@ -218,34 +221,39 @@ class Dispatcher:
             is_blocked = is_outage and failing and chain.scheduler.leases
             chain.worker_error = f"no worker can save segments: {failing[0].error}" if is_blocked else None
 
-    def _send_heartbeats(self, now: float) -> None:
-        awaited = {key: chain.list_awaited_blocks() for key, chain in self._chains.items()}
+    def _list_awaited_leases(self) -> list[tuple[Lease, int]]:
+        """Return each lease with a block for which the watermark or a frontier waits, and that block."""
+        return [
+            (lease, block)
+            for chain in self._chains.values()
+            for kind, block in chain.list_awaited_blocks()
+            for lease in chain.scheduler.leases.values()
+            if lease.task.first_block <= block <= lease.task.last_block
+            and (lease.task.event_mask if kind is RecordKind.EVENTS else lease.task.child_mask)
+        ]
+
+    def _send_heartbeats(self, awaited: list[tuple[Lease, int]], now: float) -> None:
+        blocks = {key: chain.list_awaited_blocks() for key, chain in self._chains.items()}
+        heartbeat = LeaderHeartbeat(blocks, len(self._sessions))
         idle_seconds = get_leader_idle_seconds(len(self._sessions))
-        recipients = {
-            session for session in self._sessions.values() if now - session.channel.send_time > idle_seconds
+        owners = {self._owners[lease.task.id] for lease, _ in awaited}
+        for session in self._sessions.values():
+            if session in owners or now - session.channel.send_time > idle_seconds:
+                session.channel.send(heartbeat)
+
+    def _move_unsaved_tasks(self, awaited: list[tuple[Lease, int]], now: float) -> None:
+        self._save_times = {
+            (lease.task.id, block): self._save_times.get((lease.task.id, block), now)
+            for lease, block in awaited
+            if lease.status.next_block > block
+            and not lease.task.ungated_mask
+            and not self._chains[lease.task.chain].worker_error
         }
-        save_times: dict[tuple[str, int], float] = {}
-        for key, chain in self._chains.items():
-            for kind, block in awaited[key]:
-                for task_id, lease in chain.scheduler.leases.items():
-                    task = lease.task
-                    if task.first_block <= block <= task.last_block and (
-                        task.event_mask if kind is RecordKind.EVENTS else task.child_mask
-                    ):
-                        recipients.add(self._owners[task_id])
-                        if (
-                            lease.status.next_block > block
-                            and not task.ungated_mask
-                            and not chain.worker_error
-                        ):
-                            save_times[task_id, block] = self._save_times.get((task_id, block), now)
-        self._save_times = save_times
-        for task_id in {key[0] for key, start in save_times.items() if now - start > SAVE_TIMEOUT_SECONDS}:
+        for task_id in {
+            key[0] for key, start in self._save_times.items() if now - start > SAVE_TIMEOUT_SECONDS
+        }:
             logger.warning("Worker %s does not save the lowest range; moving it", self._owners[task_id].name)
             self._cancel_task(task_id)
-        heartbeat = LeaderHeartbeat(awaited, len(self._sessions))
-        for session in recipients:
-            session.channel.send(heartbeat)
 
     def _update_workers(self, chain: ChainLeader, is_heartbeat_due: bool) -> None:
         """Cancel obsolete tasks, and send new children to the tasks that wait for them."""

@@ -95,16 +95,18 @@ class IdleQueue:
     def __init__(self, chain: str) -> None:
         self._chain = chain
         self._heap: list[tuple[int, int, WorkerSession]] = []
+        self._members: set[WorkerSession] = set()
         self._order = itertools.count()
 
     def __len__(self) -> int:
-        return len({session for _, _, session in self._heap if session.count_idle_slots(self._chain) > 0})
+        return len(self._members)
 
     def add(self, session: WorkerSession) -> None:
+        self._members.add(session)
         heapq.heappush(self._heap, (len(session.task_chains), next(self._order), session))
 
     def rebuild(self, sessions: Iterable[WorkerSession]) -> None:
-        self._heap = []
+        self._heap, self._members = [], set()
         for session in sessions:
             if session.count_idle_slots(self._chain) > 0:
                 self.add(session)
@@ -116,6 +118,7 @@ class IdleQueue:
             if is_idle and task_count >= len(session.task_chains):
                 return session
             heapq.heappop(self._heap)
+            self._members.discard(session)
             if is_idle:
                 self.add(session)
         return None
