@@ -15,6 +15,7 @@ import tempfile
 import time
 from pathlib import Path
 
+import msgspec
 import numpy as np
 import psutil
 import uvloop
@@ -43,14 +44,16 @@ from chainfill.testbed.indexer import Indexer
 from chainfill.testbed.simulator import Simulator
 from chainfill.worker.leader_link import LeaderLink
 
-BLOCK_COUNT = 200_000_000
+BLOCK_COUNT = 300_000_000
 EVENTS_PER_BLOCK = 110
 CHILD_COUNT = 2_000_000
 BLOCKS_PER_CALL = 86
 BLOCKS_PER_RECORD = 2_400
-FILLED_SHARE = 0.9
+FILLED_BLOCK_COUNT = 182_000_000
+CALLS_PER_TASK = 48
+RAMP_SECONDS = 15
 TASKS_PER_WORKER = 4
-PROCESS_COUNT = 4
+PROCESS_COUNT = 8
 ETCD_THREADS = {"GOMAXPROCS": "4"}
 """As under `chainfill node`."""
 CHAIN_KEY = "sim-424242"
@@ -87,10 +90,16 @@ class SimulatedWorker:
             await asyncio.sleep(0.5)
 
     async def run_task(self, task):
+        if task.event_mask and task.first_block > FILLED_BLOCK_COUNT:
+            # The leader sized the task by the filling. Its statuses give the rest back.
+            last_block = min(task.last_block, task.first_block + CALLS_PER_TASK * BLOCKS_PER_CALL - 1)
+            task = msgspec.structs.replace(task, last_block=last_block)
+            self.tasks[task.id] = (task, asyncio.current_task())
+            self.link.send(TaskStatus(task.id, task.first_block, last_block))
         step = BLOCKS_PER_RECORD if task.event_mask else BLOCKS_PER_RECORD * 100
         for first_block in range(task.first_block, task.last_block + 1, step):
             last_block = min(first_block + step - 1, task.last_block)
-            if task.event_mask and first_block > FILLED_SHARE * BLOCK_COUNT:
+            if task.event_mask and task.first_block > FILLED_BLOCK_COUNT:
                 for block_number in range(first_block, last_block, BLOCKS_PER_CALL):
                     await self.make_call(task, block_number)
             elif task.event_mask:
@@ -167,8 +176,9 @@ async def measure(indexer, counters, seconds):
         def count_calls():
             return sum(counter[0] for counter in counters)
 
-        while count_calls() < 20_000:
+        while count_calls() < 10_000:
             await asyncio.sleep(1)
+        await asyncio.sleep(RAMP_SECONDS)
         leader = await get_leader(store)
         process = psutil.Process(indexer.list_processes("coordinator", leader.node)[0]["pid"])
         start_time, start_cpu, start_calls = time.monotonic(), sum(process.cpu_times()[:2]), count_calls()

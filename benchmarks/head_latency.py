@@ -1,6 +1,6 @@
 """Measures the time from the provider showing a block or a reorg to readers seeing it, and the polling cost.
 
-    python -m benchmarks.head_latency [--backfill]
+    python -m benchmarks.head_latency [--live-chains 4] [--backfill] [--dead-provider]
 
 A sample runs from the request that changes the simulated chain until the streams of all three API servers
 have delivered the new head's events, which must equal the ground truth.
@@ -13,6 +13,7 @@ import random
 import re
 import tempfile
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -26,7 +27,11 @@ from chainfill.testbed.simulator import Simulator, SimulatorClient
 IDLE_SECONDS = 20
 SAMPLE_TIMEOUT_SECONDS = 60
 HEAD_CHAIN_SETTINGS = {"chain.block_time": 0, "chain.live_events_per_block": 50, "chain.finality_depth": 128}
-OTHER_CHAIN_SETTINGS = {"chain.block_count": 4_000_000, "chain.event_count": 200_000_000}
+LONG_CHAIN_SETTINGS = {
+    "chain.block_count": 4_000_000,
+    "chain.event_count": 200_000_000,
+    "provider.requests_per_second": 60,
+}
 
 
 class StreamReader:
@@ -36,9 +41,7 @@ class StreamReader:
 
     async def follow_stream(self, http: aiohttp.ClientSession, url: str, from_block: int) -> None:
         parameters = {"from_block": from_block}
-        async with http.get(
-            f"{url}/v1/chains/sim/stream", params=parameters, read_bufsize=1 << 26
-        ) as response:
+        async with http.get(f"{url}/stream", params=parameters, read_bufsize=1 << 26) as response:
             response.raise_for_status()
             async for line in response.content:
                 message = json.loads(line[6:]) if line.startswith(b"data: ") else {}
@@ -55,15 +58,17 @@ class StreamReader:
         return time.monotonic()
 
 
-async def measure_latencies(chain: SimulatorClient, api_urls: list[str], reorg_count: int, seed: int) -> dict:
+async def measure_latencies(
+    chain: SimulatorClient, chain_urls: list[str], reorg_count: int, seed: str
+) -> dict:
     generator, latencies = random.Random(seed), {"block": [], "reorg": []}
-    readers = [StreamReader() for _ in api_urls]
+    readers = [StreamReader() for _ in chain_urls]
     from_block = chain.get_status()["head_block"] - 16
     timeout = aiohttp.ClientTimeout(total=None)
     async with aiohttp.ClientSession(timeout=timeout) as http, asyncio.TaskGroup() as group:
         tasks = [
             group.create_task(reader.follow_stream(http, url, from_block))
-            for reader, url in zip(readers, api_urls, strict=True)
+            for reader, url in zip(readers, chain_urls, strict=True)
         ]
         for kind in itertools.cycle(latencies):
             await asyncio.sleep(generator.uniform(0.1, 0.7))
@@ -89,46 +94,66 @@ async def measure_latencies(chain: SimulatorClient, api_urls: list[str], reorg_c
     return latencies
 
 
-def add_second_chain(config_path: Path, other_config_path: Path) -> None:
-    """Both simulators name their chain and sources alike, so those of the second are renamed."""
-    text = other_config_path.read_text().replace("chains.sim", "chains.other")
-    text = re.sub(r'(\[sources\.|source = ")', r"\1Other", text)
-    config_path.write_text(f"{config_path.read_text()}\n{text}")
+def rename_chain(config_text: str, name: str) -> str:
+    """All simulators name their chain and sources alike."""
+    text = config_text.replace("chains.sim", f"chains.{name}")
+    return re.sub(r'(\[sources\.|source = ")', rf"\1{name.title()}", text)
 
 
 def run_benchmark(
-    seed: int = 1, reorg_count: int = 200, latency_ms: float = 30, backfill: bool = False
+    seed: int = 1,
+    reorg_count: int = 200,
+    latency_ms: float = 30,
+    live_chains: int = 1,
+    backfill: bool = False,
+    dead_provider: bool = False,
 ) -> None:
-    """--backfill adds a second chain that backfills throughout, at 60 calls of up to 10,000 logs a second."""
+    """--backfill adds a chain that backfills throughout, at 60 calls of up to 10,000 logs a second.
+
+    --dead-provider adds another, whose provider falls silent in the middle of the backfill.
+    """
+    live_names = [f"live{index}" for index in range(live_chains)]
+    settings = dict.fromkeys(live_names, HEAD_CHAIN_SETTINGS | {"provider.latency_ms": latency_ms})
+    expected_states = {"backfill": "backfilling"} if backfill else {}
+    expected_states |= {"dead": "stalled"} if dead_provider else {}
+    settings |= dict.fromkeys(expected_states, LONG_CHAIN_SETTINGS)
     with ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
-        settings = HEAD_CHAIN_SETTINGS | {"provider.latency_ms": latency_ms}
-        simulator = stack.enter_context(Simulator(directory / "head", "small", settings, seed=seed))
-        if backfill:
-            other_settings = OTHER_CHAIN_SETTINGS | {"provider.requests_per_second": 60}
-            other = stack.enter_context(
-                Simulator(directory / "other", "small", other_settings, seed=seed + 1)
-            )
-            add_second_chain(simulator.config_path, other.config_path)
-        indexer = stack.enter_context(Indexer(simulator.config_path, directory, "cluster", 3)).start()
-        indexer.wait_for_head()
-        chain = simulator.chain
-        chain.post("counters/reset")
+        simulators = {
+            name: stack.enter_context(Simulator(directory / name, "small", settings[name], seed=seed + index))
+            for index, name in enumerate(settings)
+        }
+        config_path = directory / "chainfill.toml"
+        texts = (rename_chain(entry.config_path.read_text(), name) for name, entry in simulators.items())
+        config_path.write_text("\n".join(texts))
+        indexer = stack.enter_context(Indexer(config_path, directory, "cluster", 3)).start()
+        chains = [simulators[name].chain for name in live_names]
+        for name in live_names:
+            indexer.wait_for_head(chain=name)
+        if dead_provider:
+            simulators["dead"].chain.post("provider", outage="silent")
+        chains[0].post("counters/reset")
         time.sleep(IDLE_SECONDS)
-        print(f"without new blocks: {chain.get('counters')['calls'] / IDLE_SECONDS:.2f} calls/s")
-        chain.post("counters/reset")
+        print(f"without new blocks: {chains[0].get('counters')['calls'] / IDLE_SECONDS:.2f} calls/s a chain")
+        chains[0].post("counters/reset")
         start = time.monotonic()
-        latencies = asyncio.run(measure_latencies(chain, indexer.api_urls, reorg_count, seed))
-        print(f"calls in {time.monotonic() - start:.0f} s: {chain.get('counters')['calls_by_method']}")
-        for kind, values in latencies.items():
-            median, p99, worst = np.percentile(values, [50, 99, 100])
-            print(f"{len(values)} of {kind}: median {median:.3f} s, p99 {p99:.3f} s, worst {worst:.3f} s")
-        if backfill:
-            status = indexer.get_clients("other")[0].get_status()
-            assert status and status["state"] == "backfilling", (
-                f"the second chain is not backfilling: {status}"
-            )
-            print(f"second chain: {status['saved_event_count']:,} events saved")
+
+        def measure_chain(name: str, chain: SimulatorClient) -> dict:
+            urls = [f"{url}/v1/chains/{name}" for url in indexer.api_urls]
+            return asyncio.run(measure_latencies(chain, urls, reorg_count, f"{seed} {name}"))
+
+        with ThreadPoolExecutor(live_chains) as executor:
+            results = list(executor.map(measure_chain, live_names, chains))
+        print(f"calls in {time.monotonic() - start:.0f} s: {chains[0].get('counters')['calls_by_method']}")
+        for name, latencies in zip(live_names, results, strict=True):
+            for kind, values in latencies.items():
+                median, p99, worst = np.percentile(values, [50, 99, 100])
+                figures = f"median {median:.3f} s, p99 {p99:.3f} s, worst {worst:.3f} s"
+                print(f"{name}, {len(values)} of {kind}: {figures}")
+        for name, expected_state in expected_states.items():
+            status = indexer.get_clients(name)[0].get_status()
+            assert status and status["state"] == expected_state, f"{name} is not {expected_state}: {status}"
+            print(f"{name}: {expected_state}, {status['saved_event_count']:,} events saved")
 
 
 if __name__ == "__main__":

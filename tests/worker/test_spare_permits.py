@@ -29,7 +29,13 @@ def test_each_spare_is_used_or_refunded_once():
 
 @pytest.mark.parametrize(
     "fields",
-    [{"chain": "b"}, {"endpoint_index": 0}, {"avoided_endpoints": 1}, {"call_count": 2}, {"is_topic_scan": True}],
+    [
+        {"chain": "b"},
+        {"endpoint_index": 0},
+        {"avoided_endpoints": 1},
+        {"call_count": 2},
+        {"is_topic_scan": True},
+    ],
 )
 def test_spares_serve_only_equivalent_requests(fields):
     assert build_spares(1).take(PermitRequest(**{"chain": "a", "priority": 0} | fields), 0) is None
