@@ -44,6 +44,8 @@ class SinkTarget:
     fetch_block_hash: Callable[[int], Awaitable[bytes]]
     is_single_record: bool = False
     has_block_counts: bool = False
+    start_block: int = -1
+    """Of the chain. The record that starts there is cut at its first rows, so that queries work at once."""
 
 
 class SinkPool:
@@ -160,7 +162,13 @@ class RecordSink:
         if self._is_empty:
             self._start_time = time.monotonic()
         self._builder.append(logs, last_block, last_block_hash, children)
-        if self._builder.row_count >= SEGMENT_ROW_COUNT and not self.target.is_single_record:
+        is_first = (
+            self.target.kind is RecordKind.EVENTS and self._builder.first_block <= self.target.start_block
+        )
+        if (
+            self._builder.row_count >= (1 if is_first else SEGMENT_ROW_COUNT)
+            and not self.target.is_single_record
+        ):
             self.flush()
         self._pool.limit_open_bytes()
         await self._pool.wait_for_room()

@@ -231,6 +231,7 @@ class TaskRunner:
             self._fetch_block_hash,
             is_single_record=bool(self.task.replaces),
             has_block_counts=self.task.keeps_block_counts,
+            start_block=min(source.start_block for source in self._definition.sources),
         )
 
     async def _fetch_block_hash(self, block_number: int) -> bytes:
