@@ -1,185 +1,178 @@
-"""Predicts how many blocks fill a response. No I/O and no clock.
+"""Predicts how many blocks fill a response of one filter. No I/O and no clock.
 
-The last response predicts the next one badly where activity comes in bursts. There a *pilot* filter, which
-holds about a tenth of the logs, runs ahead, and the other filters size their ranges by its log counts.
-Its logs are needed anyway, so it wastes no call. Several address lists need no pilot: the one that is
-furthest ahead serves the others. See journal/range-sizing.md.
+The last response predicts the next one badly where activity comes in bursts. So a task's logs are divided
+among *sibling* filters, and the one that is furthest behind asks next. The others have then counted their
+logs in most of its range, and only the rest is extrapolated. See journal/range-sizing.md.
 """
 
 import math
-from collections.abc import Sequence
 from functools import lru_cache
+from typing import NamedTuple
 
 import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
-MAX_FILL = 0.98
-MAX_PLANNED_ERROR = 0.3
-ERROR_WEIGHT = 0.04
-MIN_MEASURED_LOG_COUNT = 300
+from chainfill.worker.density_profile import DensityProfile
+
+MIN_ERROR = 0.005
+MAX_ERROR = 0.35
+ERROR_WEIGHT = 0.06
+OUTLIER_DEVIATIONS = 4.0
+SHARE_DRIFT = 0.1
+"""The variance that a filter's share gains with each response, relative to that of a measurement."""
+MIN_MEASURED_LOG_COUNT = 100
 SMOOTHING_LOG_COUNT = 25
-MIN_PILOT_LOG_COUNT = 30
-RATIO_DECAY = 0.85
-SIBLING_MARGIN = 1.15
-HISTORY_LOG_COUNT = 40_000
+MIN_DENSITY = 1e-9
+
+_MARGINS = np.geomspace(0.015, 0.8, 48)
+_FILLS = np.exp(-_MARGINS)
 
 
 class ForecastErrors(Struct):
     """Standard deviations of ln(actual / predicted log count). The filters of a task update one instance."""
 
-    without_pilot: float = 0.08
-    with_pilot: float = 0.05
+    extrapolated: float = 0.12
+    from_siblings: float = 0.025
 
 
-class PilotProfile:
-    """The blocks of the pilot filter's logs."""
-
-    def __init__(self, first_block: int) -> None:
-        self.blocks: NDArray[np.int64] = np.empty(0, np.int64)
-        self.next_block = first_block
-
-    def extend(self, blocks: NDArray[np.int64], next_block: int, oldest_needed_block: int) -> None:
-        self.blocks = np.concatenate([self.blocks[self.blocks.searchsorted(oldest_needed_block) :], blocks])
-        self.next_block = next_block
-
-    def count_logs(self, first_block: int, last_block: int) -> int:
-        return int(self.blocks.searchsorted(last_block, "right") - self.blocks.searchsorted(first_block))
+class _Prediction(NamedTuple):
+    first_block: int
+    block_count: float
+    log_count: float
+    variance: float
+    extrapolation_variance: float
 
 
 class DensityForecast:
     def __init__(
-        self,
-        density: float | None,
-        errors: ForecastErrors,
-        pilot: PilotProfile | None = None,
-        pilot_ratio: float = 1.0,
+        self, profile: DensityProfile, errors: ForecastErrors, share: float, share_error: float
     ) -> None:
-        self.density = density
-        """Logs per block."""
-        self.has_measured = False
+        """The filter is expected to return `share` of the logs of `profile`, which its siblings also use."""
+        self._profile = profile
         self._errors = errors
-        self._pilot = pilot
-        self._pilot_ratio = pilot_ratio
-        """Logs of this filter per log of the pilot."""
+        self._share = share
+        self._share_variance = share_error**2
         self._log_sum = self._block_sum = 0.0
-        self._matched_sum = self._pilot_sum = 0.0
-        self._siblings: Sequence[DensityForecast] = ()
-        self._history = PilotProfile(0)
-        self._history_start = 0
-        self._predicted_density: float | None = None
+        self._next_block = profile.next_block
+        self._prediction: _Prediction | None = None
 
-    def set_siblings(self, siblings: Sequence["DensityForecast"]) -> None:
-        """`siblings` are the forecasts of all filters that share one source's addresses evenly."""
-        self._siblings = siblings
+    @property
+    def has_measured(self) -> bool:
+        return self._block_sum > 0
 
-    def adopt(self, sibling: "DensityForecast") -> None:
-        """Start from what a filter with as many addresses has measured. The hottest addresses differ."""
-        self.density = (sibling.density or 0.0) * SIBLING_MARGIN
-        self._pilot_ratio = sibling._pilot_ratio * SIBLING_MARGIN
+    @property
+    def density(self) -> float | None:
+        """Logs per block."""
+        if self.has_measured:
+            return (self._log_sum + 0.1) / self._block_sum
+        return self._profile.density and self._profile.density * self._share
 
-    def get_block_count(self, first_block: int, max_log_count: float) -> float | None:
-        """Return how many blocks to ask for under a cap of `max_log_count`, or None without any estimate."""
-        pilot = self._pilot
-        if pilot is None or (pilot_count := self._get_pilot_count(max_log_count)) is None:
-            if self.density is None:
-                return None
-            log_count = get_best_fill(self._errors.without_pilot) * max_log_count
-            block_count = self._follow_sibling(first_block, log_count)
-            self._predicted_density = log_count / block_count if block_count else None
-            return block_count or log_count / max(self.density, 1e-9)
-        start = int(pilot.blocks.searchsorted(first_block))
-        if start + pilot_count < len(pilot.blocks):
-            return int(pilot.blocks[start + pilot_count]) - first_block
-        return (pilot.next_block - first_block) * pilot_count / max(1, len(pilot.blocks) - start)
+    def choose_log_count(self, first_block: int, max_log_count: float) -> float:
+        """Return how many logs to aim for from `first_block`, if more than `max_log_count` are refused."""
+        covered_shares = np.minimum(1.0, self._count_covered_logs(first_block) / max_log_count / _FILLS)
+        # Until a response has arrived, the density comes from other blocks.
+        is_guess = self._profile.is_empty and not self.has_measured
+        error = MAX_ERROR if is_guess else self._errors.extrapolated
+        extrapolation_variances = ((1 - covered_shares) * error) ** 2
+        variances = extrapolation_variances + covered_shares * self._errors.from_siblings**2
+        variances += self._share_variance
+        index = _estimate_yields(np.sqrt(variances)).argmax()
+        log_count = float(_FILLS[index]) * max_log_count
+        if not is_guess and (block_count := self.estimate_block_count(first_block, log_count)):
+            self._prediction = _Prediction(
+                first_block, block_count, log_count, variances[index], extrapolation_variances[index]
+            )
+        return log_count
 
-    def needs_pilot(self, first_block: int, max_log_count: float, max_block_count: float) -> bool:
-        """Whether the pilot has yet to pass the range that would hold `max_log_count` logs."""
-        pilot = self._pilot
-        if pilot is None or (pilot_count := self._get_pilot_count(max_log_count)) is None:
-            return False
-        is_range_covered = pilot.next_block - first_block >= max_block_count
-        return not is_range_covered and pilot.count_logs(first_block, pilot.next_block) <= pilot_count
+    def estimate_block_count(self, first_block: int, log_count: float) -> float | None:
+        """Return how many blocks from `first_block` hold `log_count` logs, or None without any estimate."""
+        profile = self._profile
+        covered_count = self._count_covered_logs(first_block)
+        if covered_count > log_count:
+            return profile.count_blocks(first_block, log_count / self._share)
+        if covered_count and profile.density:
+            uncovered_count = (log_count - covered_count) / self._share
+            return profile.next_block - first_block + uncovered_count / profile.density
+        return None if self.density is None else log_count / max(self.density, MIN_DENSITY)
 
     def record_logs(self, blocks: NDArray[np.int64], first_block: int, last_block: int) -> None:
         """`blocks` has the sorted block numbers of all logs from `first_block` through `last_block`."""
-        log_count, block_count = len(blocks), last_block - first_block + 1
-        is_measurable = log_count >= MIN_MEASURED_LOG_COUNT and self.has_measured
-        if is_measurable and self.density:
-            self._errors.without_pilot = _update_error(
-                self._errors.without_pilot,
-                log_count / ((self._predicted_density or self.density) * block_count),
-            )
-        if self._siblings:
-            self._extend_history(blocks, first_block, last_block)
-        if self._pilot is not None and last_block < self._pilot.next_block:
-            pilot_count = self._pilot.count_logs(first_block, last_block) + 0.5
-            if is_measurable:
-                self._errors.with_pilot = _update_error(
-                    self._errors.with_pilot, log_count / (self._pilot_ratio * pilot_count)
-                )
-            self._matched_sum = RATIO_DECAY * self._matched_sum + log_count + 0.5
-            self._pilot_sum = RATIO_DECAY * self._pilot_sum + pilot_count
-            self._pilot_ratio = self._matched_sum / self._pilot_sum
+        profile, log_count, block_count = self._profile, len(blocks), last_block - first_block + 1
+        self._update_extrapolation_error(blocks, last_block)
+        self._update_share(blocks, max(first_block, self._next_block), last_block + 1)
+        self._next_block = max(self._next_block, last_block + 1)
 
-        if log_count >= 10 * MIN_MEASURED_LOG_COUNT and block_count >= 8:
-            # The end of a response says most about the next one.
-            block_count //= 2
-            log_count -= int(blocks.searchsorted(last_block - block_count, "right"))
         # A few logs say little, so earlier responses count too, unless the density has clearly changed.
         expected_count = (self.density or 0.0) * block_count
         decay = SMOOTHING_LOG_COUNT / (SMOOTHING_LOG_COUNT + 4 * max(log_count, expected_count)) / 2
         self._log_sum = decay * self._log_sum + log_count
         self._block_sum = decay * self._block_sum + block_count
-        self.density = (self._log_sum + 0.1) / self._block_sum
-        self.has_measured = True
 
-    def _extend_history(self, blocks: NDArray[np.int64], first_block: int, last_block: int) -> None:
-        history = self._history
-        if not self.has_measured or not self._history_start <= first_block <= history.next_block:
-            self._history_start = first_block
-        elif len(history.blocks) > HISTORY_LOG_COUNT:
-            self._history_start = min(first_block, int(history.blocks[-HISTORY_LOG_COUNT]))
-        history.blocks = history.blocks[: history.blocks.searchsorted(first_block)]
-        history.extend(blocks, last_block + 1, self._history_start)
+        # A filter whose contracts have become inactive says nothing about its siblings.
+        if log_count >= MIN_MEASURED_LOG_COUNT:
+            if profile.is_empty:
+                self._share_variance = 0.0  # The other shares are measured relative to this one.
+            profile.add_response(blocks, first_block, last_block, self._share)
+        elif profile.is_empty:
+            profile.density = (self.density or 0.0) / self._share
 
-    def _follow_sibling(self, first_block: int, log_count: float) -> float | None:
-        """Return the blocks that hold `log_count` logs, judging by the sibling that is furthest ahead."""
-        leader = max(self._siblings, key=lambda sibling: sibling._history.next_block, default=self)
-        own, ahead = self._history, leader._history
-        if ahead.next_block <= max(own.next_block, first_block) or not leader.density:
-            return None
-        shared_range = max(self._history_start, leader._history_start), own.next_block - 1
-        own_count, leader_count = own.count_logs(*shared_range), ahead.count_logs(*shared_range)
-        if min(own_count, leader_count) < MIN_MEASURED_LOG_COUNT:
-            return None
-        end = int(ahead.blocks.searchsorted(first_block) + log_count * leader_count / own_count)
-        if end < len(ahead.blocks):
-            return int(ahead.blocks[end]) - first_block
-        return ahead.next_block - first_block + (end - len(ahead.blocks)) / leader.density
+    def _count_covered_logs(self, first_block: int) -> float:
+        profile = self._profile
+        if not profile.first_block <= first_block < profile.next_block:
+            return 0.0
+        return self._share * profile.count_logs(first_block, profile.next_block)
 
-    def _get_pilot_count(self, max_log_count: float) -> int | None:
-        pilot_count = int(get_best_fill(self._errors.with_pilot) * max_log_count / self._pilot_ratio)
-        return pilot_count if pilot_count >= MIN_PILOT_LOG_COUNT else None
+    def _update_extrapolation_error(self, blocks: NDArray[np.int64], last_block: int) -> None:
+        prediction, self._prediction = self._prediction, None
+        if prediction is None:
+            return
+        log_count = len(blocks) - int(blocks.searchsorted(prediction.first_block))
+        range_ratio = (last_block + 1 - prediction.first_block) / prediction.block_count
+        if log_count >= MIN_MEASURED_LOG_COUNT and range_ratio > 0.5:
+            self._errors.extrapolated = _update_error(
+                self._errors.extrapolated,
+                math.log(log_count / (range_ratio * prediction.log_count)),
+                prediction.extrapolation_variance,
+                prediction.variance,
+            )
 
-
-def get_best_fill(error: float) -> float:
-    """Return the share of the cap at which one more percent of logs adds one more percent of refusals."""
-    error = min(max(error, 0.005), MAX_PLANNED_ERROR)
-    return min(MAX_FILL, math.exp(-_get_z_score(error) * error))
+    def _update_share(self, blocks: NDArray[np.int64], first_block: int, next_block: int) -> None:
+        """A Kalman filter on ln(share), which compares the response with the siblings' where they overlap."""
+        profile, errors = self._profile, self._errors
+        overlap = max(first_block, profile.first_block), min(next_block, profile.next_block)
+        if overlap[0] >= overlap[1]:
+            return
+        start, stop = blocks.searchsorted(overlap).tolist()
+        log_count, expected_count = stop - start, self._share * profile.count_logs(*overlap)
+        if max(log_count, expected_count) < MIN_MEASURED_LOG_COUNT or not expected_count:
+            return
+        residual = math.log((log_count + 1) / (expected_count + 1))
+        noise_variance = errors.from_siblings**2 * (len(blocks) + 1) / (log_count + 1)
+        variance = noise_variance + self._share_variance
+        errors.from_siblings = _update_error(errors.from_siblings, residual, noise_variance, variance)
+        if residual**2 > OUTLIER_DEVIATIONS**2 * variance:
+            self._share_variance += residual**2
+        gain = self._share_variance / (self._share_variance + noise_variance)
+        self._share *= math.exp(gain * residual)
+        self._share_variance = (1 - gain) * self._share_variance + SHARE_DRIFT * errors.from_siblings**2
 
 
 @lru_cache(maxsize=256)  # The planner asks about the same few errors for each plan that it compares.
 def estimate_call_ratio(error: float) -> float:
     """Estimate the calls, refused ones included, per full response's worth of logs."""
-    refusal_share = math.erfc(-math.log(get_best_fill(error)) / max(error, 0.005) / math.sqrt(2)) / 2
-    return (1 + refusal_share) / get_best_fill(error)
+    return float(1 / _estimate_yields(error).max())
 
 
-def _get_z_score(error: float) -> float:
-    return math.sqrt(-2 * math.log(error * math.sqrt(2 * math.pi)))
+def _estimate_yields(errors: NDArray[np.float64] | float) -> NDArray[np.float64]:
+    """Return the full responses per call at each of `_FILLS`. Errors are taken to be logistic."""
+    refusal_shares = (1 - np.tanh(_MARGINS / errors * (math.pi / math.sqrt(12)))) / 2
+    yields: NDArray[np.float64] = _FILLS * (1 - refusal_shares)
+    return yields
 
 
-def _update_error(error: float, ratio: float) -> float:
-    deviation = math.sqrt(math.pi / 2) * min(abs(math.log(ratio)), 4 * error + 0.1)
-    return error + ERROR_WEIGHT * (deviation - error)
+def _update_error(error: float, residual: float, own_variance: float, total_variance: float) -> float:
+    """`error` accounts for `own_variance` of the `total_variance` that was expected of `residual`."""
+    deviations = min(abs(residual) / math.sqrt(total_variance), OUTLIER_DEVIATIONS)
+    weight = ERROR_WEIGHT * math.sqrt(own_variance / total_variance)
+    return min(max(error * (1 + weight * (math.sqrt(math.pi / 2) * deviations - 1)), MIN_ERROR), MAX_ERROR)

@@ -4,8 +4,10 @@ A source is either *listed*, by its addresses in as many filters as the caps dem
 topics alone, which also returns the logs of unrelated contracts (decoys). See journal/fetch-plans.md.
 """
 
+import heapq
 import math
-from collections.abc import Iterator, Sequence
+from collections import Counter
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, replace
 from functools import cached_property
 from typing import NamedTuple, TypeVar
@@ -20,24 +22,25 @@ from chainfill.config.model import FactoryRule
 from chainfill.logs import LogBatch
 from chainfill.matching import Matcher
 from chainfill.rpc.endpoint_caps import MAX_RESULTS
-from chainfill.rpc.log_filter import LogFilter, collect_topics, match_topics, pack_addresses
+from chainfill.rpc.log_filter import LogFilter, collect_topics, pack_addresses
 from chainfill.rpc.permits import EndpointLimits
-from chainfill.rpc.transport import MERGE_BUDGET_LOGS
-from chainfill.worker.density_forecast import MAX_PLANNED_ERROR, ForecastErrors, estimate_call_ratio
+from chainfill.worker.density_forecast import MIN_DENSITY, ForecastErrors, estimate_call_ratio
+from chainfill.worker.merge_memory import get_response_limit
 
 SCAN_PENALTY = 1.05
 """At equal calls a list is better, since it moves fewer bytes."""
 MEASUREMENT_LIFETIME = 400
 """Ranges after which a plan that was found worse counts as unmeasured, so that it is tried again."""
 PARTIAL_RESPONSE_CALLS = 0.5
-SIBLING_FILTER_CALLS = 1.2
-"""Each further address list starts with a guessed density and ends with a partial response."""
-PILOT_SHARE = 0.1
-MIN_PILOT_SHARE = 0.03
-MAX_PILOT_SHARE = 0.25
-PILOT_ADDRESS_STRIDE = 8
+SIBLING_FILTER_CALLS = 0.9
+"""Each further filter starts with a guessed share and ends with a partial response."""
+MAX_SIBLING_COUNT = 6
+"""A group is divided into at most this many filters for the sake of its forecast."""
+MIN_SIBLING_SHARE = 0.04
+MIN_SIBLING_ADDRESS_COUNT = 40
+TOPIC_SHARE_ERROR = 0.06
+ADDRESS_SHARE_ERROR = 0.2
 SAMPLE_ROW_COUNT = 512
-MIN_DENSITY = 1e-9
 
 Key = TypeVar("Key")
 
@@ -56,6 +59,8 @@ class FetchHint(Struct):
     topic_shares: dict[bytes, float] = field(default_factory=dict)
     errors: ForecastErrors = field(default_factory=ForecastErrors)
     range_count: int = 0
+    limits: EndpointLimits = EndpointLimits()
+    """The provider's caps, for the plan that a task chooses before its first permit."""
 
 
 @dataclass(frozen=True, eq=False)
@@ -76,17 +81,30 @@ class Demand:
         return collect_topics(self.events)
 
 
+class TopicSet(NamedTuple):
+    topics: tuple[bytes, ...]
+    share: float
+    """Of the logs of its group."""
+
+
+class PlannedFilter(NamedTuple):
+    log_filter: LogFilter
+    share: float
+    share_error: float
+
+
 class Group(NamedTuple):
-    """Demands that share their filters."""
+    """Demands that share their filters: one for each address list and topic set."""
 
     demands: tuple[Demand, ...]
-    filter_count: int
-    """Without the pilot."""
+    list_count: int
     is_scan: bool
-    pilot_share: float = 0.0
-    """The expected share of the logs that an additional pilot filter takes."""
-    pilot_topics: tuple[bytes, ...] = ()
-    """Empty if the pilot takes a share of the addresses."""
+    topic_sets: tuple[TopicSet, ...] = ()
+    """Empty if every filter has all topics."""
+
+    @property
+    def filter_count(self) -> int:
+        return self.list_count * max(1, len(self.topic_sets))
 
     @property
     def topics(self) -> tuple[bytes, ...] | None:
@@ -99,15 +117,12 @@ class Group(NamedTuple):
 
 class Plan(NamedTuple):
     groups: tuple[Group, ...]
+    has_optional_filters: bool = False
+    """Whether it has more filters than the caps require."""
 
     @property
     def filter_count(self) -> int:
-        return sum(group.filter_count + (group.pilot_share > 0) for group in self.groups)
-
-    @property
-    def max_results(self) -> int:
-        """Each filter holds one response until the others catch up, so many need smaller responses."""
-        return MERGE_BUDGET_LOGS // max(1, self.filter_count)
+        return sum(group.filter_count for group in self.groups)
 
 
 class Planner:
@@ -119,7 +134,10 @@ class Planner:
         last_block: int,
         hint: FetchHint | None,
         creation_only: bool,
+        get_available_logs: Callable[[], int],
     ) -> None:
+        """`get_available_logs` returns how many logs the task has memory for."""
+        self._get_available_logs = get_available_logs
         self._matcher = matcher
         self._ungated_mask = ungated_mask
         self._last_block = last_block
@@ -133,11 +151,14 @@ class Planner:
         self._topic_shares = {
             topic: share for topic, share in hint.topic_shares.items() if topic in self._topics
         }
-        self._decoy_densities: dict[str, float] = {}
+        self._decoy_densities: dict[bytes | None, float] = {}
+        """By topic. None stands for any topic, which is what a demand with an anonymous event scans for."""
+        self._scanned_keys: set[str] = set()
+        """The demands whose decoys were measured since the last range."""
         self._range_count = hint.range_count
         if self._range_count > MEASUREMENT_LIFETIME:
             self._decoy_ratios, self._range_count = {}, 0
-            self.errors.with_pilot = min(self.errors.with_pilot, ForecastErrors().with_pilot)
+            self.errors.from_siblings = min(self.errors.from_siblings, self.errors.extrapolated / 2)
 
     @property
     def total_density(self) -> float:
@@ -154,6 +175,13 @@ class Planner:
             topic_shares=dict(self._topic_shares),
             errors=msgspec.structs.replace(self.errors),
             range_count=self._range_count,
+            limits=EndpointLimits(
+                max_range=limits.max_range,
+                max_results=limits.max_results,
+                uncapped_range=limits.uncapped_range,
+                max_addresses=limits.max_addresses,
+                requires_address=limits.requires_address,
+            ),
         )
 
     def choose_plan(self, block_count: int, limits: EndpointLimits) -> Plan:
@@ -171,24 +199,23 @@ class Planner:
             for scan_count in range(1 if limits.requires_address else len(optional) + 1)
         )
         plan = min(plans, key=estimate_calls)
-        return min([plan, *self._add_pilots(plan, limits)], key=estimate_calls)
+        return min([plan, *self._add_siblings(plan, limits)], key=estimate_calls)
 
     def estimate_calls(self, plan: Plan, block_count: int, limits: EndpointLimits) -> float:
         range_calls = max(1.0, block_count / (limits.max_range or math.inf))
+        response_limit = get_response_limit(self._get_available_logs(), max(1, plan.filter_count))
         call_count = 0.0
         for group in plan.groups:
-            density = self.estimate_density(group) or 0.0
-            uncapped_count = min(MAX_RESULTS, density / group.filter_count * limits.uncapped_range)
-            full_calls = (
-                block_count * density / min(max(limits.max_results, uncapped_count), plan.max_results)
-            )
-            error = self.errors.with_pilot if group.pilot_share else self.errors.without_pilot
-            result_calls = (1 - group.pilot_share) * full_calls * estimate_call_ratio(error)
-            group_calls = max(result_calls, group.filter_count * range_calls)
-            group_calls += PARTIAL_RESPONSE_CALLS + (group.filter_count - 1) * SIBLING_FILTER_CALLS
-            if group.pilot_share:
-                result_calls = group.pilot_share * full_calls * estimate_call_ratio(MAX_PLANNED_ERROR)
-                group_calls += max(result_calls, range_calls) + PARTIAL_RESPONSE_CALLS
+            list_density = (self.estimate_density(group) or 0.0) / group.list_count
+            shares = [topic_set.share for topic_set in group.topic_sets] or [1.0]
+            # Filters with unequal shares cover less of each other's ranges than equal ones.
+            call_ratio = self._estimate_call_ratio(group.list_count * sum(map(math.sqrt, shares)) ** 2)
+            group_calls = PARTIAL_RESPONSE_CALLS + (group.filter_count - 1) * SIBLING_FILTER_CALLS
+            for share in shares:
+                density = share * list_density
+                uncapped_count = min(MAX_RESULTS, density * limits.uncapped_range)
+                logs_per_call = min(max(limits.max_results / call_ratio, uncapped_count), response_limit)
+                group_calls += group.list_count * max(block_count * density / logs_per_call, range_calls)
             call_count += group_calls * (SCAN_PENALTY if group.is_scan else 1.0)
         return call_count
 
@@ -202,35 +229,32 @@ class Planner:
             density += decoy_ratio * max(self.total_density, MIN_DENSITY)
         return density
 
-    def build_filters(self, group: Group) -> tuple[list[LogFilter], LogFilter | None]:
-        """Return the filters of `group` and its pilot. No log satisfies two of them."""
-        topics, addresses, pilot = group.topics, None, None
+    def build_filters(self, group: Group) -> list[PlannedFilter]:
+        """Return the filters of `group`, smallest share first. No log satisfies two of them."""
+        count = group.list_count
+        address_lists: list[NDArray[np.uint8] | None] = [None]
         if not group.is_scan:
             addresses = np.concatenate([self._get_addresses(demand) for demand in group.demands])
-        if group.pilot_topics:
-            pilot = LogFilter(group.pilot_topics, addresses)
-            topics = tuple(topic for topic in topics or () if topic not in group.pilot_topics)
-        if addresses is None:
-            return [LogFilter(topics, None)], pilot
-        # Interleaving spreads old and new contracts, and so the density, evenly over the filters.
-        if group.pilot_share and pilot is None:
-            is_pilot = np.arange(1, len(addresses) + 1) % round(1 / group.pilot_share) == 0
-            pilot, addresses = LogFilter(topics, addresses[is_pilot]), addresses[~is_pilot]
-        count = group.filter_count
+            # Interleaving spreads old and new contracts, and so the density, evenly over the lists.
+            address_lists = [np.ascontiguousarray(addresses[start::count]) for start in range(count)]
+        share_error = ADDRESS_SHARE_ERROR if count > 1 else TOPIC_SHARE_ERROR if group.topic_sets else 0.0
         return [
-            LogFilter(topics, np.ascontiguousarray(addresses[start::count])) for start in range(count)
-        ], pilot
+            PlannedFilter(LogFilter(topics, address_list), share / count, share_error)
+            for topics, share in group.topic_sets or [(group.topics, 1.0)]
+            for address_list in address_lists
+        ]
 
     def record_decoys(
-        self, group: Group, logs: LogBatch, masks: NDArray[np.uint64], block_count: int
+        self, group: Group, log_filter: LogFilter, logs: LogBatch, masks: NDArray[np.uint64], block_count: int
     ) -> None:
-        """Measure a scan's complete `logs`. `masks` is zero for the rows that are dropped."""
+        """Measure the complete `logs` of one filter of a scan. `masks` is zero for dropped rows."""
         stride = len(logs) // SAMPLE_ROW_COUNT + 1
         decoys = logs.take(np.flatnonzero(masks[::stride] == 0) * stride)
-        scale = stride / block_count / (1 - group.pilot_share)
-        for demand in group.demands:
-            count = len(decoys) if demand.topics is None else int(match_topics(decoys, demand.topics).sum())
-            _blend(self._decoy_densities, demand.key, count * scale, _get_weight(len(logs)))
+        counts = _count_topics(decoys, log_filter.topics or self._topics)
+        weight = _get_weight(len(logs))
+        self._scanned_keys.update(demand.key for demand in group.demands)
+        for topic, count in [*counts.items(), (None, len(decoys))]:
+            _blend(self._decoy_densities, topic, count * stride / block_count, weight)
 
     def record_range(self, logs: LogBatch, block_count: int) -> None:
         """Measure all kept logs of a range."""
@@ -245,39 +269,43 @@ class Planner:
             count = int(np.count_nonzero(masks & np.uint64(1 << demand.source_index)))
             _blend(self._densities, demand.key, (count * stride + 0.01) / block_count, weight)
         total_density = max(self.total_density, MIN_DENSITY)
-        self._decoy_ratios |= {key: density / total_density for key, density in self._decoy_densities.items()}
-        self._decoy_densities.clear()
+        for demand in self._demands:
+            topics = demand.topics or (None,)
+            if demand.key in self._scanned_keys and all(topic in self._decoy_densities for topic in topics):
+                decoy_density = sum(self._decoy_densities[topic] for topic in topics)
+                self._decoy_ratios[demand.key] = decoy_density / total_density
+        self._scanned_keys.clear()
         if len(masks) >= SAMPLE_ROW_COUNT // 4:
-            prefixes = logs.topics.reshape(-1, 128).view(np.uint64)[::stride, 0]
-            counts = dict(zip(*map(np.ndarray.tolist, np.unique(prefixes, return_counts=True)), strict=True))
-            for topic in self._topics:
-                count = counts.get(int.from_bytes(topic[:8], "little"), 0)
+            for topic, count in _count_topics(logs, self._topics, stride).items():
                 _blend(self._topic_shares, topic, count / len(masks), 0.2)
 
-    def _add_pilots(self, plan: Plan, limits: EndpointLimits) -> Iterator[Plan]:
-        """Yield `plan` with a pilot in one of its groups."""
-        for index, group in enumerate(plan.groups):
-            if group.filter_count > 1:
-                continue  # Its address lists predict each other.
-            topics, share = self._choose_pilot_topics(group)
-            if topics:
-                piloted = group._replace(pilot_share=share, pilot_topics=topics)
-            elif not group.is_scan and group.address_count >= 20 * PILOT_ADDRESS_STRIDE:
-                piloted = group._replace(pilot_share=1 / PILOT_ADDRESS_STRIDE)
-            else:
-                continue
-            yield Plan((*plan.groups[:index], piloted, *plan.groups[index + 1 :]))
+    def _estimate_call_ratio(self, filter_count: float) -> float:
+        """Of `filter_count` equal filters, each extrapolates over `1 / filter_count` of its range."""
+        sibling_ratio = estimate_call_ratio(self.errors.from_siblings)
+        return sibling_ratio + (estimate_call_ratio(self.errors.extrapolated) - sibling_ratio) / filter_count
 
-    def _choose_pilot_topics(self, group: Group) -> tuple[tuple[bytes, ...], float]:
-        shares = sorted((self._topic_shares.get(topic, 0.0), topic) for topic in group.topics or ())
-        total = sum(share for share, _ in shares)
-        chosen, chosen_share = [], 0.0
-        for share, topic in shares:
-            limit = PILOT_SHARE * 1.3 if chosen_share > MIN_PILOT_SHARE else MAX_PILOT_SHARE
-            if total and chosen_share + share / total <= limit:
-                chosen.append(topic)
-                chosen_share += share / total
-        return (tuple(chosen) if chosen_share > MIN_PILOT_SHARE else ()), chosen_share
+    def _add_siblings(self, plan: Plan, limits: EndpointLimits) -> Iterator[Plan]:
+        """Yield `plan` with one of its groups divided into more filters, as far as memory allows."""
+        spare_count = self._get_available_logs() // limits.max_results - plan.filter_count
+        for index, group in enumerate(plan.groups):
+            for divided in self._divide_group(group, min(MAX_SIBLING_COUNT, group.list_count + spare_count)):
+                yield Plan((*plan.groups[:index], divided, *plan.groups[index + 1 :]), True)
+
+    def _divide_group(self, group: Group, max_filter_count: int) -> Iterator[Group]:
+        """Topics come first: a burst of one contract shows in all topic sets, but only in one list."""
+        divided = group
+        for set_count in range(2, max_filter_count // group.list_count + 1):
+            topic_sets = _divide_topics(group.topics or (), self._topic_shares, set_count)
+            if topic_sets[0].share < MIN_SIBLING_SHARE:
+                break
+            yield (divided := group._replace(topic_sets=topic_sets))
+        if not group.is_scan:
+            max_list_count = min(
+                max_filter_count // max(1, len(divided.topic_sets)),
+                group.address_count // MIN_SIBLING_ADDRESS_COUNT,
+            )
+            for list_count in range(group.list_count + 1, max_list_count + 1):
+                yield divided._replace(list_count=list_count)
 
     def _get_addresses(self, demand: Demand) -> NDArray[np.uint8]:
         if not demand.address_count:
@@ -346,6 +374,25 @@ def _list_contracts_once(demands: Sequence[Demand]) -> tuple[Demand, ...]:
         if any(demand.contracts <= other.contracts for other in ordered[:index])
     }
     return tuple(replace(demand, address_count=0) if demand in repeated else demand for demand in demands)
+
+
+def _divide_topics(
+    topics: Iterable[bytes], shares: dict[bytes, float], set_count: int
+) -> tuple[TopicSet, ...]:
+    """Return sets of about equal shares, smallest first."""
+    ranked = sorted(((shares.get(topic, 0.0), topic) for topic in topics), reverse=True)
+    total = sum(share for share, _ in ranked) or 1.0
+    sets: list[tuple[float, tuple[bytes, ...]]] = [(0.0, ())] * set_count
+    for share, topic in ranked:
+        heapq.heapreplace(sets, (sets[0][0] + share / total, (*sets[0][1], topic)))
+    return tuple(TopicSet(members, share) for share, members in sorted(sets))
+
+
+def _count_topics(logs: LogBatch, topics: Iterable[bytes], stride: int = 1) -> dict[bytes, int]:
+    """Count every `stride`th row by its first topic."""
+    prefixes = logs.topics.reshape(-1, 128).view(np.uint64)[::stride, 0]
+    counts = Counter(prefixes.tolist())
+    return {topic: counts[int.from_bytes(topic[:8], "little")] for topic in topics}
 
 
 def _get_weight(log_count: float) -> float:

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 from collections.abc import AsyncGenerator
 from contextlib import aclosing
 from dataclasses import dataclass, field, replace
@@ -12,14 +13,16 @@ import numpy as np
 from chainfill.logs import LogBatch
 from chainfill.matching import Matcher
 from chainfill.rpc.client import ChainClient
+from chainfill.rpc.endpoint_caps import MAX_RESULTS
 from chainfill.rpc.errors import AddressFilterRequiredError, InvalidResponseError
 from chainfill.rpc.exchange import wait_before_retry
-from chainfill.rpc.log_filter import LogFilter
 from chainfill.rpc.permits import EndpointLimits
 from chainfill.rpc.stall_tracker import StallTracker
 from chainfill.rpc.validation import sort_logs
-from chainfill.worker.density_forecast import MAX_PLANNED_ERROR, DensityForecast, ForecastErrors, PilotProfile
+from chainfill.worker.density_forecast import DensityForecast
+from chainfill.worker.density_profile import DensityProfile
 from chainfill.worker.filter_stream import FilterRefusedError, FilterStream
+from chainfill.worker.merge_memory import UNRESERVED_LOGS, MergeReservation, get_response_limit
 from chainfill.worker.planner import FetchHint, Group, Plan, Planner
 from chainfill.worker.range_sizer import TYPICAL_LOG_BYTES, RangeSizer
 from chainfill.worker.timestamps import add_timestamps
@@ -28,15 +31,16 @@ __all__ = ["FetchHint", "FetchedRange", "RangeFetcher"]
 
 logger = logging.getLogger(__name__)
 
-REPLAN_GAIN = 0.95
+REPLAN_GAIN = 0.98
 """A task changes its plan when the other one costs at most this share of the calls."""
 MIN_SPLIT_CALLS_PER_FILTER = 6
-UNBUDGETED_FILTER_COUNT = 2
-MIN_RESPONSE_LOGS = 11_000
-"""Enough for the most common result cap."""
+CONCURRENT_FILTER_SHARE = 0.25
+"""Of the filters whose ranges depend on each other's responses, this share asks at the same time."""
+RESULT_CAP_MARGIN = 1.25
+"""Responses may exceed the largest one so far by this factor, so that a higher cap is found."""
+DENSITY_MARGIN = 3
 MAX_RANGE_LOGS = 48_000
 """A range ends with the block in which it reaches this many logs."""
-PILOT_LEAD_RESPONSES = 2.5
 
 
 @dataclass(frozen=True, slots=True)
@@ -54,8 +58,8 @@ class _Lane:
 
     group: Group
     stream: FilterStream
-    profile: PilotProfile | None = None
-    """Set for a pilot."""
+    due_block: int
+    """It asks again once all filters have reached this block, shortly before it would hold them up."""
     scout: "_Lane | None" = None
     """A sibling whose first response this lane waits for, so that a wrong estimate costs only one call."""
     batches: list[LogBatch] = field(default_factory=list)
@@ -90,7 +94,18 @@ class RangeFetcher:
         self._ungated_mask = ungated_mask & source_mask
         self._next_block = first_block
         self._head_block = head_block
-        self._planner = Planner(matcher, source_mask, ungated_mask, last_block, hint, creation_only)
+        self._initial_limits = hint.limits if hint else EndpointLimits()
+        self._reservation = MergeReservation(client.transport)
+        self._response_limit = UNRESERVED_LOGS
+        self._planner = Planner(
+            matcher,
+            source_mask,
+            ungated_mask,
+            last_block,
+            hint,
+            creation_only,
+            self._reservation.get_available_logs,
+        )
         self._lanes: list[_Lane] = []
         self._unreported_call_count = 0
         self._needs_addresses = False
@@ -119,7 +134,7 @@ class RangeFetcher:
         return upper_half
 
     async def _fetch_ranges(self) -> AsyncGenerator[FetchedRange, None]:
-        with StallTracker(self._client.report) as stall:
+        with self._reservation, StallTracker(self._client.report) as stall:
             while self._next_block <= self.last_block:
                 try:
                     async with aclosing(self._run_plan()) as ranges:
@@ -142,25 +157,16 @@ class RangeFetcher:
                 self._plan = self._choose_plan()
 
     async def _run_plan(self) -> AsyncGenerator[FetchedRange, None]:
-        """Yield ranges until the task ends or another plan is cheaper."""
-        budget = self._client.transport.merge_budget
-        reservation = 0
-        self._client.transport.fetcher_count += 1
+        """Yield ranges until the task ends or needs another plan."""
+        self._response_limit = get_response_limit(0, max(1, self._plan.filter_count))
         try:
             self._lanes = [lane for group in self._plan.groups for lane in self._build_lanes(group)]
             while self._next_block <= self.last_block:
-                if (log_count := self._estimate_merge_logs()) > 1.5 * reservation:
-                    budget.release(reservation)
-                    reservation = 0  # In case the wait is cancelled.
-                    await budget.acquire(log_count)
-                    reservation = log_count
                 for last_block in self._choose_range_ends(await self._advance_lanes()):
                     yield await self._collect_range(last_block)
-                if self._has_cheaper_plan():
+                if self._should_change_plan():
                     return
         finally:
-            self._client.transport.fetcher_count -= 1
-            budget.release(reservation)
             lanes, self._lanes = self._lanes, []
             tasks = [lane.task for lane in lanes if lane.task is not None]
             for task in tasks:
@@ -168,48 +174,28 @@ class RangeFetcher:
             await asyncio.gather(*tasks, return_exceptions=True)
 
     def _build_lanes(self, group: Group) -> list[_Lane]:
-        density = self._planner.estimate_density(group)
-        filters, pilot_filter = self._planner.build_filters(group)
-        profile = None if pilot_filter is None else PilotProfile(self._next_block)
-        is_scan_avoidable = self._ungated_mask != 0 or group.address_count > 0
-
-        def build_stream(log_filter: LogFilter, forecast: DensityForecast) -> FilterStream:
-            sizer = RangeSizer(forecast, self._get_max_response_bytes)
-            return FilterStream(
+        first_block = self._next_block
+        profile = DensityProfile(first_block, self._planner.estimate_density(group), group.filter_count)
+        lanes: list[_Lane] = []
+        for log_filter, share, share_error in self._planner.build_filters(group):
+            forecast = DensityForecast(profile, self._planner.errors, share, share_error)
+            stream = FilterStream(
                 self._client,
                 log_filter,
-                sizer,
-                self._next_block,
+                RangeSizer(forecast, lambda: TYPICAL_LOG_BYTES * self._response_limit),
+                first_block,
                 lambda: self.last_block,
                 self._head_block,
-                is_scan_avoidable,
+                is_scan_avoidable=self._ungated_mask != 0 or group.address_count > 0,
             )
-
-        share = (1 - group.pilot_share) / group.filter_count
-        pilot_ratio = share / (group.pilot_share or 1)
-        lanes = []
-        for log_filter in filters:
-            forecast = DensityForecast(
-                density and density * share, self._planner.errors, profile, pilot_ratio
-            )
-            lanes.append(_Lane(group, build_stream(log_filter, forecast)))
-        if len(lanes) > 1:
-            forecasts = [lane.stream.sizer.forecast for lane in lanes]
-            for forecast in forecasts:
-                forecast.set_siblings(forecasts)
-        for lane in lanes[:-1]:
-            lane.scout = lanes[-1]
-        if pilot_filter is not None:
-            forecast = DensityForecast(
-                density and density * group.pilot_share, ForecastErrors(MAX_PLANNED_ERROR)
-            )
-            lanes.append(_Lane(group, build_stream(pilot_filter, forecast), profile))
+            lanes.append(_Lane(group, stream, first_block, scout=lanes[0] if lanes else None))
         return lanes
 
     async def _advance_lanes(self) -> int:
         """Return the block through which all filters are complete, once it has risen or reached the end."""
         start_block = self._get_complete_block()
         while (complete_block := self._get_complete_block()) == start_block < self.last_block:
+            await self._reserve_memory()
             for lane in self._select_due_lanes(complete_block):
                 lane.task = asyncio.create_task(self._fetch_lane(lane))
             await asyncio.wait(
@@ -222,28 +208,21 @@ class RangeFetcher:
         return complete_block
 
     def _select_due_lanes(self, complete_block: int) -> list[_Lane]:
-        """A filter fetches shortly before it would hold up the others, but not ahead of its pilot."""
+        """The lowest lanes ask first, and few at a time, since each response improves the next forecast."""
         limits = self._get_limits()
-        unfinished = [lane for lane in self._lanes if lane.stream.next_block <= self.last_block]
-        pilot = next((lane for lane in unfinished if lane.profile is not None), None)
-        is_pilot_due = False
-        due_lanes = []
-        for lane in unfinished:
-            sizer, next_block = lane.stream.sizer, lane.stream.next_block
-            if lane.scout is not None:
-                if lane.scout.stream.next_block == next_block:
-                    continue
-                sizer.forecast.adopt(lane.scout.stream.sizer.forecast)
+        max_count = max(len(self._plan.groups), int(CONCURRENT_FILTER_SHARE * len(self._lanes)))
+        free_count = max_count - sum(lane.task is not None for lane in self._lanes)
+        due_lanes: list[_Lane] = []
+        for lane in sorted(self._lanes, key=lambda lane: lane.stream.next_block):
+            if lane.scout is not None and lane.scout.stream.next_block > lane.stream.next_block:
                 lane.scout = None
+            is_due = lane.due_block <= complete_block + 1 and lane.stream.next_block <= self.last_block
             if (
-                lane.task is None
-                and next_block - complete_block - 1 <= sizer.get_block_count(next_block, limits) // 4
+                is_due
+                and not (lane.task or lane.scout)
+                and (len(due_lanes) < free_count or lane.stream.sizer.is_range_capped(limits))
             ):
-                is_pilot_due |= sizer.needs_pilot(next_block, limits, PILOT_LEAD_RESPONSES)
-                if pilot is None or not sizer.needs_pilot(next_block, limits, 1):
-                    due_lanes.append(lane)
-        if is_pilot_due and pilot is not None and pilot.task is None and pilot not in due_lanes:
-            due_lanes.append(pilot)
+                due_lanes.append(lane)
         return due_lanes
 
     async def _fetch_lane(self, lane: _Lane) -> None:
@@ -251,13 +230,13 @@ class RangeFetcher:
         first_block, call_count = stream.next_block, stream.call_count
         logs = await stream.fetch_next()
         self._unreported_call_count += stream.call_count - call_count
+        block_count = max(1, stream.next_block - first_block)
+        lane.due_block = stream.next_block - int(CONCURRENT_FILTER_SHARE * block_count)
         masks = kept_masks = self._matcher.match(logs, self._source_mask)
         if self._ungated_mask:
             kept_masks = masks | self._matcher.match_events(logs, self._ungated_mask)
-        if lane.profile is not None:
-            lane.profile.extend(logs.block_number, stream.next_block, self._next_block - 1)
-        elif lane.group.is_scan:
-            self._planner.record_decoys(lane.group, logs, kept_masks, max(1, stream.next_block - first_block))
+        if lane.group.is_scan:
+            self._planner.record_decoys(lane.group, stream.log_filter, logs, kept_masks, block_count)
         logs = replace(logs, source_mask=masks)
         if not kept_masks.all():
             logs = logs.take(kept_masks != 0)
@@ -303,7 +282,7 @@ class RangeFetcher:
 
     def _get_limits(self) -> EndpointLimits:
         """Combine the endpoints' limits: the filters must fit every endpoint, the ranges only one."""
-        known = list(self._client.limits.values()) or [EndpointLimits()]
+        known = list(self._client.limits.values()) or [self._initial_limits]
         if len(known) == 1 and not self._needs_addresses:
             return known[0]
         return msgspec.structs.replace(
@@ -312,34 +291,39 @@ class RangeFetcher:
             requires_address=self._needs_addresses or any(limits.requires_address for limits in known),
         )
 
-    def _get_max_response_bytes(self) -> float:
-        """The fewer tasks the process runs, the larger their responses may be."""
-        share = self._client.transport.merge_budget.capacity / max(1, self._client.transport.fetcher_count)
-        return TYPICAL_LOG_BYTES * min(
-            self._plan.max_results, max(MIN_RESPONSE_LOGS, share / len(self._lanes))
-        )
-
     def _choose_plan(self) -> Plan:
         return self._planner.choose_plan(self.last_block - self._next_block + 1, self._get_limits())
 
     def _estimate_calls(self, plan: Plan) -> float:
         return self._planner.estimate_calls(plan, self.last_block - self._next_block + 1, self._get_limits())
 
-    def _has_cheaper_plan(self) -> bool:
+    def _should_change_plan(self) -> bool:
+        plan, other_plan = self._plan, self._choose_plan()
+        affordable_count = self._reservation.get_available_logs() // self._get_limits().max_results
+        if plan.has_optional_filters and plan.filter_count >= 2 * affordable_count:
+            return True  # Tasks that have started since need the memory.
         # The filters of the current plan have already fetched about one response each.
-        remaining_calls = self._estimate_calls(self._plan) - self._plan.filter_count + 1
+        remaining_calls = self._estimate_calls(plan) - plan.filter_count + 1
         # A change discards what they have fetched ahead, and starts from guessed densities.
-        switch_calls = 1 + self._plan.filter_count
-        return self._estimate_calls(self._choose_plan()) + switch_calls < REPLAN_GAIN * remaining_calls
+        switch_calls = 1 + plan.filter_count
+        return self._estimate_calls(other_plan) + switch_calls < REPLAN_GAIN * remaining_calls
 
-    def _estimate_merge_logs(self) -> int:
-        plan = self._plan
-        if plan.filter_count <= UNBUDGETED_FILTER_COUNT:
-            return 0
+    async def _reserve_memory(self) -> None:
+        """Reserve one response for each filter, once the first response has shown the density."""
+        sizers = [lane.stream.sizer for lane in self._lanes]
+        if not any(sizer.forecast.has_measured for sizer in sizers):
+            return
         limits = self._get_limits()
-        block_count = min(self.last_block - self._next_block + 1, limits.max_range or 1 << 62)
-        response_logs = plan.filter_count * min(limits.max_results, plan.max_results)
-        return int(min(response_logs, self._planner.total_density * block_count))
+        relative_log_size = max(sizer.bytes_per_log for sizer in sizers) / TYPICAL_LOG_BYTES
+        max_log_count = MAX_RESULTS if limits.uncapped_range else RESULT_CAP_MARGIN * limits.max_results
+        response_limit = min(
+            get_response_limit(self._reservation.get_available_logs(), len(sizers)),
+            math.ceil(relative_log_size * max_log_count),
+        )
+        block_count = min(self.last_block - self._next_block + 1, limits.max_range or math.inf)
+        log_count = relative_log_size * block_count * sum(sizer.forecast.density or 0.0 for sizer in sizers)
+        await self._reservation.resize(int(min(len(sizers) * response_limit, DENSITY_MARGIN * log_count)))
+        self._response_limit = response_limit
 
 
 def _drop_blocks(logs: LogBatch, last_block: int) -> LogBatch:

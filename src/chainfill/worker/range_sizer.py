@@ -35,19 +35,20 @@ class RangeSizer:
         self._last_signature: int | None = None
 
     def get_block_count(self, first_block: int, limits: EndpointLimits) -> int:
-        block_count = self.forecast.get_block_count(first_block, self._get_result_cap(limits))
+        forecast, affordable_count = self.forecast, self._get_affordable_log_count()
+        log_count = forecast.choose_log_count(first_block, self._cap_share * limits.max_results)
+        block_count = forecast.estimate_block_count(first_block, min(log_count, affordable_count))
         if block_count is not None and block_count < limits.uncapped_range:
-            affordable_count = self.forecast.get_block_count(first_block, self._get_affordable_log_count())
-            block_count = max(block_count, min(limits.uncapped_range, affordable_count or 0))
+            max_block_count = forecast.estimate_block_count(first_block, affordable_count)
+            block_count = max(block_count, min(limits.uncapped_range, max_block_count or 0))
         # A range that repeats a known block needs a second one to make progress.
-        block_count = INITIAL_BLOCK_COUNT if block_count is None else max(2.0, block_count)
+        block_count = INITIAL_BLOCK_COUNT if block_count is None else max(2, round(block_count))
         return max(1, int(min(block_count, self._block_limit, limits.max_range or math.inf)))
 
-    def needs_pilot(self, first_block: int, limits: EndpointLimits, response_count: float) -> bool:
-        max_block_count = response_count * (limits.max_range or math.inf)
-        return self.forecast.needs_pilot(
-            first_block, response_count * self._get_result_cap(limits), max_block_count
-        )
+    def is_range_capped(self, limits: EndpointLimits) -> bool:
+        """Whether the next range is `max_range` blocks, whatever the siblings' responses show."""
+        density = self.forecast.density or 0.0
+        return limits.max_range is not None and density * limits.max_range < limits.max_results / 2
 
     def get_witness_margin(self) -> int:
         """Return how many blocks very probably hold a log."""
@@ -121,9 +122,6 @@ class RangeSizer:
                     * (0.7 if self._refusal_count <= 2 and self.forecast.has_measured else 0.3)
                 )
             )
-
-    def _get_result_cap(self, limits: EndpointLimits) -> float:
-        return min(self._cap_share * limits.max_results, self._get_affordable_log_count())
 
     def _get_affordable_log_count(self) -> float:
         return min(self._get_max_bytes() / self.bytes_per_log, MAX_RESULTS)
