@@ -41,8 +41,6 @@ class Task(Struct, frozen=True):
     ungated_mask: int = 0
     """Sources whose children are not known yet: their logs wait for the frontier after the fetch."""
     head_block: int = 0
-    max_calls: float = 0.0
-    """The worker gives back what exceeds this estimate."""
     hint: bytes | None = None
     replaces: tuple[Record, ...] = ()
     """The task yields one record in place of these: it fetches one again, or merges several."""

@@ -66,8 +66,15 @@ def test_discovery_that_was_leased_before_a_range_cap_was_known_is_replaced_by_o
     assert scan.first_block == discovery.first_block and scan.event_mask and scan.child_mask
 
 
-def test_tasks_may_be_longer_under_a_rate_limit():
+@pytest.mark.parametrize(
+    ("has_rate_limit", "remaining_calls", "is_split"),
+    [(False, 100, False), (False, 500, True), (True, 500, False), (True, 5_000, True)],
+)
+def test_a_task_that_proves_too_long_is_split_once_per_report(has_rate_limit, remaining_calls, is_split):
     _, scheduler = create_scheduler()
-    unlimited = scheduler.lease_task(ProviderLimits(range_cap=4), 1 << 30)
-    scheduler.has_rate_limit = True
-    assert scheduler.lease_task(ProviderLimits(range_cap=4), 1 << 30).max_calls > 2 * unlimited.max_calls
+    task = scheduler.lease_task(ProviderLimits(range_cap=4), 1 << 30)
+    scheduler.update_task(TaskStatus(task.id, task.first_block + 1, task.last_block, remaining_calls))
+    scheduler.has_rate_limit = has_rate_limit
+
+    assert scheduler.choose_oversized_tasks() == [task.id] * is_split
+    assert scheduler.choose_oversized_tasks() == []

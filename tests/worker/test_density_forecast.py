@@ -8,6 +8,7 @@ from chainfill.worker.density_profile import DensityProfile
 
 RESULT_CAP = 10_000
 BLOCK_COUNT = 20_000
+SHARES = [0.05, 0.08, 0.12, 0.2, 0.25, 0.3]
 
 
 def create_forecasts(shares, density=None):
@@ -61,13 +62,14 @@ def test_a_burst_that_a_sibling_has_seen_shortens_the_next_range(burst_block_cou
 
 @pytest.mark.parametrize("seed", range(3))
 def test_siblings_fill_responses_that_one_filter_cannot(seed):
-    counts = draw_counts(seed, [0.05, 0.08, 0.12, 0.2, 0.25, 0.3])
+    counts = draw_counts(seed, SHARES)
     assert measure_call_ratio(counts.sum(axis=0, keepdims=True), [1.0]) > 1.35
     assert measure_call_ratio(counts, [1 / 6] * 6) < 1.16
 
 
 @pytest.mark.parametrize("inactive_blocks", [slice(0, 10_000), slice(10_000, None)], ids=["starts", "stops"])
 def test_a_filter_that_starts_or_stops_does_not_mislead_its_siblings_for_long(inactive_blocks):
-    counts = draw_counts(0, [0.2] * 5)
-    counts[0, inactive_blocks] = 0
-    assert measure_call_ratio(counts, [0.2] * 5) < 1.25
+    counts = draw_counts(0, SHARES)
+    ratio_without_filter = measure_call_ratio(counts[:-1], SHARES[:-1])
+    counts[-1, inactive_blocks] = 0
+    assert measure_call_ratio(counts, SHARES) < ratio_without_filter + 0.05

@@ -45,7 +45,8 @@ MAX_ADOPTION_SECONDS = 3.0
 """A new leader assigns nothing while workers keep arriving with the tasks that they still run."""
 HEARTBEAT_INTERVAL_SECONDS = 0.5
 MIN_TICK_SECONDS = 0.02
-SPLIT_INTERVAL_SECONDS = 0.1
+GROWTH_INTERVAL_SECONDS = 0.1
+"""Between splits, and under a rate limit between additional tasks, so that each shows its effect first."""
 MAX_TASKS_PER_TICK = 200
 MAX_WAITING_PERMITS = 3
 """With more requests than this in the permit queue, the rate is the limit and more tasks gain nothing."""
@@ -67,7 +68,7 @@ class Dispatcher:
         self._sent_update_counts: dict[str, int] = {}
         self._idle = {key: IdleQueue(key) for key in self._chains}
         self._finished_counts: Counter[str] = Counter()
-        self._split_times = dict.fromkeys(self._chains, 0.0)
+        self._growth_times = dict.fromkeys(self._chains, 0.0)
         self._connections: dict[asyncio.Task[object], Channel[WorkerMessage]] = {}
         for chain in chains.values():
             chain.on_change = self._has_changes.set
@@ -103,7 +104,7 @@ class Dispatcher:
                 await asyncio.sleep(MIN_TICK_SECONDS)
                 if not is_throttled:
                     with contextlib.suppress(TimeoutError):
-                        async with asyncio.timeout(SPLIT_INTERVAL_SECONDS):
+                        async with asyncio.timeout(GROWTH_INTERVAL_SECONDS):
                             await self._has_changes.wait()
         finally:
             self._is_running = False
@@ -287,24 +288,35 @@ class Dispatcher:
         finished_count = self._finished_counts.pop(chain.key, 0)
         if considers_merges and (session := idle.peek()) and (task := chain.lease_merge()):
             self._assign_task(session, chain, task)
+        # While the rate is still being learned, a limit may turn up under which the long tasks are right.
+        is_paced = self._permits.is_backfill_paced(chain.name)
+        if scheduler.has_rate_limit or not is_paced:
+            self._request_splits(scheduler.choose_oversized_tasks())
         waiting_count = self._permits.get_waiting_count(chain.name)
         if waiting_count >= max(MAX_WAITING_PERMITS, len(scheduler.leases) // 50) and scheduler.leases:
             return True
         # Growth by a quarter per tick finds the concurrency that fills the rate without far exceeding it.
         growth = max(2, len(scheduler.leases) // 4) if waiting_count == 0 else 1 + len(scheduler.leases) // 50
+        is_growth_due = waiting_count == 0 and now - self._growth_times[chain.key] >= GROWTH_INTERVAL_SECONDS
+        if scheduler.has_rate_limit and scheduler.leases and not is_growth_due:
+            growth = 0
         for _ in range(min(finished_count + growth, MAX_TASKS_PER_TICK)):
             if (session := idle.peek()) is None:
                 return False
             task = chain.lease_task(WAITING_BYTES_PER_WORKER * len(self._sessions))
             if task is None:
-                is_due = waiting_count == 0 and now - self._split_times[chain.key] >= SPLIT_INTERVAL_SECONDS
-                if is_due and self._permits.has_spare_rate(chain.name):
-                    self._split_times[chain.key] = now
-                    for task_id in scheduler.choose_splits(len(idle)):
-                        self._owners[task_id].channel.send(SplitTask(task_id))
+                if is_growth_due and self._permits.has_spare_rate(chain.name):
+                    self._growth_times[chain.key] = now
+                    self._request_splits(scheduler.choose_splits(len(idle)))
                 return False
+            if scheduler.has_rate_limit:
+                self._growth_times[chain.key], is_growth_due = now, False
             self._assign_task(session, chain, task)
         return True
+
+    def _request_splits(self, task_ids: list[str]) -> None:
+        for task_id in task_ids:
+            self._owners[task_id].channel.send(SplitTask(task_id))
 
     def _assign_task(self, session: WorkerSession, chain: ChainLeader, task: Task) -> None:
         self._bind_task(session, chain, task)

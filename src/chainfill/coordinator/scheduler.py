@@ -25,8 +25,11 @@ from chainfill.protocol import Task, TaskStatus
 TASK_CALLS = 48
 """A task's last response is partly empty and its last block needs a header: about 4% at this size."""
 TASK_OVERHEAD_RATIO = 16
-RATE_LIMITED_TASK_SCALE = 6
+RATE_LIMITED_TASK_SCALE = 12
 """Under a rate limit calls are scarcer than workers, so tasks are this much longer."""
+MAX_UNGATED_TASK_CALLS = 720
+"""Bounds the logs of one task that wait for the frontier."""
+MAX_TASK_OVERSIZE = 2.5
 SPAN_GROWTH = 8
 """A task spans at most this many times the longest finished one, since density and caps can surprise."""
 MAX_DISCOVERY_SHARE = 0.08
@@ -97,6 +100,7 @@ class Scheduler:
         self._memo = Coverage()
         self._removal_count = 0
         self._replaced_ids: set[str] = set()
+        self._oversized_ids: set[str] = set()
         self._discovery = _Measurements()
         self._data = _Measurements()
 
@@ -148,7 +152,7 @@ class Scheduler:
     def update_task(self, status: TaskStatus) -> None:
         lease = self.leases[status.task_id]
         if status.last_block < lease.task.last_block:
-            self._split_count += lease.is_splitting
+            self._split_count += lease.is_splitting and not self._is_oversized(lease)
             self._release_blocks(lease, status.last_block + 1)
             lease.task = msgspec.structs.replace(lease.task, last_block=status.last_block)
         self.waiting_bytes += status.waiting_bytes - lease.status.waiting_bytes
@@ -160,6 +164,8 @@ class Scheduler:
         lease.status = status
         if status.hint is not None:
             self._get_measurements(lease.task.event_mask).add(status)
+        if self._is_oversized(lease):
+            self._oversized_ids.add(status.task_id)
 
     def release_task(self, task_id: str, is_finished: bool = False) -> None:
         lease = self.leases.pop(task_id)
@@ -196,6 +202,14 @@ class Scheduler:
             and self._should_combine(lease.task.first_block, range_cap)
         ]
 
+    def choose_oversized_tasks(self) -> list[str]:
+        """Return the tasks to split because they were sized from a far lower density."""
+        leases = [self.leases[task_id] for task_id in self._oversized_ids & self.leases.keys()]
+        self._oversized_ids.clear()
+        return _start_splits(
+            [lease for lease in leases if self._is_oversized(lease) and not lease.is_splitting]
+        )
+
     def choose_splits(self, idle_slot_count: int) -> list[str]:
         """Return the longest tasks, whose upper halves idle workers should take."""
         candidates = [
@@ -213,9 +227,7 @@ class Scheduler:
         chosen = nlargest(
             min(idle_slot_count, allowance), candidates, key=lambda lease: lease.status.remaining_calls
         )
-        for lease in chosen:
-            lease.is_splitting = True
-        return [lease.task.id for lease in chosen]
+        return _start_splits(chosen)
 
     def _list_served_definitions(self) -> list[ChainDefinition]:
         """An active definition that has never been live is not worth finishing beside its successor."""
@@ -342,7 +354,6 @@ class Scheduler:
                 bit for bit in bits if state.coverage.get_frontier(definition, bit) < gap.last_block
             ),
             head_block=state.head_report.head_block if state.head_report else gap.last_block,
-            max_calls=2.5 * self._get_task_calls(nearest),
             hint=nearest.hint if nearest else None,
             replaces=replaces,
             keeps_block_counts=gap.last_block > (state.finalized_block or 0),
@@ -375,13 +386,24 @@ class Scheduler:
         return min(base_block, MAX_BLOCK if definition.end_block is None else definition.end_block)
 
     def _get_min_split_calls(self, status: TaskStatus) -> float:
-        """Each filter starts anew after a split, and a task with many already has as many requests."""
-        extra_filter_count = status.calls_per_task - 2 if self.has_rate_limit else 0
-        return max(MIN_SPLIT_CALLS, CALLS_PER_SPLIT * extra_filter_count)
+        """Each filter starts anew after a split, and a task with more filters makes more calls at once."""
+        return max(MIN_SPLIT_CALLS, status.calls_per_task**2 / 3 if self.has_rate_limit else 0)
+
+    def _is_oversized(self, lease: Lease) -> bool:
+        max_calls = MAX_TASK_OVERSIZE * self._get_task_calls(lease.status)
+        if lease.task.ungated_mask:
+            max_calls = min(max_calls, MAX_UNGATED_TASK_CALLS)
+        return lease.status.remaining_calls > max_calls and not lease.task.replaces
 
     def _get_task_calls(self, nearest: TaskStatus | None) -> float:
         call_count = max(TASK_CALLS, TASK_OVERHEAD_RATIO * nearest.calls_per_task if nearest else 0)
         return call_count * (RATE_LIMITED_TASK_SCALE if self.has_rate_limit else 1)
+
+
+def _start_splits(leases: list[Lease]) -> list[str]:
+    for lease in leases:
+        lease.is_splitting = True
+    return [lease.task.id for lease in leases]
 
 
 def _get_record_mask(definition: ChainDefinition, record: Record) -> int:

@@ -12,6 +12,10 @@ class Budget:
         self.used = 0
         self._waiters: deque[tuple[int, asyncio.Future[None]]] = deque()
 
+    @property
+    def has_waiters(self) -> bool:
+        return bool(self._waiters)
+
     def try_acquire(self, amount: int) -> bool:
         if self._waiters or not self._fits(amount):
             return False

@@ -22,7 +22,10 @@ OUTLIER_DEVIATIONS = 4.0
 SHARE_DRIFT = 0.1
 """The variance that a filter's share gains with each response, relative to that of a measurement."""
 MIN_MEASURED_LOG_COUNT = 100
+MAX_RELATIVE_GAP = 20
 SMOOTHING_LOG_COUNT = 25
+REFUSAL_COST = 1.7
+"""In calls. Without a usable hint, the response after a refusal is partial too."""
 MIN_DENSITY = 1e-9
 
 _MARGINS = np.geomspace(0.015, 0.8, 48)
@@ -55,6 +58,8 @@ class DensityForecast:
         self._share_variance = share_error**2
         self._log_sum = self._block_sum = 0.0
         self._next_block = profile.next_block
+        self._is_active = True
+        """A filter with hardly any logs neither follows its siblings nor guides them."""
         self._prediction: _Prediction | None = None
 
     @property
@@ -91,17 +96,15 @@ class DensityForecast:
         covered_count = self._count_covered_logs(first_block)
         if covered_count > log_count:
             return profile.count_blocks(first_block, log_count / self._share)
-        if covered_count and profile.density:
+        if self._is_active and profile.reaches_block(first_block) and profile.density:
             uncovered_count = (log_count - covered_count) / self._share
             return profile.next_block - first_block + uncovered_count / profile.density
         return None if self.density is None else log_count / max(self.density, MIN_DENSITY)
 
     def record_logs(self, blocks: NDArray[np.int64], first_block: int, last_block: int) -> None:
         """`blocks` has the sorted block numbers of all logs from `first_block` through `last_block`."""
-        profile, log_count, block_count = self._profile, len(blocks), last_block - first_block + 1
+        log_count, block_count = len(blocks), last_block - first_block + 1
         self._update_extrapolation_error(blocks, last_block)
-        self._update_share(blocks, max(first_block, self._next_block), last_block + 1)
-        self._next_block = max(self._next_block, last_block + 1)
 
         # A few logs say little, so earlier responses count too, unless the density has clearly changed.
         expected_count = (self.density or 0.0) * block_count
@@ -109,17 +112,26 @@ class DensityForecast:
         self._log_sum = decay * self._log_sum + log_count
         self._block_sum = decay * self._block_sum + block_count
 
-        # A filter whose contracts have become inactive says nothing about its siblings.
         if log_count >= MIN_MEASURED_LOG_COUNT:
-            if profile.is_empty:
-                self._share_variance = 0.0  # The other shares are measured relative to this one.
-            profile.add_response(blocks, first_block, last_block, self._share)
-        elif profile.is_empty:
-            profile.density = (self.density or 0.0) / self._share
+            self._update_profile(blocks, first_block, last_block)
+        elif self._profile.is_empty:
+            self._profile.density = (self.density or 0.0) / self._share
+        self._is_active = log_count >= MIN_MEASURED_LOG_COUNT
+        self._next_block = max(self._next_block, last_block + 1)
+
+    def _update_profile(self, blocks: NDArray[np.int64], first_block: int, last_block: int) -> None:
+        # A long gap at either end means that this filter's contracts were inactive, not that all were.
+        max_gap = MAX_RELATIVE_GAP * int(blocks[-1] - blocks[0]) // len(blocks) + 1
+        active_range = max(first_block, int(blocks[0]) - max_gap), min(last_block, int(blocks[-1]) + max_gap)
+        has_share = self._update_share(blocks, max(active_range[0], self._next_block), active_range[1] + 1)
+        if self._profile.is_empty:
+            self._share_variance = 0.0  # The other shares are measured relative to this one.
+        if has_share or self._is_active or not self._profile.reaches_block(first_block):
+            self._profile.add_response(blocks, *active_range, self._share)
 
     def _count_covered_logs(self, first_block: int) -> float:
         profile = self._profile
-        if not profile.first_block <= first_block < profile.next_block:
+        if not (self._is_active and profile.reaches_block(first_block)):
             return 0.0
         return self._share * profile.count_logs(first_block, profile.next_block)
 
@@ -137,16 +149,16 @@ class DensityForecast:
                 prediction.variance,
             )
 
-    def _update_share(self, blocks: NDArray[np.int64], first_block: int, next_block: int) -> None:
-        """A Kalman filter on ln(share), which compares the response with the siblings' where they overlap."""
+    def _update_share(self, blocks: NDArray[np.int64], first_block: int, next_block: int) -> bool:
+        """Update a Kalman filter on ln(share). Return whether the siblings' responses overlap enough."""
         profile, errors = self._profile, self._errors
         overlap = max(first_block, profile.first_block), min(next_block, profile.next_block)
         if overlap[0] >= overlap[1]:
-            return
+            return False
         start, stop = blocks.searchsorted(overlap).tolist()
         log_count, expected_count = stop - start, self._share * profile.count_logs(*overlap)
-        if max(log_count, expected_count) < MIN_MEASURED_LOG_COUNT or not expected_count:
-            return
+        if log_count < MIN_MEASURED_LOG_COUNT or not expected_count:
+            return False
         residual = math.log((log_count + 1) / (expected_count + 1))
         noise_variance = errors.from_siblings**2 * (len(blocks) + 1) / (log_count + 1)
         variance = noise_variance + self._share_variance
@@ -156,6 +168,7 @@ class DensityForecast:
         gain = self._share_variance / (self._share_variance + noise_variance)
         self._share *= math.exp(gain * residual)
         self._share_variance = (1 - gain) * self._share_variance + SHARE_DRIFT * errors.from_siblings**2
+        return True
 
 
 @lru_cache(maxsize=256)  # The planner asks about the same few errors for each plan that it compares.
@@ -167,7 +180,7 @@ def estimate_call_ratio(error: float) -> float:
 def _estimate_yields(errors: NDArray[np.float64] | float) -> NDArray[np.float64]:
     """Return the full responses per call at each of `_FILLS`. Errors are taken to be logistic."""
     refusal_shares = (1 - np.tanh(_MARGINS / errors * (math.pi / math.sqrt(12)))) / 2
-    yields: NDArray[np.float64] = _FILLS * (1 - refusal_shares)
+    yields: NDArray[np.float64] = _FILLS * (1 - REFUSAL_COST * refusal_shares)
     return yields
 
 

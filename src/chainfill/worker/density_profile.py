@@ -38,6 +38,9 @@ class DensityProfile:
     def is_empty(self) -> bool:
         return not self._responses
 
+    def reaches_block(self, block_number: int) -> bool:
+        return not self.is_empty and self.first_block <= block_number <= self.next_block
+
     def count_logs(self, first_block: int, next_block: int) -> float:
         """Estimate the logs in the covered part of a half-open range."""
         lower, upper = np.interp((first_block, next_block), self._blocks, self._totals)

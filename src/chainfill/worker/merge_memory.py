@@ -40,8 +40,7 @@ class MergeReservation:
         """Return what the task can hold without waiting and without exceeding an equal share."""
         budget = self._budget
         equal_share = budget.capacity // max(MIN_TASK_COUNT, self._transport.fetcher_count)
-        has_waiters = not budget.try_acquire(0)
-        free_count = 0 if has_waiters else budget.capacity - budget.used
+        free_count = 0 if budget.has_waiters else budget.capacity - budget.used
         return UNRESERVED_LOGS + min(equal_share, self._log_count + free_count)
 
     async def resize(self, log_count: int) -> None:

@@ -109,6 +109,7 @@ class RangeFetcher:
         self._lanes: list[_Lane] = []
         self._unreported_call_count = 0
         self._needs_addresses = False
+        self._concurrent_share = CONCURRENT_FILTER_SHARE
         self._plan = self._choose_plan()
 
     def __aiter__(self) -> AsyncGenerator[FetchedRange, None]:
@@ -123,11 +124,15 @@ class RangeFetcher:
         return self._planner.build_hint(self._plan, self._get_limits())
 
     def split(self) -> tuple[int, int] | None:
-        """Give up the upper half of the unfetched blocks, if that is worth the extra calls."""
+        """Give up the upper half of the unfetched blocks, if that is worth the extra calls.
+
+        A task that is too short for that lets more of its filters ask at the same time.
+        """
         fetched_block = min((lane.stream.next_block for lane in self._lanes), default=self._next_block)
         middle = (fetched_block + self.last_block) // 2
         is_worthwhile = self.remaining_calls >= MIN_SPLIT_CALLS_PER_FILTER * max(1, self._plan.filter_count)
         if not is_worthwhile or not fetched_block <= middle < self.last_block:
+            self._concurrent_share = 1.0
             return None
         upper_half = (middle + 1, self.last_block)
         self.last_block = middle
@@ -210,7 +215,7 @@ class RangeFetcher:
     def _select_due_lanes(self, complete_block: int) -> list[_Lane]:
         """The lowest lanes ask first, and few at a time, since each response improves the next forecast."""
         limits = self._get_limits()
-        max_count = max(len(self._plan.groups), int(CONCURRENT_FILTER_SHARE * len(self._lanes)))
+        max_count = max(len(self._plan.groups), int(self._concurrent_share * len(self._lanes)))
         free_count = max_count - sum(lane.task is not None for lane in self._lanes)
         due_lanes: list[_Lane] = []
         for lane in sorted(self._lanes, key=lambda lane: lane.stream.next_block):

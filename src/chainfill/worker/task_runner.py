@@ -91,13 +91,14 @@ class TaskRunner:
         task, fetcher = self.task, self._fetcher
         status = TaskStatus(task.id, self._next_block, task.last_block)
         if fetcher is not None and self._next_block > task.first_block:
+            hint = fetcher.hint
             status = msgspec.structs.replace(
                 status,
                 remaining_calls=fetcher.remaining_calls if self.is_fetching else 0.0,
                 waiting_bytes=sum(spool.nbytes for spool in self._spools),
-                calls_per_block=fetcher.hint.calls_per_block,
-                calls_per_task=fetcher.hint.calls_per_task,
-                hint=msgspec.msgpack.encode(fetcher.hint),
+                calls_per_block=hint.calls_per_block,
+                calls_per_task=hint.calls_per_task,
+                hint=msgspec.msgpack.encode(hint),
             )
         return status
 
@@ -136,9 +137,6 @@ class TaskRunner:
         async with contextlib.aclosing(aiter(fetcher)) as ranges:
             async for fetched in ranges:
                 self._next_block = fetched.last_block + 1
-                # The task was sized from the density nearby, which may have been far lower.
-                while fetcher.remaining_calls > self.task.max_calls and self.split():
-                    pass
                 self._resources.link.send_later(self.get_status())
                 yield fetched
                 del fetched
