@@ -33,6 +33,8 @@ def evaluate():
         ("bignum_remainder(a, 1e18)", "1"),
         ("bignum_multiply(a, 1e30)", str(10**48 + 10**30)),
         ("'abs(a) a > 1e18 ' || (abs(a) > 1e18)", "abs(a) a > 1e18 true"),
+        ("(SELECT sum(b) FROM (SELECT abs(a) AS b UNION ALL SELECT a))", str(2 * 10**18 + 2)),
+        ("abs(a) > a - 1", True),
         ("a / 1e18", 1.0),
         ("a * 0.5", 5e17),
         ("avg(a) OVER ()", 1e18),

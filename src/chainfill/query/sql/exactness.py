@@ -41,11 +41,24 @@ def make_exact(query: str, get_plan: Callable[[str], Any]) -> str:
     for _ in range(MAX_REWRITES):
         # DuckDB fails to serialize BIGNUM constants. Their replacement keeps all positions.
         masked = replace_tokens(query, _BIGNUM_CONSTANT, lambda match: b"_bignum()".ljust(len(match[0])))
-        rewrites = (_rewrite_node(node, query) for node in walk_nodes(get_plan(masked)))
-        if (rewritten := next(filter(None, rewrites), None)) is None:
+        if (rewritten := _rewrite_plan(get_plan(masked), query)) is None:
             return query
         query = rewritten
     raise InvalidRequestError("The query would round BIGNUM values. Use bignum_abs and integer constants.")
+
+
+def _rewrite_plan(plan: Any, query: str) -> str | None:
+    """A refusal comes last, since the DOUBLE that causes it may be an `abs` that is yet to be rewritten."""
+    refusal = None
+    for node in walk_nodes(plan):
+        try:
+            if rewritten := _rewrite_node(node, query):
+                return rewritten
+        except InvalidRequestError as error:
+            refusal = error
+    if refusal is not None:
+        raise refusal
+    return None
 
 
 def _rewrite_node(node: Node, query: str) -> str | None:
