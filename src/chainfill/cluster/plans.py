@@ -96,7 +96,8 @@ def plan_embedded(options: CommonOptions) -> Deployment:
         roles=INDEXER_ROLES,
         stores=get_embedded_locations(options.data_directory),
         secret=load_local_secret(options.data_directory),
-        worker_count=_get_local_worker_count(options),
+        # Without etcd and Garage, the other roles need too little CPU time to deserve a core.
+        worker_count=_get_local_worker_count(options, _count_processes()),
         api_process_count=_get_api_process_count(options, CORES_PER_API_PROCESS),
         cache_directory=options.cache_directory,
         cache_bytes=options.cache_bytes,
@@ -110,7 +111,7 @@ def plan_local_cluster(options: CommonOptions, node_count: int) -> Deployment:
     check_base_port("--port", options.port, last_offset=max(Service) + node_count - 1)
     secret = load_local_secret(options.data_directory)
     peers = tuple(Peer(f"node{index}", LOOPBACK_HOST, options.port + index) for index in range(node_count))
-    worker_count = _get_local_worker_count(options)
+    worker_count = _get_local_worker_count(options, get_default_worker_count())
     plans = []
     for index, peer in enumerate(peers):
         directory = options.data_directory / peer.name
@@ -188,10 +189,10 @@ def plan_node(options: CommonOptions, node: NodeOptions) -> Deployment:
     return Deployment((plan,), identity, is_self_contained=False)
 
 
-def _get_local_worker_count(options: CommonOptions) -> int:
+def _get_local_worker_count(options: CommonOptions, default_count: int) -> int:
     if options.worker_count is not None:
         return options.worker_count
-    return min(get_default_worker_count(), MAX_DEFAULT_LOCAL_WORKER_COUNT)
+    return min(default_count, MAX_DEFAULT_LOCAL_WORKER_COUNT)
 
 
 def _get_api_process_count(options: CommonOptions, cores_per_process: int) -> int:
