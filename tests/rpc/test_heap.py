@@ -1,8 +1,12 @@
+import gc
 import platform
 import subprocess
 import sys
+import weakref
 
 import pytest
+
+from chainfill.rpc.heap import COLLECTION_INTERVAL_BYTES, Heap
 
 # Each process has its own heap, so the result does not depend on other tests.
 PROGRAM = """
@@ -24,3 +28,15 @@ print((size - psutil.Process().memory_info().rss) / (1 << 20))
 def test_gaps_are_released_only_above_the_limit(max_resident_bytes, released_mebibytes):
     output = subprocess.check_output([sys.executable, "-c", PROGRAM, str(max_resident_bytes)])
     assert float(output) == pytest.approx(released_mebibytes, abs=4)
+
+
+def test_old_reference_cycles_are_freed_as_responses_are_parsed():
+    def cycle():
+        pass
+
+    cycle.itself = cycle
+    reference = weakref.ref(cycle)
+    gc.collect()  # Moves it to the oldest generation.
+    del cycle
+    Heap().record_parsed_bytes(COLLECTION_INTERVAL_BYTES)
+    assert reference() is None

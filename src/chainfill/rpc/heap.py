@@ -1,9 +1,16 @@
 """When glibc returns freed memory to the system. See journal/worker-cpu.md."""
 
 import ctypes
+import gc
 import platform
 
 import psutil
+
+TRIM_RESIDENT_BYTES = 432 << 20
+"""Leaves room under a worker's 512 MiB for what it allocates until the next check."""
+TRIM_INTERVAL_BYTES = 4 << 20
+COLLECTION_INTERVAL_BYTES = 512 << 20
+"""Python schedules its full collections by object count, and a few objects in a cycle can hold megabytes."""
 
 _M_TRIM_THRESHOLD = -1
 _M_MMAP_THRESHOLD = -3
@@ -12,13 +19,25 @@ _M_MMAP_THRESHOLD = -3
 class Heap:
     """Keeps freed memory, since faulting it in again costs more than parsing, up to a resident size."""
 
-    def __init__(self, max_resident_bytes: int) -> None:
+    def __init__(self, max_resident_bytes: int = TRIM_RESIDENT_BYTES) -> None:
+        self._untrimmed_bytes = self._uncollected_bytes = 0
         self._max_resident_bytes = max_resident_bytes
         self._process = psutil.Process()
         self._libc = ctypes.CDLL(None) if platform.libc_ver()[0] == "glibc" else None
         if self._libc is not None:
             self._libc.mallopt(_M_MMAP_THRESHOLD, 32 << 20)
             self._libc.mallopt(_M_TRIM_THRESHOLD, 128 << 20)
+
+    def record_parsed_bytes(self, byte_count: int) -> None:
+        """Free memory at intervals of the work done."""
+        self._uncollected_bytes += byte_count
+        if self._uncollected_bytes >= COLLECTION_INTERVAL_BYTES:
+            self._uncollected_bytes = 0
+            gc.collect()
+        self._untrimmed_bytes += byte_count
+        if self._untrimmed_bytes >= TRIM_INTERVAL_BYTES:
+            self._untrimmed_bytes = 0
+            self.trim_if_large()
 
     def trim_if_large(self) -> None:
         """Release the gaps between allocations, which can reach half the size of the memory in use."""

@@ -35,10 +35,6 @@ INFLATE_STEP_BYTES = 256 << 10
 ERROR_PREFIX_BYTES = 4 * MAX_MESSAGE_LENGTH
 CONNECT_TIMEOUT = 5.0
 BODY_IDLE_TIMEOUT = 10.0
-TRIM_RESIDENT_BYTES = 384 << 20
-"""Leaves room under a worker's 512 MiB for what the next responses allocate."""
-TRIM_CHECK_BYTES = 4 << 20
-"""The resident size is checked whenever this much has been parsed."""
 
 
 class TransportError(Exception):
@@ -164,12 +160,11 @@ class RpcTransport:
         self._max_response_bytes = max_response_bytes
         self._receive_budget = Budget(RECEIVE_BUDGET_BYTES)
         self._overdraft = asyncio.Lock()
-        self._unchecked_bytes = 0
         self._links: defaultdict[str, _Link] = defaultdict(_Link)
         self._background_tasks: set[asyncio.Task[None]] = set()
 
     async def __aenter__(self) -> Self:
-        self._heap = Heap(TRIM_RESIDENT_BYTES)
+        self._heap = Heap()
         self._session = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(limit=0),
             timeout=aiohttp.ClientTimeout(sock_connect=CONNECT_TIMEOUT),
@@ -229,8 +224,5 @@ class RpcTransport:
                 if response.content.at_eof():
                     break
                 await reservation.acquire_overdraft()
-        self._unchecked_bytes += body.parser.size
-        if self._unchecked_bytes >= TRIM_CHECK_BYTES:
-            self._unchecked_bytes = 0
-            self._heap.trim_if_large()
+        self._heap.record_parsed_bytes(body.parser.size)
         return body.finish()
