@@ -43,6 +43,29 @@ A throwaway soak test ran 152 random faults (old disk, empty disk, SIGKILL and S
 clusters of 3, 3 and 5 members, under a writer with 12,589 acknowledged commits. None was lost, and each cluster returned
 to full membership by itself. It could not cut power, so unsynced writes survived.
 
+## Deadlocks at the start
+
+SIGKILL of three members of five left the cluster without a quorum for good in 4 of 16 runs. The soak test above had
+missed it. Two laggards had started at the same moment, each with an empty disk. In that case etcd 3.4.16 opens its peer
+port, requests `/version` from every member with no timeout (`isCompatibleWithCluster`), and serves its own port only
+afterwards. Each waited for the other. The supervisor did require an answer from every running member, but both had
+checked before either ran.
+
+- *Kill a member that is not up after a timeout.* Both would be killed and started together again. Not built.
+- *Start laggards on their own disks.* That skips the version check, but two disks can really be empty. Not built.
+- *Announce, then check again* (chosen), as learners already did. Of two members that announce at once, at least one
+  sees the other and backs off for a random time.
+
+Reading the rules again for states that nothing leaves found two more:
+
+- With four members, three voters have a smaller quorum than four, so the check before a removal refused every rejoin.
+  The condition is now that all other peers are voters, which is the same for odd sizes.
+- etcd does not sync its commit index, so a restarted member can still list the old id of a node that is by now a
+  learner. That node was the first laggard in line, and refused to start because it was a learner.
+
+`tests/cluster/test_etcd_start_order.py` runs the real supervisor code over a model of etcd's start in seeded
+interleavings. Without the announcement it fails for five and seven members.
+
 ## Credentials
 
 etcd's user logins do not cover the peer port, so both ports use client certificates. Distributing them would be a

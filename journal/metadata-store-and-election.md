@@ -5,15 +5,41 @@ etcd 3.4.16 members on loopback with mutual TLS. They are upper bounds rather th
 
 ## Client: gRPC or the JSON gateway
 
-An earlier measurement gave 2.5 ms (gRPC, aetcd) against 3.0 ms (gateway, aiohttp) for a put, and 7,700 against 4,300
-puts a second. The commit log needs some tens of writes a second. gRPC would add a large library with its own
-threads to processes that are forked, and its client takes one endpoint, so failover is ours either way. We use the
-gateway.
+The first client used the gateway: an early measurement gave 2.5 ms (gRPC, aetcd) against 3.0 ms (gateway, aiohttp) for a
+put, the commit log needs only some tens of writes a second, and grpcio would add its own threads to processes that are
+forked. Commit 89ccd3b has that client.
 
-**What we had wrong:** that the gateway relays any reply. In 3.4.16 it refuses replies above 4 MiB ("received message
-larger than max"), which the shared test suite showed on a 12 MB range. A follower that was 64 large entries behind
-would have been stuck for good. `get_range` now shrinks its page on that error, and reads all pages at the revision of
-the first.
+**What we had wrong:** that the gateway is only a little slower. It has three limits.
+
+- It refuses replies above 4 MiB, which needed paging.
+- It relays all clients over one HTTP/2 connection to its own port. Under TLS that port is Go's `net/http` server, with 250
+  streams a connection and no setting for it in 3.4.16 (`embed/serve.go`). A watch holds a stream, so 150 clients with 7
+  watches each blocked every call on all three members.
+- It speaks HTTP/1.1 to aiohttp, so each concurrent call needs its own TLS connection, and a timeout closes it.
+
+The test was 1,000 clients in 5 processes with 7 watches each, and SIGKILL of one follower:
+
+| Design | Descriptors and memory of a member | Until all 7,000 watches saw a write | After the kill |
+|---|---|---|---|
+| One prefix watch for each process, on the gateway | Not built: it moves the limit to 250 processes | | |
+| Watches over gRPC, calls over the gateway | 900 to 960, 470 MB | 0.5 to 1.1 s | Each watch read its key again on a new connection. 20,000 aborted handshakes, no Raft leader, and no recovery in 90 s |
+| Everything over gRPC, one connection to each member (chosen) | 360, 290 MB | 0.5 to 1.3 s | The write during the kill took 1.6 s to the median watch and 16 s to the last; later ones were as before |
+
+The library is grpclib, which is pure Python on asyncio, with pure-protobuf dataclasses for the fields that we use. The
+price is the client's CPU time. Milliseconds of CPU for a call, three alternating runs, at a load average of 35 to 60:
+
+| Call | Three members, gateway | gRPC | Client, gateway | gRPC |
+|---|---|---|---|---|
+| Read, 30 at a time | 1.6 to 1.8 | 1.3 to 2.0 | 0.5 to 0.6 | 0.8 to 1.0 |
+| Read, one at a time | 5.7 to 8.0 | 5.1 to 5.8 | 1.4 to 1.6 | 2.6 to 2.7 |
+| Write of 400 bytes | 11.5 to 13.8 | 8.5 to 11.0 | 1.5 to 1.6 | 2.4 to 2.9 |
+| Read of 1 MiB | 29 to 38 | 13 to 16 | 11 to 12 | 11 to 14 |
+
+One long-lived connection would sit in TCP's retransmission backoff after a partition has healed, so it has
+`TCP_USER_TIMEOUT` of 3 s. grpclib delivers a lost connection by cancelling the calling task, and swallows a real
+cancellation that arrives at the same time, so each call runs in a task of its own.
+
+The remaining figures of this file were measured with the gateway.
 
 | p50 / p99 in ms, 400-byte entries | etcd | SQLite |
 |---|---|---|
