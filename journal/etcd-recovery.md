@@ -66,6 +66,10 @@ Reading the rules again for states that nothing leaves found two more:
 `tests/cluster/test_etcd_start_order.py` runs the real supervisor code over a model of etcd's start in seeded
 interleavings. Without the announcement it fails for five and seven members.
 
+One state still needs an operator: all voters die between a learner's catching up and its promotion, and the learner has
+an entry that the leader had sent and not yet written. That looks the same as voters with old disks, so the voters wait,
+and their message says what to do. No test has produced it.
+
 ## Credentials
 
 etcd's user logins do not cover the peer port, so both ports use client certificates. Distributing them would be a

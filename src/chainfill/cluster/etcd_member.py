@@ -203,7 +203,13 @@ class EtcdMember:
     ) -> list[Member]:
         """Return the members to join, or raise `_NotYetError`."""
         members = await self._get_configuration(reports)
-        if not may_start_laggard(self._plan.name, reports, self._get_voters(members), is_overdue):
+        voters, most_advanced = self._get_voters(members), find_most_advanced(reports)
+        if most_advanced.isdisjoint(voters):
+            raise _NotYetError(
+                f"etcd on {', '.join(sorted(most_advanced))} has the most recent log and is no voter. "
+                "If this persists and no other disk is old, stop that node and delete its metadata directory."
+            )
+        if not may_start_laggard(self._plan.name, reports, voters, is_overdue):
             raise _NotYetError("other members have more recent logs and have to elect a leader first")
         return members
 
