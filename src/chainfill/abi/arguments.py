@@ -67,6 +67,8 @@ def encode_operands(parameter: Parameter, operator: Operator, texts: Sequence[st
             f"{operator} compares integers, but argument {parameter.name!r} has type "
             f"{parameter.type}{' indexed' * is_hashed(parameter)}"
         )
+    if operator != "eq" and (integer_format := get_integer_format(get_base_type(parameter))):
+        return [_encode_number(parameter, text, *integer_format, operator) for text in texts]
     encode = encode_topic if parameter.indexed else _encode_element
     return [encode(parameter, text) for text in texts]
 
@@ -99,7 +101,10 @@ def _encode_element(parameter: Parameter, text: str) -> bytes:
     return bytes(start) + bytes.fromhex(text[2:]) + bytes(WORD_SIZE - stop)
 
 
-def _encode_number(parameter: Parameter, text: str, signed: bool, bits: int, decimals: int) -> bytes:
+def _encode_number(
+    parameter: Parameter, text: str, signed: bool, bits: int, decimals: int, operator: Operator = "eq"
+) -> bytes:
+    """A bound that every value of the type satisfies becomes the type's own bound."""
     if (match := _DECIMAL.fullmatch(text)) and len(match[2] or "") <= decimals:
         value = int(match[1] + (match[2] or "").ljust(decimals, "0"))
     elif _HEX_INTEGER.fullmatch(text) and not decimals:
@@ -107,7 +112,9 @@ def _encode_number(parameter: Parameter, text: str, signed: bool, bits: int, dec
     else:
         raise _build_error(parameter, text, f"at most {decimals} decimals" if decimals else "an integer")
     minimum = -(1 << (bits - 1)) if signed else 0
-    if not minimum <= value < minimum + (1 << bits):
+    maximum = minimum + (1 << bits) - 1
+    value = max(value, minimum) if operator == "gte" else min(value, maximum) if operator == "lte" else value
+    if not minimum <= value <= maximum:
         raise _build_error(parameter, text, "a value in the range of that type")
     return value.to_bytes(WORD_SIZE, signed=signed)
 

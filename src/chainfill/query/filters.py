@@ -97,10 +97,29 @@ def find_sources(definition: ChainDefinition, names: Sequence[str]) -> list[int]
     return [index for index, name in enumerate(known_names) if not names or name in names]
 
 
+def _list_accepted_texts(
+    paths: Mapping[Event, tuple[int, ...]], operator: Operator, texts: Sequence[str]
+) -> dict[Event, list[str]]:
+    """Return the texts that each event can satisfy. Raises `ArgumentError` for a text that none can."""
+    accepted: dict[Event, list[str]] = {}
+    for text in texts:
+        error_count = 0
+        for event, path in paths.items():
+            try:
+                abi.check_argument(event, path, operator, (text,))
+                accepted.setdefault(event, []).append(text)
+            except abi.ArgumentError:
+                error_count += 1
+                # An integer can satisfy a fractional bound, so its event must not be skipped.
+                if error_count == len(paths) or (operator != "eq" and "." in text):
+                    raise
+    return accepted
+
+
 def build_event_tests(
     events: Iterable[Event], arguments: Mapping[str, Sequence[str]]
 ) -> dict[Event, EventTest]:
-    """Return a test for each event that has all `arguments`, with types that can hold their values."""
+    """Return a test for each event that has all `arguments`, with types that can satisfy them."""
     tests = {event: EventTest(event, ()) for event in events}
     for key, texts in arguments.items():
         name, _, suffix = key.rpartition(".")
@@ -108,19 +127,21 @@ def build_event_tests(
             "gte" if name and suffix == "gte" else "lte" if name and suffix == "lte" else "eq"
         )
         name = key if operator == "eq" else name
-        reason = f"no selected event has an argument named {name[:80]!r}"
-        for event, previous in list(tests.items()):
-            del tests[event]
-            if (path := abi.find_argument(event, name)) is not None:
-                test = ArgumentTest(path, operator, tuple(texts))
-                try:
-                    abi.check_argument(event, *test)
-                except abi.ArgumentError as error:
-                    reason = str(error)
-                else:
-                    tests[event] = EventTest(event, (*previous.arguments, test))
+        paths = {event: path for event in tests if (path := abi.find_argument(event, name)) is not None}
+        try:
+            accepted = _list_accepted_texts(paths, operator, texts)
+        except abi.ArgumentError as error:
+            raise InvalidFilterError(f"args.{key[:80]}: {error}") from None
+        tests = {
+            event: EventTest(
+                event, (*tests[event].arguments, ArgumentTest(paths[event], operator, tuple(values)))
+            )
+            for event, values in accepted.items()
+        }
         if not tests:
-            raise InvalidFilterError(f"args.{key[:80]}: {reason}")
+            raise InvalidFilterError(
+                f"args.{key[:80]}: no selected event has an argument named {name[:80]!r}"
+            )
     return tests
 
 
