@@ -165,8 +165,7 @@ def generate_query(random, entries):
         name = random.choice(list(values))
         accepted = [sample.arguments[name] for sample in samples if sample.event == event]
         texts = [format_hex(value) if isinstance(value, bytes) else str(value) for value in accepted]
-        if name != "amount" or min(accepted) >= 0:
-            add_filter("arguments", {name: texts}, lambda entry: entry.arguments.get(name) in accepted)
+        add_filter("arguments", {name: texts}, lambda entry: entry.arguments.get(name) in accepted)
     if "range" in kinds and "amount" in values:
         bound = random.choice([0, 400, 995])
         add_filter(
@@ -280,6 +279,40 @@ async def test_segments_are_merged_as_they_are_committed_out_of_order(
     event_filter = build_event_filter(DEFINITION, addresses=[format_hex(STABLE)])
     assert await chain.read_logs(event_filter, ScanRange(0, LAST_BLOCK), 99) == build_batch(logs)
     assert await chain.read_logs(event_filter, ScanRange(0, LAST_BLOCK, True), 99) == build_batch(logs[::-1])
+
+
+@pytest.mark.parametrize(
+    ("key", "values", "is_match"),
+    [
+        ("amount.gte", [-100], lambda amount: amount >= -100),
+        ("amount.lte", [-100], lambda amount: amount <= -100),
+        ("amount.lte", [2**255], lambda amount: True),
+        ("amount.gte", [-(2**300)], lambda amount: True),
+        ("amount.gte", [2**255, 400], lambda amount: amount >= 400),
+        ("amount", [-5, 7], lambda amount: amount in (-5, 7)),
+    ],
+)
+async def test_value_outside_the_type_of_one_event_hides_none_of_its_rows(
+    chain, entries, key, values, is_match
+):
+    event_filter = build_event_filter(DEFINITION, arguments={key: list(map(str, values))})
+    expected = [
+        log for log, _, arguments in entries if "amount" in arguments and is_match(arguments["amount"])
+    ]
+    assert await chain.read_logs(event_filter, ScanRange(0, LAST_BLOCK)) == build_batch(expected)
+
+
+async def test_scan_uses_the_runs_that_were_built_after_its_start(chain, entries, monkeypatch):
+    monkeypatch.setattr(scan, "PAGE_BUDGET", 1)
+    event_filter = build_event_filter(
+        DEFINITION, transaction_hashes=[format_hex(entries[0].log.transaction_hash)]
+    )
+    batches = chain.scanner.scan(chain.snapshot, event_filter, ScanRange(0, LAST_BLOCK))
+    await anext(batches)
+    await chain.merge_indexes()
+    chain.objects.read_count = 0
+    assert [batch async for batch in batches] == []
+    assert chain.objects.read_count == 0
 
 
 async def test_last_full_page_has_no_resume(chain, entries):

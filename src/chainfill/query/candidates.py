@@ -6,22 +6,25 @@ from itertools import islice
 
 from chainfill.metadata.records import Record
 from chainfill.query.catalog import find_overlap
-from chainfill.query.spans import MAX_UNMERGED_SEGMENTS, Candidate, Span, get_logs
+from chainfill.query.merged_index import MergedIndex
+from chainfill.query.spans import MAX_UNMERGED_SEGMENTS, Candidate, MergedSpan, Span, get_logs
 from chainfill.segments.blob_store import gather_or_cancel
 from chainfill.segments.keys import Clause
-from chainfill.segments.reader import SegmentReader
+from chainfill.segments.reader import SegmentReader, is_segment
 
 
 class CandidateStream:
     def __init__(
         self,
         reader: SegmentReader,
+        index: MergedIndex,
         spans: Sequence[Span],
         clauses: Sequence[Clause],
         blocks: tuple[int, int],
         descending: bool,
     ) -> None:
         self._reader = reader
+        self._index = index
         self._clauses = clauses
         self._blocks = blocks
         self._step = -1 if descending else 1
@@ -76,6 +79,12 @@ class CandidateStream:
         if not self._clauses:
             segment = await self._reader.open_segment(get_logs(record))
             return range(segment.footer.row_group_count)[:: self._step]
+        # A scan of many segments is slower than the merge, which therefore overtakes it.
+        if is_segment(record.logs) and (location := self._index.locations.get(record.logs.checksum)):
+            span = MergedSpan(record.first_block)
+            span.append(record, 0, location)
+            if (marks := await span.probe(self._reader, self._clauses)) is not None:
+                return [group for _, group in span.iterate_candidates(marks, range(1), self._step < 0)]
         key_lists = await self._reader.read_keys(get_logs(record))
         groups: list[int] = key_lists.find_row_groups(self._clauses).nonzero()[0].tolist()
         return groups[:: self._step]

@@ -34,7 +34,7 @@ MAX_ENTRIES = 1 << 31
 BUCKETS_PER_COPY = 256
 
 _PREFETCH_DISTANCE = 16
-_DIRECTORY_SIZE = 8 * (BUCKET_COUNT + 1)
+DIRECTORY_SIZE = 8 * (BUCKET_COUNT + 1)
 _DIRECTORY_ENTRY = struct.Struct("<III")
 """A bucket's start and checksum, and the next bucket's start."""
 _TRAILER = struct.Struct("<QQ")
@@ -150,7 +150,7 @@ class Run:
         self.size: int = os.fstat(self._descriptor).st_size
         manifest_size, checksum = _TRAILER.unpack(self._read(self.size - _TRAILER.size, _TRAILER.size))
         manifest = self._read(self.size - _TRAILER.size - manifest_size, manifest_size)
-        self._directory_offset: int = self.size - _TRAILER.size - manifest_size - _DIRECTORY_SIZE
+        self._directory_offset: int = self.size - _TRAILER.size - manifest_size - DIRECTORY_SIZE
         if compute_checksum(manifest) != checksum:
             raise self._fail()
         self.segments = msgspec.msgpack.decode(manifest, type=list[RunSegment])
@@ -177,7 +177,7 @@ class Run:
         return np.frombuffer(self._read(4 * start, 4 * (stop - start)), np.uint32)
 
     def _read_directory(self) -> NDArray[np.uint32]:
-        directory = np.frombuffer(self._read(self._directory_offset, _DIRECTORY_SIZE), np.uint32).reshape(
+        directory = np.frombuffer(self._read(self._directory_offset, DIRECTORY_SIZE), np.uint32).reshape(
             -1, 2
         )
         if (directory[1:, 0] < directory[:-1, 0]).any():

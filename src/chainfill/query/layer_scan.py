@@ -16,6 +16,7 @@ from chainfill.metadata.records import Record
 from chainfill.query.candidates import CandidateStream
 from chainfill.query.catalog import LayerCatalog, find_overlap
 from chainfill.query.filters import EventFilter, build_timestamp_error, filter_logs
+from chainfill.query.merged_index import MergedIndex
 from chainfill.query.positions import Position, ScanRange, count_rows_through, get_block_end, get_block_start
 from chainfill.query.spans import Candidate, get_logs
 from chainfill.segments.blob_store import gather_or_cancel
@@ -90,6 +91,7 @@ class LayerScan:
     def __init__(
         self,
         reader: SegmentReader,
+        index: MergedIndex,
         catalog: LayerCatalog,
         sources: SourceMap,
         event_filter: EventFilter,
@@ -108,7 +110,7 @@ class LayerScan:
         clauses = event_filter.clauses
         if layer_mask != sources.layer_mask and (event_filter.event_tests is None or len(clauses) < 2):
             clauses = (*clauses, Clause.from_source_mask(layer_mask))
-        self._candidates = CandidateStream(reader, catalog.spans, clauses, blocks, self._descending)
+        self._candidates = CandidateStream(reader, index, catalog.spans, clauses, blocks, self._descending)
         self._rows = RowReader(reader, RowDecoder(event_filter.clauses, layer_mask, self._descending))
         self._prefetched: dict[tuple[str, int], bytes] = {}
         self._decoded_group_count = 0

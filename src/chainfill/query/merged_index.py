@@ -8,17 +8,18 @@ import asyncio
 import fcntl
 import glob
 import logging
-import math
 import secrets
 import time
 from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
+from itertools import chain
 from typing import IO, NamedTuple
 from urllib.parse import quote
 
 from chainfill.metadata.chain_state import Snapshot
 from chainfill.metadata.records import ObjectBlob
 from chainfill.query.index_runs import (
+    DIRECTORY_SIZE,
     MAX_ENTRIES,
     MAX_ROW_GROUPS,
     RUN_SUFFIX,
@@ -37,7 +38,11 @@ logger = logging.getLogger(__name__)
 NEW_RUN_BYTES = 384 << 20
 """Segment bytes per new run. Building needs about a fifth of it in memory."""
 NEW_RUN_SEGMENTS = 256
-CONCURRENT_RUNS = 8
+CONCURRENT_RUNS = 4
+CONCURRENT_DOWNLOADS = 384
+"""During a backfill, a read waits for over half a second behind the object store's writes."""
+MAX_PENDING_BYTES = 6 << 30
+"""Of the segments whose indexes, about a sixteenth of that, are being downloaded or wait for a run."""
 MAX_UNMERGED_SECONDS = 1.0
 """How long segments wait for enough others to fill a new run."""
 POLL_INTERVAL_SECONDS = 0.25
@@ -45,9 +50,12 @@ MERGE_FAN_IN = 6
 SMALL_RUN_ROW_GROUPS = 4096
 """Larger runs are not merged while segments keep arriving, so that adding those has the disk to itself."""
 MAX_CACHE_SHARE = 0.8
+RUN_SIZE_RATIO = 8
+"""Segments are at least this many times as large as their run."""
 RETRY_SECONDS = 10.0
 MIN_LOGGED_BACKLOG = 100
 
+Downloads = dict[ObjectBlob, asyncio.Task[SegmentIndex | None]]
 SnapshotGetter = Callable[[], Snapshot]
 
 
@@ -78,17 +86,15 @@ def summarize_segments(snapshot: Snapshot) -> object:
     ]
 
 
-def split_batches(segments: Iterable[ObjectBlob]) -> tuple[list[list[ObjectBlob]], list[ObjectBlob]]:
-    """Return the batches that fill a new run, and the remaining segments."""
-    batches: list[list[ObjectBlob]] = [[]]
-    size = 0
+def find_full_batch(segments: Iterable[ObjectBlob]) -> list[ObjectBlob]:
+    """Return the first segments that fill a new run, or none if all of them do not."""
+    batch, size = [], 0
     for blob in segments:
-        batches[-1].append(blob)
+        batch.append(blob)
         size += blob.size
-        if len(batches[-1]) == NEW_RUN_SEGMENTS or size >= NEW_RUN_BYTES:
-            batches.append([])
-            size = 0
-    return batches[:-1], batches[-1]
+        if len(batch) == NEW_RUN_SEGMENTS or size >= NEW_RUN_BYTES:
+            return batch
+    return []
 
 
 def choose_merge(runs: Sequence[Run]) -> Sequence[Run]:
@@ -186,7 +192,7 @@ class MergedIndex:
                 if path.name not in kept_names and abs(time.time() - path.stat().st_mtime) > 60:
                     path.unlink()
         runs = choose_merge([run for run in live_runs if run.row_group_count < max_input_row_groups])
-        if not runs or not self._has_room(sum(run.size for run in runs), 1.0):
+        if not runs or sum(run.size for run in runs) > self._measure_room(1.0):
             return False
         await self._write_file(lambda file: write_merged_run(file, runs, checksums))
         for run in runs:
@@ -194,69 +200,78 @@ class MergedIndex:
         return True
 
     async def _add_runs(self, get_snapshot: SnapshotGetter, max_unmerged_seconds: float) -> bool:
-        """Build runs of the segments in the order of their commits, until no batch is ready."""
-        builds: dict[asyncio.Task[bool], list[ObjectBlob]] = {}
-        has_built = False
+        """Build runs of the indexes in the order in which they arrive, so that none waits for a slow one."""
+        now, queue = time.monotonic(), self._list_unmerged_segments(get_snapshot())
+        self._unmerged_since = (self._unmerged_since or now) if queue else None
+        if not find_full_batch(queue) and now - (self._unmerged_since or now) < max_unmerged_seconds:
+            return False
+        self._unmerged_since, locations = None, self.locations
+        downloads: Downloads = {}
+        writes: dict[asyncio.Task[None], list[ObjectBlob]] = {}
         try:
             while True:
-                claimed = {blob.checksum for batch in builds.values() for blob in batch}
-                batches = self._list_ready_batches(get_snapshot(), claimed, max_unmerged_seconds)
-                # Only full batches prolong the step, since small runs are merged between steps.
-                max_unmerged_seconds = math.inf
-                self._log_backlog(len(claimed) + sum(map(len, batches)))
-                for batch in batches[: CONCURRENT_RUNS - len(builds)]:
-                    if self._has_room_for_runs([batch, *builds.values()]):
-                        builds[asyncio.create_task(self._build_run(batch))] = batch
-                    self._unmerged_since = None
-                if not builds:
-                    return has_built
-                finished, _ = await asyncio.wait(
-                    builds, timeout=POLL_INTERVAL_SECONDS, return_when=asyncio.FIRST_COMPLETED
-                )
-                for task in finished:
-                    del builds[task]
-                    has_built |= task.result()
+                self._start_downloads(queue, downloads, set(chain(*writes.values())))
+                self._start_writes(downloads, writes)
+                if not downloads and not writes:
+                    return self.locations is not locations
+                await asyncio.wait([*downloads.values(), *writes], timeout=POLL_INTERVAL_SECONDS / 2)
+                for task in [task for task in writes if task.done()]:
+                    del writes[task]
+                    task.result()
                 self.refresh()
+                queue = self._list_unmerged_segments(get_snapshot())
+                self._log_backlog(len(queue))
+                # Only a backlog prolongs the step, since small runs are merged between steps.
+                queue = queue if find_full_batch(queue) else []
         finally:
-            for task in builds:
-                task.cancel()
+            for pending in (*downloads.values(), *writes):
+                pending.cancel()
 
-    def _list_ready_batches(
-        self, snapshot: Snapshot, claimed: set[int], max_unmerged_seconds: float
-    ) -> list[list[ObjectBlob]]:
+    def _list_unmerged_segments(self, snapshot: Snapshot) -> list[ObjectBlob]:
         now = time.monotonic()
         self._retry_times = {checksum: due for checksum, due in self._retry_times.items() if due > now}
-        skipped = claimed | self._retry_times.keys()
-        batches, remainder = split_batches(
+        return [
             blob
             for blob in list_segments(snapshot)
-            if blob.checksum not in self.locations and blob.checksum not in skipped
-        )
-        self._unmerged_since = (self._unmerged_since or now) if remainder else None
-        if self._unmerged_since is not None and now - self._unmerged_since >= max_unmerged_seconds:
-            batches.append(remainder)
-        return batches
+            if blob.checksum not in self.locations and blob.checksum not in self._retry_times
+        ]
+
+    def _start_downloads(
+        self, queue: Sequence[ObjectBlob], downloads: Downloads, written: set[ObjectBlob]
+    ) -> None:
+        if not queue:
+            return
+        size = sum(blob.size for blob in downloads)
+        room = RUN_SIZE_RATIO * self._measure_room(MAX_CACHE_SHARE) - sum(blob.size for blob in written)
+        for blob in queue:
+            if blob not in downloads and blob not in written:
+                size += blob.size
+                if size > min(room, MAX_PENDING_BYTES) or len(downloads) >= CONCURRENT_DOWNLOADS:
+                    break
+                downloads[blob] = asyncio.create_task(self._read_index(blob))
+        if not downloads and not written and not self._is_full:
+            logger.warning("the cache is too small for the merged index, so lookups will be slower")
+            self._is_full = True
+
+    def _start_writes(self, downloads: Downloads, writes: dict[asyncio.Task[None], list[ObjectBlob]]) -> None:
+        while downloads and len(writes) < CONCURRENT_RUNS:
+            finished = [blob for blob, task in downloads.items() if task.done()]
+            batch = find_full_batch(finished) or (finished if len(finished) == len(downloads) else [])
+            if not batch:
+                return
+            indexes = {blob.checksum: index for blob in batch if (index := downloads.pop(blob).result())}
+            writes[asyncio.create_task(self._write_run(indexes))] = batch
 
     def _log_backlog(self, segment_count: int) -> None:
         if segment_count >= MIN_LOGGED_BACKLOG and time.monotonic() > self._next_log_time:
             self._next_log_time = time.monotonic() + RETRY_SECONDS
             logger.info("the merged index has %d segments and lacks %d", len(self.locations), segment_count)
 
-    def _has_room_for_runs(self, batches: Sequence[Sequence[ObjectBlob]]) -> bool:
-        has_room = self._has_room(sum(blob.size for batch in batches for blob in batch) // 8, MAX_CACHE_SHARE)
-        if not has_room and len(batches) == 1 and not self._is_full:
-            logger.warning("the cache is too small for the merged index, so lookups will be slower")
-            self._is_full = True
-        return has_room
-
-    async def _build_run(self, blobs: list[ObjectBlob]) -> bool:
-        results = await asyncio.gather(*map(self._read_index, blobs))
-        indexes = {blob.checksum: index for blob, index in zip(blobs, results, strict=True) if index}
+    async def _write_run(self, indexes: dict[int, SegmentIndex]) -> None:
         while sum(index.row_group_count for index in indexes.values()) > MAX_ROW_GROUPS:
             indexes.popitem()
         if indexes:
             await self._write_file(lambda file: write_run(file, indexes))
-        return bool(indexes)
 
     async def _read_index(self, blob: ObjectBlob) -> SegmentIndex | None:
         try:
@@ -267,10 +282,10 @@ class MergedIndex:
             self._retry_times[blob.checksum] = time.monotonic() + RETRY_SECONDS
             return None
 
-    def _has_room(self, size: int, cache_share: float) -> bool:
+    def _measure_room(self, cache_share: float) -> float:
         cache = self._blobs.cache
         used_bytes = sum(file_size for _, file_size, _ in measure_directory(cache.index_directory))
-        return used_bytes + size <= cache.capacity * cache_share
+        return cache.capacity * cache_share - used_bytes - DIRECTORY_SIZE
 
     async def _write_file(self, write: Callable[[IO[bytes]], None]) -> None:
         def write_and_publish() -> None:

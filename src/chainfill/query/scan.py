@@ -75,14 +75,19 @@ def _find_related_sources(definition: ChainDefinition, source_mask: int) -> int:
 
 class _MergedScan:
     def __init__(
-        self, reader: SegmentReader, layers: Sequence[Layer], event_filter: EventFilter, scan_range: ScanRange
+        self,
+        reader: SegmentReader,
+        index: MergedIndex,
+        layers: Sequence[Layer],
+        event_filter: EventFilter,
+        scan_range: ScanRange,
     ) -> None:
         self._reader = reader
         self._layers = layers
         self._filter = event_filter
         self._range = scan_range
         self._scans = [
-            LayerScan(reader, *layer, event_filter, scan_range)
+            LayerScan(reader, index, *layer, event_filter, scan_range)
             for layer in layers
             if layer.sources.source_mask & event_filter.source_mask
         ]
@@ -246,7 +251,7 @@ class Scanner:
             )
         scan_range = scan_range.narrow_blocks()
         layers = self._get_layers(snapshot, kind, scan_range.first_block, scan_range.last_block)
-        return _MergedScan(self._reader, layers, event_filter, scan_range)
+        return _MergedScan(self._reader, self.get_index(snapshot), layers, event_filter, scan_range)
 
     def _get_layers(
         self, snapshot: Snapshot, kind: RecordKind, first_block: int, last_block: int

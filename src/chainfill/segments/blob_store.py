@@ -23,9 +23,6 @@ Result = TypeVar("Result")
 MAX_COALESCED_GAP = 512 << 10
 """Parts this close are fetched in one request, which costs the store more than the bytes between them."""
 CONCURRENT_DOWNLOADS = 32
-CONCURRENT_INDEX_READS = 48
-"""Apart from the downloads of lookups, which would otherwise starve the merge that makes them cheap.
-With more, a saturated link delays each read until the S3 store repeats it on another gateway."""
 MAX_OPEN_FILES = 64
 MISSES_BEFORE_FILL = 5
 """Garage reads and verifies a whole 4 MB block for any range, so this many cost as much as a segment."""
@@ -54,7 +51,6 @@ class BlobStore:
     def __init__(self, objects: ObjectStore, cache_directory: Path, cache_bytes: int | None) -> None:
         self.objects = objects
         self.cache = DiskCache(cache_directory, cache_bytes)
-        self._index_slots = asyncio.Semaphore(CONCURRENT_INDEX_READS)
         self._download_slots = asyncio.Semaphore(CONCURRENT_DOWNLOADS)
         self._descriptors: dict[str, int] = {}
         self._miss_counts: Counter[int] = Counter()
@@ -152,13 +148,15 @@ class BlobStore:
         return [results[part] for part in parts]
 
     async def read_index(self, blob: ObjectBlob) -> SegmentIndex:
-        """Download a segment's index and footer in one request. Only the footer is cached."""
+        """Download a segment's index and footer in one request. Only the footer is cached.
+
+        It takes no download slot, or lookups would starve the merge that makes them cheap.
+        """
         footer_part = get_footer_part(blob)
         footers = self.read_local_parts(blob, [footer_part])
         tail = memoryview(b"")
         if footers is None:
-            async with self._index_slots:
-                tail = memoryview(await self.objects.get_range(blob.key, blob.index_offset, blob.size))
+            tail = memoryview(await self.objects.get_range(blob.key, blob.index_offset, blob.size))
             if compute_checksum(tail[-footer_part.size :]) == footer_part.checksum:
                 footers = [bytes(tail[-footer_part.size :])]
                 await self._write_cache(blob, footer_part.offset, footers[0])
