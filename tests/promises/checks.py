@@ -12,7 +12,7 @@ from dataclasses import dataclass, field
 
 import msgspec
 
-from tests.promises.filters import Condition, parse_conditions
+from tests.promises.filters import parse_conditions
 from tests.promises.history import (
     ROW_FORMATS,
     Audit,
@@ -25,7 +25,7 @@ from tests.promises.history import (
     read_history,
 )
 from tests.promises.promises import STALENESS_LIMIT_SECONDS, Promise, Violation
-from tests.promises.truth import TRUTH_FILE_NAME, BlockTree, ProviderTimeline, Truth
+from tests.promises.truth import REDUCED_CONFIG_CONDITION, TRUTH_FILE_NAME, BlockTree, ProviderTimeline, Truth
 
 REFUSALS = {(409, "reorg"), (503, "incomplete_range"), (503, "stale_head"), (503, "unavailable")}
 RPC_REFUSALS = {-32002, -32005, -32602}
@@ -79,8 +79,8 @@ class Session:
     is_end_finalized: bool = False
     blocks: list | None = None
     """The last blocks of the chains that agree with all its rows. None before the first answer."""
-    source_sets: set | None = None
-    """The sources of each config that it may be reading under. None in the set stands for all sources."""
+    config_candidates: set = field(default_factory=lambda: {False, True})
+    """Whether it reads under the reduced config. Both values at first, since a stream does not tell."""
 
 
 class BrokenPromiseError(Exception):
@@ -156,7 +156,7 @@ class Checker:
         )
         if (exchange.status, code) == (400, "invalid_request"):
             is_old_cursor = "cursor" in exchange.request and "config version" in error["message"]
-            is_documented = is_old_cursor or self._names_added_source(exchange)
+            is_documented = is_old_cursor or not self._is_valid_initially(exchange.request)
         elif not exchange.status:
             is_documented = "Traceback" not in exchange.response["failure"]
         require(is_documented, Promise.REFUSALS, "undocumented refusal")
@@ -167,20 +167,20 @@ class Checker:
             require(is_shared, Promise.ANCESTOR, f"no branch after {session.blocks} has its block {ancestor}")
             self._roll_back(session, ancestor)
 
-    def _names_added_source(self, exchange):
-        """Whether the request has a source, an event or an argument that the initial config lacks."""
-        config = self._initial_config
-        known_values = {"source": config.sources, "event": config.events}
-        return any(
-            name not in config.arguments
-            if name.startswith("args.")
-            else name in known_values and not set(operand).issubset(known_values[name])
-            for name, _, operand in parse_conditions(exchange.request)
-        )
+    def _is_valid_initially(self, request):
+        """Whether the initial config has the sources, the events and the arguments that `request` names."""
+        operands = {name: operand for name, _, operand in parse_conditions(request)}
+        events = self._initial_config.events
+        for index, name in enumerate(("source", "event")):
+            if name in operands:
+                events = [event for event in events if event[index] in operands[name]]
+                if {event[index] for event in events} != set(operands[name]):
+                    return False
+        names = {name for name in operands if name.startswith("args.")}
+        return any(names.issubset(arguments) for _, _, arguments in events)
 
-    def _get_sources(self, config_version):
-        config = self._initial_config
-        return tuple(config.sources) if config_version == config.version else None
+    def _is_reduced(self, config_version):
+        return config_version == self._initial_config.version and self._initial_config.is_reduced
 
     def _is_shared(self, block, ancestor_number, time):
         """Whether a branch that followed that of `block` contains its ancestor."""
@@ -216,14 +216,13 @@ class Checker:
                 block for block in blocks if block == self._tree.blocks_by_hash.get(status["watermark_hash"])
             ]
             require(blocks, Promise.COUNTS, "watermark_hash is not a hash of the block at the watermark")
-        counts = [self._tree.count_events(block, self._get_sources(version)) for block in blocks]
+        counts = [self._tree.count_events(block, self._is_reduced(version)) for block in blocks]
         require(status["event_count"] in counts, Promise.COUNTS, f"expected an event_count in {counts}")
         self._check_labels(exchange, blocks)
 
     def _get_session(self, exchange):
         start = (exchange.request.get("from_block", 0),)
-        # A stream does not name the config that it starts under.
-        session = Session(start, start, source_sets={None, tuple(self._initial_config.sources)})
+        session = Session(start, start)
         return self._sessions.setdefault(exchange.session, session) if exchange.session else session
 
     def _check_page(self, exchange):
@@ -235,7 +234,7 @@ class Checker:
             # A reorg that moves the end may be older than the first page, by as much as that may be stale.
             session.valid_time = exchange.sent - STALENESS_LIMIT_SECONDS
             session.is_end_finalized = to_block <= (response.get("finalized_block") or 0)
-            session.source_sets = {self._get_sources(response.get("config_version"))}
+            session.config_candidates = {self._is_reduced(response.get("config_version"))}
             self._check_range_end(exchange)
         elif to_block != session.to_block:
             is_replaced = self._provider.was_replaced(session.to_block, session.valid_time, exchange.received)
@@ -277,7 +276,7 @@ class Checker:
         if message["type"] == "rollback":
             self._roll_back(session, message["ancestor_block"])
         elif message["type"] == "config":
-            session.source_sets = {self._get_sources(message["config_version"])}
+            session.config_candidates = {self._is_reduced(message["config_version"])}
         elif message["type"] == "finalized" and session.blocks:
             self._check_labels(exchange, session.blocks)
         elif message["type"] in ("events", "heartbeat"):
@@ -303,16 +302,16 @@ class Checker:
         conditions, expected_rows = parse_conditions(exchange.request), {}
         for block in self._tree.list_blocks(get_last_block(stop)):
             if self._provider.get_last_canonical_time(block, exchange.received) > -math.inf:
-                for sources in session.source_sets:
-                    scope = [Condition("source", "IN", sources)] if sources else []
+                for is_reduced in session.config_candidates:
+                    scope = [REDUCED_CONFIG_CONDITION] if is_reduced else []
                     items = self._tree.list_items(block, collection, conditions + scope, start, stop)
-                    expected_rows[block, sources] = create_expected_rows(exchange, items)
+                    expected_rows[block, is_reduced] = create_expected_rows(exchange, items)
         require(expected_rows, Promise.RANGE, f"block {get_last_block(stop)} did not exist yet")
         matches = [key for key, expected in expected_rows.items() if expected == rows]
         if not matches:
             raise self._describe_difference(rows, expected_rows)
         blocks = list({block for block, _ in matches})
-        session.source_sets = {sources for _, sources in matches}
+        session.config_candidates = {is_reduced for _, is_reduced in matches}
         if session.blocks is not None:
             pairs = [
                 (new, old) for new in blocks for old in session.blocks if self._tree.is_one_chain(new, old)

@@ -173,9 +173,10 @@ class RecordingClient:
         if self.initial_config is None:
             self.initial_config = InitialConfig(
                 exchange.response["config_version"],
-                [source["name"] for source in sources],
-                [name for _, name in events],
-                [f"args.{argument['name']}" for event in events.values() for argument in event["arguments"]],
+                [
+                    (*key, [f"args.{argument['name']}" for argument in event["arguments"]])
+                    for key, event in events.items()
+                ],
             )
             self._history.append(self.initial_config)
 

@@ -4,15 +4,30 @@ import random
 import re
 
 CONFIG_VARIANTS = ("initial", "full", "changed")
+INITIAL_START_BLOCK = 5_000
 
 
 def create_config(full_config, variant, seed=0):
-    """`changed` adds an address without logs to a factory, so it and its descendants are fetched again."""
+    """`changed` adds an address without logs to a factory."""
     if variant == "initial":
         tables = re.split(r"(?m)^(?=\[)", full_config)
-        return "".join(table for table in tables if not table.startswith("[sources.Lending"))
+        config = "".join(table for table in tables if not table.startswith("[sources.Lending"))
+        config = re.sub(r".*event Mint\(address sender.*\n", "", config)
+        return config.replace('"] }', f'"], start_block = {INITIAL_START_BLOCK} }}', 1)
     if variant == "full":
         return full_config
     generator = random.Random(seed)
     offset = generator.choice(list(re.finditer(r"addresses = \[", full_config))).end()
     return f'{full_config[:offset]}"0x{generator.randbytes(20).hex()}", {full_config[offset:]}'
+
+
+def is_in_initial_config(item, early_addresses):
+    """It lacks the lending sources, `Mint` of V3Pool, and V2Factory's blocks below `INITIAL_START_BLOCK`.
+
+    `early_addresses` are the children that were created in those blocks.
+    """
+    if item["source"] == "V2Factory":
+        return item["block_number"] >= INITIAL_START_BLOCK
+    if item["source"] == "V2Pair":
+        return item["address"] not in early_addresses
+    return item["source"].startswith("V3") and item["event"] != "Mint"

@@ -82,7 +82,7 @@ def format_predicate(request):
 
 
 def draw_filter(generator, kind, item, other_item):
-    """A filter that `item` satisfies, with its own value as the bound. Some also match `other_item`."""
+    """A filter with a value of `item` as its operand. An equality also admits `other_item`."""
     values = get_filter_values(item)
     if kind == "time":
         convert = generator.choice([int, format_time])
@@ -95,7 +95,7 @@ def draw_filter(generator, kind, item, other_item):
         names = generator.sample(names, min(len(names), 1))
         return {f"{name}.{generator.choice(['gte', 'lte'])}": values[name] for name in names}
     name = f"args.{generator.choice(list(item['args']))}" if kind == "argument" else kind
-    value, other_value = values[name], get_filter_values(other_item).get(name)
+    value, other_value = values[name], other_item and get_filter_values(other_item).get(name)
     if value.startswith("0x") and generator.random() < 0.2:
         value = "0x" + value[2:].upper()
-    return {name: [value, other_value] if other_value and generator.random() < 0.25 else value}
+    return {name: [value, other_value] if other_value else value}

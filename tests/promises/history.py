@@ -74,12 +74,15 @@ class Fault(msgspec.Struct, tag=True):
 
 
 class InitialConfig(msgspec.Struct, tag=True):
-    """The config of the first start. Every other version must have all sources of the simulator."""
+    """The config of the first start. Every other version must have all events of the simulator."""
 
     version: str
-    sources: list[str]
-    events: list[str]
-    arguments: list[str]
+    events: list[tuple[str, str, list[str]]]
+    """(source, event, argument filters)"""
+
+    @property
+    def is_reduced(self):
+        return not any(source.startswith("Lending") for source, _, _ in self.events)
 
 
 Entry = Exchange | ProviderSample | ChainAction | Audit | Fault | InitialConfig

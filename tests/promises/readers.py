@@ -70,13 +70,26 @@ class Readers:
         last_block = to_block if isinstance(to_block, int) else end.get(to_block, watermark)
         return {"from_block": max(last_block - block_count, 0), "to_block": to_block}
 
-    def _draw_filters(self, generator, kinds=EVENT_FILTER_KINDS, collection="events", item=None):
-        """Up to two filters that `item` satisfies, or by default one that was recently received."""
-        items, filters = self._client.recent_items[collection], {}
-        if items:
-            item = item or generator.choice(items)
-            for kind in generator.sample(kinds, generator.choice([0, 0, 0, 1, 1, 2])):
-                filters |= draw_filter(generator, kind, item, generator.choice(items))
+    def _draw_item_range(self, generator, item, max_block_count):
+        """Half of the ranges contain `item`, so that a filter that it satisfies has a result."""
+        block_range = self._draw_range(generator, max_block_count)
+        if item and generator.random() < 0.5:
+            before, after = (int((max_block_count / 2) ** generator.random()) - 1 for _ in range(2))
+            number = item["block_number"]
+            return {
+                "from_block": max(number - before, 0),
+                "to_block": max(number, min(number + after, self._get_watermark())),
+            }
+        return block_range
+
+    def _draw_item(self, generator, collection="events"):
+        return generator.choice(self._client.recent_items[collection] or [None])
+
+    def _draw_filters(self, generator, item, kinds=EVENT_FILTER_KINDS, collection="events"):
+        """Up to two filters that `item` satisfies."""
+        other_item, filters = generator.random() < 0.25 and self._draw_item(generator, collection), {}
+        for kind in generator.sample(kinds, generator.choice([0, 0, 0, 1, 1, 2]) if item else 0):
+            filters |= draw_filter(generator, kind, item, other_item)
         return filters
 
     async def _draw_event(self, generator):
@@ -107,11 +120,14 @@ class Readers:
         while True:
             interface = generator.choice(["events", "events", "events", "children"])
             kinds = EVENT_FILTER_KINDS if interface == "events" else CHILD_FILTER_KINDS
-            filters = self._draw_filters(generator, kinds, interface)
+            item = self._draw_item(generator, interface)
+            filters = self._draw_filters(generator, item, kinds, interface)
             is_selective = interface == "children" or any(
                 condition.field not in ("source", "event") for condition in parse_conditions(filters)
             )
-            request = filters | self._draw_range(generator, self._chain.head_block if is_selective else 300)
+            request = filters | self._draw_item_range(
+                generator, filters and item, self._chain.head_block if is_selective else 300
+            )
             request |= {"order": generator.choice(["asc", "desc"]), "limit": generator.choice([7, 60, 400])}
             session = next(self._sessions)
             for _ in range(MAX_PAGE_COUNT):
@@ -128,7 +144,7 @@ class Readers:
     async def run_poller(self, server, generator):
         """Follows the watermark with `poll_cursor`, as docs/api.md shows."""
         while True:
-            request = self._draw_filters(generator, FOLLOWER_FILTER_KINDS) | {
+            request = self._draw_filters(generator, self._draw_item(generator), FOLLOWER_FILTER_KINDS) | {
                 "to_block": "watermark",
                 "limit": 500,
             }
@@ -148,7 +164,7 @@ class Readers:
 
     async def run_stream(self, server, generator):
         while True:
-            request = self._draw_filters(generator, FOLLOWER_FILTER_KINDS)
+            request = self._draw_filters(generator, self._draw_item(generator), FOLLOWER_FILTER_KINDS)
             request["from_block"] = max(self._get_watermark() - generator.randint(0, 300), 0)
             if generator.random() < 0.2:
                 request["to_block"] = "finalized"
@@ -163,7 +179,9 @@ class Readers:
 
     async def run_exporter(self, server, generator):
         while True:
-            request = self._draw_filters(generator) | self._draw_range(generator, 1_000)
+            item = self._draw_item(generator)
+            filters = self._draw_filters(generator, item)
+            request = filters | self._draw_item_range(generator, filters and item, 1_000)
             request["order"] = generator.choice(["asc", "asc", "desc"])
             await self._client.export_events(
                 "exporter", server, request, generator.choice([*EXPORT_PARAMETERS])
@@ -197,10 +215,12 @@ class Readers:
     async def run_sql(self, server, generator):
         while True:
             event = await self._draw_event(generator)
-            request = self._draw_filters(generator, TABLE_FILTER_KINDS, item=event)
-            request |= {"source": event["source"], "event": event["event"]}
+            filters = self._draw_filters(generator, event, TABLE_FILTER_KINDS)
+            request = filters | {"source": event["source"], "event": event["event"]}
             if (names := list_integer_arguments(event)) and generator.random() < 0.4:
                 request["sum"] = generator.choice(names)
-            request |= self._draw_range(generator, self._chain.head_block if "sum" in request else 300)
+            request |= self._draw_item_range(
+                generator, filters and event, self._chain.head_block if "sum" in request else 300
+            )
             await self._client.run_sql(server, request)
-            await self._pause(generator, 20)
+            await self._pause(generator, 10)

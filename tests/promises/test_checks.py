@@ -24,6 +24,7 @@ def create_event(row):
     number = row[0]
     values = {
         "source": "Added" if number % 2 else "Pool",
+        "config": "full" if number % 2 else "initial",
         "address": f"0xa{number}",
         "block_timestamp": 60 * number,
         "args.amount": str(number),
@@ -43,7 +44,7 @@ def find_broken_promises(exchanges, finality_time=math.inf):
         for time in range(200)
     ]
     tree, report = BlockTree(truth), Report()
-    initial_config = InitialConfig("initial", ["Pool"], ["Swap"], ["args.amount"])
+    initial_config = InitialConfig("initial", [("Pool", "Swap", ["args.amount"])])
     checker = Checker(tree, ProviderTimeline(truth, tree, samples, 0), initial_config, report)
     for exchange in exchanges:
         checker.check_exchange(exchange)

@@ -10,11 +10,13 @@ from typing import NamedTuple
 
 import msgspec
 
-from tests.promises.filters import apply_condition, get_filter_values
+from tests.promises.configs import INITIAL_START_BLOCK, is_in_initial_config
+from tests.promises.filters import Condition, apply_condition, get_filter_values
 from tests.promises.history import ROW_FIELDS, Row, create_row
 
 TRUTH_FILE_NAME = "truth.msgpack"
 EVENTS_PER_DOWNLOAD = 20_000
+REDUCED_CONFIG_CONDITION = Condition("config", "IN", ["initial"])
 
 
 class Block(NamedTuple):
@@ -37,9 +39,10 @@ class Item(msgspec.Struct, array_like=True, gc=False):
 get_position = operator.attrgetter("position")
 
 
-def create_item(fields, row_formats):
+def create_item(fields, row_formats, early_addresses):
     rows = {row_format: create_row(fields, ROW_FIELDS[row_format]) for row_format in row_formats}
-    return Item(rows[row_formats[0]][:3], rows, get_filter_values(fields))
+    config = "initial" if is_in_initial_config(fields, early_addresses) else "full"
+    return Item(rows[row_formats[0]][:3], rows, get_filter_values(fields) | {"config": config})
 
 
 class Branch(msgspec.Struct):
@@ -77,8 +80,12 @@ async def download_truth(control, block_hashes):
     heads = [(reorg.old_branch, reorg.old_head) for reorg in reorgs]
     for index, head_block in [*heads, (status["branch"], status["head_block"])]:
         branches[index].head_block = max(branches[index].head_block, head_block)
+    early_children = (await control.get("/children", to_block=INITIAL_START_BLOCK - 1))["children"]
+    early_addresses = {child["address"] for child in early_children}
     for index, branch in branches.items():
-        await _download_items(control, branch, index, branch.fork_block + 1, branch.head_block)
+        await _download_items(
+            control, early_addresses, branch, index, branch.fork_block + 1, branch.head_block
+        )
     blocks_by_hash = {}
     for block_hash in block_hashes:
         location = await control.get("/locate", allow_error=True, hash=block_hash)
@@ -87,21 +94,21 @@ async def download_truth(control, block_hashes):
     return Truth(branches, reorgs, blocks_by_hash)
 
 
-async def _download_items(control, branch, branch_index, first_block, last_block):
+async def _download_items(control, early_addresses, branch, branch_index, first_block, last_block):
     scope = {"branch": branch_index, "from_block": first_block, "to_block": last_block}
     if (
         first_block < last_block
         and (await control.get("/truth", **scope))["event_count"] > EVENTS_PER_DOWNLOAD
     ):
         middle = (first_block + last_block) // 2
-        await _download_items(control, branch, branch_index, first_block, middle)
-        await _download_items(control, branch, branch_index, middle + 1, last_block)
+        await _download_items(control, early_addresses, branch, branch_index, first_block, middle)
+        await _download_items(control, early_addresses, branch, branch_index, middle + 1, last_block)
         return
     events = (await control.get("/events", **scope))["events"]
     logs = (await control.get("/events", raw="true", **scope))["events"]
     children = {child["address"]: child for child in (await control.get("/children", **scope))["children"]}
     for event, log in zip(events, logs, strict=True):
-        branch.events.append(create_item(log | event, ("decoded", "raw", "decoded and raw")))
+        branch.events.append(create_item(log | event, ("decoded", "raw", "decoded and raw"), early_addresses))
         for value in event["args"].values():
             child = children.get(value)
             if child and (child["parent"], child["creation_block"]) == (
@@ -109,7 +116,7 @@ async def _download_items(control, branch, branch_index, first_block, last_block
                 event["block_number"],
             ):
                 fields = event | children.pop(value) | {"parent_source": event["source"]}
-                branch.children.append(create_item(fields, ("child",)))
+                branch.children.append(create_item(fields, ("child",), early_addresses))
     assert not children, f"no creation event for the children {list(children)}"
 
 
@@ -166,11 +173,9 @@ class BlockTree:
             items += candidates[low:high]
         return sorted(functools.reduce(apply_condition, conditions, items), key=get_position)
 
-    def _count_events(self, block, sources):
-        """`sources` is None for all."""
-        slices = self._list_slices(
-            block, "events", sources and "source", sources or [None], (0,), (math.inf,)
-        )
+    def _count_events(self, block, is_reduced):
+        field, _, values = REDUCED_CONFIG_CONDITION if is_reduced else (None, "IN", [None])
+        slices = self._list_slices(block, "events", field, values, (0,), (math.inf,))
         return sum(high - low for _, low, high in slices)
 
 
