@@ -2,6 +2,7 @@
 
 import asyncio
 import gc
+import json
 import signal
 import time
 from pathlib import Path
@@ -22,8 +23,8 @@ def run_locally(
     seed: int = 1,
     fault_count: int = 60,
     isolate: bool = False,
-    rate_limit: float = 30,
     endpoint: Annotated[list[str] | None, typer.Option(help="As for `chainfill simulate`.")] = None,
+    settings: Annotated[str, typer.Option(help='JSON, such as {"provider.latency_ms": 600}.')] = "{}",
 ):
     """Start a simulator and three nodes, inject faults, record and check.
 
@@ -33,7 +34,12 @@ def run_locally(
 
     asyncio.run(
         run_random_faults(
-            directory.resolve(), seed, fault_count, rate_limit, is_isolated=isolate, endpoints=endpoint or ()
+            directory.resolve(),
+            seed,
+            fault_count,
+            json.loads(settings),
+            is_isolated=isolate,
+            endpoints=endpoint or (),
         )
     )
     check_directory(directory)

@@ -226,9 +226,9 @@ async def start_scenario(directory, workload, settings, **options):
             yield Scenario(deployment, recorder, workload.seed)
 
 
-async def run_random_faults(directory, seed, fault_count, rate_limit, **options):
-    """The provider's `rate_limit` stretches the backfill. It ends after a third of the faults."""
-    settings = {"chain.event_count": 5_000 * fault_count, "provider.requests_per_second": rate_limit}
+async def run_random_faults(directory, seed, fault_count, settings, **options):
+    """A rate limit stretches the backfill. It ends after a third of the faults."""
+    settings = {"chain.event_count": 5_000 * fault_count, "provider.requests_per_second": 30} | settings
     async with start_scenario(
         directory, Workload(seed), settings, changes_config=True, **options
     ) as scenario:
