@@ -80,7 +80,7 @@ class Session:
     blocks: list | None = None
     """The last blocks of the chains that agree with all its rows. None before the first answer."""
     config_candidates: set = field(default_factory=lambda: {False, True})
-    """Whether it reads under the reduced config. Both values at first, since a stream does not tell."""
+    """Whether it reads under the reduced config. Both, until a response names or reveals its config."""
 
 
 class BrokenPromiseError(Exception):
@@ -234,7 +234,9 @@ class Checker:
             # A reorg that moves the end may be older than the first page, by as much as that may be stale.
             session.valid_time = exchange.sent - STALENESS_LIMIT_SECONDS
             session.is_end_finalized = to_block <= (response.get("finalized_block") or 0)
-            session.config_candidates = {self._is_reduced(response.get("config_version"))}
+            # eth_getLogs must return what a node would, under any config.
+            if "config_version" in response or exchange.interface == "rpc":
+                session.config_candidates = {self._is_reduced(response.get("config_version"))}
             self._check_range_end(exchange)
         elif to_block != session.to_block:
             is_replaced = self._provider.was_replaced(session.to_block, session.valid_time, exchange.received)
