@@ -3,7 +3,6 @@
 import asyncio
 import logging
 import time
-from collections import deque
 from collections.abc import Callable
 from itertools import pairwise
 
@@ -16,6 +15,7 @@ from chainfill.coordinator.follower import REORG_REASON
 from chainfill.coordinator.garbage import GarbageCollector
 from chainfill.coordinator.head_driver import HeadDriver
 from chainfill.coordinator.scheduler import ProviderLimits, Scheduler
+from chainfill.coordinator.throughput import ThroughputMeter
 from chainfill.metadata.election import Leadership
 from chainfill.metadata.progress import ChainProgress
 from chainfill.metadata.records import (
@@ -46,7 +46,6 @@ MERGE_DELAY_SECONDS = 15.0
 """Objects are merged only this long after the last backfill task."""
 MAX_CONCURRENT_MERGES = 4
 FAILURE_BACKOFF_SECONDS = 0.4
-THROUGHPUT_WINDOW_SECONDS = 10.0
 
 
 class ChainLeader:
@@ -82,8 +81,7 @@ class ChainLeader:
         self._repairs: dict[RepairRequest, set[str]] = {}
         self._backfill_time = self._merge_time = time.monotonic()
         self._failure_time = float("-inf")
-        self._totals = (0, 0)
-        self._samples: deque[tuple[float, int, int]] = deque()
+        self._throughput = ThroughputMeter(self.state)
 
     async def run(self) -> None:
         definition = self._chain.definition
@@ -170,14 +168,7 @@ class ChainLeader:
         return True
 
     def get_progress(self) -> ChainProgress:
-        now = time.monotonic()
-        self._samples.append((now, *self._totals))
-        while now - self._samples[0][0] > THROUGHPUT_WINDOW_SECONDS:
-            self._samples.popleft()
-        start_time, event_count, block_count = self._samples[0]
-        seconds = max(now - start_time, 1e-3)
-        block_rate = (self._totals[1] - block_count) / seconds
-        missing_count = self._count_missing_blocks()
+        self._throughput.add_sample(time.monotonic())
         return ChainProgress(
             in_flight_ranges=sorted(
                 (lease.task.first_block, lease.task.last_block)
@@ -185,24 +176,10 @@ class ChainLeader:
                 if lease.task.event_mask
             ),
             task_count=len(self.scheduler.leases),
-            events_per_second=(self._totals[0] - event_count) / seconds,
-            estimated_seconds_left=missing_count / block_rate if block_rate and missing_count else None,
+            events_per_second=self._throughput.get_events_per_second(),
+            estimated_seconds_left=self._throughput.estimate_seconds_left(),
             endpoints=msgspec.to_builtins(self._permits.describe_endpoints(self.name)),
         )
-
-    def _count_missing_blocks(self) -> int:
-        state = self.state
-        if state.base_block is None:
-            return 0
-        counts = []
-        for source in state.definitions[-1].sources:
-            blocks = state.coverage.get_blocks(RecordKind.EVENTS, source.fingerprint)
-            clipped = (
-                (max(first, source.start_block), min(last, state.base_block)) for first, last in blocks
-            )
-            covered_count = sum(last - first + 1 for first, last in clipped if first <= last)
-            counts.append(state.base_block - source.start_block + 1 - covered_count)
-        return max(0, *counts)
 
     def _has_backlog(self) -> bool:
         return self.state.definition is None or self.scheduler.has_unleased_blocks(self.state.definition)
@@ -250,8 +227,7 @@ class ChainLeader:
         for mutation in mutations:
             match mutation:
                 case AddRecord(record) if record.kind is RecordKind.EVENTS:
-                    block_count = record.last_block - record.first_block + 1
-                    self._totals = (self._totals[0] + record.row_count, self._totals[1] + block_count)
+                    self._throughput.event_count += record.row_count
                 case AddRecord():
                     self.update_count += 1
                 case Rollback(ancestor_block=ancestor, reason=reason):
