@@ -1,47 +1,26 @@
 import pytest
 
-from chainfill.coordinator.throughput import ThroughputMeter
+from chainfill.coordinator.throughput import WINDOW_SECONDS, ThroughputMeter, estimate_remaining_calls
 from chainfill.metadata.chain_state import ChainState
-from chainfill.metadata.coverage import get_child_source_mask
-from chainfill.metadata.records import (
-    AddRecord,
-    BlockId,
-    ProposeDefinition,
-    Record,
-    RecordKind,
-    RowCount,
-    SetBase,
-)
-from chainfill.segments.record_builder import list_fingerprints
+from chainfill.metadata.records import BlockId, ProposeDefinition, SetBase
+from chainfill.protocol import TaskStatus
 from tests.coordinator.model import DEFINITION
 
 
-def commit_record(state, kind, first_block, last_block, row_count):
-    mask = 0b111 if kind is RecordKind.EVENTS else get_child_source_mask(DEFINITION)
-    sources, row_counts = list_fingerprints(DEFINITION, mask), (RowCount(last_block, mask, row_count),)
-    record = Record(
-        f"{kind}{first_block}", kind, first_block, last_block, b"", sources, row_counts=row_counts
-    )
-    state.apply(state.sequence + 1, [AddRecord(record)])
-
-
-@pytest.mark.parametrize(
-    ("creation_counts", "expected_seconds"),
-    [((), 10), ((5_000,), 10), ((1, 0), 10), ((5_000, 5_000), 10), ((2_000, 8_000), 33), ((8_000, 2_000), 3)],
-)
-def test_remaining_blocks_are_weighted_by_creations_once_all_are_known(creation_counts, expected_seconds):
+def test_unfetched_blocks_cost_the_calls_of_the_nearest_task():
     state = ChainState()
-    state.apply(1, [ProposeDefinition(DEFINITION), SetBase(BlockId(99_999, bytes(32)))])
-    for index, count in enumerate(creation_counts):
-        commit_record(state, RecordKind.CHILDREN, 50_000 * index, 50_000 * index + 49_999, count)
-    meter = ThroughputMeter(state)
-    meter.add_sample(100.0)
-    assert meter.estimate_seconds_left() is None
+    state.apply(1, [ProposeDefinition(DEFINITION), SetBase(BlockId(999, bytes(32)))])
+    sparse = TaskStatus("sparse", 100, 499, calls_per_block=0.01)
+    dense = TaskStatus("dense", 550, 599, calls_per_block=2.0)
+    unmeasured = TaskStatus("unmeasured", 600, 699)
 
-    commit_record(state, RecordKind.EVENTS, 0, 49_999, 1)
-    meter.add_sample(110.0)
-    assert meter.estimate_seconds_left() == pytest.approx(expected_seconds, rel=0.05)
+    assert estimate_remaining_calls(state, [(600, unmeasured)]) == 0
+    call_count = estimate_remaining_calls(state, [(500, dense), (0, sparse), (600, unmeasured)])
+    assert call_count == pytest.approx(400 * 0.01 + 450 * 2.0)
 
-    commit_record(state, RecordKind.EVENTS, 50_000, 99_999, 1)
-    meter.add_sample(120.0)
-    assert meter.estimate_seconds_left() is None
+
+def test_rates_cover_only_the_window():
+    meter = ThroughputMeter()
+    assert meter.measure_rates(0.0, 0, 0) == (0, 0)
+    meter.measure_rates(WINDOW_SECONDS, 1_000_000, 1_000)
+    assert meter.measure_rates(WINDOW_SECONDS + 2, 1_000_100, 1_004) == (50, 2)

@@ -15,7 +15,7 @@ from chainfill.coordinator.follower import REORG_REASON
 from chainfill.coordinator.garbage import GarbageCollector
 from chainfill.coordinator.head_driver import HeadDriver
 from chainfill.coordinator.scheduler import ProviderLimits, Scheduler
-from chainfill.coordinator.throughput import ThroughputMeter
+from chainfill.coordinator.throughput import ThroughputMeter, estimate_remaining_calls
 from chainfill.metadata.election import Leadership
 from chainfill.metadata.progress import ChainProgress
 from chainfill.metadata.records import (
@@ -81,7 +81,8 @@ class ChainLeader:
         self._repairs: dict[RepairRequest, set[str]] = {}
         self._backfill_time = self._merge_time = time.monotonic()
         self._failure_time = float("-inf")
-        self._throughput = ThroughputMeter(self.state)
+        self._throughput = ThroughputMeter()
+        self._event_count = 0
 
     async def run(self) -> None:
         definition = self._chain.definition
@@ -168,16 +169,18 @@ class ChainLeader:
         return True
 
     def get_progress(self) -> ChainProgress:
-        self._throughput.add_sample(time.monotonic())
+        rates = self._throughput.measure_rates(time.monotonic(), self._event_count, self.scheduler.call_count)
+        leases = [lease for lease in self.scheduler.leases.values() if lease.task.event_mask]
+        call_count = estimate_remaining_calls(
+            self.state, ((item.task.first_block, item.status) for item in leases)
+        )
         return ChainProgress(
-            in_flight_ranges=sorted(
-                (lease.task.first_block, lease.task.last_block)
-                for lease in self.scheduler.leases.values()
-                if lease.task.event_mask
-            ),
+            in_flight_ranges=sorted((lease.task.first_block, lease.task.last_block) for lease in leases),
             task_count=len(self.scheduler.leases),
-            events_per_second=self._throughput.get_events_per_second(),
-            estimated_seconds_left=self._throughput.estimate_seconds_left(),
+            events_per_second=rates.events_per_second,
+            estimated_seconds_left=call_count / rates.calls_per_second
+            if call_count and rates.calls_per_second
+            else None,
             endpoints=msgspec.to_builtins(self._permits.describe_endpoints(self.name)),
         )
 
@@ -227,7 +230,7 @@ class ChainLeader:
         for mutation in mutations:
             match mutation:
                 case AddRecord(record) if record.kind is RecordKind.EVENTS:
-                    self._throughput.event_count += record.row_count
+                    self._event_count += record.row_count
                 case AddRecord():
                     self.update_count += 1
                 case Rollback(ancestor_block=ancestor, reason=reason):
