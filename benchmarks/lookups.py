@@ -25,8 +25,9 @@ import numpy as np
 from simulated_logs import SimulatedLogs
 
 from chainfill.logs import LogBatch
-from chainfill.metadata.chain_state import ChainState, Snapshot
+from chainfill.metadata.chain_state import ChainState
 from chainfill.metadata.records import AddRecord, BlockId, Record, RecordKind, RowCount, SetBase
+from chainfill.metadata.snapshot import Snapshot
 from chainfill.query.filters import build_event_filter
 from chainfill.query.scan import Scanner, ScanRange, warm_up
 from chainfill.segments import BlobStore, ObjectStore, SegmentWriter

@@ -7,7 +7,8 @@ from rich.console import Console
 
 from chainfill.api import keys
 from chainfill.cli import progress
-from chainfill.cli.status import ApiRequestError, show_status
+from chainfill.cli.api_requests import ApiRequestError
+from chainfill.cli.status import show_status
 from tests.api.deployment import wait_until
 
 

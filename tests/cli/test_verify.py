@@ -18,7 +18,7 @@ def deployment(module_testbed):
     )
     chain = simulator.chain
     request_json(f"{chain.url}/control/sim/provider", {"endpoint": 0}, {"dropped_share": 0.02})
-    dropping_url, honest_url = chain.get_status()["rpc_urls"]
+    dropping_url, complete_url = chain.get_status()["rpc_urls"]
     text = re.sub(r"rpc_urls = \[[^]]*]", f'rpc_urls = ["{dropping_url}"]', simulator.config_path.read_text())
     simulator.config_path.write_text(text)
     indexer = module_testbed.start_indexer(simulator.config_path)
@@ -37,14 +37,14 @@ def deployment(module_testbed):
         blocks = {"from_block": first_block, "to_block": last_block}
         return sorted(list_keys(chain.list_events(**blocks)) - list_keys(indexer.api.list_events(**blocks)))
 
-    return run_verify, list_missing_events, dropping_url, honest_url
+    return run_verify, list_missing_events, dropping_url, complete_url
 
 
 @pytest.mark.parametrize("uses_receipts", [False, True])
 def test_lists_exactly_the_missing_events(deployment, uses_receipts):
-    run_verify, list_missing_events, _, honest_url = deployment
+    run_verify, list_missing_events, _, complete_url = deployment
     result = run_verify(
-        "--to-block", 1_400, *(["--receipts"] if uses_receipts else ["--rpc-url", honest_url])
+        "--to-block", 1_400, *(["--receipts"] if uses_receipts else ["--rpc-url", complete_url])
     )
 
     expected = list_missing_events(0, 1_400)

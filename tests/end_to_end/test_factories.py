@@ -7,18 +7,18 @@ import pytest
 from tests.harness.reference_decoder import POSITION_KEYS, get_log_position, select_keys
 from tests.harness.scripted_chain import build_address, build_log
 
-FACTORY, OTHER_FACTORY, STRANGER = map(build_address, ("factory", "other factory", "stranger"))
+FACTORY, OTHER_FACTORY, UNRELATED = map(build_address, ("factory", "other factory", "unrelated"))
 FIRST, SECOND, THIRD = map(build_address, ("first child", "second child", "third child"))
 
 CREATED = "event Created(address child)"
 PING = "event Ping(uint256 value)"
 
 
-def create(parent, child):
+def build_creation(parent, child):
     return build_log(parent, "Created(address)", types=["address"], values=[child])
 
 
-def ping(address):
+def build_ping(address):
     return build_log(address, "Ping(uint256)", types=["uint256"], values=[7])
 
 
@@ -54,16 +54,16 @@ class Case:
 
 
 def build_single_creation_case(declaration, parameter, creation_log, children=(FIRST,)):
-    """`creation_log` announces `children` in block 15, and mentions STRANGER in another position."""
+    """`creation_log` announces `children` in block 15, and mentions UNRELATED in another position."""
     return Case(
         factory_events=[declaration],
         rules={"Child": [("Factory", "Created", parameter)]},
         logs=[
-            (14, ping(FIRST), None),
-            (15, ping(FIRST), "Child"),
+            (14, build_ping(FIRST), None),
+            (15, build_ping(FIRST), "Child"),
             (15, creation_log, "Factory"),
-            (16, ping(STRANGER), None),
-            *((41, ping(child), "Child") for child in children),
+            (16, build_ping(UNRELATED), None),
+            *((41, build_ping(child), "Child") for child in children),
         ],
         children=[("Child", child, 15) for child in children],
     )
@@ -73,7 +73,7 @@ CASES = {
     "address_in_topic": build_single_creation_case(
         "event Created(address indexed owner, address indexed child)",
         "child",
-        build_log(FACTORY, "Created(address,address)", [STRANGER, FIRST]),
+        build_log(FACTORY, "Created(address,address)", [UNRELATED, FIRST]),
     ),
     "address_in_data_after_a_string": build_single_creation_case(
         "event Created(address indexed owner, string name, address child)",
@@ -81,7 +81,7 @@ CASES = {
         build_log(
             FACTORY,
             "Created(address,string,address)",
-            [STRANGER],
+            [UNRELATED],
             types=["string", "address"],
             values=["a", FIRST],
         ),
@@ -89,7 +89,7 @@ CASES = {
     "unnamed_address_by_position": build_single_creation_case(
         "event Created(address, address)",
         1,
-        build_log(FACTORY, "Created(address,address)", types=["address"] * 2, values=[STRANGER, FIRST]),
+        build_log(FACTORY, "Created(address,address)", types=["address"] * 2, values=[UNRELATED, FIRST]),
     ),
     "address_in_dynamic_tuple": build_single_creation_case(
         "event Created(uint256 id, (string name, address owner, address pool) market)",
@@ -98,7 +98,7 @@ CASES = {
             FACTORY,
             "Created(uint256,(string,address,address))",
             types=["uint256", "(string,address,address)"],
-            values=[1, ("a", STRANGER, FIRST)],
+            values=[1, ("a", UNRELATED, FIRST)],
         ),
     ),
     "addresses_in_array": build_single_creation_case(
@@ -108,7 +108,7 @@ CASES = {
             FACTORY,
             "Created(address,address[])",
             types=["address", "address[]"],
-            values=[STRANGER, [FIRST, SECOND, THIRD]],
+            values=[UNRELATED, [FIRST, SECOND, THIRD]],
         ),
         children=(FIRST, SECOND, THIRD),
     ),
@@ -116,12 +116,12 @@ CASES = {
         factory_events=[CREATED, "event Cloned(address indexed original, address indexed clone)"],
         rules={"Child": [("Factory", "Created", "child"), ("Factory", "Cloned", "clone")]},
         logs=[
-            (3, create(FACTORY, FIRST), "Factory"),
-            (20, ping(SECOND), None),
-            (21, build_log(FACTORY, "Cloned(address,address)", [STRANGER, SECOND]), "Factory"),
-            (50, ping(FIRST), "Child"),
-            (50, ping(STRANGER), None),
-            (50, ping(SECOND), "Child"),
+            (3, build_creation(FACTORY, FIRST), "Factory"),
+            (20, build_ping(SECOND), None),
+            (21, build_log(FACTORY, "Cloned(address,address)", [UNRELATED, SECOND]), "Factory"),
+            (50, build_ping(FIRST), "Child"),
+            (50, build_ping(UNRELATED), None),
+            (50, build_ping(SECOND), "Child"),
         ],
         children=[("Child", FIRST, 3), ("Child", SECOND, 21)],
     ),
@@ -131,18 +131,18 @@ CASES = {
         logs=[
             (5, build_log(FACTORY, "Created(address,address)", [FIRST, SECOND]), "Factory"),
             (6, build_log(FACTORY, "Created(address,address)", [THIRD, THIRD]), "Factory"),
-            (30, ping(SECOND), "Gauge"),
-            (30, ping(FIRST), "Pool"),
-            (31, ping(THIRD), "Pool"),
+            (30, build_ping(SECOND), "Gauge"),
+            (30, build_ping(FIRST), "Pool"),
+            (31, build_ping(THIRD), "Pool"),
         ],
         children=[("Pool", FIRST, 5), ("Gauge", SECOND, 5), ("Pool", THIRD, 6), ("Gauge", THIRD, 6)],
     ),
     "child_announced_twice": Case(
         logs=[
-            (5, create(FACTORY, FIRST), "Factory"),
-            (20, ping(FIRST), "Child"),
-            (45, create(FACTORY, FIRST), "Factory"),
-            (45, ping(FIRST), "Child"),
+            (5, build_creation(FACTORY, FIRST), "Factory"),
+            (20, build_ping(FIRST), "Child"),
+            (45, build_creation(FACTORY, FIRST), "Factory"),
+            (45, build_ping(FIRST), "Child"),
         ],
         children=[("Child", FIRST, 5)],
     ),
@@ -150,34 +150,42 @@ CASES = {
         rules={"Child": [("Factory", "Created", "child")], "Grandchild": [("Child", "Created", "child")]},
         child_events={"Child": [CREATED]},
         logs=[
-            (9, create(FIRST, THIRD), None),
-            (10, ping(SECOND), "Grandchild"),
-            (10, create(FIRST, SECOND), "Child"),
-            (10, create(FACTORY, FIRST), "Factory"),
-            (55, ping(THIRD), None),
-            (55, ping(FIRST), None),
-            (55, ping(SECOND), "Grandchild"),
+            (9, build_creation(FIRST, THIRD), None),
+            (10, build_ping(SECOND), "Grandchild"),
+            (10, build_creation(FIRST, SECOND), "Child"),
+            (10, build_creation(FACTORY, FIRST), "Factory"),
+            (55, build_ping(THIRD), None),
+            (55, build_ping(FIRST), None),
+            (55, build_ping(SECOND), "Grandchild"),
         ],
         children=[("Grandchild", SECOND, 10), ("Child", FIRST, 10)],
     ),
     "factory_without_children": Case(
-        logs=[(5, create(OTHER_FACTORY, FIRST), None), (6, ping(FIRST), None), (7, ping(FACTORY), None)],
+        logs=[
+            (5, build_creation(OTHER_FACTORY, FIRST), None),
+            (6, build_ping(FIRST), None),
+            (7, build_ping(FACTORY), None),
+        ],
         children=[],
     ),
     "ten_blocks_from_block_zero": Case(
         head_block=9,
-        logs=[(0, create(FACTORY, FIRST), "Factory"), (0, ping(FIRST), "Child"), (9, ping(FIRST), "Child")],
+        logs=[
+            (0, build_creation(FACTORY, FIRST), "Factory"),
+            (0, build_ping(FIRST), "Child"),
+            (9, build_ping(FIRST), "Child"),
+        ],
         children=[("Child", FIRST, 0)],
     ),
     "start_block_equal_to_end_block": Case(
         start_block=25,
         end_block=25,
         logs=[
-            (24, create(FACTORY, FIRST), None),
-            (25, ping(FIRST), None),
-            (25, ping(SECOND), "Child"),
-            (25, create(FACTORY, SECOND), "Factory"),
-            (26, ping(SECOND), None),
+            (24, build_creation(FACTORY, FIRST), None),
+            (25, build_ping(FIRST), None),
+            (25, build_ping(SECOND), "Child"),
+            (25, build_creation(FACTORY, SECOND), "Factory"),
+            (26, build_ping(SECOND), None),
         ],
         children=[("Child", SECOND, 25)],
     ),
@@ -267,14 +275,20 @@ def wait_for_chain_head(indexer, chain):
 def test_child_survives_the_reorg_of_its_second_announcement(testbed):
     """FIRST is announced in a finalized block and SECOND in an unfinalized one, and both again later."""
     chain = testbed.start_scripted_chain(head_block=50, finality_depth=30)
-    kept = add_logs(chain, [(5, create(FACTORY, FIRST), "Factory"), (30, create(FACTORY, SECOND), "Factory")])
-    abandoned = add_logs(chain, [(45, create(FACTORY, child), "Factory") for child in (FIRST, SECOND, THIRD)])
+    kept = add_logs(
+        chain,
+        [(5, build_creation(FACTORY, FIRST), "Factory"), (30, build_creation(FACTORY, SECOND), "Factory")],
+    )
+    abandoned = add_logs(
+        chain, [(45, build_creation(FACTORY, child), "Factory") for child in (FIRST, SECOND, THIRD)]
+    )
     indexer = start_live_indexer(testbed, chain)
     assert list_events(indexer.api) == kept + abandoned
 
     chain.reorganize(ancestor_block=40)
     added = add_logs(
-        chain, [(51, ping(FIRST), "Child"), (51, ping(SECOND), "Child"), (51, ping(THIRD), None)]
+        chain,
+        [(51, build_ping(FIRST), "Child"), (51, build_ping(SECOND), "Child"), (51, build_ping(THIRD), None)],
     )
     chain.head_block = 52
     wait_for_chain_head(indexer, chain)
@@ -289,19 +303,21 @@ def test_children_created_while_live_are_indexed_after_a_restart(testbed, downti
     chain = testbed.start_scripted_chain(head_block=20, finality_depth=10)
     indexer = start_live_indexer(testbed, chain)
     expected = add_logs(
-        chain, [(21, create(FACTORY, FIRST), "Factory"), (39, create(FACTORY, SECOND), "Factory")]
+        chain,
+        [(21, build_creation(FACTORY, FIRST), "Factory"), (39, build_creation(FACTORY, SECOND), "Factory")],
     )
     chain.head_block = 40
     wait_for_chain_head(indexer, chain)
 
     indexer.kill()
     expected += add_logs(
-        chain, [(42, ping(FIRST), "Child"), (42, ping(SECOND), "Child"), (42, ping(THIRD), None)]
+        chain,
+        [(42, build_ping(FIRST), "Child"), (42, build_ping(SECOND), "Child"), (42, build_ping(THIRD), None)],
     )
     chain.head_block += downtime_block_count
     indexer.start()
     wait_for_chain_head(indexer, chain)
-    expected += add_logs(chain, [(chain.head_block + 1, ping(SECOND), "Child")])
+    expected += add_logs(chain, [(chain.head_block + 1, build_ping(SECOND), "Child")])
     chain.head_block += 1
     wait_for_chain_head(indexer, chain)
 

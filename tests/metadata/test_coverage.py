@@ -1,6 +1,7 @@
 import random
 
-from chainfill.metadata.coverage import MAX_BLOCK, BlockSet
+from chainfill.config.model import MAX_BLOCK
+from chainfill.metadata.coverage import BlockSet
 
 
 def test_block_set_agrees_with_a_set_of_numbers():

@@ -87,11 +87,11 @@ def _format_parameters(parameters: Sequence[Parameter]) -> str:
 def parse_signature(text: str) -> Event:
     """Parse an event declaration as Solidity writes it. `event` and the semicolon are optional."""
     tokens = deque(_TOKEN.findall(_COMMENT.sub(" ", text)))
-    _accept(tokens, "event")
-    name = _take(tokens, "an event name")
+    _accept_token(tokens, "event")
+    name = _take_token(tokens, "an event name")
     parameters = _parse_parameters(tokens, 0)
-    anonymous = _accept(tokens, "anonymous")
-    _accept(tokens, ";")
+    anonymous = _accept_token(tokens, "anonymous")
+    _accept_token(tokens, ";")
     if tokens:
         raise AbiError(f"expected the end of the signature, found {tokens[0]!r}")
     return build_event(name, parameters, anonymous)
@@ -100,45 +100,45 @@ def parse_signature(text: str) -> Event:
 def _parse_parameters(tokens: deque[str], depth: int) -> tuple[Parameter, ...]:
     if depth > MAX_TYPE_DEPTH:
         raise AbiError(_DEPTH_MESSAGE)
-    _expect(tokens, "(")
+    _expect_token(tokens, "(")
     parameters: list[Parameter] = []
-    while not _accept(tokens, ")"):
+    while not _accept_token(tokens, ")"):
         if parameters:
-            _expect(tokens, ",", "',' or ')'")
+            _expect_token(tokens, ",", "',' or ')'")
         parameters.append(_parse_parameter(tokens, depth))
     return tuple(parameters)
 
 
 def _parse_parameter(tokens: deque[str], depth: int) -> Parameter:
     components: tuple[Parameter, ...] = ()
-    if _accept(tokens, "tuple") or (tokens and tokens[0] == "("):
+    if _accept_token(tokens, "tuple") or (tokens and tokens[0] == "("):
         type_text, components = "tuple", _parse_parameters(tokens, depth + 1)
     else:
-        type_text = _take(tokens, "a type")
+        type_text = _take_token(tokens, "a type")
         if type_text == "address":
-            _accept(tokens, "payable")
-    while _accept(tokens, "["):
+            _accept_token(tokens, "payable")
+    while _accept_token(tokens, "["):
         length = tokens.popleft() if tokens and tokens[0] != "]" else ""
-        _expect(tokens, "]")
+        _expect_token(tokens, "]")
         type_text += f"[{length}]"
-    indexed = _accept(tokens, "indexed")
+    indexed = _accept_token(tokens, "indexed")
     name = tokens.popleft() if tokens and _IDENTIFIER.fullmatch(tokens[0]) else ""
     return Parameter(name, type_text, indexed, components)
 
 
-def _accept(tokens: deque[str], token: str) -> bool:
+def _accept_token(tokens: deque[str], token: str) -> bool:
     if found := bool(tokens) and tokens[0] == token:
         tokens.popleft()
     return found
 
 
-def _expect(tokens: deque[str], token: str, description: str | None = None) -> None:
-    if not _accept(tokens, token):
+def _expect_token(tokens: deque[str], token: str, description: str | None = None) -> None:
+    if not _accept_token(tokens, token):
         found = repr(tokens[0]) if tokens else "the end of the signature"
         raise AbiError(f"expected {description or repr(token)}, found {found}")
 
 
-def _take(tokens: deque[str], description: str) -> str:
+def _take_token(tokens: deque[str], description: str) -> str:
     if not tokens or not _IDENTIFIER.match(tokens[0]):
-        _expect(tokens, "", description)
+        _expect_token(tokens, "", description)
     return tokens.popleft()

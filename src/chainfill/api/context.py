@@ -17,8 +17,8 @@ from chainfill.api.progress_cache import ProgressCache
 from chainfill.api.replica_probe import ReplicaProbe
 from chainfill.api.request_metrics import RequestMetrics
 from chainfill.config.model import ApiConfig, ChainDefinition
-from chainfill.metadata.chain_state import Snapshot
 from chainfill.metadata.replica import ChainReplica
+from chainfill.metadata.snapshot import Snapshot
 from chainfill.metadata.store import MetadataStore
 from chainfill.query.bulk.launcher import BulkLauncher, count_readers
 from chainfill.query.bulk.parallel_scan import ReaderClient

@@ -7,8 +7,8 @@ from collections import OrderedDict, deque
 from dataclasses import dataclass, field
 
 from chainfill.logs import LogBatch
-from chainfill.metadata.chain_state import Snapshot
 from chainfill.metadata.replica import MAX_REPORT_AGE_SECONDS
+from chainfill.metadata.snapshot import Snapshot
 from chainfill.query.filters import build_event_filter
 from chainfill.query.positions import Position, ScanRange
 from chainfill.query.scan import Scanner

@@ -16,6 +16,7 @@ from chainfill.api.request_metrics import LATENCY_BOUNDS_SECONDS, ProcessCounter
 from chainfill.api.status import describe_chain
 from chainfill.api.status_routes import describe_cluster
 from chainfill.metadata.progress import Progress
+from chainfill.metadata.records import REORG_REASON
 from chainfill.query.refusals import UnavailableError
 from chainfill.query.snapshots import IndexingState
 
@@ -83,7 +84,7 @@ def _collect_chains(context: Context, statuses: list[models.ChainStatus]) -> Ite
     names = {status.chain for status in statuses}
     replicas = [([name], chain.reader.replica) for name, chain in context.chains.items() if name in names]
     errors = (
-        (labels, sum(entry.reason != "reorg" for entry in replica.state.rollbacks))
+        (labels, sum(entry.reason != REORG_REASON for entry in replica.state.rollbacks))
         for labels, replica in replicas
     )
     yield _create_metric(

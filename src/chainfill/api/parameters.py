@@ -9,8 +9,7 @@ from typing import Any, get_args
 import xxhash
 from aiohttp import web
 
-from chainfill.config.model import ChainDefinition
-from chainfill.metadata.coverage import MAX_BLOCK
+from chainfill.config.model import MAX_BLOCK, ChainDefinition
 from chainfill.query.children import ChildFilter, build_child_filter
 from chainfill.query.cursors import Cursor, decode_cursor
 from chainfill.query.export.formats import CONTENT_TYPES

@@ -15,7 +15,7 @@ from chainfill.api.context import CLIENT, CONTEXT, Chain, Context
 from chainfill.api.responses import RateLimitedError, create_json_response, encode_in_slices
 from chainfill.api.rpc_coverage import RpcFilter, check_coverage
 from chainfill.logs import LogBatch
-from chainfill.metadata.chain_state import Snapshot
+from chainfill.metadata.snapshot import Snapshot
 from chainfill.query.filters import EventFilter, build_event_filter
 from chainfill.query.positions import ScanRange
 from chainfill.query.refusals import IncompleteRangeError, InvalidRequestError, RefusalError, UnavailableError

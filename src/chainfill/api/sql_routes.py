@@ -15,8 +15,7 @@ from chainfill.api.context import CLIENT, CONTEXT, Chain, Context
 from chainfill.api.fair_queue import FairQueue
 from chainfill.api.parameters import MAX_TIMEOUT_SECONDS, check_no_parameters
 from chainfill.api.responses import create_json_response
-from chainfill.config.model import ChainDefinition
-from chainfill.metadata.coverage import MAX_BLOCK
+from chainfill.config.model import MAX_BLOCK, ChainDefinition
 from chainfill.query.filters import InvalidFilterError
 from chainfill.query.refusals import (
     InvalidRequestError,

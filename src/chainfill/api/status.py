@@ -14,7 +14,7 @@ from chainfill.config.model import MAX_BLOCK, ChainDefinition, FactoryRule, Sour
 from chainfill.metadata.chain_state import ChainState
 from chainfill.metadata.coverage import BlockSet
 from chainfill.metadata.progress import ChainProgress
-from chainfill.metadata.records import RecordKind
+from chainfill.metadata.records import REORG_REASON, RecordKind
 from chainfill.metadata.store import MetadataUnavailableError
 from chainfill.query.event_counter import EventCount
 from chainfill.query.refusals import UnavailableError
@@ -132,7 +132,7 @@ def _build_chain_status(
         config_version=active_version,
         pending_config_version=None if newest.version == active_version else newest.version,
         last_error=next(
-            (entry.reason for entry in reversed(state.rollbacks) if entry.reason != "reorg"), None
+            (entry.reason for entry in reversed(state.rollbacks) if entry.reason != REORG_REASON), None
         ),
     )
 

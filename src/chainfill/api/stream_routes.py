@@ -15,7 +15,7 @@ from chainfill.api.live_feed import MAX_SHARED_BLOCKS
 from chainfill.api.parameters import STREAM_PARAMETERS, Query
 from chainfill.api.responses import abort_connection, join_json_array, write_with_timeout
 from chainfill.config.model import ChainDefinition
-from chainfill.metadata.chain_state import Snapshot
+from chainfill.metadata.snapshot import Snapshot
 from chainfill.query.cursors import Cursor, decode_cursor, encode_cursor
 from chainfill.query.filters import EventFilter, InvalidFilterError, filter_logs
 from chainfill.query.positions import AFTER_LAST, Position, ScanRange, get_block_end

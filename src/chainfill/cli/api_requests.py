@@ -1,29 +1,43 @@
-"""Blocking requests to an API server, for the commands that read its data."""
+"""Blocking requests to an API server."""
 
 import json
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
+from functools import cache
 from http import HTTPStatus
 from http.client import HTTPException, HTTPResponse
-from typing import Any
+from typing import Annotated, Any
 from urllib.error import HTTPError, URLError
-from urllib.request import ProxyHandler, Request, build_opener
+from urllib.request import OpenerDirector, ProxyHandler, Request, build_opener
 
-from chainfill.cli.status import ApiRequestError
+import typer
 
+from chainfill.errors import ChainfillError
+
+DEFAULT_API_URL = "http://127.0.0.1:8080"
 SILENCE_TIMEOUT_SECONDS = 1900
 """Above the longest time limit that a server can give a SQL query."""
 MAX_QUOTA_WAIT_SECONDS = 120
 
+ApiUrlOption = Annotated[str, typer.Option("--url", envvar="CHAINFILL_URL", help="URL of an API server.")]
+ApiKeyOption = Annotated[str | None, typer.Option("--api-key", envvar="CHAINFILL_API_KEY", help="API key.")]
 
-def _send_within_quota(request: Request) -> HTTPResponse:
+
+class ApiRequestError(ChainfillError):
+    """The API server cannot be reached, or it refused."""
+
+
+@cache
+def _get_opener() -> OpenerDirector:
+    return build_opener(ProxyHandler({}))
+
+
+def _send_within_quota(request: Request, timeout: float) -> HTTPResponse:
     deadline = time.monotonic() + MAX_QUOTA_WAIT_SECONDS
     while True:
         try:
-            response: HTTPResponse = build_opener(ProxyHandler({})).open(
-                request, timeout=SILENCE_TIMEOUT_SECONDS
-            )
+            response: HTTPResponse = _get_opener().open(request, timeout=timeout)
         except HTTPError as error:
             if error.code != HTTPStatus.TOO_MANY_REQUESTS or time.monotonic() > deadline:
                 raise
@@ -35,7 +49,11 @@ def _send_within_quota(request: Request) -> HTTPResponse:
 
 @contextmanager
 def open_response(
-    api_url: str, api_key: str | None, path: str, body: object = None
+    api_url: str,
+    api_key: str | None,
+    path: str,
+    body: object = None,
+    timeout: float = SILENCE_TIMEOUT_SECONDS,
 ) -> Iterator[HTTPResponse]:
     """Send a GET, or a POST of `body`. A refusal or a lost connection raises `ApiRequestError`."""
     if not api_url.startswith(("http://", "https://")):
@@ -45,7 +63,7 @@ def open_response(
     if api_key:
         request.add_unredirected_header("Authorization", f"Bearer {api_key.strip()}")
     try:
-        with _send_within_quota(request) as response:
+        with _send_within_quota(request, timeout) as response:
             yield response
     except HTTPError as error:
         raise ApiRequestError(_describe_refusal(api_url, error)) from None
@@ -53,15 +71,23 @@ def open_response(
         raise ApiRequestError(
             f"Cannot reach {api_url} ({error.reason}). Start chainfill, or pass its address with --url."
         ) from None
-    except (HTTPException, ConnectionError, TimeoutError):
+    except TimeoutError:
+        raise ApiRequestError(f"{api_url} sent nothing for {timeout:g} seconds.") from None
+    except (HTTPException, ConnectionError):
         raise ApiRequestError(
             f"{api_url} ended its response early, as it does after a reorg or a store failure. "
             "Retry, or use --to-block finalized."
         ) from None
 
 
-def request_json(api_url: str, api_key: str | None, path: str, body: object = None) -> Any:
-    with open_response(api_url, api_key, path, body) as response:
+def request_json(
+    api_url: str,
+    api_key: str | None,
+    path: str,
+    body: object = None,
+    timeout: float = SILENCE_TIMEOUT_SECONDS,
+) -> Any:
+    with open_response(api_url, api_key, path, body, timeout) as response:
         try:
             return json.load(response)
         except ValueError:
@@ -70,6 +96,8 @@ def request_json(api_url: str, api_key: str | None, path: str, body: object = No
 
 def _describe_refusal(api_url: str, error: HTTPError) -> str:
     with error:
+        if error.code == HTTPStatus.UNAUTHORIZED:
+            return f"{api_url} answered HTTP 401. Pass --api-key with a key from `chainfill keys create`."
         try:
             return str(json.load(error)["error"]["message"]).replace("to_block=", "--to-block ")
         except (ValueError, LookupError, TypeError):

@@ -18,7 +18,7 @@ def back_up_metadata(
     import asyncio
 
     from chainfill.cluster.data_directory import read_store_locations
-    from chainfill.cluster.files import write_file
+    from chainfill.files import write_file
     from chainfill.metadata.backup import Backup, create_backup
     from chainfill.metadata.connect import open_metadata_store
 

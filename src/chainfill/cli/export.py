@@ -8,8 +8,8 @@ from typing import Annotated, Any
 
 import typer
 
+from chainfill.cli.api_requests import DEFAULT_API_URL, ApiKeyOption, ApiUrlOption
 from chainfill.cli.sql import ToBlockOption
-from chainfill.cli.status import DEFAULT_API_URL, ApiKeyOption, ApiUrlOption
 from chainfill.errors import ChainfillError
 
 COPY_BYTES = 1 << 20

@@ -63,7 +63,7 @@ def write_config(
         creations=creations,
         child_source=f"{child_source}Child" if child_source == source else child_source,
         child_abi_path=None if child_abi is None else _get_relative_path(child_abi, output),
-    ).format()
+    ).format_toml()
     try:
         output.parent.mkdir(parents=True, exist_ok=True)
         parse_config(text, output.parent)

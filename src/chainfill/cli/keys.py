@@ -25,11 +25,8 @@ def _run_on_store(data_directory: Path, action: Callable[["MetadataStore"], Awai
     from chainfill.metadata.connect import open_metadata_store
 
     async def run_action() -> ResultT:
-        store = await open_metadata_store(read_store_locations(data_directory).metadata)
-        try:
+        async with await open_metadata_store(read_store_locations(data_directory).metadata) as store:
             return await action(store)
-        finally:
-            await store.close()
 
     return asyncio.run(run_action())
 

@@ -11,7 +11,8 @@ from rich import get_console
 from rich.progress import BarColumn, Progress, TaskID, TextColumn
 from rich.table import Column
 
-from chainfill.cli.status import ApiRequestError, fetch_statuses, format_count, format_state, open_session
+from chainfill.cli.api_requests import ApiRequestError
+from chainfill.cli.status import fetch_statuses, format_count, format_state
 
 logger = logging.getLogger(__name__)
 
@@ -23,13 +24,12 @@ Statuses = AsyncIterator[dict[str, Any]]
 
 
 async def _poll_statuses(api_url: str, api_key: str | None) -> Statuses:
-    async with open_session(api_key) as session:
-        while True:
-            # The server may be starting or restarting, which its supervisor logs.
-            with contextlib.suppress(ApiRequestError):
-                for status in await fetch_statuses(session, api_url):
-                    yield status
-            await asyncio.sleep(POLL_INTERVAL_SECONDS)
+    while True:
+        # The server may be starting or restarting, which its supervisor logs.
+        with contextlib.suppress(ApiRequestError):
+            for status in await asyncio.to_thread(fetch_statuses, api_url, api_key):
+                yield status
+        await asyncio.sleep(POLL_INTERVAL_SECONDS)
 
 
 async def _draw_bars(statuses: Statuses) -> None:

@@ -6,7 +6,7 @@ from typing import Annotated, Any
 
 import typer
 
-from chainfill.cli.status import DEFAULT_API_URL, ApiKeyOption, ApiUrlOption
+from chainfill.cli.api_requests import DEFAULT_API_URL, ApiKeyOption, ApiUrlOption
 
 ToBlockOption = Annotated[
     str,

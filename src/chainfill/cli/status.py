@@ -1,51 +1,26 @@
 """`chainfill status`."""
 
-from typing import TYPE_CHECKING, Annotated, Any
+import json
+from typing import Annotated, Any
 
 import typer
 
-from chainfill.errors import ChainfillError
+from chainfill.cli.api_requests import (
+    DEFAULT_API_URL,
+    ApiKeyOption,
+    ApiRequestError,
+    ApiUrlOption,
+    request_json,
+)
 
-if TYPE_CHECKING:
-    import aiohttp
-
-DEFAULT_API_URL = "http://127.0.0.1:8080"
 REQUEST_TIMEOUT_SECONDS = 10
 
-ApiUrlOption = Annotated[str, typer.Option("--url", envvar="CHAINFILL_URL", help="URL of an API server.")]
-ApiKeyOption = Annotated[str | None, typer.Option("--api-key", envvar="CHAINFILL_API_KEY", help="API key.")]
 
-
-class ApiRequestError(ChainfillError):
-    """The API server cannot be reached, or it refused."""
-
-
-def open_session(api_key: str | None) -> "aiohttp.ClientSession":
-    import aiohttp
-
-    headers = {"Authorization": f"Bearer {api_key.strip()}"} if api_key else {}
-    return aiohttp.ClientSession(headers=headers, timeout=aiohttp.ClientTimeout(REQUEST_TIMEOUT_SECONDS))
-
-
-async def fetch_statuses(session: "aiohttp.ClientSession", api_url: str) -> list[dict[str, Any]]:
-    import aiohttp
-
-    if not api_url.startswith(("http://", "https://")):
-        raise ApiRequestError(f"--url must start with http:// or https://, not {api_url!r}.")
+def fetch_statuses(api_url: str, api_key: str | None) -> list[dict[str, Any]]:
     try:
-        async with session.get(f"{api_url.rstrip('/')}/v1/chains") as response:
-            body = await response.json()
-            if not response.ok:
-                raise ApiRequestError(
-                    f"{api_url} answered HTTP {response.status}: {body['error']['message']}"
-                )
-            return list(body["chains"])
-    except (aiohttp.ContentTypeError, ValueError, LookupError, TypeError):
+        return list(request_json(api_url, api_key, "/v1/chains", timeout=REQUEST_TIMEOUT_SECONDS)["chains"])
+    except (LookupError, TypeError):
         raise ApiRequestError(f"{api_url} is not a chainfill API server.") from None
-    except (aiohttp.ClientError, TimeoutError) as error:
-        raise ApiRequestError(
-            f"Cannot reach {api_url} ({error or 'timeout'}). Start chainfill, or pass its address with --url."
-        ) from None
 
 
 def format_count(value: float | None) -> str:
@@ -74,14 +49,7 @@ def show_status(
     as_json: Annotated[bool, typer.Option("--json", help="Print the API's JSON.")] = False,
 ) -> None:
     """Show the progress of each chain."""
-    import asyncio
-    import json
-
-    async def fetch() -> list[dict[str, Any]]:
-        async with open_session(api_key) as session:
-            return await fetch_statuses(session, url)
-
-    statuses = asyncio.run(fetch())
+    statuses = fetch_statuses(url, api_key)
     if as_json:
         print(json.dumps({"chains": statuses}, indent=2))
         return

@@ -4,8 +4,8 @@ from typing import Annotated
 
 import typer
 
+from chainfill.cli.api_requests import DEFAULT_API_URL, ApiKeyOption, ApiUrlOption
 from chainfill.cli.run import ConfigArgument
-from chainfill.cli.status import DEFAULT_API_URL, ApiKeyOption, ApiUrlOption
 
 
 def verify_events(

@@ -13,9 +13,10 @@ from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
-from chainfill.cluster.credentials import TlsFiles, derive_key, get_tls_files
-from chainfill.cluster.files import write_file
+from chainfill.cluster.credentials import TlsFiles, get_tls_files
 from chainfill.cluster.topology import LOOPBACK_HOST, NodePlan
+from chainfill.files import write_file
+from chainfill.key_derivation import derive_key
 
 _AUTHORITY_NAME = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, "chainfill cluster")])
 _NODE_NAME = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, "chainfill node")])

@@ -1,10 +1,10 @@
 """Credentials derived from the cluster's one secret, so that nodes need no other shared state."""
 
-import hmac
 from dataclasses import dataclass
 from pathlib import Path
 
 from chainfill.errors import ChainfillError
+from chainfill.key_derivation import derive_key
 
 MIN_SECRET_LENGTH = 16
 
@@ -18,11 +18,6 @@ class TlsFiles:
 
 def get_tls_files(runtime_directory: Path) -> TlsFiles:
     return TlsFiles(runtime_directory / "ca.pem", runtime_directory / "node.pem")
-
-
-def derive_key(secret: str, purpose: str) -> bytes:
-    """Return 32 bytes that reveal neither `secret` nor the key of another `purpose`."""
-    return hmac.digest(secret.encode(), f"chainfill {purpose}".encode(), "sha256")
 
 
 def derive_process_token(secret: str) -> str:

@@ -12,9 +12,9 @@ from typing import Any
 import msgspec
 
 from chainfill.cluster.credentials import derive_process_token
-from chainfill.cluster.files import create_directory, write_file
 from chainfill.cluster.topology import NodePlan, StoreLocations
 from chainfill.errors import ChainfillError
+from chainfill.files import create_directory, write_file
 from chainfill.settings import DirectoryLocation, EtcdLocation, S3Location, SqliteLocation
 
 LOCK_FILE = "lock"

@@ -23,7 +23,7 @@ import aiohttp
 import msgspec
 
 from chainfill.cluster.certificates import write_certificates
-from chainfill.cluster.credentials import derive_key, get_tls_files
+from chainfill.cluster.credentials import get_tls_files
 from chainfill.cluster.etcd_recovery import (
     MemberReport,
     MemberState,
@@ -34,12 +34,13 @@ from chainfill.cluster.etcd_recovery import (
     may_start_laggard,
 )
 from chainfill.cluster.etcd_wal import EMPTY_POSITION, LogPosition, read_log_position
-from chainfill.cluster.files import clear_directory, create_directory, sync_path, write_file
 from chainfill.cluster.peer_reports import PeerReports, describe_failures
 from chainfill.cluster.processes import Process, ProcessSpec, rotate_log, start_server
 from chainfill.cluster.topology import NodePlan, Peer, Role, Service, get_quorum
 from chainfill.cluster.waiting import Waiter
 from chainfill.errors import ChainfillError
+from chainfill.files import clear_directory, create_directory, sync_path, write_file
+from chainfill.key_derivation import derive_key
 from chainfill.metadata.etcd_client import EtcdCallError, EtcdClient
 from chainfill.metadata.etcd_messages import (
     ALARM_DEACTIVATE,

@@ -21,7 +21,6 @@ from typing import Any
 
 import uvloop
 
-from chainfill.cluster.files import clear_directory, create_directory
 from chainfill.cluster.fork_protocol import (
     ConfigAccepted,
     ConfigRejected,
@@ -37,6 +36,7 @@ from chainfill.cluster.topology import Role
 from chainfill.config import load_config
 from chainfill.config.model import Config
 from chainfill.errors import ChainfillError
+from chainfill.files import clear_directory, create_directory
 from chainfill.settings import ProcessSettings
 
 logger = logging.getLogger("chainfill.cluster.fork_server")

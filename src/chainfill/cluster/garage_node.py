@@ -16,13 +16,14 @@ from obstore.exceptions import BaseError
 from obstore.store import S3Store
 
 from chainfill.cluster.certificates import derive_signing_key
-from chainfill.cluster.credentials import derive_key, derive_s3_credentials
-from chainfill.cluster.files import clear_directory, create_directory, sync_path, write_file
+from chainfill.cluster.credentials import derive_s3_credentials
 from chainfill.cluster.garage_admin import GarageAdmin, GarageError
 from chainfill.cluster.peer_reports import PeerReports, describe_failures
 from chainfill.cluster.processes import MALLOC_ENVIRONMENT, Process, ProcessSpec, rotate_log, start_server
 from chainfill.cluster.topology import NodePlan, Peer, Role, Service
 from chainfill.cluster.waiting import Waiter
+from chainfill.files import clear_directory, create_directory, sync_path, write_file
+from chainfill.key_derivation import derive_key
 from chainfill.settings import S3Location, get_replica_timeout
 
 logger = logging.getLogger(__name__)

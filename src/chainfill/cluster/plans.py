@@ -8,7 +8,7 @@ from pathlib import Path
 
 import psutil
 
-from chainfill.cluster.credentials import derive_key, derive_s3_credentials, get_tls_files
+from chainfill.cluster.credentials import derive_s3_credentials, get_tls_files
 from chainfill.cluster.data_directory import get_embedded_locations, load_local_secret
 from chainfill.cluster.topology import (
     LOOPBACK_HOST,
@@ -22,6 +22,7 @@ from chainfill.cluster.topology import (
     get_connect_host,
 )
 from chainfill.errors import ChainfillError
+from chainfill.key_derivation import derive_key
 from chainfill.settings import EtcdLocation, S3Location, count_usable_cores
 
 INDEXER_ROLES = frozenset({Role.COORDINATOR, Role.WORKER, Role.API})

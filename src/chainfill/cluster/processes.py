@@ -16,9 +16,9 @@ from typing import Any, Protocol
 
 import msgspec
 
-from chainfill.cluster.files import create_directory, write_file
 from chainfill.cluster.topology import Role
 from chainfill.errors import ChainfillError
+from chainfill.files import create_directory, write_file
 
 logger = logging.getLogger(__name__)
 

@@ -54,23 +54,24 @@ class ConfigTemplate:
     child_abi_path: str | None
     """None writes the child source as a comment."""
 
-    def format(self) -> str:
-        deployment = f"addresses = [{_quote(self.address)}], start_block = {self.start_block:_}"
+    def format_toml(self) -> str:
+        deployment = f"addresses = [{_quote_string(self.address)}], start_block = {self.start_block:_}"
         lines = [
             f"[chains.{self.chain}]",
             f"chain_id = {self.chain_id}",
-            f"rpc_urls = [{_quote(self.rpc_url)}]",
+            f"rpc_urls = [{_quote_string(self.rpc_url)}]",
             "",
             f"[sources.{self.source}]",
-            f"abi = {_quote(self.abi_path)}  # All its events are indexed, unless `events` lists some.",
+            f"abi = {_quote_string(self.abi_path)}  # All its events, unless `events` lists some.",
             f"chains.{self.chain} = {{ {deployment} }}",
         ]
         if self.creations:
             rules = [
-                f'    {{ source = "{self.source}", event = {_quote(event)}, parameter = {_quote(name)} }},'
+                f'    {{ source = "{self.source}", event = {_quote_string(event)}, '
+                f"parameter = {_quote_string(name)} }},"
                 for event, name in self.creations
             ]
-            abi_line = f"abi = {_quote(self.child_abi_path or 'path/to/their/abi.json')}"
+            abi_line = f"abi = {_quote_string(self.child_abi_path or 'path/to/their/abi.json')}"
             child = [f"[sources.{self.child_source}]", abi_line, "factories = [", *rules, "]"]
             if self.child_abi_path is None:
                 child = [f"# {line}" for line in ("Uncomment to index the created contracts too.", *child)]
@@ -90,5 +91,5 @@ def find_creation_candidates(events: Sequence[Event]) -> list[CreationCandidate]
     return list(dict.fromkeys(candidates))
 
 
-def _quote(text: str) -> str:
+def _quote_string(text: str) -> str:
     return json.dumps(text, ensure_ascii=False)

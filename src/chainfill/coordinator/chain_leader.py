@@ -11,7 +11,6 @@ import msgspec
 from chainfill.config.model import ChainConfig
 from chainfill.coordinator.committer import Committer
 from chainfill.coordinator.compaction import plan_merge
-from chainfill.coordinator.follower import REORG_REASON
 from chainfill.coordinator.garbage import GarbageCollector
 from chainfill.coordinator.head_driver import HeadDriver
 from chainfill.coordinator.scheduler import ProviderLimits, Scheduler
@@ -19,6 +18,7 @@ from chainfill.coordinator.throughput import ThroughputMeter, estimate_remaining
 from chainfill.metadata.election import Leadership
 from chainfill.metadata.progress import ChainProgress
 from chainfill.metadata.records import (
+    REORG_REASON,
     ActivateDefinition,
     AddRecord,
     Mutation,

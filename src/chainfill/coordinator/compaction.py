@@ -36,7 +36,7 @@ def plan_merge(
 
     def get_group(record: Record) -> str | None:
         assert state.finalized_block is not None
-        if isinstance(record.logs, ObjectBlob) and (is_backfilling or record.logs.size > LARGE_OBJECT_BYTES):
+        if isinstance(record.logs, ObjectBlob) and record.logs.size > LARGE_OBJECT_BYTES:
             return None
         if is_busy(record) or record.row_count > MERGED_ROW_COUNT // 2:
             return None

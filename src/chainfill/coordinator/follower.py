@@ -17,12 +17,12 @@ from collections.abc import Generator, Sequence
 from dataclasses import dataclass
 from typing import Any, TypeVar
 
-from chainfill.config.model import ChainDefinition
+from chainfill.config.model import MAX_BLOCK, ChainDefinition
 from chainfill.coordinator.endpoint_views import EndpointView
 from chainfill.coordinator.gaps import Gap, find_gap, list_timelines
 from chainfill.metadata.chain_state import ChainState
-from chainfill.metadata.coverage import MAX_BLOCK
 from chainfill.metadata.records import (
+    REORG_REASON,
     AddRecord,
     AppendBlocks,
     BlockId,
@@ -57,7 +57,6 @@ PENDING_HANDBACK_BLOCKS = 512
 CONFLICT_SECONDS = 1.5
 """How long an endpoint must insist on a branch that was abandoned, or on a change below finality."""
 SEARCH_FANOUT = 8
-REORG_REASON = "reorg"
 
 Result = TypeVar("Result")
 

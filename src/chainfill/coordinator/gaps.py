@@ -3,8 +3,8 @@
 from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
-from chainfill.config.model import ChainDefinition
-from chainfill.metadata.coverage import MAX_BLOCK, BlockSet, Coverage, list_blocks_past_end
+from chainfill.config.model import MAX_BLOCK, ChainDefinition
+from chainfill.metadata.coverage import BlockSet, Coverage, list_blocks_past_end
 from chainfill.metadata.records import RecordKind
 
 

@@ -15,10 +15,10 @@ from heapq import nlargest
 
 import msgspec
 
-from chainfill.config.model import ChainDefinition
+from chainfill.config.model import MAX_BLOCK, ChainDefinition
 from chainfill.coordinator.gaps import Gap, Timeline, find_gap, find_lowest_unclaimed, list_timelines
 from chainfill.metadata.chain_state import ChainState
-from chainfill.metadata.coverage import MAX_BLOCK, BlockSet, Coverage, get_gate_mask, select_sources
+from chainfill.metadata.coverage import BlockSet, Coverage, get_gate_mask, select_sources
 from chainfill.metadata.records import Record, RecordKind
 from chainfill.protocol import Task, TaskStatus
 

@@ -7,8 +7,9 @@ from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 
-from chainfill.metadata.chain_state import ChainState, slice_layer
+from chainfill.metadata.chain_state import ChainState
 from chainfill.metadata.records import Record, RecordKind
+from chainfill.metadata.snapshot import slice_layer
 from chainfill.protocol import ChainUpdate, Channel, Hello, WorkerMessage
 
 

@@ -8,14 +8,13 @@ may hold API keys, so the record is encrypted with the cluster secret.
 import asyncio
 import contextlib
 import dataclasses
-import hashlib
-import hmac
 
 import msgspec
 from Crypto.Cipher import AES
 from msgspec import Struct
 
 from chainfill.config.model import ChainConfig, Config
+from chainfill.key_derivation import derive_key
 from chainfill.metadata.store import MetadataStore, MetadataUnavailableError
 from chainfill.settings import ProcessSettings
 
@@ -32,22 +31,18 @@ class _StoredConfig(Struct):
     """It came from `chainfill apply`, so its endpoints replace those in the nodes' files."""
 
 
-def _derive_key(secret: str) -> bytes:
-    return hmac.digest(secret.encode(), b"config", hashlib.sha256)
-
-
-def _encrypt(secret: str, stored: _StoredConfig) -> bytes:
-    cipher = AES.new(_derive_key(secret), AES.MODE_GCM)
+def _encrypt_config(secret: str, stored: _StoredConfig) -> bytes:
+    cipher = AES.new(derive_key(secret, "config"), AES.MODE_GCM)
     ciphertext, tag = cipher.encrypt_and_digest(msgspec.msgpack.encode(stored))
     return bytes(cipher.nonce) + tag + ciphertext
 
 
-def _decrypt(secret: str, value: bytes | None) -> _StoredConfig | None:
+def _decrypt_config(secret: str, value: bytes | None) -> _StoredConfig | None:
     """Return None without a record, or for one that a cluster with another secret wrote."""
     if value is None:
         return None
     nonce, tag = value[:_NONCE_BYTES], value[_NONCE_BYTES : _NONCE_BYTES + _TAG_BYTES]
-    cipher = AES.new(_derive_key(secret), AES.MODE_GCM, nonce=nonce)
+    cipher = AES.new(derive_key(secret, "config"), AES.MODE_GCM, nonce=nonce)
     try:
         plaintext = cipher.decrypt_and_verify(value[_NONCE_BYTES + _TAG_BYTES :], tag)
     except ValueError:
@@ -56,11 +51,13 @@ def _decrypt(secret: str, value: bytes | None) -> _StoredConfig | None:
 
 
 async def apply_config(store: MetadataStore, secret: str, config: Config) -> None:
-    await store.transact({}, {CONFIG_KEY: _encrypt(secret, _StoredConfig(config.chains, is_applied=True))})
+    await store.transact(
+        {}, {CONFIG_KEY: _encrypt_config(secret, _StoredConfig(config.chains, is_applied=True))}
+    )
 
 
 async def read_chains(store: MetadataStore, secret: str) -> dict[str, ChainConfig]:
-    stored = _decrypt(secret, await store.get(CONFIG_KEY))
+    stored = _decrypt_config(secret, await store.get(CONFIG_KEY))
     return {} if stored is None else stored.chains
 
 
@@ -84,7 +81,7 @@ class ActiveConfig:
     async def refresh(self) -> bool:
         """Read the stored config. Return whether it differs from the previous `config`."""
         self._value = await self._store.get(CONFIG_KEY)
-        stored = _decrypt(self._settings.secret, self._value)
+        stored = _decrypt_config(self._settings.secret, self._value)
         previous = self.config
         if stored is not None:
             chains = {
@@ -112,10 +109,10 @@ class ActiveConfig:
     async def _publish_file(self) -> None:
         secret, chains = self._settings.secret, self._file_config.chains
         node_key = NODE_KEY_PREFIX + self._settings.node
-        digest = hmac.digest(secret.encode(), msgspec.msgpack.encode(chains), hashlib.sha256)
+        digest = derive_key(secret, f"config file {msgspec.msgpack.encode(chains).hex()}")
         while (previous_digest := await self._store.get(node_key)) != digest:
             value = await self._store.get(CONFIG_KEY)
             puts = {node_key: digest}
-            if previous_digest is not None or _decrypt(secret, value) is None:
-                puts[CONFIG_KEY] = _encrypt(secret, _StoredConfig(chains, is_applied=False))
+            if previous_digest is not None or _decrypt_config(secret, value) is None:
+                puts[CONFIG_KEY] = _encrypt_config(secret, _StoredConfig(chains, is_applied=False))
             await self._store.transact({node_key: previous_digest, CONFIG_KEY: value}, puts)

@@ -4,8 +4,7 @@ from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from collections.abc import Iterator
 
-from chainfill.config.model import MAX_BLOCK as MAX_BLOCK
-from chainfill.config.model import ChainDefinition, Source
+from chainfill.config.model import MAX_BLOCK, ChainDefinition, Source
 from chainfill.metadata.records import Record, RecordKind
 
 

@@ -7,6 +7,8 @@ from msgspec import Struct
 from chainfill.config.model import ChainDefinition
 
 FORMAT_VERSION = 1
+REORG_REASON = "reorg"
+"""`Rollback.reason` for an ordinary reorg. Any other reason describes an error."""
 
 
 class InlineBlob(Struct, frozen=True, array_like=True, tag=0):

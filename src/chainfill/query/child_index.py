@@ -6,9 +6,9 @@ from collections.abc import Iterable
 
 from chainfill.config.model import MAX_BLOCK, ChainDefinition
 from chainfill.matching import Children, ChildSet, Matcher
-from chainfill.metadata.chain_state import Snapshot
 from chainfill.metadata.coverage import Coverage
 from chainfill.metadata.records import Record, RecordKind
+from chainfill.metadata.snapshot import Snapshot
 from chainfill.segments import BlobStore
 
 CONCURRENT_READS = 16

@@ -17,8 +17,8 @@ from chainfill.abi.model import Event
 from chainfill.config.model import ChainDefinition, FactoryRule
 from chainfill.logs import LogBatch
 from chainfill.matching import Matcher
-from chainfill.metadata.chain_state import Snapshot
 from chainfill.metadata.records import RecordKind
+from chainfill.metadata.snapshot import Snapshot
 from chainfill.query.child_index import ChildIndex
 from chainfill.query.filters import (
     ArgumentTest,

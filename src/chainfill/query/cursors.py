@@ -6,7 +6,7 @@ from typing import Annotated
 import msgspec
 from msgspec import Meta, Struct
 
-from chainfill.metadata.coverage import MAX_BLOCK
+from chainfill.config.model import MAX_BLOCK
 from chainfill.query.positions import AFTER_LAST, Position
 from chainfill.query.refusals import InvalidRequestError
 

@@ -19,9 +19,9 @@ from numpy.typing import NDArray
 
 from chainfill.config.model import ChainDefinition, Source
 from chainfill.matching import ChildSet, Matcher
-from chainfill.metadata.chain_state import Snapshot, slice_layer
 from chainfill.metadata.coverage import BlockSet, select_sources
 from chainfill.metadata.records import Record, RecordKind
+from chainfill.metadata.snapshot import Snapshot, slice_layer
 from chainfill.query.child_index import ChildIndex
 from chainfill.query.layer_scan import SourceMap
 from chainfill.segments import BlobStore

@@ -16,8 +16,8 @@ from itertools import chain
 from typing import IO, NamedTuple
 from urllib.parse import quote
 
-from chainfill.metadata.chain_state import Snapshot
 from chainfill.metadata.records import ObjectBlob
+from chainfill.metadata.snapshot import Snapshot
 from chainfill.query.index_runs import (
     DIRECTORY_SIZE,
     MAX_ENTRIES,

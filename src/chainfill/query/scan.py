@@ -15,8 +15,8 @@ from numpy.typing import NDArray
 
 from chainfill.config.model import ChainDefinition
 from chainfill.logs import LogBatch
-from chainfill.metadata.chain_state import LayerKey, Snapshot
 from chainfill.metadata.records import RecordKind
+from chainfill.metadata.snapshot import LayerKey, Snapshot
 from chainfill.query.block_reads import read_blocks
 from chainfill.query.catalog import LayerCatalog, find_overlap
 from chainfill.query.filters import ALL_SOURCES, EventFilter

@@ -20,9 +20,9 @@ from typing import Generic, Literal, NamedTuple, TypeVar
 import xxhash
 
 from chainfill.config.model import ChainDefinition
-from chainfill.metadata.chain_state import Snapshot
 from chainfill.metadata.records import ReportHead
 from chainfill.metadata.replica import MAX_REPORT_AGE_SECONDS, ChainReplica
+from chainfill.metadata.snapshot import Snapshot
 from chainfill.query.cursors import Cursor, encode_cursor
 from chainfill.query.filters import InvalidFilterError, parse_hex_values
 from chainfill.query.positions import Position, ScanRange, get_block_end

@@ -7,6 +7,7 @@ from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import TypeVar
 
+from chainfill.files import sync_path
 from chainfill.segments.errors import MissingObjectError, ObjectStoreError
 from chainfill.segments.object_store import ObjectStore
 
@@ -17,14 +18,6 @@ def _read_file_range(path: Path, start: int, stop: int) -> bytes:
     with path.open("rb") as file:
         file.seek(start)
         return file.read(stop - start)
-
-
-def _sync_directory(path: Path) -> None:
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
 
 
 class DirectoryStore(ObjectStore):
@@ -71,7 +64,7 @@ class DirectoryStore(ObjectStore):
             temporary_path.replace(path)
         finally:
             temporary_path.unlink(missing_ok=True)
-        _sync_directory(path.parent)
+        sync_path(path.parent)
 
     def _create_directory(self, path: Path) -> None:
         """Create `path` and sync its ancestors, which another process may have created but not synced."""
@@ -80,7 +73,7 @@ class DirectoryStore(ObjectStore):
         path.mkdir(parents=True, exist_ok=True)
         for directory in (path, *path.parents):
             if directory.is_relative_to(self._root):
-                _sync_directory(directory.parent)
+                sync_path(directory.parent)
         self._durable_directories.add(path)
 
     async def _read(self, key: str, operation: Callable[[], bytes]) -> bytes:

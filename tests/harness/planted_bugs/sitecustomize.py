@@ -15,8 +15,9 @@ def replace(target, replacement):
 
 def remove_discovery_gate():
     """Data is scheduled, filtered and committed as if all children were known."""
+    from chainfill.config.model import MAX_BLOCK
     from chainfill.coordinator.scheduler import Scheduler
-    from chainfill.metadata.coverage import MAX_BLOCK, Coverage
+    from chainfill.metadata.coverage import Coverage
 
     lease_task = Scheduler.lease_task
 

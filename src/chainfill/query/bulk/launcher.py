@@ -9,7 +9,7 @@ from contextlib import ExitStack, suppress
 from dataclasses import replace
 
 from chainfill.config.model import ApiConfig
-from chainfill.metadata.chain_state import Snapshot
+from chainfill.metadata.snapshot import Snapshot
 from chainfill.query.bulk.sockets import Role, create_listener, open_connection, open_socket_directory
 from chainfill.settings import ProcessSettings, count_usable_cores
 

@@ -10,7 +10,7 @@ from contextlib import aclosing, suppress
 import pyarrow as pa
 
 from chainfill.errors import ChainfillError
-from chainfill.metadata.chain_state import Snapshot
+from chainfill.metadata.snapshot import Snapshot
 from chainfill.query.bulk.dispatcher import WorkerChannel
 from chainfill.query.bulk.frames import receive_frame, send_frame
 from chainfill.query.bulk.tasks import Partition, ScanTask

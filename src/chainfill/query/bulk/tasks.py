@@ -9,8 +9,8 @@ import msgspec
 
 from chainfill.config.model import ChainDefinition
 from chainfill.logs import LogBatch
-from chainfill.metadata.chain_state import Snapshot
 from chainfill.metadata.records import RecordKind
+from chainfill.metadata.snapshot import Snapshot
 from chainfill.query.bulk.frames import Buffer
 from chainfill.query.catalog import find_overlap
 from chainfill.query.filters import EventFilter

@@ -10,7 +10,7 @@ import pyarrow.compute as pc
 import pyarrow.dataset
 
 from chainfill.logs import LogBatch
-from chainfill.metadata.chain_state import Snapshot
+from chainfill.metadata.snapshot import Snapshot
 from chainfill.query.bulk.frames import Buffer, view_buffer
 from chainfill.query.bulk.parallel_scan import ParallelScan, ReaderClient
 from chainfill.query.bulk.tasks import Encoder, ScanTask

@@ -14,8 +14,8 @@ import duckdb
 import msgspec
 
 from chainfill.config.model import ApiConfig
-from chainfill.metadata.chain_state import LayerKey
 from chainfill.metadata.records import Record
+from chainfill.metadata.snapshot import LayerKey
 from chainfill.query.bulk.dispatcher import WorkerChannel, exit_on_hangup
 from chainfill.query.bulk.frames import receive_frame, send_frame
 from chainfill.query.bulk.launcher import count_readers
