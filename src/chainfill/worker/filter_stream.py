@@ -21,6 +21,7 @@ from chainfill.rpc.stall_tracker import StallTracker
 from chainfill.rpc.validation import drop_stray_logs, is_possibly_truncated, is_sequential, sort_logs
 from chainfill.worker.range_proof import SPARSE_LOG_COUNT, Answer, RangeProof, is_near_head, may_be_truncated
 from chainfill.worker.range_sizer import FAILURES_BEFORE_SHRINKING, WITNESS_LOG_COUNT, RangeSizer
+from chainfill.worker.witnesses import MIN_REMAINING_RANGES, WitnessSet, fetch_sample
 
 REQUEST_TIMEOUT = 120.0
 MAX_CONCURRENT_ATTEMPTS = 3
@@ -28,6 +29,8 @@ MAX_HEDGE_GROWTH = 8
 MAX_PROMPT_RETRIES = 16
 """An endpoint that keeps lacking a block or omitting logs is then asked only slowly."""
 MAX_OVERLAP_SHARE = 1 / 16
+
+_FILTER_REFUSALS = (Outcome.TOO_MANY_RESULTS, Outcome.TOO_MANY_ADDRESSES, Outcome.QUERY_TOO_SLOW)
 
 
 class _Step(Enum):
@@ -74,11 +77,18 @@ class FilterStream:
         self._has_missed_block = False
         self._wakeup = asyncio.Event()
         self._in_flight: tuple[Exchange, QueryShape] | None = None
+        self._witnesses = WitnessSet(log_filter)
+        self._query_filter = log_filter
+        """The filter of all answers in the proof."""
+        self._endpoint_index = 0
+        """Of the last answer."""
         self._proof = RangeProof(first_block, len(client.chain.endpoints))
         self._pending = LogBatch.empty()
 
     async def fetch_next(self) -> LogBatch:
         """Return the logs of the next blocks, and advance `next_block`. Raises `FilterRefusedError`."""
+        await self._update_witnesses()
+        call_count = self.call_count
         with self._stall:
             await self._run_attempts()
         self._failed_endpoints = self._hedge_count = self._answer_count = self._rejected_count = 0
@@ -87,9 +97,23 @@ class FilterStream:
         # A copy, so that these few rows don't keep the whole response in memory.
         self._pending = self._pending.take(self._pending.block_number > last_block)
         self.next_block = last_block + 1
+        self._witnesses.record_range(self.call_count - call_count, len(logs) == 0)
         return logs
 
+    async def _update_witnesses(self) -> None:
+        if self._witnesses.needs_sample():
+            client = self._select_endpoint(self._endpoint_index)
+            max_range = client.limits.max_range or math.inf
+            block_count = self.sizer.get_block_count(self.next_block, client.limits)
+            if max_range <= min(
+                block_count, (self._get_last_block() - self.next_block) / MIN_REMAINING_RANGES
+            ):
+                self._witnesses.record_sample(*await fetch_sample(client, self.next_block), client.limits)
+        if self._query_filter is not self._witnesses.query_filter:
+            self._restart()
+
     def _restart(self) -> None:
+        self._query_filter = self._witnesses.query_filter
         self._proof = RangeProof(self.next_block, len(self._client.chain.endpoints))
         self._pending = LogBatch.empty()
 
@@ -160,7 +184,9 @@ class FilterStream:
                 and self.log_filter.address_count > max(1, exchange.limits.accepted_address_count)
             ):
                 await probe_address_limit(
-                    self._select_endpoint(exchange), self.log_filter, self._proof.next_block
+                    self._select_endpoint(exchange.permit.endpoint_index),
+                    self.log_filter,
+                    self._proof.next_block,
                 )
             failure_count = max(self.sizer.failure_count, self._rejected_count - MAX_PROMPT_RETRIES)
             await wait_before_retry(failure_count, exchange.report.retry_after)
@@ -201,14 +227,18 @@ class FilterStream:
             )
             ceiling = task_end if self._has_missed_block else ceiling
             last_block = max(task_end, min(last_block, task_end + margin, ceiling))
-        return QueryShape(first_block, last_block, self.log_filter.address_count, self.log_filter.checksum)
+        return QueryShape(
+            first_block, last_block, self._query_filter.address_count, self._query_filter.checksum
+        )
 
     async def _request_range(self, exchange: Exchange, query: QueryShape, is_last_resort: bool) -> _Step:
         limits = exchange.limits
-        calls = [self.log_filter.build_range_call(query.first_block, query.last_block)]
+        query_filter = self._query_filter
+        calls = [query_filter.build_range_call(query.first_block, query.last_block)]
         last_block = min(query.last_block, self._get_last_block())
         density = self.sizer.forecast.density
         is_sparse = density is not None and density * query.block_count < SPARSE_LOG_COUNT / 4
+        is_sparse &= not self._witnesses.is_steady
         is_confirmation = is_sparse or self._answer_count > 0 or self._proof.next_block >= last_block
         needs_header = is_confirmation and self._proof.needs_header(last_block, limits)
         needs_header |= is_sparse and is_near_head(last_block, limits)
@@ -234,6 +264,8 @@ class FilterStream:
             self._client.report(
                 exchange.permit.endpoint_index, log_count=int(not is_omitted), omission_count=int(is_omitted)
             )
+        if query_filter is not self._query_filter:
+            return _Step.CONTINUE
         if result.failure is not None:
             return self._handle_failure(exchange, query, result.failure)
         try:
@@ -256,11 +288,15 @@ class FilterStream:
     ) -> _Step:
         if result.logs is None:
             raise InvalidResponseError("eth_getLogs returned no array")
-        requested = drop_stray_logs(result.logs, self.log_filter, query.first_block, query.last_block)
+        requested = drop_stray_logs(result.logs, self._query_filter, query.first_block, query.last_block)
         logs = sort_logs(requested)
-        self._merge_pending(logs)
+        own_logs = logs
+        if self._query_filter is not self.log_filter:
+            own_logs = logs.take(self.log_filter.match(logs))
+            self._witnesses.record_response(logs, len(own_logs), exchange.limits)
+        self._merge_pending(own_logs)
         self._answer_count += 1
-        endpoint_index = exchange.permit.endpoint_index
+        endpoint_index = self._endpoint_index = exchange.permit.endpoint_index
         lacks_header = header is not None and is_block_missing(header)
         answer = Answer(
             logs,
@@ -277,7 +313,7 @@ class FilterStream:
         start_block, vote_count = self._proof.next_block, self._proof.vote_count
         self._prove(exchange, query, answer)
         has_progressed = self._proof.next_block > start_block
-        self._measure(query, logs, exchange.limits, has_progressed)
+        self._measure(query, own_logs, exchange.limits, has_progressed)
 
         if has_progressed:
             return _Step.CONTINUE
@@ -347,6 +383,12 @@ class FilterStream:
         self._pending = logs
 
     def _handle_failure(self, exchange: Exchange, query: QueryShape, failure: Failure) -> _Step:
+        if self._query_filter is not self.log_filter and (
+            failure.outcome in _FILTER_REFUSALS or self.sizer.failure_count
+        ):
+            self._witnesses.drop_busier_half()
+            self._restart()
+            return _Step.CONTINUE
         is_too_large = self.sizer.record_failure(failure, query, exchange.limits)
         if failure.outcome is Outcome.UNKNOWN_BLOCK:
             exchange.report.missing_block = query.last_block
@@ -361,14 +403,14 @@ class FilterStream:
         self._failed_endpoints = 1 << exchange.permit.endpoint_index
         self._stall.record_failure(exchange.endpoint, query.first_block, query.last_block, cause)
 
-    def _select_endpoint(self, exchange: Exchange) -> EndpointClient:
-        client = self._client.select_endpoint(exchange.permit.endpoint_index, self._proof.next_block)
-        client.limits = exchange.limits
+    def _select_endpoint(self, endpoint_index: int) -> EndpointClient:
+        client = self._client.select_endpoint(endpoint_index, self._proof.next_block)
+        client.limits = self._client.limits[endpoint_index]
         return client
 
     async def _fetch_single_block(self, exchange: Exchange) -> None:
         block_number = self._proof.next_block
-        client = self._select_endpoint(exchange)
+        client = self._select_endpoint(exchange.permit.endpoint_index)
         self.call_count += 3
         try:
             [header] = await client.get_headers([block_number])
