@@ -26,8 +26,10 @@ class RefusalError(Exception):
 class FakeProvider:
     """`corrupt(logs, first_block, last_block)` answers a range query, or raises `RefusalError`."""
 
-    def __init__(self, blocks, head_block, seed=1):
+    def __init__(self, blocks, head_block, seed=1, other_blocks=()):
         self.blocks = sorted(blocks)
+        self.other_blocks = sorted(other_blocks)
+        """Of the logs of undeclared contracts, whose shares are 1/2, 1/4, 1/8 and so on."""
         self.head_block = head_block
         self.random = random.Random(seed)
         self.corrupt = lambda logs, first_block, last_block: logs
@@ -43,8 +45,7 @@ class FakeProvider:
         self.call_count = 0
 
     def list_keys(self, first_block, last_block):
-        rows = range(bisect_left(self.blocks, first_block), bisect_right(self.blocks, last_block))
-        return [(self.blocks[row], row) for row in rows]
+        return [(self.blocks[row], row) for row in find_rows(self.blocks, first_block, last_block)]
 
     async def handle_request(self, request):
         if request.content_length > self.max_body_bytes:
@@ -79,14 +80,12 @@ class FakeProvider:
             number = int(parameter["blockHash"], 16)
             if number > head_block:
                 raise RefusalError("unknown block")
-            return self.corrupt_block(self._list_logs(number, number))
+            return self.corrupt_block(self._list_logs(number, number, parameter))
         first_block, last_block = int(parameter["fromBlock"], 16), int(parameter["toBlock"], 16)
         if self.max_range is not None and last_block - first_block >= self.max_range:
             raise RefusalError(f"block range exceeds limit of {self.max_range}")
-        if f"0x{ADDRESS.hex()}" not in parameter.get("address", [f"0x{ADDRESS.hex()}"]):
-            return []
         return self.corrupt(
-            self._list_logs(first_block, min(last_block, head_block)), first_block, last_block
+            self._list_logs(first_block, min(last_block, head_block), parameter), first_block, last_block
         )
 
     def _get_state(self, method, number):
@@ -98,7 +97,7 @@ class FakeProvider:
 
     def _format_header(self, number, has_full_transactions):
         transaction = {"from": f"0x{'ab' * 20}", "nonce": hex(number - 1)}
-        has_logs = bool(self.list_keys(number, number))
+        has_logs = any(find_rows(blocks, number, number) for blocks in (self.blocks, self.other_blocks))
         return {
             "number": hex(number),
             "hash": format_hash(number),
@@ -108,19 +107,33 @@ class FakeProvider:
             "transactions": [transaction if has_full_transactions else format_hash(0)] * has_logs,
         }
 
-    def _list_logs(self, first_block, last_block):
+    def _list_logs(self, first_block, last_block, log_filter=None):
+        first_block, log_filter = max(first_block, self.pruned_before), log_filter or {}
+        own = f"0x{ADDRESS.hex()}", f"0x{EVENT.topic0.hex()}"
+        logs = [(*key, *own) for key in self.list_keys(first_block, last_block)]
+        for row in find_rows(self.other_blocks, first_block, last_block):
+            contract = 1 + (row & -row).bit_length()
+            logs.append(
+                (self.other_blocks[row], len(self.blocks) + row, f"0x{contract:040x}", format_hash(contract))
+            )
         return [
             {
-                "address": f"0x{ADDRESS.hex()}",
-                "topics": [f"0x{EVENT.topic0.hex()}"],
+                "address": address,
+                "topics": [topic],
                 "data": "0x",
                 "blockNumber": hex(block),
                 "blockHash": format_hash(block),
                 "blockTimestamp": hex(1_000 + block),
                 "logIndex": hex(index),
             }
-            for block, index in self.list_keys(max(first_block, self.pruned_before), last_block)
+            for block, index, address, topic in sorted(logs)
+            if address in log_filter.get("address", [address])
+            and topic in log_filter.get("topics", [[topic]])[0]
         ]
+
+
+def find_rows(blocks, first_block, last_block):
+    return range(bisect_left(blocks, first_block), bisect_right(blocks, last_block))
 
 
 def format_hash(number):

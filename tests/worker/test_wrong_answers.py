@@ -48,16 +48,16 @@ async def check_backfill(provider):
     assert [key for part in parts for key in part] == provider.list_keys(0, HEAD_BLOCK - 1)
 
 
-def corrupt(fault, logs, generator):
+def corrupt(fault, logs, generator, cap=137):
     match fault:
         case "prefix":
-            return logs[:137]
+            return logs[:cap]
         case "suffix":
-            return logs[-137:]
+            return logs[-cap:]
         case "shuffled subset":
-            return generator.sample(logs, min(len(logs), 137))
+            return generator.sample(logs, min(len(logs), cap))
         case "cap on one backend":
-            return logs[:100] if generator.random() < 0.5 else logs
+            return logs[: min(cap, 100)] if generator.random() < 0.5 else logs
         case "random prefix":
             return logs[: generator.randrange(len(logs) + 1)] if generator.random() < 0.3 else logs
         case "empty":

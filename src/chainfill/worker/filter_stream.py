@@ -29,6 +29,7 @@ MAX_HEDGE_GROWTH = 8
 MAX_PROMPT_RETRIES = 16
 """An endpoint that keeps lacking a block or omitting logs is then asked only slowly."""
 MAX_OVERLAP_SHARE = 1 / 16
+MAX_LOOKAHEAD_RANGES = 10
 
 _FILTER_REFUSALS = (Outcome.TOO_MANY_RESULTS, Outcome.TOO_MANY_ADDRESSES, Outcome.QUERY_TOO_SLOW)
 
@@ -80,6 +81,7 @@ class FilterStream:
         self._witnesses = WitnessSet(log_filter)
         self._query_filter = log_filter
         """The filter of all answers in the proof."""
+        self._lookahead_block = -1
         self._endpoint_index = 0
         """Of the last answer."""
         self._proof = RangeProof(first_block, len(client.chain.endpoints))
@@ -88,7 +90,6 @@ class FilterStream:
     async def fetch_next(self) -> LogBatch:
         """Return the logs of the next blocks, and advance `next_block`. Raises `FilterRefusedError`."""
         await self._update_witnesses()
-        call_count = self.call_count
         with self._stall:
             await self._run_attempts()
         self._failed_endpoints = self._hedge_count = self._answer_count = self._rejected_count = 0
@@ -97,11 +98,10 @@ class FilterStream:
         # A copy, so that these few rows don't keep the whole response in memory.
         self._pending = self._pending.take(self._pending.block_number > last_block)
         self.next_block = last_block + 1
-        self._witnesses.record_range(self.call_count - call_count, len(logs) == 0)
         return logs
 
     async def _update_witnesses(self) -> None:
-        if self._witnesses.needs_sample():
+        if self._witnesses.needs_sample() and self.next_block > self._lookahead_block:
             client = self._select_endpoint(self._endpoint_index)
             max_range = client.limits.max_range or math.inf
             block_count = self.sizer.get_block_count(self.next_block, client.limits)
@@ -113,7 +113,7 @@ class FilterStream:
             self._restart()
 
     def _restart(self) -> None:
-        self._query_filter = self._witnesses.query_filter
+        self._query_filter, self._lookahead_block = self._witnesses.query_filter, -1
         self._proof = RangeProof(self.next_block, len(self._client.chain.endpoints))
         self._pending = LogBatch.empty()
 
@@ -163,6 +163,8 @@ class FilterStream:
             avoided_endpoints = self._failed_endpoints or self._proof.voter_mask
         next_block = self._proof.next_block
         request = self._client.build_request(next_block, self._get_last_block(), 1, avoided_endpoints)
+        if self._witnesses.has_searched and self._proof.vote_count and not self._witnesses.is_steady:
+            request.call_count = MAX_LOOKAHEAD_RANGES + 2
         request.is_topic_scan = self.log_filter.addresses is None
         with await self._client.open_exchange(request) as exchange:
             is_avoided = avoided_endpoints >> exchange.permit.endpoint_index & 1
@@ -231,6 +233,18 @@ class FilterStream:
             first_block, last_block, self._query_filter.address_count, self._query_filter.checksum
         )
 
+    def _choose_lookahead(self, query: QueryShape, exchange: Exchange) -> list[QueryShape]:
+        """Return the ranges after `query` whose first answers share its batch, and so its header."""
+        limits, block_count = exchange.limits, query.block_count
+        if block_count != limits.max_range or limits.required_answers > MIN_ANSWERS or self._has_missed_block:
+            return []
+        ends = range(query.last_block + block_count, self._get_last_block(), block_count)
+        return [
+            QueryShape(end - block_count + 1, end, query.address_count, query.filter_checksum)
+            for end in ends[: max(0, exchange.permit.call_count - 2)]
+            if not is_near_head(end, limits)
+        ]
+
     async def _request_range(self, exchange: Exchange, query: QueryShape, is_last_resort: bool) -> _Step:
         limits = exchange.limits
         query_filter = self._query_filter
@@ -242,9 +256,11 @@ class FilterStream:
         is_confirmation = is_sparse or self._answer_count > 0 or self._proof.next_block >= last_block
         needs_header = is_confirmation and self._proof.needs_header(last_block, limits)
         needs_header |= is_sparse and is_near_head(last_block, limits)
+        lookahead = self._choose_lookahead(query, exchange) if needs_header and is_sparse else []
+        calls += [query_filter.build_range_call(entry.first_block, entry.last_block) for entry in lookahead]
         if needs_header:
             # Some backends answer `[]` for the whole range if they lack its last block.
-            calls.append(build_header_call(query.last_block))
+            calls.append(build_header_call([query, *lookahead][-1].last_block))
         canary = limits.canary if self._answer_count and self._proof.voter_mask else None
         if canary is not None:
             canary_filter = LogFilter(None, pack_addresses([canary.address]))
@@ -269,9 +285,14 @@ class FilterStream:
         if result.failure is not None:
             return self._handle_failure(exchange, query, result.failure)
         try:
-            return self._record_answer(
-                exchange, query, last_block, result, others[0] if needs_header else None, is_last_resort
-            )
+            header = others[len(lookahead)] if needs_header else None
+            step = self._record_answer(exchange, query, last_block, result, header, is_last_resort)
+            for entry, other in zip(lookahead, others, strict=False):
+                if other.failure is not None or self._has_missed_block:
+                    break
+                self._record_answer(exchange, entry, entry.last_block, other, header, is_last_resort)
+                self._lookahead_block = entry.last_block
+            return step
         except InvalidResponseError as error:
             failure = Failure(Outcome.UNAVAILABLE, str(error))
             exchange.record_failure(failure)
@@ -293,7 +314,7 @@ class FilterStream:
         own_logs = logs
         if self._query_filter is not self.log_filter:
             own_logs = logs.take(self.log_filter.match(logs))
-            self._witnesses.record_response(logs, len(own_logs), exchange.limits)
+        self._witnesses.record_response(logs, len(own_logs), exchange.limits)
         self._merge_pending(own_logs)
         self._answer_count += 1
         endpoint_index = self._endpoint_index = exchange.permit.endpoint_index
@@ -309,7 +330,7 @@ class FilterStream:
             is_last_resort=is_last_resort,
             lacks_header=lacks_header,
         )
-        exchange.report.has_stray_logs = len(requested) < len(result.logs)
+        exchange.report.has_stray_logs |= len(requested) < len(result.logs)
         start_block, vote_count = self._proof.next_block, self._proof.vote_count
         self._prove(exchange, query, answer)
         has_progressed = self._proof.next_block > start_block

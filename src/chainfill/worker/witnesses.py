@@ -20,9 +20,9 @@ MAX_WITNESS_LOG_COUNT = 1_000
 SAMPLE_BLOCKS = (8, 1_024)
 MIN_SAMPLE_LOG_COUNT = 4
 MIN_REMAINING_RANGES = 6
-MIN_WASTED_CALLS = 2
-MAX_WASTED_CALLS = 128
-"""Each sample doubles the wasted calls that justify the next, since the chain may have no witness."""
+MIN_EMPTY_ANSWERS = 2
+MAX_EMPTY_ANSWERS = 128
+"""Each sample quadruples the empty answers that justify the next, since the chain may have no witness."""
 STEADY_RANGE_COUNT = 16
 
 
@@ -38,34 +38,35 @@ class WitnessSet:
     def __init__(self, log_filter: LogFilter) -> None:
         self.query_filter = log_filter
         """A new object whenever the witnesses change."""
-        self.is_steady = False
-        """The next response will probably have a log, whatever the filter's own density is."""
         self._log_filter = log_filter
         self._witnesses: list[_Witness] = []
-        self._wasted_count = 0
-        self._tolerated_count = MIN_WASTED_CALLS
+        self._empty_count = 0
+        self._tolerated_count = MIN_EMPTY_ANSWERS
         self._steady_count = 0
 
-    def record_range(self, call_count: int, is_empty: bool) -> None:
-        if is_empty and call_count > 1:
-            self._wasted_count += call_count - 1
-            self._steady_count = 0
-        else:
-            self._steady_count += 1
-            if self._steady_count == STEADY_RANGE_COUNT:
-                self._wasted_count, self._tolerated_count = 0, 2 * MIN_WASTED_CALLS
+    @property
+    def is_steady(self) -> bool:
+        """The next response will probably have a log, whatever the filter's own density is."""
+        return bool(self._witnesses and self._steady_count)
+
+    @property
+    def has_searched(self) -> bool:
+        return self._tolerated_count > max(MIN_EMPTY_ANSWERS, self._empty_count)
 
     def needs_sample(self) -> bool:
-        return self._wasted_count >= self._tolerated_count
+        return self._empty_count >= self._tolerated_count
 
     def record_sample(self, logs: LogBatch, block_count: int, limits: EndpointLimits) -> None:
-        self._wasted_count = 0
-        self._tolerated_count = min(2 * self._tolerated_count, MAX_WASTED_CALLS)
+        self._empty_count = 0
+        self._tolerated_count = min(4 * self._tolerated_count, MAX_EMPTY_ANSWERS)
         if witnesses := self._select_witnesses(logs, (limits.max_range or 1) / block_count, limits):
             self._set_witnesses(witnesses)
 
     def record_response(self, logs: LogBatch, own_count: int, limits: EndpointLimits) -> None:
-        self.is_steady = len(logs) >= MIN_SAMPLE_LOG_COUNT
+        self._empty_count += len(logs) == 0
+        self._steady_count = self._steady_count + 1 if len(logs) >= MIN_SAMPLE_LOG_COUNT else 0
+        if self._steady_count == STEADY_RANGE_COUNT:
+            self._empty_count, self._tolerated_count = 0, MIN_EMPTY_ANSWERS
         if len(logs) - own_count > _get_log_budget(limits):
             self._set_witnesses(self._select_witnesses(logs, 2, limits))
         elif own_count > _get_log_budget(limits):
@@ -96,7 +97,7 @@ class WitnessSet:
     def _set_witnesses(self, witnesses: list[_Witness]) -> None:
         if set(witnesses) == set(self._witnesses):
             return
-        self._witnesses, self.is_steady = witnesses, False
+        self._witnesses, self._steady_count = witnesses, 0
         topics, addresses = self._log_filter.topics, self._log_filter.addresses
         if topics is not None:
             topics = tuple(sorted({*topics, *(witness.topic for witness in witnesses if witness.topic)}))
