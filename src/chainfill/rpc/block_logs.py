@@ -204,6 +204,8 @@ def _is_unsupported(result: CallResult) -> bool:
 
 def _check_endpoint_failure(client: EndpointClient, result: CallResult) -> None:
     if result.failure is not None and result.failure.outcome in _ENDPOINT_FAILURES:
+        if client.supports_block_hash and result.failure.outcome is not Outcome.UNKNOWN_BLOCK:
+            client.supports_block_hash = None  # An outage refuses an unknown hash too.
         raise client.build_error(result.failure.message)
 
 

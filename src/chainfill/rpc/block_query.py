@@ -12,7 +12,7 @@ from chainfill.rpc.exchange import Call, CallResult
 from chainfill.rpc.headers import BlockHeader, build_header_call
 from chainfill.rpc.log_filter import LogFilter, pack_addresses
 from chainfill.rpc.log_parser import MalformedResponseError, parse_response
-from chainfill.rpc.log_scan import UNFILTERED, is_conclusive
+from chainfill.rpc.log_scan import UNFILTERED
 from chainfill.rpc.permits import Outcome
 from chainfill.rpc.validation import drop_stray_logs, is_possibly_truncated
 
@@ -24,15 +24,16 @@ async def check_block_hash_support(client: EndpointClient) -> None:
     """An endpoint that does not refuse an unknown hash ties no answer to a hash."""
     if client.supports_block_hash is None:
         call = LogFilter(None, pack_addresses([bytes(20)])).build_block_call(_UNKNOWN_HASH)
-        [result] = await client.call([call], is_conclusive)
+        [result] = await client.call([call], _is_refusal)
         client.supports_block_hash = result.logs is None
 
 
 async def query_block(client: EndpointClient, header: BlockHeader, log_filter: LogFilter) -> CallResult:
     """The caller must check the block hash of the logs. Raises `RpcError`."""
-    if client.supports_block_hash:
+    if client.supports_block_hash is not False:
         [result] = await client.call([log_filter.build_block_call(header.hash)])
-        if result.failure is None or result.failure.outcome not in _PARAMETER_REFUSALS:
+        is_ignored = result.logs and header.number not in result.logs.block_number
+        if not is_ignored and (result.failure is None or result.failure.outcome not in _PARAMETER_REFUSALS):
             return result
     [result] = await client.call([log_filter.build_range_call(header.number, header.number)])
     if result.logs is None:
@@ -48,6 +49,13 @@ def may_have_logs(header: BlockHeader, log_filter: LogFilter) -> bool:
     if header.logs_bloom is None:
         return header.has_transactions
     return log_filter.may_match_bloom(header.logs_bloom)
+
+
+def _is_refusal(result: CallResult) -> bool:
+    return result.failure is not None and result.failure.outcome in (
+        Outcome.UNKNOWN_BLOCK,
+        *_PARAMETER_REFUSALS,
+    )
 
 
 async def _fetch_all_logs(client: EndpointClient, header: BlockHeader) -> LogBatch:
