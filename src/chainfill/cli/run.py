@@ -71,7 +71,7 @@ def run_embedded(
     options = CommonOptions(
         data_directory.absolute(), port, worker_count, api_process_count, api_bind_host, cache_gib
     )
-    _supervise(config_path, options, lambda: plan_embedded(options), log_format, stores_only=False)
+    _supervise_deployment(config_path, options, lambda: plan_embedded(options), log_format, stores_only=False)
 
 
 def run_cluster(
@@ -94,7 +94,9 @@ def run_cluster(
     options = CommonOptions(
         data_directory.absolute(), port, worker_count, api_process_count, api_bind_host, cache_gib
     )
-    _supervise(config_path, options, lambda: plan_local_cluster(options, node_count), log_format, stores_only)
+    _supervise_deployment(
+        config_path, options, lambda: plan_local_cluster(options, node_count), log_format, stores_only
+    )
 
 
 def run_node(
@@ -233,10 +235,10 @@ def run_node(
         cache_gib,
     )
     deployment = plan_node(options, node)
-    _supervise(config_path, options, lambda: deployment, log_format, stores_only)
+    _supervise_deployment(config_path, options, lambda: deployment, log_format, stores_only)
 
 
-def _supervise(
+def _supervise_deployment(
     config_path: Path,
     options: "CommonOptions",
     plan_deployment: Callable[[], "Deployment"],

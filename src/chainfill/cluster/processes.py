@@ -138,7 +138,7 @@ def rotate_log(path: Path) -> None:
             path.with_suffix(".previous.log").write_bytes(tail)
 
 
-async def supervise(spec: ProcessSpec, registry: ProcessRegistry) -> None:
+async def supervise_process(spec: ProcessSpec, registry: ProcessRegistry) -> None:
     """Run the process and restart it whenever it exits. On cancellation, stop it."""
     delay = MIN_RESTART_DELAY_SECONDS
     while True:

@@ -25,7 +25,7 @@ from chainfill.cluster.fork_client import ForkClient
 from chainfill.cluster.fork_protocol import Initialize
 from chainfill.cluster.log_format import configure_logging
 from chainfill.cluster.plans import Deployment
-from chainfill.cluster.processes import Process, ProcessRegistry, ProcessSpec, supervise
+from chainfill.cluster.processes import Process, ProcessRegistry, ProcessSpec, supervise_process
 from chainfill.cluster.topology import NodePlan, Role, Service, get_connect_host
 from chainfill.cluster.waiting import Waiter
 from chainfill.errors import ChainfillError, get_first_error
@@ -146,7 +146,7 @@ def _explain_os_errors(directory: Path) -> Iterator[None]:
 @contextlib.asynccontextmanager
 async def _run_processes(specs: Iterable[ProcessSpec], registry: ProcessRegistry) -> AsyncIterator[None]:
     async with asyncio.TaskGroup() as group:
-        tasks = [group.create_task(supervise(spec, registry)) for spec in specs]
+        tasks = [group.create_task(supervise_process(spec, registry)) for spec in specs]
         yield
         for task in tasks:
             task.cancel()

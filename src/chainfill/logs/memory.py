@@ -43,13 +43,13 @@ def _define_intrinsic(arity: int, generate: Callable[..., Any]) -> Callable[...,
     return cast(Callable[..., int], intrinsic(declarations[arity - 1]))
 
 
-def _load(builder: Any, address: Any, value_type: Any) -> Any:
+def _emit_load(builder: Any, address: Any, value_type: Any) -> Any:
     return builder.load(builder.inttoptr(address, value_type.as_pointer()), align=1)
 
 
 def _define_load(bit_count: int) -> Callable[..., int]:
     return _define_intrinsic(
-        1, lambda builder, address: builder.zext(_load(builder, address, ir.IntType(bit_count)), _INT64)
+        1, lambda builder, address: builder.zext(_emit_load(builder, address, ir.IntType(bit_count)), _INT64)
     )
 
 
@@ -82,7 +82,7 @@ def _define_byte_search(byte: int) -> Callable[..., int]:
     return _define_intrinsic(
         1,
         lambda builder, address: _generate_difference_mask(
-            builder, _load(builder, address, _WORD), ir.Constant(_WORD, [byte] * WORD_SIZE)
+            builder, _emit_load(builder, address, _WORD), ir.Constant(_WORD, [byte] * WORD_SIZE)
         ),
     )
 
@@ -91,7 +91,7 @@ def _generate_hex(builder: Any, target: Any, source: Any) -> Any:
     def repeat(value: int, count: int) -> Any:
         return ir.Constant(ir.VectorType(_BYTE, count), [value] * count)
 
-    octets = _load(builder, source, ir.VectorType(_BYTE, 16))
+    octets = _emit_load(builder, source, ir.VectorType(_BYTE, 16))
     high, low = builder.lshr(octets, repeat(4, 16)), builder.and_(octets, repeat(15, 16))
     order = [index // 2 + index % 2 * 16 for index in range(32)]
     nibbles = builder.shuffle_vector(high, low, ir.Constant(ir.VectorType(ir.IntType(32), 32), order))
@@ -123,7 +123,7 @@ find_non_ff_bytes = _define_byte_search(-1)
 compare_words = _define_intrinsic(
     2,
     lambda builder, left, right: _generate_difference_mask(
-        builder, _load(builder, left, _WORD), _load(builder, right, _WORD)
+        builder, _emit_load(builder, left, _WORD), _emit_load(builder, right, _WORD)
     ),
 )
 """(address, address) -> 0 if the two 32-byte words are equal."""
@@ -132,7 +132,7 @@ get_address: Callable[[Any], Address] = intrinsic(_type_get_address)
 encode_16_bytes = _define_intrinsic(2, _generate_hex)
 """(target, source) -> the address after the 32 hex digits that it writes."""
 load_big_endian = _define_intrinsic(
-    1, lambda builder, address: builder.bswap(_load(builder, address, _INT64))
+    1, lambda builder, address: builder.bswap(_emit_load(builder, address, _INT64))
 )
 swap_bytes = _define_intrinsic(1, lambda builder, value: builder.bswap(value))
 count_leading_zeros = _define_intrinsic(1, lambda builder, value: builder.ctlz(value, cgutils.false_bit))

@@ -93,7 +93,7 @@ _KEY_TABLE = _build_key_table()
 
 
 @inline_subroutine
-def fail(position: int, reason: int) -> int:
+def encode_failure(position: int, reason: int) -> int:
     """Return the failure for `reason`, unless `position` is a failure already."""
     return position if position < 0 else _FAILURE_BIT | reason << REASON_SHIFT | position
 
@@ -107,7 +107,7 @@ def skip_whitespace(text: Span, position: int) -> int:
 
 @inline_subroutine
 def skip_byte(text: Span, position: int, expected: int) -> int:
-    return position + 1 if load_byte(text, position) == expected else fail(position, INVALID_SYNTAX)
+    return position + 1 if load_byte(text, position) == expected else encode_failure(position, INVALID_SYNTAX)
 
 
 @subroutine
@@ -142,7 +142,7 @@ def _read_character(text: Span, position: int) -> tuple[int, int]:
     prevent_inlining()
     character = load_byte(text, position)
     if character < SPACE:
-        return fail(position, INVALID_SYNTAX), _END_OF_STRING
+        return encode_failure(position, INVALID_SYNTAX), _END_OF_STRING
     if character == QUOTE:
         return position + 1, _END_OF_STRING
     if character == BACKSLASH:
@@ -154,10 +154,10 @@ def _read_character(text: Span, position: int) -> tuple[int, int]:
                 position += 1
                 digit = _HEX_DIGITS[load_byte(text, position)]
                 if digit < 0:
-                    return fail(position, INVALID_SYNTAX), _END_OF_STRING
+                    return encode_failure(position, INVALID_SYNTAX), _END_OF_STRING
                 character = character << 4 | digit
         elif not character:
-            return fail(position, INVALID_SYNTAX), _END_OF_STRING
+            return encode_failure(position, INVALID_SYNTAX), _END_OF_STRING
     return position + 1, character if character < _END_OF_STRING else _OTHER_CHARACTER
 
 
@@ -197,7 +197,7 @@ def _skip_digits(text: Span, position: int) -> int:
     start = position
     while _ZERO <= load_byte(text, position) <= _NINE:
         position += 1
-    return position if position > start else fail(position, INVALID_SYNTAX)
+    return position if position > start else encode_failure(position, INVALID_SYNTAX)
 
 
 @subroutine
@@ -224,7 +224,7 @@ def skip_value(text: Span, position: int, outer_depth: int) -> int:
         is_first = (first_byte == OPEN_ARRAY) | (first_byte == OPEN_OBJECT)
         if is_first:
             if outer_depth + depth >= MAX_DEPTH:
-                return fail(position, TOO_DEEP)
+                return encode_failure(position, TOO_DEEP)
             depth += 1
             is_object_bits = is_object_bits << 1 | (first_byte == OPEN_OBJECT)
             position += 1
@@ -265,13 +265,13 @@ def _skip_hex_prefix(text: Span, position: int) -> int:
     """Skip `"0x` in any spelling."""
     prevent_inlining()
     if load_byte(text, position) != QUOTE:
-        return fail(position, INVALID_VALUE)
+        return encode_failure(position, INVALID_VALUE)
     position, character = _read_character(text, position + 1)
     if character == _ZERO:
         position, character = _read_character(text, position)
         if character | _LOWER_CASE_BIT == _LETTER_X:
             return position
-    return fail(position - (position > 0), INVALID_VALUE)
+    return encode_failure(position - (position > 0), INVALID_VALUE)
 
 
 @subroutine
@@ -285,7 +285,7 @@ def _read_hex_end(text: Span, position: int, output: Span, offset: int, limit: i
         high_digit = _HEX_DIGITS[character]
         position, character = _read_character(text, position)
         if high_digit | _HEX_DIGITS[character] < 0 or offset >= limit:
-            return fail(position - (position > 0), INVALID_VALUE), offset
+            return encode_failure(position - (position > 0), INVALID_VALUE), offset
         store_byte(output, offset, high_digit << 4 | _HEX_DIGITS[character])
         offset += 1
 
@@ -294,7 +294,7 @@ def _read_hex_end(text: Span, position: int, output: Span, offset: int, limit: i
 def _read_exact_hex(text: Span, position: int, output: Span, offset: int, size: int) -> int:
     prevent_inlining()
     end, end_offset = _read_hex_end(text, _skip_hex_prefix(text, position), output, offset, offset + size)
-    return end if end < 0 or end_offset == offset + size else fail(position, INVALID_VALUE)
+    return end if end < 0 or end_offset == offset + size else encode_failure(position, INVALID_VALUE)
 
 
 @inline_subroutine
@@ -334,12 +334,12 @@ def _read_quantity_digits(text: Span, position: int) -> tuple[int, int]:
         while _ZERO <= load_byte(text, position) <= _NINE:
             digit = load_byte(text, position) - _ZERO
             if value > (_MAX_INT64 - digit) // 10:
-                return fail(position, INVALID_VALUE), value
+                return encode_failure(position, INVALID_VALUE), value
             value = value * 10 + digit
             position += 1
             if not value:
                 return position, value
-        return (position if value else fail(position, INVALID_VALUE)), value
+        return (position if value else encode_failure(position, INVALID_VALUE)), value
 
     position, character = _read_character(text, _skip_hex_prefix(text, position))
     while _HEX_DIGITS[character] >= 0 and value <= _MAX_INT64 >> 4:
@@ -347,7 +347,7 @@ def _read_quantity_digits(text: Span, position: int) -> tuple[int, int]:
         position, character = _read_character(text, position)
         if character == _END_OF_STRING:
             return position, value
-    return fail(position - (position > 0), INVALID_VALUE), value
+    return encode_failure(position - (position > 0), INVALID_VALUE), value
 
 
 @inline_subroutine

@@ -19,7 +19,13 @@ from chainfill.logs.intrinsics import (
     subroutine,
 )
 from chainfill.rpc import log_parser_json as json
-from chainfill.rpc.log_parser_json import fail, find_element, find_member, skip_value, skip_whitespace
+from chainfill.rpc.log_parser_json import (
+    encode_failure,
+    find_element,
+    find_member,
+    skip_value,
+    skip_whitespace,
+)
 from chainfill.rpc.log_parser_vectors import (
     VECTOR_SIZE,
     Span,
@@ -75,8 +81,8 @@ class Output(NamedTuple):
 
 
 @inline_subroutine
-def _fail_on_keys(position: int, reason: int, keys: int) -> int:
-    return fail(position, reason | keys << json.KEY_SHIFT - json.REASON_SHIFT)
+def _encode_key_failure(position: int, reason: int, keys: int) -> int:
+    return encode_failure(position, reason | keys << json.KEY_SHIFT - json.REASON_SHIFT)
 
 
 @inline_subroutine
@@ -104,14 +110,16 @@ def _find_log_member(
 def _read_topics(text: Span, position: int, topics: Span, row: int) -> tuple[int, int]:
     count = 0
     position = (
-        position + 1 if load_byte(text, position) == json.OPEN_ARRAY else fail(position, json.INVALID_VALUE)
+        position + 1
+        if load_byte(text, position) == json.OPEN_ARRAY
+        else encode_failure(position, json.INVALID_VALUE)
     )
     while True:
         position, has_topic = find_element(text, position, count == 0)
         if not has_topic:
             return position, count
         if count == MAX_TOPIC_COUNT:
-            return fail(position, json.INVALID_VALUE), count
+            return encode_failure(position, json.INVALID_VALUE), count
         position = json.read_32_bytes(text, position, topics, 32 * (MAX_TOPIC_COUNT * row + count))
         count += 1
 
@@ -121,7 +129,7 @@ def _read_log(text: Span, position: int, depth: int, output: Output) -> int:
     """Append the log at `position`, unless it is removed. `depth` counts the containers around it."""
     row = output.counts[ROW_COUNT]
     if load_byte(text, position) != json.OPEN_OBJECT or row >= len(output.block_number):
-        return fail(position, json.INVALID_VALUE)
+        return encode_failure(position, json.INVALID_VALUE)
     position += 1
     output.block_timestamp[row] = 0
     output.transaction_index[row] = 0
@@ -139,7 +147,7 @@ def _read_log(text: Span, position: int, depth: int, output: Output) -> int:
             break
         member_index += 1
         if seen_keys & key & _LOG_KEYS:
-            return _fail_on_keys(position, json.REPEATED_KEY, key)
+            return _encode_key_failure(position, json.REPEATED_KEY, key)
         seen_keys |= key
 
         if key & _SKIPPED_VALUE:
@@ -148,7 +156,7 @@ def _read_log(text: Span, position: int, depth: int, output: Output) -> int:
         elif key & _QUANTITY_KEYS:
             end, value = json.read_quantity(text, position)
             if end >= 0 and (value < 0 or (key & _INDEX_KEYS and value > _MAX_INDEX)):
-                end = fail(position, json.INVALID_VALUE)
+                end = encode_failure(position, json.INVALID_VALUE)
             position = end
             if key == json.BLOCK_NUMBER:
                 output.block_number[row] = value
@@ -180,7 +188,7 @@ def _read_log(text: Span, position: int, depth: int, output: Output) -> int:
     if is_removed:
         output.counts[REMOVED_COUNT] += 1
     elif missing_keys:
-        return _fail_on_keys(position - 1, json.MISSING_KEY, missing_keys)
+        return _encode_key_failure(position - 1, json.MISSING_KEY, missing_keys)
     else:
         output.data_offsets[row + 1] = data_offset
         output.counts[ROW_COUNT] = row + 1
@@ -206,7 +214,7 @@ def _skip_object_end(text: Span, position: int, depth: int, key: int) -> int:
     """Skip the members after the value of `key`, which must not be among them."""
     prevent_inlining()
     position, is_repeated = _find_value(text, position, depth, key, False)
-    return _fail_on_keys(position, json.REPEATED_KEY, key) if is_repeated else position
+    return _encode_key_failure(position, json.REPEATED_KEY, key) if is_repeated else position
 
 
 @subroutine
@@ -242,11 +250,11 @@ def _find_receipt_logs(text: Span, position: int, depth: int, is_first: bool) ->
         position = json.skip_byte(text, position, json.OPEN_OBJECT)
         position, has_logs = _find_value(text, position, depth, json.LOGS, True)
         if not has_logs:
-            return _fail_on_keys(position - (position > 0), json.MISSING_KEY, json.LOGS), False
+            return _encode_key_failure(position - (position > 0), json.MISSING_KEY, json.LOGS), False
         if load_byte(text, position) == json.OPEN_ARRAY:
             return position, True
         if not json.is_literal(text, position, json.NULL):
-            return _fail_on_keys(position, json.INVALID_VALUE, json.LOGS), False
+            return _encode_key_failure(position, json.INVALID_VALUE, json.LOGS), False
         position = json.skip_literal(text, position, json.NULL)
         is_first = False
 
@@ -298,7 +306,7 @@ def scan_response(body: NDArray[np.uint8], output: Output) -> int:
     while has_reply:
         reply_index = output.counts[REPLY_COUNT]
         if reply_index == len(output.results):
-            return fail(position, json.TOO_MANY_REPLIES)
+            return encode_failure(position, json.TOO_MANY_REPLIES)
         start = end = 0
         position, kind = _open_reply(text, position, depth)
         if kind != _OTHER_RESULT:
@@ -317,4 +325,4 @@ def scan_response(body: NDArray[np.uint8], output: Output) -> int:
             break
         position, has_reply = find_element(text, position, False)
     position = skip_whitespace(text, position)
-    return position if position == len(body) else fail(position, json.INVALID_SYNTAX)
+    return position if position == len(body) else encode_failure(position, json.INVALID_SYNTAX)

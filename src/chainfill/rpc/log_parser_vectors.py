@@ -51,7 +51,7 @@ class _Emitter:
         self.builder.store(vector, self.get_pointer(span, offset, vector.type, vector.type.count), align=1)
 
     def compare(self, vector: Any, operator: str, value: int) -> Any:
-        return self.builder.icmp_unsigned(operator, vector, _broadcast(vector, value))
+        return self.builder.icmp_unsigned(operator, vector, _broadcast_value(vector, value))
 
     def count_leading_true(self, flags: Any) -> Any:
         builder = self.builder
@@ -61,16 +61,16 @@ class _Emitter:
     def decode_hex_digits(self, characters: Any) -> tuple[Any, Any]:
         """Return the bytes that pairs of `characters` encode, and a flag per character: is it a digit?"""
         builder = self.builder
-        digits = builder.sub(characters, _broadcast(characters, ord("0")))
-        lower_case = builder.or_(characters, _broadcast(characters, 0x20))
-        letters = builder.sub(lower_case, _broadcast(characters, ord("a")))
+        digits = builder.sub(characters, _broadcast_value(characters, ord("0")))
+        lower_case = builder.or_(characters, _broadcast_value(characters, 0x20))
+        letters = builder.sub(lower_case, _broadcast_value(characters, ord("a")))
         is_letter = self.compare(letters, "<", 6)
-        nibbles = builder.select(is_letter, builder.add(letters, _broadcast(letters, 10)), digits)
-        nibbles = builder.and_(nibbles, _broadcast(nibbles, 0x0F))
+        nibbles = builder.select(is_letter, builder.add(letters, _broadcast_value(letters, 10)), digits)
+        nibbles = builder.and_(nibbles, _broadcast_value(nibbles, 0x0F))
         byte_count = characters.type.count // 2
         pairs = builder.bitcast(nibbles, ir.VectorType(_INT16, byte_count))
         pairs = builder.or_(
-            builder.shl(pairs, _broadcast(pairs, 4)), builder.lshr(pairs, _broadcast(pairs, 8))
+            builder.shl(pairs, _broadcast_value(pairs, 4)), builder.lshr(pairs, _broadcast_value(pairs, 8))
         )
         is_digit = builder.or_(self.compare(digits, "<", 10), is_letter)
         return builder.trunc(pairs, ir.VectorType(_INT8, byte_count)), is_digit
@@ -86,11 +86,13 @@ class _Emitter:
         return self.builder.load(self._result)
 
 
-def _broadcast(vector: Any, value: int) -> Any:
+def _broadcast_value(vector: Any, value: int) -> Any:
     return ir.Constant(vector.type, [value] * vector.type.count)
 
 
-def _define(result_type: Any, argument_types: list[Any], emit: Callable[..., Any]) -> tuple[Any, Any]:
+def _define_intrinsic(
+    result_type: Any, argument_types: list[Any], emit: Callable[..., Any]
+) -> tuple[Any, Any]:
     """Return the signature and code generator of an intrinsic whose integer arguments are all int64."""
 
     def generate(context: Any, builder: Any, signature: Any, arguments: list[Any]) -> Any:
@@ -115,7 +117,7 @@ def _type_prefetch_byte(_: Any, text: Any, offset: Any) -> Any:
         emit_prefetch(emitter.builder, emitter.builder.add(emitter.builder.extract_value(text, 0), offset))
         return cgutils.true_bit
 
-    return _define(types.boolean, [text, offset], emit)
+    return _define_intrinsic(types.boolean, [text, offset], emit)
 
 
 def _type_store_byte(_: Any, output: Any, offset: Any, value: Any) -> Any:
@@ -125,21 +127,21 @@ def _type_store_byte(_: Any, output: Any, offset: Any, value: Any) -> Any:
         )
         return cgutils.true_bit
 
-    return _define(types.boolean, [output, offset, value], emit)
+    return _define_intrinsic(types.boolean, [output, offset, value], emit)
 
 
 def _type_load_byte(_: Any, text: Any, offset: Any) -> Any:
     def emit(emitter: _Emitter, text: Any, offset: Any) -> Any:
         return emitter.builder.zext(emitter.builder.load(emitter.get_pointer(text, offset, _INT8, 1)), _INT64)
 
-    return _define(types.int64, [text, offset], emit)
+    return _define_intrinsic(types.int64, [text, offset], emit)
 
 
 def _type_load_word(_: Any, text: Any, offset: Any) -> Any:
     def emit(emitter: _Emitter, text: Any, offset: Any) -> Any:
         return emitter.builder.load(emitter.get_pointer(text, offset, _INT64, 8), align=1)
 
-    return _define(types.int64, [text, offset], emit)
+    return _define_intrinsic(types.int64, [text, offset], emit)
 
 
 def _type_count_equal_bytes(_: Any, text: Any, left: Any, right: Any) -> Any:
@@ -147,7 +149,7 @@ def _type_count_equal_bytes(_: Any, text: Any, left: Any, right: Any) -> Any:
         vectors = [emitter.load_vector(text, offset, VECTOR_SIZE) for offset in (left, right)]
         return emitter.count_leading_true(emitter.builder.icmp_unsigned("==", *vectors))
 
-    return _define(types.int64, [text, left, right], emit)
+    return _define_intrinsic(types.int64, [text, left, right], emit)
 
 
 def _type_count_plain_bytes(_: Any, text: Any, offset: Any) -> Any:
@@ -158,7 +160,7 @@ def _type_count_plain_bytes(_: Any, text: Any, offset: Any) -> Any:
             is_plain = emitter.builder.and_(is_plain, emitter.compare(vector, "!=", character))
         return emitter.count_leading_true(is_plain)
 
-    return _define(types.int64, [text, offset], emit)
+    return _define_intrinsic(types.int64, [text, offset], emit)
 
 
 def _type_decode_hex_number(_: Any, text: Any, offset: Any) -> Any:
@@ -170,7 +172,7 @@ def _type_decode_hex_number(_: Any, text: Any, offset: Any) -> Any:
         value = builder.lshr(builder.bswap(builder.bitcast(decoded, _INT64)), shift)
         return cgutils.pack_array(builder, [digit_count, value])
 
-    return _define(types.UniTuple(types.int64, 2), [text, offset], emit)
+    return _define_intrinsic(types.UniTuple(types.int64, 2), [text, offset], emit)
 
 
 def _create_hex_decoder(byte_count: int) -> Callable[..., Any]:
@@ -187,7 +189,7 @@ def _create_hex_decoder(byte_count: int) -> Callable[..., Any]:
         return is_valid
 
     def type_decode_hex(_: Any, text: Any, offset: Any, output: Any, output_offset: Any) -> Any:
-        return _define(types.boolean, [text, offset, output, output_offset], emit)
+        return _define_intrinsic(types.boolean, [text, offset, output, output_offset], emit)
 
     return type_decode_hex
 
@@ -197,7 +199,7 @@ def _type_clear_32_bytes(_: Any, output: Any, offset: Any) -> Any:
         emitter.store_vector(output, offset, ir.Constant(ir.VectorType(_INT8, 32), None))
         return cgutils.true_bit
 
-    return _define(types.boolean, [output, offset], emit)
+    return _define_intrinsic(types.boolean, [output, offset], emit)
 
 
 get_span: Callable[[Any], Span] = intrinsic(_type_get_span)

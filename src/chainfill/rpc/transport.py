@@ -64,11 +64,11 @@ class _Link:
 class _Reservation:
     """The share of the receive budget that one body holds."""
 
-    def __init__(self, budget: Budget, overdraft: asyncio.Lock) -> None:
+    def __init__(self, budget: Budget, overcommit_lock: asyncio.Lock) -> None:
         self._budget = budget
-        self._overdraft = overdraft
+        self._overcommit_lock = overcommit_lock
         self._byte_count = 0
-        self._has_overdraft = False
+        self._is_overcommitted = False
 
     async def acquire(self, byte_count: int) -> None:
         """Only a body that holds nothing may wait, or bodies could wait for each other."""
@@ -77,19 +77,19 @@ class _Reservation:
 
     def try_extend(self, byte_count: int) -> bool:
         """Raise the share to `byte_count`."""
-        if self._has_overdraft or byte_count <= self._byte_count:
+        if self._is_overcommitted or byte_count <= self._byte_count:
             return True
         if is_acquired := self._budget.try_acquire(byte_count - self._byte_count):
             self._byte_count = byte_count
         return is_acquired
 
-    async def acquire_overdraft(self) -> None:
-        self._has_overdraft = await self._overdraft.acquire()
+    async def acquire_overcommit_lock(self) -> None:
+        self._is_overcommitted = await self._overcommit_lock.acquire()
 
     def close(self) -> None:
         self._budget.release(self._byte_count)
-        if self._has_overdraft:
-            self._overdraft.release()
+        if self._is_overcommitted:
+            self._overcommit_lock.release()
 
 
 class _Body:
@@ -159,7 +159,7 @@ class RpcTransport:
         self.fetcher_count = 0
         self._max_response_bytes = max_response_bytes
         self._receive_budget = Budget(RECEIVE_BUDGET_BYTES)
-        self._overdraft = asyncio.Lock()
+        self._overcommit_lock = asyncio.Lock()
         self._links: defaultdict[str, _Link] = defaultdict(_Link)
         self._background_tasks: set[asyncio.Task[None]] = set()
 
@@ -215,7 +215,7 @@ class RpcTransport:
                 idle_timer.reschedule(deadline)
             return response.content.is_eof() or reservation.try_extend(body.parser.nbytes)
 
-        with closing(_Reservation(self._receive_budget, self._overdraft)) as reservation:
+        with closing(_Reservation(self._receive_budget, self._overcommit_lock)) as reservation:
             if not response.content.is_eof():
                 await reservation.acquire(body.parser.nbytes + CHUNK_RESERVE_BYTES)
             while True:
@@ -223,6 +223,6 @@ class RpcTransport:
                     await read_chunks(response, consume_chunk)
                 if response.content.at_eof():
                     break
-                await reservation.acquire_overdraft()
+                await reservation.acquire_overcommit_lock()
         self._heap.record_parsed_bytes(body.parser.size)
         return body.finish()
