@@ -3,6 +3,7 @@
 import asyncio
 from dataclasses import replace
 from itertools import pairwise
+from pathlib import Path
 from random import Random
 from typing import NamedTuple
 
@@ -421,6 +422,35 @@ async def test_unreadable_object_is_an_error(chain, error_type, options):
     with pytest.raises(error_type) as raised:
         await chain.read_logs(build_event_filter(DEFINITION, **options), ScanRange(0, LAST_BLOCK))
     assert raised.value.key == blob.key
+
+
+@pytest.mark.parametrize("is_cached", [False, True])
+async def test_flipped_bit_never_changes_an_answer(tmp_path, entries, is_cached):
+    """A damaged cached file is downloaded again, and a damaged object is an error."""
+    logs, random = select_logs(entries, 0, 119), Random(4)
+    chain = StoredChain(tmp_path, DEFINITION, LAST_BLOCK, is_remote=is_cached)
+    blob = (await chain.add_record(logs, 0, LAST_BLOCK)).logs
+    await chain.blobs.read_bytes(blob)
+    await chain.merge_indexes()
+    path = Path(chain.objects.get_local_path(blob.key) or chain.blobs.cache.get_path(blob))
+    content = path.read_bytes()
+    chain.objects.read_count = error_count = 0
+    for offset in range(0, len(content), 997):
+        # One bit of each of many bytes, so that a part that is used without its checksum is noticed.
+        damaged = bytes(byte ^ 1 << random.randrange(8) for byte in content[offset : offset + 997])
+        path.write_bytes(content[:offset] + damaged + content[offset + 997 :])
+        chain.scanner = Scanner(chain.blobs)
+        option, field = random.choice([("addresses", "address"), ("transaction_hashes", "transaction_hash")])
+        values = {getattr(log, field) for log in random.sample(logs, 4)}
+        event_filter = build_event_filter(DEFINITION, **{option: list(map(format_hex, values))})
+        try:
+            actual = await chain.read_logs(event_filter, ScanRange(0, LAST_BLOCK))
+        except CorruptObjectError:
+            error_count += 1
+        else:
+            assert actual == build_batch([log for log in logs if getattr(log, field) in values]), offset
+    assert (chain.objects.read_count if is_cached else error_count) > 50
+    assert not (is_cached and error_count)
 
 
 async def test_time_bounds_are_refused_over_blocks_without_timestamps(tmp_path, entries):

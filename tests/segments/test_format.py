@@ -12,7 +12,8 @@ import pytest
 from chainfill.logs import LogBatch
 from chainfill.rpc.log_parser import parse_response
 from chainfill.segments import ObjectStoreError, SegmentWriter, layout
-from chainfill.segments.keys import Clause, SegmentIndex, is_indexed_in_data
+from chainfill.segments.keys import Clause, is_indexed_in_data
+from chainfill.segments.segment_index import SegmentIndex, mark_row_groups
 from tests.logs.builders import Log, build_batch
 from tests.segments.builders import decode_segment, encode_segment, generate_sorted_logs, list_row_groups
 
@@ -141,7 +142,7 @@ def test_index_and_row_selection_find_every_value(seed):
     segment = encode_segment(build_batch(logs))
     footer = layout.Footer("test", segment.data[-segment.footer_size :])
     index = segment.data[footer.index.offset :][: footer.index.size]
-    key_lists = SegmentIndex(index, footer.row_group_count, footer.key_count).decode_keys()
+    postings = SegmentIndex(index, footer.row_group_count, footer.key_count).decode_postings()
 
     def list_values(log):
         words = [log.data[32 * position :][:32] for position in range(len(log.data) // 32)]
@@ -170,10 +171,13 @@ def test_index_and_row_selection_find_every_value(seed):
             ]
             assert decode_segment(segment, [clause]) == build_batch(expected)
             position = log.block_number, log.transaction_index, log.log_index
-            groups = map(footer.get_row_group, key_lists.find_row_groups([clause]).nonzero()[0])
+            groups = map(
+                footer.get_row_group,
+                np.flatnonzero(mark_row_groups(postings, footer.row_group_count, [clause])),
+            )
             assert any(group.first_position <= position <= group.last_position for group in groups)
     absent = Clause.from_values([(layout.TRANSACTION_HASH, random.randbytes(32))])
-    assert not key_lists.find_row_groups([absent]).any()
+    assert not any(mark_row_groups(postings, footer.row_group_count, [absent]))
 
 
 @pytest.mark.parametrize("batch_sizes", [[4000], [2000, 2000], [1999, 2001]])

@@ -8,16 +8,50 @@ from numpy.typing import NDArray
 
 from chainfill.logs import LogBatch
 from chainfill.query.catalog import LayerCatalog, find_overlap
-from chainfill.query.layer_scan import MAX_PREFETCHED_ROW_GROUPS, SourceMap
+from chainfill.query.layer_scan import (
+    MAX_BATCH_DATA_BYTES,
+    MAX_PREFETCHED_ROW_GROUPS,
+    ROW_GROUPS_PER_CALL,
+    SourceMap,
+)
 from chainfill.query.spans import get_logs
 from chainfill.segments.decoder import RowDecoder
 from chainfill.segments.keys import Clause
-from chainfill.segments.reader import SegmentReader
-from chainfill.segments.row_reader import RowReader
+from chainfill.segments.layout import MAX_ROW_GROUP_ROWS
+from chainfill.segments.reader import Segment, SegmentReader
+from chainfill.segments.row_reader import read_rows
 
 
 def _select_blocks(blocks: NDArray[np.int64], first_block: int, last_block: int) -> NDArray[np.int64]:
     return blocks[blocks.searchsorted(first_block) : blocks.searchsorted(last_block, "right")]
+
+
+async def _read_segment_blocks(
+    reader: SegmentReader, decoder: RowDecoder, segment: Segment, blocks: NDArray[np.int64]
+) -> list[LogBatch]:
+    groups = list(map(segment.footer.get_row_group, range(segment.footer.row_group_count)))
+    indexes = [
+        index
+        for index, group in enumerate(groups)
+        if len(_select_blocks(blocks, group.first_block, group.last_block))
+    ]
+    marks = np.isin(np.arange(len(groups)), indexes).tobytes()
+
+    async def fetch_row_group(index: int) -> bytes:
+        upcoming = indexes[indexes.index(index) :][:MAX_PREFETCHED_ROW_GROUPS]
+        return (await reader.prefetch_row_groups(segment, [groups[number] for number in upcoming]))[0]
+
+    batches, bounds, is_finished = [], (int(blocks[0]), int(blocks[-1])), False
+    while not is_finished:
+        decoder.start_batch(MAX_ROW_GROUP_ROWS, MAX_BATCH_DATA_BYTES)
+        while not is_finished and not decoder.is_full:
+            is_finished = await read_rows(
+                reader, decoder, segment, marks, bounds, ROW_GROUPS_PER_CALL, fetch_row_group
+            )
+            await asyncio.sleep(0)
+        logs = decoder.take_batch()
+        batches.append(logs.take(np.isin(logs.block_number, blocks)))
+    return batches
 
 
 async def read_blocks(
@@ -28,7 +62,7 @@ async def read_blocks(
     clauses: Sequence[Clause] = (),
 ) -> LogBatch:
     """Return the layer's rows that are in the sorted, non-empty `blocks` and satisfy `clauses`."""
-    rows = RowReader(reader, RowDecoder(clauses, sources.layer_mask))
+    decoder = RowDecoder(clauses, sources.layer_mask)
     batches = []
     records = catalog.records
     position = 0
@@ -41,19 +75,7 @@ async def read_blocks(
         record_blocks = _select_blocks(blocks, record.first_block, record.last_block)
         if len(record_blocks) == 0:
             continue
-        segment = await reader.open_segment(get_logs(record))
-        groups = [
-            (group, group_blocks)
-            for group in map(segment.footer.get_row_group, range(segment.footer.row_group_count))
-            if len(group_blocks := _select_blocks(record_blocks, group.first_block, group.last_block))
-        ]
-        for start in range(0, len(groups), MAX_PREFETCHED_ROW_GROUPS):
-            window = groups[start : start + MAX_PREFETCHED_ROW_GROUPS]
-            parts = await reader.prefetch_row_groups(segment, [group for group, _ in window])
-            for encoded, (group, group_blocks) in zip(parts, window, strict=True):
-                bounds = int(group_blocks[0]), int(group_blocks[-1])
-                if await rows.add_row_group(segment, group, encoded, 0, bounds):
-                    logs = await rows.take_batch()
-                    batches.append(logs.take(np.isin(logs.block_number, group_blocks)))
-                await asyncio.sleep(0)
+        batches += await _read_segment_blocks(
+            reader, decoder, await reader.open_segment(get_logs(record)), record_blocks
+        )
     return sources.translate(LogBatch.concatenate(batches))

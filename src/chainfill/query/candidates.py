@@ -11,6 +11,7 @@ from chainfill.query.spans import MAX_UNMERGED_SEGMENTS, Candidate, MergedSpan, 
 from chainfill.segments.blob_store import gather_or_cancel
 from chainfill.segments.keys import Clause
 from chainfill.segments.reader import SegmentReader, is_segment
+from chainfill.segments.segment_index import mark_row_groups
 
 
 class CandidateStream:
@@ -70,21 +71,19 @@ class CandidateStream:
         else:
             results = await gather_or_cancel(map(self._probe_record, records))
         self._candidates = (
-            (record, group) for record, groups in zip(records, results, strict=True) for group in groups
+            (record, marks) for record, marks in zip(records, results, strict=True) if 1 in marks
         )
         self.last_probed_record = records[-1]
         return count
 
-    async def _probe_record(self, record: Record) -> Sequence[int]:
+    async def _probe_record(self, record: Record) -> bytes:
         if not self._clauses:
             segment = await self._reader.open_segment(get_logs(record))
-            return range(segment.footer.row_group_count)[:: self._step]
+            return b"\1" * segment.footer.row_group_count
         # A scan of many segments is slower than the merge, which therefore overtakes it.
         if is_segment(record.logs) and (location := self._index.locations.get(record.logs.checksum)):
             span = MergedSpan(record.first_block)
             span.append(record, 0, location)
             if (marks := await span.probe(self._reader, self._clauses)) is not None:
-                return [group for _, group in span.iterate_candidates(marks, range(1), self._step < 0)]
-        key_lists = await self._reader.read_keys(get_logs(record))
-        groups: list[int] = key_lists.find_row_groups(self._clauses).nonzero()[0].tolist()
-        return groups[:: self._step]
+                return bytes(marks)
+        return bytes(mark_row_groups(*await self._reader.read_postings(get_logs(record)), self._clauses))

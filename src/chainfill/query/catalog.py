@@ -7,7 +7,7 @@ from itertools import chain
 from operator import attrgetter
 
 from chainfill.metadata.records import Record
-from chainfill.query.merged_index import RunLocation
+from chainfill.query.index_runs import RunLocation
 from chainfill.query.spans import InlineSpan, MergedSpan, Span
 from chainfill.segments.reader import is_segment
 

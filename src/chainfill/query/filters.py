@@ -245,8 +245,7 @@ def build_event_filter(
                 event_tests.setdefault(source_index, {})[event_index] = tests[event]
         source_indexes = list(event_tests)
         clauses += build_argument_clauses(list(tests.values()))
-        if events:
-            clauses += build_clause((event, None) for event in tests)
+        clauses += build_clause((event, None) for event in tests)
     is_restricted = event_tests is not None or len(source_indexes) < len(definition.sources)
     source_mask = sum(1 << index for index in source_indexes) if is_restricted else ALL_SOURCES
     return EventFilter(

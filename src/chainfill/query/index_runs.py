@@ -23,8 +23,9 @@ from numpy.typing import NDArray
 
 from chainfill.jit import kernel
 from chainfill.logs.memory import get_address, prefetch, subroutine
-from chainfill.segments.keys import SegmentIndex
-from chainfill.segments.layout import compute_checksum
+from chainfill.segments.file_reads import read_range
+from chainfill.segments.layout import compute_checksum, scratch
+from chainfill.segments.segment_index import GROUP_BITS, GROUP_MASK, Postings, SegmentIndex
 
 RUN_SUFFIX = ".run1"
 """Holds the version of this layout and of the keys, so that a release ignores the runs of another."""
@@ -35,8 +36,6 @@ BUCKETS_PER_COPY = 256
 
 _PREFETCH_DISTANCE = 16
 DIRECTORY_SIZE = 8 * (BUCKET_COUNT + 1)
-_DIRECTORY_ENTRY = struct.Struct("<III")
-"""A bucket's start and checksum, and the next bucket's start."""
 _TRAILER = struct.Struct("<QQ")
 
 
@@ -51,54 +50,69 @@ class RunSegment(NamedTuple):
 
 
 @subroutine
-def _compute_bucket_checksum(entries: NDArray[np.uint32], bucket: int) -> int:
-    """An order-independent sum, which the compiler vectorizes. It is not 0 for zeroed bytes."""
-    total = np.uint32(bucket + 1) * np.uint32(0x9E3779B1) + np.uint32(len(entries))
+def _sum_entries(entries: NDArray[np.uint32]) -> int:
+    """An order-independent sum, which the compiler vectorizes."""
+    total = np.uint32(len(entries))
     for index in range(len(entries)):
         mixed = np.uint32(entries[index] * np.uint32(0x85EBCA6B))
         total = np.uint32(total + np.uint32((mixed ^ mixed >> np.uint32(15)) * np.uint32(0xC2B2AE35)))
-    return total & 0xFFFFFFFF  # type: ignore[return-value]
+    return np.int64(total)  # type: ignore[return-value]
+
+
+@subroutine
+def _compute_bucket_checksum(entries: NDArray[np.uint32], bucket: int) -> int:
+    """It is not 0 for zeroed bytes."""
+    return (bucket + 1) * 0x9E3779B1 + _sum_entries(entries) & 0xFFFFFFFF
 
 
 @kernel
-def _probe_bucket(
-    entries: NDArray[np.uint32],
-    key: int,
-    checksum: int,
+def _probe_runs(
+    runs: NDArray[np.int64],
     renumbering: NDArray[np.int32],
-    marks: NDArray[np.uint8],
-) -> bool:
-    if _compute_bucket_checksum(entries, key >> 16) != checksum:
-        return False
-    first_entry = np.uint32(key << 16)
-    for index in range(len(entries)):
-        group = np.uint32(entries[index] - first_entry)
-        if group < len(renumbering) and renumbering[group] >= 0:
-            marks[renumbering[group]] = 1
-    return True
-
-
-@kernel
-def _count_keys(keys: NDArray[np.uint32], counts: NDArray[np.uint32]) -> None:
-    for key in keys:
-        counts[key >> 16] += 1
-
-
-@kernel
-def _distribute_keys(
     keys: NDArray[np.uint32],
-    offsets: NDArray[np.int64],
-    first_group: int,
-    cursors: NDArray[np.uint32],
-    entries: NDArray[np.uint32],
+    marks: bytearray,
+    buffer: NDArray[np.uint32],
+) -> int:
+    """Return the number of entries with the keys, or -1 minus a corrupt run's index."""
+    match_count = 0
+    for run in range(len(runs)):
+        descriptor, directory_offset, first_group, group_count = runs[run]
+        for key in keys:
+            bucket = np.int64(key) >> 16
+            if not read_range(descriptor, get_address(buffer), 12, directory_offset + 8 * bucket):
+                return -1 - run
+            start, checksum, stop = np.int64(buffer[0]), np.int64(buffer[1]), np.int64(buffer[2])
+            checksum -= _compute_bucket_checksum(buffer[:0], int(bucket))
+            for offset in range(start, stop, len(buffer)):
+                entries = buffer[: min(len(buffer), int(stop) - offset)]
+                if not read_range(descriptor, get_address(buffer), 4 * len(entries), 4 * offset):
+                    return -1 - run
+                checksum -= _sum_entries(entries)
+                for index in range(len(entries)):
+                    group = np.uint32(entries[index] - np.uint32(key << 16))
+                    if group < group_count and renumbering[first_group + group] >= 0:
+                        marks[renumbering[first_group + group]] = 1
+                        match_count += 1
+            if checksum & 0xFFFFFFFF:
+                return -1 - run
+    return match_count
+
+
+@kernel
+def _count_postings(postings: Postings, counts: NDArray[np.uint32]) -> None:
+    for posting in postings:
+        counts[posting >> GROUP_BITS + 16] += 1
+
+
+@kernel
+def _distribute_postings(
+    postings: Postings, first_group: int, cursors: NDArray[np.uint32], entries: NDArray[np.uint32]
 ) -> None:
-    for group in range(len(offsets) - 1):
-        for index in range(offsets[group], offsets[group + 1]):
-            later_key = keys[min(index + _PREFETCH_DISTANCE, len(keys) - 1)]
-            prefetch(get_address(entries) + 4 * cursors[later_key >> 16])
-            key = keys[index]
-            entries[cursors[key >> 16]] = key << 16 | first_group + group
-            cursors[key >> 16] += 1
+    for posting in postings:
+        key = posting >> GROUP_BITS
+        prefetch(get_address(entries) + 4 * cursors[min((key >> 16) + _PREFETCH_DISTANCE, BUCKET_COUNT)])
+        entries[cursors[key >> 16]] = key << 16 | first_group + (posting & GROUP_MASK)
+        cursors[key >> 16] += 1
 
 
 @kernel
@@ -162,17 +176,6 @@ class Run:
     def entry_count(self) -> int:
         return self._directory_offset // 4
 
-    def mark_row_groups(self, key: int, renumbering: NDArray[np.int32], marks: NDArray[np.uint8]) -> int:
-        """Set `marks[renumbering[group]]` for each row group that has `key`, unless that index is negative.
-
-        Returns the number of entries that were read. Raises `CorruptRunError`.
-        """
-        entry = self._read(self._directory_offset + 8 * (key >> 16), _DIRECTORY_ENTRY.size)
-        start, checksum, stop = _DIRECTORY_ENTRY.unpack(entry)
-        if not _probe_bucket(self._read_entries(start, stop), key, checksum, renumbering, marks):
-            raise self._fail()
-        return int(stop - start)
-
     def _read_entries(self, start: int, stop: int) -> NDArray[np.uint32]:
         return np.frombuffer(self._read(4 * start, 4 * (stop - start)), np.uint32)
 
@@ -200,6 +203,41 @@ class Run:
         return CorruptRunError(f"index run {self.path} is damaged")
 
 
+class RunLocation(NamedTuple):
+    """Where the row groups of one segment are."""
+
+    run: Run
+    first_group: int
+    row_group_count: int
+
+
+class RunProber:
+    """Finds keys in the row groups of some segments, which it numbers from 0."""
+
+    def __init__(self, locations: Sequence[RunLocation]) -> None:
+        self.runs = list({location.run for location in locations})
+        *starts, size = accumulate((run.row_group_count for run in self.runs), initial=0)
+        run_starts = dict(zip(self.runs, starts, strict=True))
+        self._table = np.array(
+            [
+                (run._descriptor, run._directory_offset, start, run.row_group_count)
+                for run, start in run_starts.items()
+            ]
+        )
+        self._renumbering = np.full(size, -1, np.int32)
+        number = 0
+        for run, first_group, count in locations:
+            self._renumbering[run_starts[run] + first_group :][:count] = np.arange(number, number + count)
+            number += count
+
+    def mark_row_groups(self, keys: NDArray[np.uint32], marks: bytearray) -> int:
+        """Set the byte of each row group that has a key, and count the matches. Raises `CorruptRunError`."""
+        count = _probe_runs(self._table, self._renumbering, keys, marks, scratch.slots.view(np.uint32))
+        if count < 0:
+            raise self.runs[-1 - count]._fail()
+        return count
+
+
 def _write_trailer(file: IO[bytes], directory: NDArray[np.uint32], segments: Sequence[RunSegment]) -> None:
     manifest = msgspec.msgpack.encode(segments)
     file.write(directory.data)
@@ -215,12 +253,12 @@ def write_run(file: IO[bytes], indexes: Mapping[int, SegmentIndex]) -> None:
     # Decoding each index twice is quicker than writing all keys to memory and reading them twice.
     counts = np.zeros(BUCKET_COUNT, np.uint32)
     for index in indexes.values():
-        _count_keys(index.decode_keys().keys, counts)
+        _count_postings(index.decode_postings(), counts)
     directory = np.zeros((BUCKET_COUNT + 1, 2), np.uint32)
     directory[1:, 0] = counts.cumsum()
     cursors, entries = directory[:, 0].copy(), np.empty(directory[-1, 0], np.uint32)
     for index, first_group in zip(indexes.values(), first_groups, strict=True):
-        _distribute_keys(*index.decode_keys(), first_group, cursors, entries)
+        _distribute_postings(index.decode_postings(), first_group, cursors, entries)
     _write_checksums(entries, directory)
     file.write(entries.data)
     _write_trailer(file, directory, segments)

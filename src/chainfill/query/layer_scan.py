@@ -1,12 +1,12 @@
 """Scans one layer: records with the same sources, which therefore never overlap."""
 
 import asyncio
+import math
 import time
 from bisect import bisect_left, bisect_right
 from collections.abc import Sequence
-from dataclasses import replace
-from itertools import groupby
-from operator import attrgetter, itemgetter
+from functools import partial
+from operator import attrgetter
 
 import numpy as np
 
@@ -22,14 +22,15 @@ from chainfill.query.spans import Candidate, get_logs
 from chainfill.segments.blob_store import gather_or_cancel
 from chainfill.segments.decoder import RowDecoder
 from chainfill.segments.keys import Clause
-from chainfill.segments.layout import ROW_GROUP_ROWS, RowGroup
+from chainfill.segments.layout import ROW_GROUP_ROWS
 from chainfill.segments.reader import Segment, SegmentReader
-from chainfill.segments.row_reader import RowReader
+from chainfill.segments.row_reader import read_rows
 
 MAX_BATCH_DATA_BYTES = 16 << 20
 MAX_PREFETCHED_ROW_GROUPS = 64
 TIME_SLICE = 0.002
 """Seconds of decoding after which a scan yields to the event loop."""
+ROW_GROUPS_PER_CALL = 64
 READ_COST = 256
 """Work is counted in decoded rows. Reading a row group, or one segment's index, counts as this many."""
 
@@ -48,6 +49,7 @@ class SourceMap:
             for part in definition.list_parts(source)
             if part.fingerprint in fingerprints
         ]
+        self._keeps_bits = all(bit == index for bit, index in self._pairs)
         self.source_mask = sum({1 << index for _, index in self._pairs})
         """The sources of the definition that the layer covers."""
         self.layer_mask = sum({1 << bit for bit, _ in self._pairs})
@@ -57,15 +59,18 @@ class SourceMap:
         """Those of `source_mask` that no other layer has rows of in this layer's blocks."""
 
     def get_layer_mask(self, source_mask: int) -> int:
+        if source_mask & self.source_mask == self.source_mask:
+            return self.layer_mask
         return sum({1 << bit for bit, index in self._pairs if source_mask >> index & 1})
 
     def translate(self, logs: LogBatch) -> LogBatch:
-        masks = logs.source_mask & np.uint64(self.layer_mask)
-        if any(bit != index for bit, index in self._pairs):
-            masks = np.zeros_like(masks)
-            for bit, index in self._pairs:
-                masks |= (logs.source_mask >> np.uint64(bit) & np.uint64(1)) << np.uint64(index)
-        return replace(logs, source_mask=masks)
+        """Change `logs` in place, and return it."""
+        masks = logs.source_mask
+        if self._keeps_bits:
+            masks &= self.layer_mask
+        else:
+            masks[:] = np.bitwise_or.reduce([(masks >> bit & 1) << index for bit, index in self._pairs])
+        return logs
 
 
 def _narrow_by_time(
@@ -100,7 +105,7 @@ class LayerScan:
         self._reader = reader
         self._sources = sources
         self._filter = event_filter
-        self._descending, self._after = scan_range.descending, scan_range.after
+        self._descending = scan_range.descending
         blocks = scan_range.first_block, scan_range.last_block
         if event_filter.has_time_bounds:
             blocks = _narrow_by_time(catalog, event_filter, *blocks)
@@ -111,20 +116,28 @@ class LayerScan:
         if layer_mask != sources.layer_mask and (event_filter.event_tests is None or len(clauses) < 2):
             clauses = (*clauses, Clause.from_source_mask(layer_mask))
         self._candidates = CandidateStream(reader, index, catalog.spans, clauses, blocks, self._descending)
-        self._rows = RowReader(reader, RowDecoder(event_filter.clauses, layer_mask, self._descending))
+        after, times = (
+            scan_range.after[:3] if scan_range.after else None,
+            (event_filter.from_time, event_filter.to_time),
+        )
+        self._decoder = RowDecoder(event_filter.clauses, layer_mask, self._descending, after, times)
+        self._candidate: Candidate | None = None
         self._prefetched: dict[tuple[str, int], bytes] = {}
-        self._decoded_group_count = 0
-        self._decoded_row_count = 0
+        self._probed_segment_count = 0
 
         self.logs = NO_LOGS
         """Matching rows that were not taken yet, in the scan's order, with the definition's source bits."""
-        self.cost = 0
         self.progress: Position | None = None
         """All matching rows up to here have been read. None once all in the range have."""
         if (span := self._candidates.first_span) and self._first_block <= self._last_block:
             self.progress = (
                 get_block_end(span.last_block) if self._descending else get_block_start(span.first_block)
             )
+
+    @property
+    def cost(self) -> int:
+        decoder = self._decoder
+        return READ_COST * (self._probed_segment_count + decoder.total_group_count) + decoder.total_row_count
 
     def take_rows(self, position: Position | None) -> LogBatch:
         """Remove and return the rows up to `position`, or all of them."""
@@ -136,116 +149,99 @@ class LayerScan:
         self.logs = logs.slice(count, len(logs))
         return logs.slice(0, count)
 
-    async def advance(self, row_target: int, cost_limit: float) -> None:
-        """Decode about `row_target` rows and keep those that match. Stop at `cost_limit`, after some work."""
-        decoder, candidates = self._rows.decoder, self._candidates
-        initial_cost = self.cost
-        last_read: tuple[Record, RowGroup | None] | None = None
-        open_record = None
+    async def advance(self, row_target: int, cost_limit: int) -> None:
+        """Decode up to `row_target` rows and keep those that match. Stop at `cost_limit`, after some work."""
+        decoder = self._decoder
+        decoder.start_batch(row_target, MAX_BATCH_DATA_BYTES)
+        position = await self._decode_rows(max(cost_limit, self.cost + 1))
+        if position is None or self._descending:
+            self.progress = position if position and position > get_block_start(self._first_block) else None
+        else:
+            self.progress = position if position < get_block_end(self._last_block) else None
+        if decoder.row_count:
+            logs = filter_logs(self._sources.translate(decoder.take_batch()), self._filter)
+            self.logs = logs if self.logs is NO_LOGS else LogBatch.concatenate([self.logs, logs])
+
+    async def _decode_rows(self, cost_limit: int) -> Position | None:
+        """Return the position up to which all rows have been decoded, or None if no candidate is left."""
+        reader, decoder, candidates = self._reader, self._decoder, self._candidates
         slice_end = time.monotonic() + TIME_SLICE
-        while decoder.row_count < row_target and decoder.data_size < MAX_BATCH_DATA_BYTES:
+        while True:
             if time.monotonic() > slice_end:
                 await asyncio.sleep(0)
                 slice_end = time.monotonic() + TIME_SLICE
-            if candidate := candidates.pop():
-                record, index = candidate
-                missing_count = row_target - decoder.row_count
-                if record is not open_record:
-                    open_record, segment = record, await self._open_segment(candidate, missing_count)
-                    blocks = self._get_blocks(record)
-                group = segment.footer.get_row_group(index)
-                if not self._is_in_range(group, blocks):
-                    continue
-                encoded = await self._read_row_group(candidate, segment, group, missing_count)
-                row_count = await self._rows.add_row_group(segment, group, encoded, missing_count, blocks)
-                self._decoded_group_count += 1
-                self._decoded_row_count += row_count
-                self.cost += READ_COST + row_count
-                last_read = record, group
-                if self.cost >= cost_limit:
-                    break
+            if candidate := self._candidate or candidates.pop():
+                record, marks = candidate
+                segment = reader.open_local_segment(get_logs(record)) or await self._fetch_segment(candidate)
+                group_count = max(1, min((cost_limit - self.cost) // READ_COST, ROW_GROUPS_PER_CALL))
+                blocks, fetch = self._get_blocks(record), partial(self._fetch_row_group, candidate)
+                is_finished = await read_rows(reader, decoder, segment, marks, blocks, group_count, fetch)
+                self._candidate = None if is_finished else candidate
+                if decoder.is_full or self.cost >= cost_limit:
+                    return Position(*decoder.position)
             elif candidates.is_fully_probed:
-                last_read = None
-                break
-            elif self.cost >= cost_limit and self.cost > initial_cost and candidates.last_probed_record:
-                last_read = candidates.last_probed_record, None
-                break
+                return None
+            elif self.cost >= cost_limit and (last_record := candidates.last_probed_record):
+                return (
+                    get_block_start(last_record.first_block)
+                    if self._descending
+                    else get_block_end(last_record.last_block)
+                )
             else:
-                self.cost += READ_COST * await candidates.probe()
-        self.progress = self._find_progress(*last_read) if last_read else None
-
-        if decoder.row_count:
-            logs = self._sources.translate(await self._rows.take_batch())
-            if self._after is not None:
-                logs = logs.slice(count_rows_through(logs, self._after, self._descending), len(logs))
-            self.logs = LogBatch.concatenate([self.logs, filter_logs(logs, self._filter)])
-
-    def _find_progress(self, record: Record, group: RowGroup | None) -> Position | None:
-        """Return the position that follows `group`, or all of `record`."""
-        if self._descending:
-            position = get_block_start(record.first_block)
-            position = max(position, Position(*group.first_position)) if group else position
-            return position if position > get_block_start(self._first_block) else None
-        position = get_block_end(record.last_block)
-        position = min(position, Position(*group.last_position)) if group else position
-        return position if position < get_block_end(self._last_block) else None
+                self._probed_segment_count += await candidates.probe()
 
     def _get_blocks(self, record: Record) -> tuple[int, int]:
         return max(self._first_block, record.first_block), min(self._last_block, record.last_block)
 
-    def _is_in_range(self, group: RowGroup, blocks: tuple[int, int]) -> bool:
-        if group.last_block < blocks[0] or group.first_block > blocks[1]:
-            return False
-        if self._filter.from_time is not None and 0 < group.last_timestamp < self._filter.from_time:
-            return False
-        if self._filter.to_time is not None and group.first_timestamp > self._filter.to_time:
-            return False
-        if self._after is None:
-            return True
-        after = self._after[:3]
-        return group.first_position < after if self._descending else group.last_position > after
+    async def _fetch_segment(self, candidate: Candidate) -> Segment:
+        """Download its footer, together with those of the next candidates."""
+        upcoming = self._candidates.peek(
+            self._count_prefetched_row_groups(candidate) // candidate[1].count(1)
+        )
+        records = [record for record, _ in (candidate, *upcoming)]
+        return (await gather_or_cancel(self._reader.open_segment(get_logs(record)) for record in records))[0]
 
-    async def _open_segment(self, candidate: Candidate, missing_row_count: int) -> Segment:
-        blob = get_logs(candidate[0])
-        if segment := self._reader.open_local_segment(blob):
-            return segment
-        await self._prefetch(candidate, missing_row_count)
-        return await self._reader.open_segment(blob)
-
-    async def _read_row_group(
-        self, candidate: Candidate, segment: Segment, group: RowGroup, missing_row_count: int
-    ) -> bytes:
-        key = candidate[0].id, candidate[1]
-        if key not in self._prefetched:
-            if parts := self._reader.read_local_parts(segment, (group,)):
-                return parts[0]
-            await self._prefetch(candidate, missing_row_count)
-        return self._prefetched.pop(key)
-
-    async def _prefetch(self, candidate: Candidate, missing_row_count: int) -> None:
-        """Download `candidate`, together with as many of the next ones as the missing rows should need."""
-        upcoming = self._candidates.peek(MAX_PREFETCHED_ROW_GROUPS - 1)
-        if self._decoded_group_count:
-            rows_per_group = max(1, self._decoded_row_count // self._decoded_group_count)
+    def _count_prefetched_row_groups(self, candidate: Candidate) -> int:
+        """Estimate how many row groups the rest of the batch needs."""
+        decoder, marks = self._decoder, candidate[1]
+        if decoder.total_group_count:
+            rows_per_group = max(1, decoder.total_row_count / decoder.total_group_count)
         elif self._filter.clauses:
-            # The more of a segment's row groups have a key, the more rows each of them has.
-            record_count = len({record.id for record, _ in upcoming})
-            rows_per_group = max(1, len(upcoming) // (4 * record_count + 1))
+            # The mean of a Poisson distribution, without its zeros, that marks this share of the row groups.
+            share = marks.count(1) / (len(marks) + 1)
+            rows_per_group = -math.log(1 - share) / share
         else:
             rows_per_group = ROW_GROUP_ROWS
-        count = max(missing_row_count // rows_per_group, self._decoded_group_count // 2)
-        await gather_or_cancel(
-            self._download_row_groups(record, [index for _, index in entries])
-            for record, entries in groupby([candidate, *upcoming[:count]], itemgetter(0))
+        count = max(
+            (decoder.max_row_count - decoder.row_count) / rows_per_group, decoder.total_group_count / 2
         )
+        return min(int(count) + 1, MAX_PREFETCHED_ROW_GROUPS)
+
+    async def _fetch_row_group(self, candidate: Candidate, index: int) -> bytes:
+        """Download it, together with as many of the next ones as the batch should need."""
+        key = candidate[0].id, index
+        if key not in self._prefetched:
+            self._prefetched = {}
+            missing_count = self._count_prefetched_row_groups(candidate)
+            downloads = []
+            for record, marks in (candidate, *self._candidates.peek(missing_count - 1)):
+                indexes = (
+                    np.frombuffer(marks, np.uint8).nonzero()[0].tolist()[:: -1 if self._descending else 1]
+                )
+                indexes = indexes[indexes.index(index) if record is candidate[0] else 0 :][:missing_count]
+                missing_count -= len(indexes)
+                if indexes:
+                    downloads.append(self._download_row_groups(record, indexes))
+            await gather_or_cancel(downloads)
+        return self._prefetched[key]
 
     async def _download_row_groups(self, record: Record, indexes: Sequence[int]) -> None:
-        segment = await self._reader.open_segment(get_logs(record))
+        segment, blocks = await self._reader.open_segment(get_logs(record)), self._get_blocks(record)
+        groups = {index: segment.footer.get_row_group(index) for index in indexes}
         groups = {
             index: group
-            for index in indexes
-            if (record.id, index) not in self._prefetched
-            and self._is_in_range(group := segment.footer.get_row_group(index), self._get_blocks(record))
+            for index, group in groups.items()
+            if group.last_block >= blocks[0] and group.first_block <= blocks[1]
         }
         parts = await self._reader.prefetch_row_groups(segment, list(groups.values()))
         self._prefetched.update(((record.id, index), part) for index, part in zip(groups, parts, strict=True))

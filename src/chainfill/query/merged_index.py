@@ -13,7 +13,7 @@ import time
 from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 from itertools import chain
-from typing import IO, NamedTuple
+from typing import IO
 from urllib.parse import quote
 
 from chainfill.metadata.records import ObjectBlob
@@ -25,13 +25,14 @@ from chainfill.query.index_runs import (
     RUN_SUFFIX,
     CorruptRunError,
     Run,
+    RunLocation,
     write_merged_run,
     write_run,
 )
 from chainfill.segments import BlobStore, ObjectStoreError
 from chainfill.segments.disk_cache import measure_directory
-from chainfill.segments.keys import SegmentIndex
 from chainfill.segments.reader import is_segment
+from chainfill.segments.segment_index import SegmentIndex
 
 logger = logging.getLogger(__name__)
 
@@ -57,12 +58,6 @@ MIN_LOGGED_BACKLOG = 100
 
 Downloads = dict[ObjectBlob, asyncio.Task[SegmentIndex | None]]
 SnapshotGetter = Callable[[], Snapshot]
-
-
-class RunLocation(NamedTuple):
-    run: Run
-    first_group: int
-    row_group_count: int
 
 
 def list_segments(snapshot: Snapshot) -> list[ObjectBlob]:

@@ -6,9 +6,7 @@ from typing import NamedTuple
 import numpy as np
 
 from chainfill.logs import LogBatch
-
-AFTER_LAST = 1 << 32
-"""Greater than any transaction index or log index."""
+from chainfill.segments.layout import AFTER_LAST as AFTER_LAST
 
 
 class Position(NamedTuple):

@@ -109,7 +109,7 @@ class _MergedScan:
             return True
         return progress[:3] < after[:3] if self._range.descending else progress[:3] > after[:3]
 
-    async def read_batch(self, row_target: int, cost_limit: float) -> LogBatch:
+    async def read_batch(self, row_target: int, cost_limit: int) -> LogBatch:
         """Advance the layer that is furthest behind. The result may be empty, or exceed `row_target`."""
         progress = self.progress
         scan = next(scan for scan in self._scans if scan.progress == progress)
@@ -212,7 +212,7 @@ class Scanner:
         for layer in self._get_layers(snapshot, RecordKind.EVENTS, 0, snapshot.watermark or 0):
             for span in layer.catalog.spans:
                 if isinstance(span, InlineSpan):
-                    await span.read_keys(self._reader)
+                    await span.read_postings(self._reader)
 
     async def maintain_index(self, get_snapshot: Callable[[], Snapshot | None]) -> None:
         """Keep one chain's merged index current, until cancelled."""

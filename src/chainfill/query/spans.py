@@ -7,28 +7,27 @@ import asyncio
 from bisect import bisect_right
 from collections.abc import Iterator, Sequence
 from functools import cached_property
-from itertools import accumulate
 
 import numpy as np
 from numpy.typing import NDArray
 
 from chainfill.metadata.records import Blob, Record
-from chainfill.query.index_runs import MAX_ROW_GROUPS, CorruptRunError, Run
-from chainfill.query.merged_index import RunLocation
-from chainfill.segments.keys import Clause, KeyLists
+from chainfill.query.index_runs import MAX_ROW_GROUPS, CorruptRunError, RunLocation, RunProber
+from chainfill.segments.keys import Clause
 from chainfill.segments.reader import LruCache, SegmentReader
+from chainfill.segments.segment_index import Postings, mark_row_groups
 
 MAX_UNMERGED_SEGMENTS = 16
 MAX_INLINE_RECORDS = 64
 INLINE_RECORDS_PER_TIME_SLICE = 16
 MIN_MERGED_ROW_GROUPS = MAX_ROW_GROUPS // 2
-PROBES_PER_TIME_SLICE = 128
-MIN_CACHED_ENTRIES = 8192
-"""A key whose probe reads this many is in many row groups, like a source, an event or a busy pool."""
+PROBES_PER_TIME_SLICE = 256
+MIN_CACHED_MATCHES = 4096
+"""The marks of keys in this many row groups are cached: those of sources, events and busy pools."""
 CLAUSE_CACHE_BYTES = 2 << 20
 
-Candidate = tuple[Record, int]
-"""A record and the index of a row group in its logs."""
+Candidate = tuple[Record, bytes]
+"""A record and the marks of its row groups."""
 
 
 def get_logs(record: Record) -> Blob:
@@ -54,42 +53,43 @@ class Span:
         self.records.append(record)
         self.last_block, self.layer_stop = record.last_block, layer_index + 1
 
-    async def probe(self, reader: SegmentReader, clauses: Sequence[Clause]) -> bytes | None:
+    async def probe(self, reader: SegmentReader, clauses: Sequence[Clause]) -> bytearray | None:
         """Mark the row groups that have a key of every clause. None if each record must be probed."""
         return None
 
-    def iterate_candidates(self, marks: bytes, indexes: range, descending: bool) -> Iterator[Candidate]:
-        """Yield the marked row groups of the records at `indexes`."""
+    def iterate_candidates(self, marks: bytearray, indexes: range, descending: bool) -> Iterator[Candidate]:
+        """Yield those of the records at `indexes` that have a marked row group."""
         bounds = self._group_bounds
         start, stop = bounds[indexes.start], bounds[indexes.stop]
         find_mark = marks.rfind if descending else marks.find
         while (group := find_mark(1, start, stop)) >= 0:
             index = bisect_right(bounds, group) - 1
-            yield self.records[index], group - bounds[index]
-            start, stop = (start, group) if descending else (group + 1, stop)
+            yield self.records[index], bytes(marks[bounds[index] : bounds[index + 1]])
+            start, stop = (start, bounds[index]) if descending else (bounds[index + 1], stop)
 
 
 class InlineSpan(Span):
     """Records whose logs are not segments. Their keys are held in memory."""
 
-    _key_lists: KeyLists | None = None
+    _postings: Postings | None = None
 
     def can_append(self, location: RunLocation | None) -> bool:
         return len(self.records) < MAX_INLINE_RECORDS
 
-    async def probe(self, reader: SegmentReader, clauses: Sequence[Clause]) -> bytes:
-        return (await self.read_keys(reader)).find_row_groups(clauses).tobytes()
+    async def probe(self, reader: SegmentReader, clauses: Sequence[Clause]) -> bytearray:
+        return mark_row_groups(await self.read_postings(reader), self._group_bounds[-1], clauses)
 
-    async def read_keys(self, reader: SegmentReader) -> KeyLists:
-        if self._key_lists is None:
-            lists = []
+    async def read_postings(self, reader: SegmentReader) -> Postings:
+        if self._postings is None:
+            parts, bounds = [], [0]
             for count, record in enumerate(self.records, 1):
-                lists.append(await reader.read_keys(get_logs(record)))
+                postings, group_count = await reader.read_postings(get_logs(record))
+                parts.append(postings + bounds[-1])
+                bounds.append(bounds[-1] + group_count)
                 if count % INLINE_RECORDS_PER_TIME_SLICE == 0:
                     await asyncio.sleep(0)
-            self._group_bounds = list(accumulate((entry.row_group_count for entry in lists), initial=0))
-            self._key_lists = KeyLists.concatenate(lists)
-        return self._key_lists
+            self._group_bounds, self._postings = bounds, np.sort(np.concatenate(parts))
+        return self._postings
 
 
 class MergedSpan(Span):
@@ -112,38 +112,32 @@ class MergedSpan(Span):
         self._group_bounds.append(self._group_bounds[-1] + location.row_group_count)
 
     @cached_property
-    def _renumberings(self) -> dict[Run, NDArray[np.int32]]:
-        """For each row group of each run, its number in the span or -1."""
-        runs = {location.run for location in self._locations}
-        renumberings = {run: np.full(run.row_group_count, -1, np.int32) for run in runs}
-        for (run, first_group, count), start in zip(self._locations, self._group_bounds, strict=False):
-            renumberings[run][first_group : first_group + count] = np.arange(start, start + count)
-        return renumberings
+    def _prober(self) -> RunProber:
+        return RunProber(self._locations)
 
-    async def probe(self, reader: SegmentReader, clauses: Sequence[Clause]) -> bytes | None:
+    async def probe(self, reader: SegmentReader, clauses: Sequence[Clause]) -> bytearray | None:
         try:
             marks = await self._probe_clause(clauses[0])
             for clause in clauses[1:]:
-                if not marks.max(initial=0):
+                if 1 not in marks:
                     break
-                marks &= await self._probe_clause(clause)
+                array = np.frombuffer(marks, np.uint8)
+                array &= np.frombuffer(await self._probe_clause(clause), np.uint8)
         except CorruptRunError:
             return None
-        return marks.tobytes()
+        return marks
 
-    async def _probe_clause(self, clause: Clause) -> NDArray[np.uint8]:
-        keys = tuple(clause.keys.tolist())
-        if (bits := self._common_clauses.get(keys)) is not None:
-            return np.unpackbits(bits, count=self._group_bounds[-1])
-        marks = np.zeros(self._group_bounds[-1], np.uint8)
-        entry_count = probe_count = 0
-        for run, renumbering in self._renumberings.items():
-            for key in keys:
-                entry_count += run.mark_row_groups(key, renumbering, marks)
-                probe_count += 1
-                if probe_count % PROBES_PER_TIME_SLICE == 0:
-                    await asyncio.sleep(0)
-        if entry_count >= MIN_CACHED_ENTRIES * len(keys):
-            bits = np.packbits(marks)
-            self._common_clauses.put(keys, bits, bits.nbytes)
+    async def _probe_clause(self, clause: Clause) -> bytearray:
+        keys, cache_key = clause.keys, clause.keys.tobytes()
+        if (bits := self._common_clauses.get(cache_key)) is not None:
+            return bytearray(np.unpackbits(bits, count=self._group_bounds[-1]).data)
+        marks, match_count = bytearray(self._group_bounds[-1]), 0
+        step = PROBES_PER_TIME_SLICE // len(self._prober.runs) + 1
+        for start in range(0, len(keys), step):
+            if start:
+                await asyncio.sleep(0)
+            match_count += self._prober.mark_row_groups(keys[start : start + step], marks)
+        if match_count >= MIN_CACHED_MATCHES:
+            bits = np.packbits(np.frombuffer(marks, np.uint8))
+            self._common_clauses.put(cache_key, bits, bits.nbytes + len(cache_key))
         return marks

@@ -8,12 +8,11 @@ import numpy as np
 
 from chainfill.logs import LogBatch
 from chainfill.logs.batch import ROW_COLUMNS
-from chainfill.query.index_runs import Run, write_merged_run, write_run
+from chainfill.query.index_runs import Run, RunLocation, RunProber, write_merged_run, write_run
 from chainfill.segments import SegmentWriter
-from chainfill.segments.decoder import RowDecoder
-from chainfill.segments.dictionary import DictionaryPages
-from chainfill.segments.keys import Clause, SegmentIndex
+from chainfill.segments.keys import Clause
 from chainfill.segments.layout import Footer
+from chainfill.segments.segment_index import SegmentIndex, mark_row_groups
 from chainfill.segments.whole_segment import decode_segment, slice_parts
 
 
@@ -23,16 +22,15 @@ def warm_up() -> None:
     writer = SegmentWriter()
     writer.append(logs)
     segment = writer.finish()
-    decoder = RowDecoder()
-    (logs,) = decode_segment("warm-up", segment.data, segment.footer_size, decoder)
-    decoder.resolve_words(DictionaryPages.from_pages(decoder.list_deferred_pages(), []))
+    (logs,) = decode_segment("warm-up", segment.data, segment.footer_size)
     LogBatch.concatenate([logs, logs]).sort_unique()
     footer = Footer("warm-up", segment.data[-segment.footer_size :])
     index = SegmentIndex(slice_parts(segment.data, [footer.index])[0], 1, footer.key_count)
-    index.decode_keys().find_row_groups([Clause.from_source_mask(1)])
+    clause = Clause.from_source_mask(1)
+    mark_row_groups(index.decode_postings(), 1, [clause])
     with tempfile.NamedTemporaryFile() as file:
         write_run(file.file, {0: index})
         file.flush()
         run = Run(Path(file.name))
-        run.mark_row_groups(0, np.zeros(1, np.int32), np.zeros(1, np.uint8))
+        RunProber([RunLocation(run, 0, 1)]).mark_row_groups(clause.keys, bytearray(1))
         write_merged_run(io.BytesIO(), [run], [0])

@@ -12,9 +12,9 @@ from chainfill.logs import LogBatch
 from chainfill.metadata.records import Blob, InlineBlob, ObjectBlob
 from chainfill.segments.disk_cache import DiskCache
 from chainfill.segments.errors import CorruptObjectError, ObjectStoreError
-from chainfill.segments.keys import SegmentIndex
 from chainfill.segments.layout import Footer, Part, RowGroup, compute_checksum
 from chainfill.segments.object_store import ObjectStore
+from chainfill.segments.segment_index import SegmentIndex
 from chainfill.segments.whole_segment import decode_segment
 from chainfill.segments.writer import EncodedSegment
 
@@ -95,10 +95,8 @@ class BlobStore:
 
         This reads on the calling thread: a hand-over to another costs more than a read of the page cache.
         """
-        results = []
+        results, descriptor = [], self.open_local_file(blob)
         try:
-            if (descriptor := self._descriptors.get(blob.key)) is None:
-                descriptor = self._open_local_file(blob)
             for part in parts:
                 results.append(data := os.pread(descriptor, part.size, part.offset))
                 if compute_checksum(data) != part.checksum:
@@ -107,11 +105,19 @@ class BlobStore:
             return None
         return results
 
-    def _open_local_file(self, blob: ObjectBlob) -> int:
-        """The descriptor lasts for one iteration of the event loop, so it does not hide a deletion."""
+    def open_local_file(self, blob: ObjectBlob) -> int:
+        """Return a descriptor of the object or of its cached parts, or -1. Its bytes must be verified.
+
+        It is valid until the next await or call, so that it does not hide a deletion.
+        """
+        if (descriptor := self._descriptors.get(blob.key)) is not None:
+            return descriptor
         local_path = self.objects.get_local_path(blob.key)
         path = local_path or self.cache.get_path(blob)
-        descriptor = os.open(path, os.O_RDONLY)
+        try:
+            descriptor = os.open(path, os.O_RDONLY)
+        except OSError:
+            return -1
         if not self._descriptors:
             asyncio.get_running_loop().call_soon(self._close_local_files)
         elif len(self._descriptors) >= MAX_OPEN_FILES:

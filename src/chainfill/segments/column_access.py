@@ -4,7 +4,6 @@ from chainfill.logs.memory import (
     count_set_bits,
     get_bit_length,
     load8,
-    load16,
     load32,
     load64,
     store64,
@@ -13,7 +12,6 @@ from chainfill.logs.memory import (
 from chainfill.segments import layout
 from chainfill.segments.encodings import read_deltas
 from chainfill.segments.layout import DIRECTORY_ENTRY_SIZE
-from chainfill.segments.words import unpack_word
 
 
 @subroutine
@@ -56,12 +54,3 @@ def locate_data(group: int, directory: int, row_count: int, bounds: int) -> None
     for row in range(1, row_count + 1):
         value += load64(bounds + 8 * row)
         store64(bounds + 8 * row, value)
-
-
-@subroutine
-def read_word(output: int, reference: int, pages: int, starts: int) -> bool:
-    """Unpack the word of the reference at the address `reference`, unless its page has not been read."""
-    start = load32(starts + 4 * load8(reference))
-    if start:
-        unpack_word(output, pages + start + load16(reference + 1))
-    return start != 0

@@ -1,374 +1,405 @@
-"""Decodes the selected rows of row groups into batches.
+"""Reads, verifies, selects and decodes the rows of a segment in one kernel call.
 
-A word whose dictionary page is not at hand is deferred: its output holds the reference for now, and a list
-holds the output's address. The pages that several row groups need are then read once, and together.
+Positions are (block, transaction index, log index). Here they are negated in a descending scan, so that
+they always rise.
 """
 
+import mmap
+import threading
 from collections.abc import Sequence
-from typing import Any
+from functools import reduce
+from itertools import accumulate
+from operator import or_
+from typing import NamedTuple
 
 import numpy as np
-from numba import literal_unroll
 from numpy.typing import NDArray
 
 from chainfill.jit import kernel
 from chainfill.logs import MAX_TOPIC_COUNT, LogBatch
-from chainfill.logs.batch import ROW_COLUMNS
-from chainfill.logs.memory import (
-    WORD_SIZE,
-    copy_bytes,
-    fill_bytes,
-    get_address,
-    load8,
-    load16,
-    load32,
-    load64,
-    prefetch,
-    store8,
-    store32,
-    store64,
-    subroutine,
-)
-from chainfill.segments import layout
-from chainfill.segments.column_access import (
-    get_bit,
-    get_code_width,
-    get_field,
-    get_value_index,
-    index_bitmap,
-    locate_data,
-    read_word,
-)
-from chainfill.segments.dictionary import DictionaryPages
-from chainfill.segments.encodings import read_deltas, unpack_value
-from chainfill.segments.keys import ADDRESS_SIZE, Clause
-from chainfill.segments.layout import DIRECTORY_SIZE, SCRATCH_SLOT_SIZE
+from chainfill.logs.batch import ROW_COLUMNS, ROW_SIZES
+from chainfill.logs.memory import WORD_SIZE, fill_bytes, get_address, load32, load64, store64, subroutine
+from chainfill.segments import layout, page_reader, row_groups
+from chainfill.segments.column_access import get_field, get_value_index, index_bitmap, locate_data
+from chainfill.segments.column_decoder import read_data, read_masks, read_plain_column, read_words
+from chainfill.segments.keys import Clause
+from chainfill.segments.layout import AFTER_LAST, SCRATCH_SLOT_SIZE, Footer
+from chainfill.segments.layout import ROW_GROUP_FIELDS as FIELDS
 from chainfill.segments.selection import ALL_SOURCES, encode_clauses, select_rows
-from chainfill.segments.words import REFERENCE, REFERENCE_SIZE, get_packed_size, unpack_word
 
-MAX_DEFERRED_WORDS = 1024
-"""More must be resolved before the next row group. That many need nearly all pages."""
-_DEFERRED_CAPACITY = MAX_DEFERRED_WORDS + layout.MAX_KEYS_PER_ROW_GROUP
+RowPosition = tuple[int, int, int]
 
+MAX_INTEGER = (1 << 63) - 1
 
-@subroutine
-def _copy_word(output: int, word: int, is_address: bool) -> None:
-    if is_address:
-        copy_bytes(output, word + WORD_SIZE - ADDRESS_SIZE, ADDRESS_SIZE)
-    else:
-        copy_bytes(output, word, WORD_SIZE)
+# Why `RowDecoder.add_rows` returned.
+FINISHED = 0
+PAUSED = 1
+NEEDS_ROW_GROUP = 2
+NEEDS_DICTIONARY = 3
+NEEDS_NEXT_DICTIONARY = 4
+_NEEDS_DATA_CAPACITY = 5
 
+MAX_SPARSE_ROWS = 256
+"""More rows of one row group need most of its chunks and of the dictionary's pages."""
+_INITIAL_DATA_BYTES = 512 << 10
+_GROUP_BUFFER_SIZE = 2 * layout.MAX_ROW_GROUP_DATA_BYTES
+_GROUP_BUFFER = layout.SCRATCH_SLOT_COUNT * SCRATCH_SLOT_SIZE
+_PAGES = _GROUP_BUFFER + _GROUP_BUFFER_SIZE + 2 * WORD_SIZE
+_FOOTER_HEADER_SIZE, _ENTRY_SIZE = layout.FOOTER_HEADER.size, layout.ROW_GROUP_ENTRY.size
 
-@subroutine
-def _defer_word(output: int, reference: int, is_address: bool, deferred: int) -> None:
-    """`deferred` holds int64s: a count, then twice the address of each output plus its `is_address`."""
-    copy_bytes(output, reference, REFERENCE_SIZE)
-    store64(deferred, load64(deferred) + 1)
-    store64(deferred + 8 * load64(deferred), output << 1 | is_address)
-
-
-@kernel
-def _list_deferred_pages(deferred: NDArray[np.int64], page_numbers: NDArray[np.uint8]) -> int:
-    page_numbers[: layout.PAGE_COUNT] = 0
-    for index in range(1, deferred[0] + 1):
-        page_numbers[load8(deferred[index] >> 1)] = 1
-    count = 0
-    for page in range(layout.PAGE_COUNT):
-        if page_numbers[page]:
-            page_numbers[count] = page
-            count += 1
-    return count
-
-
-@kernel
-def _resolve_words(
-    deferred: NDArray[np.int64], page_data: bytes, page_starts: NDArray[np.uint32], slots: NDArray[np.uint8]
-) -> bool:
-    """Return False if a page is missing."""
-    word = get_address(slots)
-    for index in range(1, deferred[0] + 1):
-        output = deferred[index] >> 1
-        if not read_word(word, output, get_address(page_data), get_address(page_starts)):
-            return False
-        _copy_word(output, word, deferred[index] & 1 != 0)
-    deferred[0] = 0
-    return True
-
-
-@subroutine
-def _read_plain_column(
-    group: int, directory: int, column: int, rows: int, count: int, output: int, size: int, work: int
-) -> None:
-    """Decode a column without a dictionary, in which a null repeats the previous value."""
-    ranks, integers = work, work + SCRATCH_SLOT_SIZE
-    bitmap_offset = get_field(directory, column, layout.BITMAP_OFFSET)
-    values = group + get_field(directory, column, layout.VALUES_OFFSET)
-    last_index = max(load64(rows), load64(rows + 8 * count - 8))
-    if bitmap_offset:
-        index_bitmap(group + bitmap_offset, last_index + 1, ranks)
-        last_index = get_value_index(group + bitmap_offset, ranks, last_index)
-    if size != WORD_SIZE:
-        read_deltas(values, integers, last_index + 1)
-    for position in range(count):
-        index = load64(rows + 8 * position)
-        if bitmap_offset:
-            index = get_value_index(group + bitmap_offset, ranks, index)
-        if size == WORD_SIZE:
-            output = copy_bytes(output, values + WORD_SIZE * index, WORD_SIZE)
-        elif size == 8:
-            output = store64(output, load64(integers + 8 * index))
-        else:
-            output = store32(output, load64(integers + 8 * index))
-
-
-@subroutine
-def _read_masks(group: int, directory: int, rows: int, count: int, output: int) -> None:
-    masks = group + get_field(directory, layout.SOURCE_MASK, layout.DICTIONARY_OFFSET)
-    codes = group + get_field(directory, layout.SOURCE_MASK, layout.VALUES_OFFSET)
-    bit_width = get_code_width(directory, layout.SOURCE_MASK)
-    for position in range(count):
-        code = unpack_value(codes, load64(rows + 8 * position), bit_width)
-        output = store64(output, load64(masks + 8 * code))
-
-
-@subroutine
-def _read_words(
-    group: int,
-    directory: int,
-    column: int,
-    rows: int,
-    count: int,
-    output: int,
-    topic_counts: int,
-    pages: int,
-    starts: int,
-    deferred: int,
-    is_dense: bool,
-    work: int,
-) -> None:
-    """Decode the addresses, or the topics at one position. `is_dense` unpacks each distinct word once."""
-    ranks, words = work, work + SCRATCH_SLOT_SIZE
-    bitmap_offset = get_field(directory, column, layout.BITMAP_OFFSET)
-    bitmap = group + bitmap_offset
-    references = group + get_field(directory, column, layout.DICTIONARY_OFFSET)
-    codes = group + get_field(directory, column, layout.VALUES_OFFSET)
-    length, bit_width = (
-        get_field(directory, column, layout.DICTIONARY_LENGTH),
-        get_code_width(directory, column),
-    )
-    if bitmap_offset:
-        index_bitmap(bitmap, load32(directory + layout.ROW_COUNT_FIELD), ranks)
-    for code in range(length if is_dense else 0):
-        reference = references + REFERENCE_SIZE * code
-        prefetch(pages + load32(starts + 4 * load8(reference)) + load16(reference + 1))
-    for code in range(length if is_dense else 0):
-        read_word(words + WORD_SIZE * code, references + REFERENCE_SIZE * code, pages, starts)
-    is_address = column == layout.ADDRESS
-    for position in range(count if length else 0):
-        index = load64(rows + 8 * position)
-        if bitmap_offset:
-            if not get_bit(bitmap, index):
-                continue
-            index = get_value_index(bitmap, ranks, index)
-        code = unpack_value(codes, index, bit_width)
-        word, reference = words + WORD_SIZE * code * is_dense, references + REFERENCE_SIZE * code
-        target = output + (ADDRESS_SIZE if is_address else MAX_TOPIC_COUNT * WORD_SIZE) * position
-        if is_dense or read_word(word, reference, pages, starts):
-            _copy_word(target, word, is_address)
-        else:
-            _defer_word(target, reference, is_address, deferred)
-        if not is_address:
-            store8(topic_counts + position, column - layout.TOPIC0 + 1)
-
-
-@subroutine
-def _read_data(
-    group: int,
-    directory: int,
-    rows: int,
-    count: int,
-    offsets: int,
-    data: int,
-    pages: int,
-    starts: int,
-    deferred: int,
-    bounds: int,
-) -> None:
-    locate_data(group, directory, max(load64(rows), load64(rows + 8 * count - 8)) + 1, bounds)
-    output = data + load64(offsets)
-    for position in range(count):
-        row = load64(rows + 8 * position)
-        source, stop = load64(bounds + 8 * row), load64(bounds + 8 * row + 8)
-        while source < stop:
-            if load8(source) != REFERENCE:
-                output = unpack_word(output, source)
-            else:
-                if not read_word(output, source + 1, pages, starts):
-                    _defer_word(output, source + 1, False, deferred)
-                output += WORD_SIZE
-            source += get_packed_size(load8(source))
-        store64(offsets + 8 * position + 8, output - data)
-
-
-_PLAIN_SIZES = np.array([8, 8, 32, 4, 32, 4])
-
-
-@kernel
-def _decode_rows(
-    encoded: bytes,
-    count: int,
-    page_data: bytes,
-    page_starts: NDArray[np.uint32],
-    has_all_pages: bool,
-    slots: NDArray[np.uint8],
-    deferred_words: NDArray[np.int64],
-    outputs: NDArray[np.int64],
-    start: int,
-) -> tuple[int, int]:
-    """Decode the `count` rows that `select_rows` left into the columns at `outputs`, from row `start`.
-
-    Returns the size of all data in `outputs`, and the number of deferred words.
-    """
-    group = get_address(encoded)
-    directory = group + len(encoded) - DIRECTORY_SIZE
-    pages, starts, deferred = get_address(page_data), get_address(page_starts), get_address(deferred_words)
-    rows = get_address(slots)
-    work = rows + SCRATCH_SLOT_SIZE
-    topics, topic_counts = outputs[8] + MAX_TOPIC_COUNT * WORD_SIZE * start, outputs[9] + start
-    fill_bytes(topics, 0, count * MAX_TOPIC_COUNT * WORD_SIZE)
-    fill_bytes(topic_counts, 0, count)
-    is_dense = has_all_pages and 4 * count > 3 * load32(directory + layout.ROW_COUNT_FIELD)
-    for column in range(layout.ADDRESS, layout.PACKED_DATA):
-        output = topics + WORD_SIZE * (column - layout.TOPIC0)
-        if column == layout.ADDRESS:
-            output = outputs[7] + ADDRESS_SIZE * start
-        _read_words(
-            group,
-            directory,
-            column,
-            rows,
-            count,
-            output,
-            topic_counts,
-            pages,
-            starts,
-            deferred,
-            is_dense,
-            work,
-        )
-    offsets = outputs[10] + 8 * start
-    _read_data(group, directory, rows, count, offsets, outputs[11], pages, starts, deferred, work)
-    _read_masks(group, directory, rows, count, outputs[6] + 8 * start)
-    for column in range(len(_PLAIN_SIZES)):
-        size = _PLAIN_SIZES[column]
-        _read_plain_column(group, directory, column, rows, count, outputs[column] + size * start, size, work)
-    return load64(offsets + 8 * count), load64(deferred)
-
-
-@kernel
-def _list_addresses(arrays: tuple[NDArray[Any], ...]) -> NDArray[np.int64]:
-    """Ten times quicker than reading `ctypes.data` in Python."""
-    addresses = np.empty(len(arrays), np.int64)
-    index = 0
-    for array in literal_unroll(arrays):
-        addresses[index] = array.ctypes.data
-        index += 1  # noqa: SIM113
-    return addresses
-
-
-_SPARE_ROWS = 32
+# A batch is one buffer: the data offsets, then these columns. Its capacity is a multiple of 8 rows.
 _OUTPUT_NAMES = (
     *("block_number", "block_timestamp", "block_hash", "transaction_index", "transaction_hash"),
     *("log_index", "source_mask", "address", "topics", "topic_count"),
 )
+_TOPIC_COUNTS = _OUTPUT_NAMES.index("topic_count")
+_OUTPUT_SIZES = np.array([ROW_SIZES[list(ROW_COLUMNS).index(name)] for name in _OUTPUT_NAMES])
+_OUTPUT_STARTS = np.array(list(accumulate(_OUTPUT_SIZES, initial=8)))
+_OUTPUT_ROW_SIZE = int(_OUTPUT_STARTS[-1])
+_OUTPUT_VIEWS = [
+    (name, *ROW_COLUMNS[name], int(_OUTPUT_STARTS[index])) for index, name in enumerate(_OUTPUT_NAMES)
+]
+
+
+class _Workspace(threading.local):
+    def __init__(self) -> None:
+        self.buffer: NDArray[np.uint8] = np.frombuffer(
+            mmap.mmap(-1, _PAGES + page_reader.STATE_SIZE, mmap.MAP_PRIVATE), np.uint8
+        )
+
+
+_workspace = _Workspace()
+"""Scratch slots, a row group and the page reader. Only the pages that are used become resident."""
+
+
+class SegmentBytes(NamedTuple):
+    """Where the decoder finds a segment. Bytes in memory must have been verified."""
+
+    descriptor: int
+    """A file with any parts of the segment at their offsets, or -1."""
+    content: bytes
+    """Whole row groups, followed by at least 32 bytes."""
+    content_offset: int
+    dictionary_index: int
+    dictionary: bytes
+    """All of it, or empty."""
+
+
+@subroutine
+def _get_position(block: int, indexes: int, sign: int) -> RowPosition:
+    return sign * load64(block), sign * load32(indexes), sign * load32(indexes + 4)
+
+
+@subroutine
+def _reverse_rows(rows: int, count: int) -> None:
+    for index in range(count >> 1):
+        left, right = rows + 8 * index, rows + 8 * (count - 1 - index)
+        row = load64(left)
+        store64(left, load64(right))
+        store64(right, row)
+
+
+@subroutine
+def _trim_rows(
+    group: int,
+    directory: int,
+    rows: int,
+    count: int,
+    after: RowPosition,
+    end: RowPosition,
+    sign: int,
+    work: int,
+) -> tuple[int, int]:
+    """Return the address and the number of the listed rows that follow `after`, up to `end`."""
+    blocks, transactions, logs = work, work + SCRATCH_SLOT_SIZE, work + 2 * SCRATCH_SLOT_SIZE
+    for column, output in (
+        (layout.BLOCK_NUMBER, blocks),
+        (layout.TRANSACTION_INDEX, transactions),
+        (layout.LOG_INDEX, logs),
+    ):
+        read_plain_column(group, directory, column, rows, count, output, 8, work + 3 * SCRATCH_SLOT_SIZE)
+    start = stop = 0
+    for offset in range(0, 8 * count, 8):
+        position = (
+            sign * load64(blocks + offset),
+            sign * load64(transactions + offset),
+            sign * load64(logs + offset),
+        )
+        start += position <= after
+        stop += position <= end
+    return rows + 8 * start, stop - start
+
+
+@subroutine
+def _find_row_chunks(
+    group: int, entry: int, rows: int, count: int, bounds: int, ranks: int
+) -> tuple[int, int]:
+    """Return the chunks of hashes and of data that hold the listed rows."""
+    if count > MAX_SPARSE_ROWS:
+        return row_groups.ALL_CHUNKS, row_groups.ALL_CHUNKS
+    directory = row_groups.get_directory(group, entry)
+    bitmap = group + get_field(directory, layout.TRANSACTION_HASH, layout.BITMAP_OFFSET)
+    hashes = get_field(directory, layout.TRANSACTION_HASH, layout.VALUES_OFFSET)
+    index_bitmap(bitmap, load32(directory + layout.ROW_COUNT_FIELD), ranks)
+    data = group + load32(entry + FIELDS.core_stop)
+    data_size = group + load32(entry + FIELDS.size) - data
+    hash_chunks = data_chunks = 0
+    for position in range(count):
+        row = load64(rows + 8 * position)
+        start = hashes + WORD_SIZE * get_value_index(bitmap, ranks, row)
+        hash_chunks |= row_groups.find_chunks(directory - group, start, start + WORD_SIZE)
+        start, stop = load64(bounds + 8 * row) - data, load64(bounds + 8 * row + 8) - data
+        data_chunks |= row_groups.find_chunks(data_size, start, stop)
+    return hash_chunks, data_chunks
+
+
+@subroutine
+def _locate_output(columns: int, capacity: int, column: int, row: int) -> int:
+    return int(columns + _OUTPUT_STARTS[column] * capacity + _OUTPUT_SIZES[column] * row)
+
+
+@subroutine
+def _read_columns(
+    group: int,
+    directory: int,
+    rows: int,
+    count: int,
+    columns: int,
+    capacity: int,
+    start: int,
+    pages: int,
+    work: int,
+) -> None:
+    """Decode all but the data of the listed rows into the batch at `columns`, from its row `start`."""
+    topics = _locate_output(columns, capacity, layout.TOPIC0, start)
+    topic_counts = _locate_output(columns, capacity, _TOPIC_COUNTS, start)
+    fill_bytes(topics, 0, count * MAX_TOPIC_COUNT * WORD_SIZE)
+    fill_bytes(topic_counts, 0, count)
+    for column in range(layout.PACKED_DATA):
+        output = topics + WORD_SIZE * (column - layout.TOPIC0)
+        if column < layout.TOPIC0:
+            output = _locate_output(columns, capacity, column, start)
+        if column < layout.SOURCE_MASK:
+            read_plain_column(group, directory, column, rows, count, output, _OUTPUT_SIZES[column], work)
+        elif column == layout.SOURCE_MASK:
+            read_masks(group, directory, rows, count, output)
+        else:
+            read_words(group, directory, column, rows, count, output, topic_counts, pages, work)
+
+
+@kernel
+def _decode_segment(
+    footer: bytes,
+    dictionary_entry: int,
+    descriptor: int,
+    content: bytes,
+    content_offset: int,
+    dictionary_index: int,
+    dictionary: bytes,
+    marks: bytes,
+    after: RowPosition,
+    end: RowPosition,
+    clauses: bytes,
+    query: tuple[int, int, int, int, int],
+    limits: tuple[int, int, int],
+    batch: NDArray[np.uint8],
+    data: NDArray[np.uint8],
+    workspace: NDArray[np.uint8],
+) -> tuple[int, int, RowPosition, int, int, int, int]:
+    """Return the status and its row group, the new `after`, the batch's row count and data size, and the
+    numbers of row groups and of pages that were read."""
+    sign, source_mask, tested_columns, from_time, to_time = query
+    tested_hash_chunks = row_groups.ALL_CHUNKS * (tested_columns >> layout.TRANSACTION_HASH & 1)
+    tested_data_chunks = row_groups.ALL_CHUNKS * (tested_columns >> layout.PACKED_DATA & 1)
+    row_count, max_row_count, max_group_count = limits
+    columns, capacity = get_address(batch), len(batch) // _OUTPUT_ROW_SIZE
+    slots = get_address(workspace)
+    bounds, work, pages = slots + SCRATCH_SLOT_SIZE, slots + 2 * SCRATCH_SLOT_SIZE, slots + _PAGES
+    dictionary_content = get_address(dictionary) if len(dictionary) else 0
+    page_reader.open_pages(pages, descriptor, get_address(footer) + dictionary_entry, dictionary_content)
+    store64(columns, 0)
+    status, index, group_count = FINISHED, 0, 0
+    for step in range(len(marks)):
+        index = step if sign > 0 else len(marks) - 1 - step
+        if not marks[index]:
+            continue
+        entry = get_address(footer) + _FOOTER_HEADER_SIZE + _ENTRY_SIZE * index
+        first = _get_position(entry + FIELDS.first_block, entry + FIELDS.first_transaction_index, sign)
+        last = _get_position(entry + FIELDS.last_block, entry + FIELDS.last_transaction_index, sign)
+        first, last = (first, last) if sign > 0 else (last, first)
+        if first > end:
+            break
+        is_early = 0 < load64(entry + FIELDS.last_timestamp) < from_time
+        if last <= after or is_early or load64(entry + FIELDS.first_timestamp) > to_time:
+            continue
+        if row_count == max_row_count or group_count == max_group_count:
+            status = PAUSED
+            break
+        if load32(entry + FIELDS.dictionary_index) != dictionary_index:
+            status = NEEDS_NEXT_DICTIONARY
+            break
+
+        status = NEEDS_ROW_GROUP
+        offset, size = load64(entry + FIELDS.offset) - content_offset, load32(entry + FIELDS.size)
+        is_in_memory = 0 <= offset <= len(content) - size - WORD_SIZE
+        group = get_address(content) + offset if is_in_memory else slots + _GROUP_BUFFER
+        if not is_in_memory and not (
+            size <= _GROUP_BUFFER_SIZE
+            and row_groups.read_core(descriptor, entry, group)
+            and row_groups.read_hash_chunks(descriptor, entry, group, tested_hash_chunks)
+            and row_groups.read_data_chunks(descriptor, entry, group, tested_data_chunks)
+        ):
+            break
+        directory, rows, clause = row_groups.get_directory(group, entry), slots, get_address(clauses)
+        count = select_rows(group, directory, clause, clause + len(clauses), source_mask, pages, rows, work)
+        _reverse_rows(rows, count if sign < 0 else 0)
+        if count and (first <= after or last > end):
+            rows, count = _trim_rows(group, directory, rows, count, after, end, sign, work)
+        is_cut = count > max_row_count - row_count
+        count = min(count, max_row_count - row_count)
+        if count > MAX_SPARSE_ROWS and not dictionary_content:
+            status = NEEDS_DICTIONARY
+            break
+
+        if count:
+            offsets = columns + 8 * row_count
+            if load64(offsets) + load32(directory + layout.DATA_SIZE_FIELD) + 2 * WORD_SIZE > len(data):
+                status = _NEEDS_DATA_CAPACITY
+                break
+            locate_data(group, directory, max(load64(rows), load64(rows + 8 * count - 8)) + 1, bounds)
+            hash_chunks, data_chunks = _find_row_chunks(group, entry, rows, count, bounds, work)
+            if not is_in_memory and not (
+                row_groups.read_hash_chunks(descriptor, entry, group, hash_chunks & ~tested_hash_chunks)
+                and row_groups.read_data_chunks(descriptor, entry, group, data_chunks & ~tested_data_chunks)
+            ):
+                break
+            read_data(bounds, rows, count, offsets, get_address(data), pages)
+            _read_columns(group, directory, rows, count, columns, capacity, row_count, pages, work)
+        # A missing page also voids the selection.
+        if load64(pages + page_reader.HAS_FAILED):
+            status = NEEDS_DICTIONARY
+            break
+        row_count += count
+        group_count += 1
+        if is_cut:
+            status = PAUSED
+            after = (
+                sign * load64(_locate_output(columns, capacity, layout.BLOCK_NUMBER, row_count - 1)),
+                sign * load32(_locate_output(columns, capacity, layout.TRANSACTION_INDEX, row_count - 1)),
+                sign * load32(_locate_output(columns, capacity, layout.LOG_INDEX, row_count - 1)),
+            )
+            break
+        status, after = FINISHED, last
+    after = end if status == FINISHED else after
+    data_size, page_count = load64(columns + 8 * row_count), load64(pages + page_reader.READ_COUNT)
+    return status, index, after, row_count, data_size, group_count, page_count
 
 
 class RowDecoder:
-    """Collects the selected rows of successive row groups into batches."""
+    """Collects the selected rows of successive segments into batches."""
 
     def __init__(
-        self, clauses: Sequence[Clause] = (), source_mask: int = ALL_SOURCES, descending: bool = False
-    ) -> None:
-        """Select the rows that satisfy all `clauses` and have a bit of `source_mask`."""
-        self._clauses, self.clause_pages = encode_clauses(clauses)
-        self._deferred: NDArray[np.int64] = np.empty(1 + _DEFERRED_CAPACITY, np.int64)
-        self._deferred[0] = self.deferred_count = 0
-        self._source_mask = source_mask - (1 << 64) if source_mask >= 1 << 63 else source_mask
-        self.descending = descending
-        self.row_count = 0
-        self.data_size = 0
-        self._row_capacity = 0
-        self._batches: list[LogBatch] = []
-        self._buffered_row_count = 0
-        self._buffered_data_size = 0
-
-    def add_row_group(
         self,
-        encoded: bytes,
-        pages: DictionaryPages,
-        expected_rows: int,
-        first_block: int = -1,
-        last_block: int = -1,
-    ) -> int:
-        """Decode the selected rows within the block bounds (-1 for none) and return their number.
+        clauses: Sequence[Clause] = (),
+        source_mask: int = ALL_SOURCES,
+        descending: bool = False,
+        after: RowPosition | None = None,
+        times: tuple[int | None, int | None] = (None, None),
+    ) -> None:
+        """Select the rows that follow `after`, satisfy all `clauses` and have a bit of `source_mask`.
 
-        `encoded` must have a verified checksum, and `pages` must include `clause_pages`. Call `resolve_words`
-        before a row group of another dictionary. `expected_rows` estimates the rows still to come before
-        `take_batch`, and sizes the buffers.
+        Row groups outside the inclusive `times` are skipped.
         """
-        assert self.deferred_count <= MAX_DEFERRED_WORDS
-        slots = layout.scratch.slots
-        selection = first_block, last_block, self._source_mask, self.descending, self._clauses
-        count, max_data_size = select_rows(encoded, *selection, pages.data, pages.starts, slots)
-        if count == 0:
-            return 0
-        start, data_start = self._buffered_row_count, self._buffered_data_size
-        max_data_size += 2 * WORD_SIZE
-        if start + count > self._row_capacity or data_start + max_data_size > len(self._data):
-            # The last row group usually exceeds `expected_rows`, and a second buffer would cost a copy.
-            self._allocate(2 * count + expected_rows + _SPARE_ROWS, max_data_size)
-            start = data_start = 0
-        self._buffered_data_size, self.deferred_count = _decode_rows(
-            encoded, count, *pages, slots, self._deferred, self._outputs, start
+        self._sign = sign = -1 if descending else 1
+        self._clauses = encode_clauses(clauses)
+        self._query = (
+            sign,
+            source_mask - (1 << 64) if source_mask > MAX_INTEGER else source_mask,
+            reduce(or_, [clause.column_mask for clause in clauses], 0),
+            0 if times[0] is None else max(0, min(times[0], MAX_INTEGER)),
+            MAX_INTEGER if times[1] is None else max(0, min(times[1], MAX_INTEGER)),
         )
-        self._buffered_row_count += count
-        self.row_count += count
-        self.data_size += self._buffered_data_size - data_start
-        return count
+        self._after = self._orient(after) if after else (-MAX_INTEGER, -AFTER_LAST, 0)
+        self.row_count = self.data_size = self.max_row_count = 0
+        """Of the current batch."""
+        self.total_row_count = self.total_group_count = 0
 
-    def list_deferred_pages(self) -> list[int]:
-        slots = layout.scratch.slots
-        page_numbers: list[int] = slots[: _list_deferred_pages(self._deferred, slots)].tolist()
-        return page_numbers
+    @property
+    def position(self) -> RowPosition:
+        """All selected rows up to here have been decoded."""
+        return self._orient(self._after)
 
-    def resolve_words(self, pages: DictionaryPages) -> None:
-        if not _resolve_words(self._deferred, pages.data, pages.starts, layout.scratch.slots):
-            raise ValueError("pages lacks a page of list_deferred_pages()")
-        self.deferred_count = 0
+    @property
+    def is_full(self) -> bool:
+        return self.row_count == self.max_row_count
+
+    def _orient(self, position: RowPosition) -> RowPosition:
+        return position if self._sign > 0 else (-position[0], -position[1], -position[2])
+
+    def start_batch(self, max_row_count: int, max_data_size: int = MAX_INTEGER) -> None:
+        """The batch also ends where its data has reached `max_data_size` and would need a larger buffer."""
+        self.row_count = self.data_size = 0
+        self.max_row_count, self._max_data_size = max_row_count, max_data_size
+        self._batch: NDArray[np.uint8] = np.empty((max_row_count + 8 & -8) * _OUTPUT_ROW_SIZE, np.uint8)
+        self._data: NDArray[np.uint8] = np.empty(
+            min(_INITIAL_DATA_BYTES + 192 * max_row_count, max_data_size), np.uint8
+        )
+
+    def add_rows(
+        self,
+        footer: Footer,
+        source: SegmentBytes,
+        marks: bytes,
+        blocks: tuple[int, int],
+        max_group_count: int,
+    ) -> tuple[int, int, int]:
+        """Continue with the row groups whose byte in `marks` is set, within the inclusive `blocks`.
+
+        Returns the status, the index of the row group that caused it, and the number of pages read.
+        """
+        start, end = (blocks[0], -1, -1), (blocks[1], AFTER_LAST, AFTER_LAST)
+        if self._sign < 0:
+            start, end = self._orient(end), self._orient(start)
+        self._after = max(self._after, start)
+        if self._after >= end:
+            return FINISHED, 0, 0
+        previous_row_count = self.row_count
+        status, index, self._after, self.row_count, self.data_size, group_count, page_count = _decode_segment(
+            footer.data,
+            footer.locate_dictionary(source.dictionary_index),
+            *source,
+            marks[: footer.row_group_count],
+            self._after,
+            end,
+            self._clauses,
+            self._query,
+            (self.row_count, self.max_row_count, max_group_count),
+            self._batch,
+            self._data,
+            _workspace.buffer,
+        )
+        self.total_row_count += self.row_count - previous_row_count
+        self.total_group_count += group_count
+        if status == _NEEDS_DATA_CAPACITY:
+            self._grow_data()
+            status = PAUSED
+        return status, index, page_count
+
+    def _grow_data(self) -> None:
+        if self.data_size >= self._max_data_size:
+            self.max_row_count = self.row_count
+        else:
+            data, self._data = self._data, np.empty(2 * len(self._data), np.uint8)
+            self._data[: self.data_size] = data[: self.data_size]
 
     def take_batch(self) -> LogBatch:
-        assert self.deferred_count == 0
-        self._flush()
-        batches, self._batches = self._batches, []
-        self.row_count = self.data_size = 0
-        return LogBatch.concatenate(batches)
-
-    def _allocate(self, row_capacity: int, data_size: int) -> None:
-        self._flush()
-        self._row_capacity = row_capacity
-        self._columns = {
-            name: np.empty((row_capacity, *ROW_COLUMNS[name][1]), ROW_COLUMNS[name][0])
-            for name in _OUTPUT_NAMES
+        batch, count = self._batch, self.row_count
+        if count == 0:
+            return LogBatch.empty()
+        capacity = len(batch) // _OUTPUT_ROW_SIZE
+        columns = {
+            name: np.ndarray((count, *shape), dtype, batch, start * capacity)
+            for name, dtype, shape, start in _OUTPUT_VIEWS
         }
-        self._offsets: NDArray[np.int64] = np.empty(row_capacity + 1, np.int64)
-        self._offsets[0] = 0
-        self._data: NDArray[np.uint8] = np.empty(2 * data_size + 192 * row_capacity, np.uint8)
-        arrays = (*self._columns.values(), self._offsets, self._data)
-        self._outputs = _list_addresses(arrays)
-
-    def _flush(self) -> None:
-        if count := self._buffered_row_count:
-            columns = {name: column[:count] for name, column in self._columns.items()}
-            offsets = self._offsets[: count + 1]
-            self._batches.append(LogBatch(**columns, data_offsets=offsets, data=self._data[: offsets[-1]]))  # type: ignore[arg-type]
-        self._row_capacity = self._buffered_row_count = self._buffered_data_size = 0
+        offsets: NDArray[np.int64] = np.ndarray(count + 1, np.int64, batch)
+        return LogBatch(**columns, data_offsets=offsets, data=self._data[: self.data_size])

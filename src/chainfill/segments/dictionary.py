@@ -4,9 +4,6 @@ A value's hash selects one of 256 pages, so a lookup reads the one page that can
 reference is 3 bytes: the page number, then the offset of the packed word in that page.
 """
 
-from collections.abc import Sequence
-from typing import NamedTuple
-
 import numpy as np
 from numpy.typing import NDArray
 
@@ -29,7 +26,6 @@ MAX_PAGE_OFFSET = 0xFFFF
 MAX_ENTRY_COUNT = 160_000
 """Bounds a writer's memory and the size of a download. A segment that needs more starts another."""
 
-_PADDING = bytes(WORD_SIZE)
 
 _SLOT_BITS = 18
 _SLOT_MASK = (1 << _SLOT_BITS) - 1
@@ -131,24 +127,3 @@ class DictionaryBuilder:
         state[: len(self.state)] = self.state
         state[_ENTRY_CAPACITY // 4] = capacity
         self.state = state
-
-
-class DictionaryPages(NamedTuple):
-    """Some or all pages of a stored dictionary, from verified bytes."""
-
-    data: bytes
-    starts: NDArray[np.uint32]
-    """The offset of each page in `data`, or 0 if it is not there."""
-    is_complete: bool
-
-    @staticmethod
-    def from_content(content: bytes) -> "DictionaryPages":
-        return DictionaryPages(content, np.frombuffer(content, np.uint32, PAGE_COUNT).copy(), True)
-
-    @staticmethod
-    def from_pages(page_numbers: Sequence[int], pages: Sequence[bytes]) -> "DictionaryPages":
-        starts, start = np.zeros(PAGE_COUNT, np.uint32), 1
-        for number, page in zip(page_numbers, pages, strict=True):
-            starts[number] = start
-            start += len(page)
-        return DictionaryPages(b"".join([b"\0", *pages, _PADDING]), starts, False)

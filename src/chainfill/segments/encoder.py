@@ -29,9 +29,10 @@ from chainfill.logs.memory import (
 )
 from chainfill.segments import layout, parquet
 from chainfill.segments.dictionary import DictionaryBuilder, find_references
-from chainfill.segments.encodings import pack_bits, write_deltas, write_varint
+from chainfill.segments.encodings import pack_bits, read_deltas, write_deltas, write_varint
 from chainfill.segments.keys import ADDRESS_SIZE, hash_bytes, hash_value, may_hold_address
 from chainfill.segments.layout import DIRECTORY_ENTRY_SIZE, SCRATCH_SLOT_SIZE
+from chainfill.segments.row_groups import write_chunk_checksums
 from chainfill.segments.words import PARTIAL_WORD, REFERENCE, REFERENCE_SIZE, pack_word
 
 _UNSORTED = -1
@@ -228,6 +229,9 @@ def _write_values(output: int, source: int, size: int, rows: int, count: int, wo
 
 
 _VALUE_SIZES = np.array([8, 8, 32, 4, 32, 4, 8, 20, 32, 32, 32, 32, 0])
+_STORED_ORDER = np.array(
+    sorted(range(layout.COLUMN_COUNT), key=lambda column: column != layout.TRANSACTION_HASH)
+)
 _ENCODINGS = np.array([column.encoding for column in parquet.COLUMNS])
 _IS_OPTIONAL = np.array([column.is_optional for column in parquet.COLUMNS])
 
@@ -248,8 +252,8 @@ def _write_columns(
     if block_count < 0:
         return _UNSORTED, keys
     fill_bytes(directory, 0, layout.DIRECTORY_SIZE)
-    output = group
-    for column in range(layout.COLUMN_COUNT):
+    output = core = core_stop = group
+    for column in _STORED_ORDER:
         entry = directory + DIRECTORY_ENTRY_SIZE * column
         source, size, encoding = load64(columns + 8 * column), _VALUE_SIZES[column], _ENCODINGS[column]
         if column <= layout.BLOCK_HASH:
@@ -259,7 +263,7 @@ def _write_columns(
         elif column == layout.LOG_INDEX or layout.TOPIC0 <= column < layout.PACKED_DATA:
             rows = other_rows
             count = _list_topic_rows(topic_counts, row_count, column - layout.TOPIC0, rows)
-        pages = store64(pages, output - group)
+        store64(pages + 24 * column, output - group)
 
         length = 0
         if encoding == parquet.RLE_DICTIONARY:
@@ -277,7 +281,7 @@ def _write_columns(
             _store_offset(group, entry, layout.DICTIONARY_OFFSET, values)
             store32(entry + layout.DICTIONARY_LENGTH, length)
             output = stop
-        pages = store64(pages, output - group)
+        store64(pages + 24 * column + 8, output - group)
 
         values = output + parquet.DATA_PAGE_HEADER_SIZE
         if _IS_OPTIONAL[column]:
@@ -289,17 +293,27 @@ def _write_columns(
             stop, keys = _write_data(values, source, data, row_count, keys, dictionary, packed, work)
             if stop == 0:
                 return _DICTIONARY_FULL, keys
+            _, core_stop = read_deltas(values, work, 0)
             store32(directory + layout.DATA_SIZE_FIELD, load64(source + 8 * row_count) - load64(source))
         else:
             stop = _write_values(values, source, size, rows, count, work)
+        parquet.write_page_header(output, stop, row_count, encoding, False)
+        store64(pages + 24 * column + 16, stop - group)
+        output = stop
         if column == layout.TRANSACTION_HASH:
             for value in range(values, stop, WORD_SIZE):
                 keys = store32(keys, hash_value(column, value + WORD_SIZE - ADDRESS_SIZE))
-        parquet.write_page_header(output, stop, row_count, encoding, False)
-        output = stop
-    store64(pages, output - group)
+            core, output = stop, stop + layout.DIRECTORY_SIZE
+    # The hashes' own bitmap is outside the core, and equals that of the transaction indexes.
+    bitmap_fields = directory + layout.BITMAP_OFFSET
+    bitmap_offset = load32(bitmap_fields + DIRECTORY_ENTRY_SIZE * layout.TRANSACTION_INDEX)
+    store32(bitmap_fields + DIRECTORY_ENTRY_SIZE * layout.TRANSACTION_HASH, bitmap_offset)
     store32(directory + layout.ROW_COUNT_FIELD, row_count)
-    return copy_bytes(output, directory, layout.DIRECTORY_SIZE) - group, keys
+    write_chunk_checksums(directory + layout.HASH_CHECKSUMS_FIELD, group, core - group)
+    write_chunk_checksums(directory + layout.DATA_CHECKSUMS_FIELD, core_stop, output - core_stop)
+    copy_bytes(core, directory, layout.DIRECTORY_SIZE)
+    store64(store64(pages + 24 * layout.COLUMN_COUNT, core - group), core_stop - group)
+    return output - group, keys
 
 
 @kernel
@@ -357,9 +371,10 @@ def _encode_rows(
 class EncodedRowGroup(NamedTuple):
     data: bytes
     page_offsets: NDArray[np.int64]
-    """Of each column's first page and data page, then of the end of the last column."""
+    """Of each column's first page, data page and end."""
+    core_start: int
+    core_stop: int
     keys: NDArray[np.uint32]
-    """Sorted and unique."""
 
 
 def encode_row_group(
@@ -374,7 +389,7 @@ def encode_row_group(
     data_size = int(logs.data_offsets[stop] - logs.data_offsets[start])
     packed = np.empty(data_size + data_size // WORD_SIZE + stop - start + 2 * WORD_SIZE, np.uint8)
     output = np.empty(len(packed) + _MAX_ROW_BYTES * (stop - start) + _MAX_OVERHEAD_BYTES, np.uint8)
-    page_offsets = np.empty(2 * layout.COLUMN_COUNT + 1, np.int64)
+    page_offsets = np.empty((layout.COLUMN_COUNT + 1, 3), np.int64)
     keys = np.empty(layout.MAX_KEYS_PER_ROW * (stop - start) + 64, np.uint32)
     columns = (
         *(logs.block_number, logs.block_timestamp, logs.block_hash),
@@ -389,7 +404,7 @@ def encode_row_group(
             return None
     if size == _UNSORTED:
         raise ValueError("logs must be sorted by block, transaction index and log index, without duplicates")
-    keys = np.sort(keys[:key_count])
+    core_start, core_stop, _ = page_offsets[-1].tolist()
     return EncodedRowGroup(
-        output[:size].tobytes(), page_offsets, keys[np.append(True, keys[1:] != keys[:-1])]
+        output[:size].tobytes(), page_offsets[:-1], core_start, core_stop, keys[:key_count].copy()
     )

@@ -1,6 +1,6 @@
-"""Index keys: 32-bit hashes of a column and a value, and the sorted list of them per row group."""
+"""Index keys: 32-bit hashes of a column and a value."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable
 from typing import NamedTuple
 
 import numpy as np
@@ -16,8 +16,7 @@ from chainfill.logs.memory import (
     shift_right,
     subroutine,
 )
-from chainfill.segments.encodings import MINIBLOCK_LENGTH, read_deltas, write_deltas
-from chainfill.segments.layout import MAX_KEYS_PER_ROW_GROUP, SOURCE_MASK
+from chainfill.segments.layout import SOURCE_MASK
 
 ADDRESS_SIZE = 20
 
@@ -105,83 +104,3 @@ class Clause(NamedTuple):
     @staticmethod
     def from_source_mask(mask: int) -> "Clause":
         return Clause.from_values((SOURCE_MASK, bytes([bit])) for bit in range(64) if mask >> bit & 1)
-
-
-class KeyLists(NamedTuple):
-    """Row group i has the sorted keys `keys[offsets[i]:offsets[i + 1]]`, which are never empty."""
-
-    keys: NDArray[np.uint32]
-    offsets: NDArray[np.int64]
-
-    @property
-    def row_group_count(self) -> int:
-        return len(self.offsets) - 1
-
-    @staticmethod
-    def concatenate(lists: Sequence["KeyLists"]) -> "KeyLists":
-        lengths = [np.zeros(1, np.int64), *(entry.offsets[1:] - entry.offsets[:-1] for entry in lists)]
-        return KeyLists(np.concatenate([entry.keys for entry in lists]), np.concatenate(lengths).cumsum())
-
-    def find_row_groups(self, clauses: Sequence[Clause]) -> NDArray[np.bool_]:
-        """Mark the row groups that have a key of every clause."""
-        is_candidate = np.ones(self.row_group_count, np.bool_)
-        for clause in clauses:
-            _narrow_candidates(self.keys, self.offsets, clause.keys, is_candidate)
-        return is_candidate
-
-
-@kernel
-def _narrow_candidates(
-    keys: NDArray[np.uint32],
-    offsets: NDArray[np.int64],
-    clause_keys: NDArray[np.uint32],
-    is_candidate: NDArray[np.bool_],
-) -> None:
-    for group in range(len(is_candidate)):
-        if is_candidate[group]:
-            group_keys = get_address(keys) + 4 * offsets[group]
-            is_candidate[group] = False
-            for key in clause_keys:
-                if contains_key(group_keys, offsets[group + 1] - offsets[group], key):
-                    is_candidate[group] = True
-                    break
-
-
-@kernel
-def _write_keys(keys: NDArray[np.uint32], values: NDArray[np.int64], output: NDArray[np.uint8]) -> int:
-    for index in range(len(keys)):
-        values[index] = keys[index]
-    start = get_address(output)
-    return write_deltas(start, get_address(values), len(keys)) - start
-
-
-def encode_keys(sorted_keys: NDArray[np.uint32]) -> bytes:
-    values = np.empty(len(sorted_keys) + MINIBLOCK_LENGTH, np.int64)
-    output = np.empty(5 * len(values) + 64, np.uint8)
-    return output[: _write_keys(sorted_keys, values, output)].tobytes()
-
-
-@kernel
-def _read_keys(
-    index: NDArray[np.uint8], values: NDArray[np.int64], keys: NDArray[np.uint32], offsets: NDArray[np.int64]
-) -> None:
-    source = get_address(index)
-    for group in range(len(offsets) - 1):
-        count, source = read_deltas(source, get_address(values), MAX_KEYS_PER_ROW_GROUP)
-        group_keys = keys[offsets[group] :]
-        for position in range(count):
-            group_keys[position] = values[position]
-        offsets[group + 1] = offsets[group] + count
-
-
-class SegmentIndex(NamedTuple):
-    data: bytes | memoryview
-    """The `encode_keys` of each row group, then 8 bytes of padding."""
-    row_group_count: int
-    key_count: int
-
-    def decode_keys(self) -> KeyLists:
-        lists = KeyLists(np.empty(self.key_count, np.uint32), np.zeros(self.row_group_count + 1, np.int64))
-        values = np.empty(MAX_KEYS_PER_ROW_GROUP + MINIBLOCK_LENGTH, np.int64)
-        _read_keys(np.frombuffer(self.data, np.uint8), values, *lists)
-        return lists

@@ -2,7 +2,6 @@
 
 import struct
 import threading
-from collections.abc import Iterable
 from typing import NamedTuple
 
 import numpy as np
@@ -13,8 +12,11 @@ from chainfill.segments.errors import ObjectStoreError
 
 SEGMENT_FORMAT_VERSION = 1
 
+AFTER_LAST = 1 << 32
+"""Greater than any transaction index or log index."""
+
 ROW_GROUP_ROWS = 2048
-"""A lookup reads and verifies whole row groups. journal/segment-format.md compares sizes."""
+"""A lookup reads and verifies the whole core of a row group. journal/segment-format.md compares sizes."""
 MAX_ROW_GROUP_ROWS = ROW_GROUP_ROWS * 3 // 2
 MAX_ROW_GROUP_DATA_BYTES = 1 << 20
 """Only a row group of one row has more log data."""
@@ -36,7 +38,12 @@ COLUMN_COUNT = 13
 PAGE_COUNT = 256
 """Of a shared dictionary."""
 
-# A row group ends with a directory of uint32s: four fields per column, then two totals.
+# A row group is its transaction hashes, its core, and its packed data. A reader needs all of the core, and
+# only those chunks of the other two regions that hold its rows.
+CHUNK_COUNT = 16
+"""Per region, all of one size but the last."""
+
+# The core starts with a directory: four uint32s per column, two totals, and the checksums of the chunks.
 DICTIONARY_OFFSET = 0
 DICTIONARY_LENGTH = 4
 BITMAP_OFFSET = 8
@@ -45,12 +52,13 @@ VALUES_OFFSET = 12
 DIRECTORY_ENTRY_SIZE = 16
 ROW_COUNT_FIELD = COLUMN_COUNT * DIRECTORY_ENTRY_SIZE
 DATA_SIZE_FIELD = ROW_COUNT_FIELD + 4
-DIRECTORY_SIZE = DATA_SIZE_FIELD + 4
+HASH_CHECKSUMS_FIELD = DATA_SIZE_FIELD + 4
+DATA_CHECKSUMS_FIELD = HASH_CHECKSUMS_FIELD + 8 * CHUNK_COUNT
+DIRECTORY_SIZE = DATA_CHECKSUMS_FIELD + 8 * CHUNK_COUNT
 
 INDEXED_DATA_WORDS = 12
 """Addresses are indexed in this many leading words of a log's data."""
 MAX_KEYS_PER_ROW = 6 + INDEXED_DATA_WORDS
-MAX_KEYS_PER_ROW_GROUP = MAX_KEYS_PER_ROW * MAX_ROW_GROUP_ROWS + 64
 
 SCRATCH_SLOT_SIZE = 8 * (MAX_ROW_GROUP_ROWS + 64)
 """Room for one int64 per row, and for the padding that the encodings add."""
@@ -89,6 +97,10 @@ class RowGroup(NamedTuple):
     last_transaction_index: int
     last_log_index: int
     dictionary_index: int
+    core_start: int
+    """From the start of the row group, like `core_stop`."""
+    core_stop: int
+    core_checksum: int
 
     @property
     def first_position(self) -> tuple[int, int, int]:
@@ -99,13 +111,16 @@ class RowGroup(NamedTuple):
         return self.last_block, self.last_transaction_index, self.last_log_index
 
 
-ROW_GROUP_ENTRY = struct.Struct("<QIQqqqqIIIII")
+ROW_GROUP_ENTRY = struct.Struct("<QIQqqqqIIIIIIIQ")
+ROW_GROUP_FIELDS = RowGroup._make(
+    struct.calcsize(ROW_GROUP_ENTRY.format[: index + 1]) for index in range(len(RowGroup._fields))
+)
+"""The offset of each field in an entry."""
 FOOTER_HEADER = struct.Struct("<IIIQQQQ")
 """Format version, the counts of row groups, dictionaries and keys, then the part of the index."""
 PART_ENTRY = struct.Struct("<QIQ")
 PAGE_ENTRY = struct.Struct("<IQ")
 """A page's offset in its dictionary, and its checksum."""
-_PAGE_BOUNDS = struct.Struct("<IQI")
 DICTIONARY_ENTRY_SIZE = PART_ENTRY.size + PAGE_ENTRY.size * (PAGE_COUNT + 1)
 """The dictionary's part, its pages, and an entry that ends the last page."""
 
@@ -136,18 +151,9 @@ class Footer:
         return RowGroup._make(ROW_GROUP_ENTRY.unpack_from(self.data, offset))
 
     def get_dictionary(self, index: int) -> Part:
-        return Part._make(PART_ENTRY.unpack_from(self.data, self._locate_dictionary(index)))
+        return Part._make(PART_ENTRY.unpack_from(self.data, self.locate_dictionary(index)))
 
-    def get_pages(self, dictionary_index: int, page_numbers: Iterable[int]) -> list[Part]:
-        entry = self._locate_dictionary(dictionary_index)
-        offset, first_page = PART_ENTRY.unpack_from(self.data, entry)[0], entry + PART_ENTRY.size
-        bounds = [
-            _PAGE_BOUNDS.unpack_from(self.data, first_page + PAGE_ENTRY.size * number)
-            for number in page_numbers
-        ]
-        return [Part(offset + start, stop - start, checksum) for start, checksum, stop in bounds]
-
-    def _locate_dictionary(self, index: int) -> int:
+    def locate_dictionary(self, index: int) -> int:
         return (
             FOOTER_HEADER.size + ROW_GROUP_ENTRY.size * self.row_group_count + DICTIONARY_ENTRY_SIZE * index
         )

@@ -156,9 +156,9 @@ def encode_row_group(row_count: int, chunk_offsets: Sequence[Sequence[int]]) -> 
 
 
 def encode_file_metadata(
-    row_count: int, row_groups: Sequence[bytes], extension: bytes
+    row_count: int, row_groups: Sequence[bytes], extension_size: int
 ) -> tuple[bytes, bytes]:
-    """Return the end of the file in two parts, of which the second starts with `extension`.
+    """Return the end of the file before and after an extension.
 
     The extension is binary field 32767 of FileMetaData, which Parquet readers skip.
     """
@@ -168,6 +168,6 @@ def encode_file_metadata(
         _encode_list(0xC, row_groups),
         _encode_binary(b"chainfill version %d" % SEGMENT_FORMAT_VERSION),
         _encode_integer(32767),
-        encode_varint(len(extension)),
+        encode_varint(extension_size),
     )
-    return metadata, extension + b"\0" + struct.pack("<I", len(metadata) + len(extension) + 1) + MAGIC
+    return metadata, b"\0" + struct.pack("<I", len(metadata) + extension_size + 1) + MAGIC

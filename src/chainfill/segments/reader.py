@@ -7,9 +7,8 @@ from typing import Generic, TypeGuard, TypeVar
 from chainfill.logs import LogBatch
 from chainfill.metadata.records import Blob, InlineBlob, ObjectBlob
 from chainfill.segments.blob_store import BlobStore, get_footer_part
-from chainfill.segments.dictionary import DictionaryPages
-from chainfill.segments.keys import KeyLists, SegmentIndex
 from chainfill.segments.layout import Footer, Part, RowGroup
+from chainfill.segments.segment_index import Postings, SegmentIndex
 from chainfill.segments.whole_segment import slice_parts
 from chainfill.segments.writer import SegmentWriter
 
@@ -19,10 +18,6 @@ FOOTER_CACHE_BYTES = 64 << 20
 KEY_CACHE_BYTES = 64 << 20
 CONVERTED_CACHE_BYTES = 64 << 20
 DICTIONARY_CACHE_BYTES = 64 << 20
-MAX_SINGLE_PAGE_READS = 96
-"""Reading more pages one by one costs more than reading them all."""
-PAGE_READS_BEFORE_CACHING = 1024
-"""A dictionary is also read whole and kept in memory once this many of its pages were read one by one."""
 _ENTRY_OVERHEAD_BYTES = 512
 
 
@@ -73,8 +68,8 @@ class SegmentReader:
         self.blobs = blobs
         self._segments: LruCache[Segment] = LruCache(FOOTER_CACHE_BYTES)
         self._converted_segments: LruCache[Segment] = LruCache(CONVERTED_CACHE_BYTES)
-        self._key_lists: LruCache[KeyLists] = LruCache(KEY_CACHE_BYTES)
-        self._dictionaries: LruCache[DictionaryPages] = LruCache(DICTIONARY_CACHE_BYTES)
+        self._postings: LruCache[tuple[Postings, int]] = LruCache(KEY_CACHE_BYTES)
+        self._dictionaries: LruCache[bytes] = LruCache(DICTIONARY_CACHE_BYTES)
 
     def open_local_segment(self, blob: Blob) -> Segment | None:
         """Return the segment unless that needs a download."""
@@ -94,11 +89,6 @@ class SegmentReader:
             return self._add_segment(blob, await self.blobs.read_part(blob, get_footer_part(blob)))
         return self._convert_logs(blob, await self.blobs.read_bytes(blob))
 
-    def read_local_parts(self, segment: Segment, parts: Sequence[Part | RowGroup]) -> list[bytes] | None:
-        if segment.content is not None:
-            return slice_parts(segment.content, parts)
-        return self.blobs.read_local_parts(segment.blob, parts)
-
     async def read_parts(self, segment: Segment, parts: Sequence[Part | RowGroup]) -> list[bytes]:
         if segment.content is not None:
             return slice_parts(segment.content, parts)
@@ -106,40 +96,34 @@ class SegmentReader:
 
     async def prefetch_row_groups(self, segment: Segment, groups: Sequence[RowGroup]) -> list[bytes]:
         """Return the row groups. Their dictionaries are brought into the disk cache at the same time."""
-        footer = segment.footer
-        dictionaries = [
-            footer.get_dictionary(index)
-            for index in {group.dictionary_index for group in groups}
-            # A dictionary is downloaded whole, so one page tells whether it is cached.
-            if self.read_local_parts(segment, footer.get_pages(index, [0])) is None
+        indexes = {group.dictionary_index for group in groups}
+        missing = [
+            segment.footer.get_dictionary(index)
+            for index in indexes
+            if not self.get_dictionary(segment, index)
         ]
-        return (await self.read_parts(segment, [*groups, *dictionaries]))[: len(groups)]
+        return (await self.read_parts(segment, [*groups, *missing]))[: len(groups)]
 
-    async def read_pages(self, segment: Segment, index: int, page_numbers: Sequence[int]) -> DictionaryPages:
-        """Return at least these pages of the segment's dictionary number `index`."""
+    def get_dictionary(self, segment: Segment, index: int) -> bytes:
+        """Return the segment's dictionary number `index` if it is in memory, or else no bytes."""
         if segment.content is not None:
-            return DictionaryPages.from_content(
-                *slice_parts(segment.content, [segment.footer.get_dictionary(index)])
-            )
-        if pages := self._dictionaries.get((segment, index)):
-            return pages
-        segment.page_read_count += len(page_numbers)
-        if len(page_numbers) <= MAX_SINGLE_PAGE_READS and segment.page_read_count < PAGE_READS_BEFORE_CACHING:
-            parts = self.blobs.read_local_parts(segment.blob, segment.footer.get_pages(index, page_numbers))
-            if parts is not None:
-                return DictionaryPages.from_pages(page_numbers, parts)
+            return slice_parts(segment.content, [segment.footer.get_dictionary(index)])[0]
+        return self._dictionaries.get((segment, index)) or b""
+
+    async def read_dictionary(self, segment: Segment, index: int) -> bytes:
         segment.page_read_count = 0
         (content,) = await self.read_parts(segment, [segment.footer.get_dictionary(index)])
-        return self._dictionaries.put((segment, index), DictionaryPages.from_content(content), len(content))
+        return self._dictionaries.put((segment, index), content, len(content))
 
-    async def read_keys(self, blob: Blob) -> KeyLists:
-        if key_lists := self._key_lists.get(blob):
-            return key_lists
+    async def read_postings(self, blob: Blob) -> tuple[Postings, int]:
+        """Return the postings of the blob's index, and its number of row groups."""
+        if entry := self._postings.get(blob):
+            return entry
         segment = await self.open_segment(blob)
         footer = segment.footer
         (data,) = await self.read_parts(segment, [footer.index])
-        key_lists = SegmentIndex(data, footer.row_group_count, footer.key_count).decode_keys()
-        return self._key_lists.put(blob, key_lists, key_lists.keys.nbytes)
+        postings = SegmentIndex(data, footer.row_group_count, footer.key_count).decode_postings()
+        return self._postings.put(blob, (postings, footer.row_group_count), postings.nbytes)
 
     def _add_segment(self, blob: ObjectBlob, footer: bytes) -> Segment:
         return self._segments.put(blob, Segment(blob, Footer(blob.key, footer)), len(footer))

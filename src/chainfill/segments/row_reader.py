@@ -1,38 +1,54 @@
-"""Decodes row groups of any segments, and reads the dictionary pages that their rows need."""
+"""Runs a decoder over a stored segment, and downloads what it does not find on this machine."""
 
-from chainfill.logs import LogBatch
-from chainfill.segments.decoder import MAX_DEFERRED_WORDS, RowDecoder
-from chainfill.segments.dictionary import DictionaryPages
-from chainfill.segments.layout import RowGroup
+from collections.abc import Awaitable, Callable
+
+from chainfill.logs.memory import WORD_SIZE
+from chainfill.segments.decoder import (
+    FINISHED,
+    NEEDS_DICTIONARY,
+    NEEDS_NEXT_DICTIONARY,
+    NEEDS_ROW_GROUP,
+    RowDecoder,
+    SegmentBytes,
+)
 from chainfill.segments.reader import Segment, SegmentReader
 
+PAGE_READS_BEFORE_CACHING = 1024
+"""A dictionary is read whole and kept in memory once this many of its pages were read one by one."""
 
-class RowReader:
-    _pages: DictionaryPages
 
-    def __init__(self, reader: SegmentReader, decoder: RowDecoder) -> None:
-        self._reader = reader
-        self.decoder = decoder
-        self._dictionary: tuple[Segment, int] | None = None
-
-    async def add_row_group(
-        self, segment: Segment, group: RowGroup, encoded: bytes, expected_rows: int, blocks: tuple[int, int]
-    ) -> int:
-        """Decode the rows of `group` within the inclusive `blocks`, and return their number."""
-        decoder, dictionary = self.decoder, (segment, group.dictionary_index)
-        if dictionary != self._dictionary or decoder.deferred_count > MAX_DEFERRED_WORDS:
-            await self._resolve_words()
-            self._pages = await self._reader.read_pages(*dictionary, decoder.clause_pages)
-            self._dictionary = dictionary
-        first_block = blocks[0] if blocks[0] > group.first_block else -1
-        last_block = blocks[1] if blocks[1] < group.last_block else -1
-        return decoder.add_row_group(encoded, self._pages, expected_rows, first_block, last_block)
-
-    async def take_batch(self) -> LogBatch:
-        await self._resolve_words()
-        return self.decoder.take_batch()
-
-    async def _resolve_words(self) -> None:
-        if self._dictionary is not None and self.decoder.deferred_count:
-            page_numbers = self.decoder.list_deferred_pages()
-            self.decoder.resolve_words(await self._reader.read_pages(*self._dictionary, page_numbers))
+async def read_rows(
+    reader: SegmentReader,
+    decoder: RowDecoder,
+    segment: Segment,
+    marks: bytes,
+    blocks: tuple[int, int],
+    max_group_count: int,
+    fetch_row_group: Callable[[int], Awaitable[bytes]],
+) -> bool:
+    """Call `decoder.add_rows` until it pauses. Returns whether it has finished the segment."""
+    footer = segment.footer
+    if footer.row_group_count == 0:
+        return True
+    content, content_offset = segment.content or b"", 0
+    dictionary_index, dictionary = 0, reader.get_dictionary(segment, 0)
+    stop_group_count = decoder.total_group_count + max_group_count
+    while True:
+        if not dictionary and segment.page_read_count >= PAGE_READS_BEFORE_CACHING:
+            dictionary = await reader.read_dictionary(segment, dictionary_index)
+        descriptor = -1 if segment.content else reader.blobs.open_local_file(segment.blob)
+        source = SegmentBytes(descriptor, content, content_offset, dictionary_index, dictionary)
+        status, index, page_count = decoder.add_rows(
+            footer, source, marks, blocks, stop_group_count - decoder.total_group_count
+        )
+        segment.page_read_count += page_count
+        if status == NEEDS_ROW_GROUP:
+            content = await fetch_row_group(index) + bytes(WORD_SIZE)
+            content_offset = footer.get_row_group(index).offset
+        elif status == NEEDS_DICTIONARY:
+            dictionary = await reader.read_dictionary(segment, dictionary_index)
+        elif status == NEEDS_NEXT_DICTIONARY:
+            dictionary_index = footer.get_row_group(index).dictionary_index
+            dictionary = reader.get_dictionary(segment, dictionary_index)
+        else:
+            return status == FINISHED

@@ -3,11 +3,11 @@
 from collections.abc import Iterator, Sequence
 
 from chainfill.logs import LogBatch
-from chainfill.segments.decoder import RowDecoder
-from chainfill.segments.dictionary import DictionaryPages
-from chainfill.segments.layout import ROW_GROUP_ROWS, Footer, Part, RowGroup
+from chainfill.segments.decoder import FINISHED, MAX_INTEGER, NEEDS_NEXT_DICTIONARY, RowDecoder, SegmentBytes
+from chainfill.segments.layout import Footer, Part, RowGroup
 
-ROW_GROUPS_PER_BATCH = 8
+BATCH_ROWS = 16_384
+BATCH_DATA_BYTES = 8 << 20
 
 
 def slice_parts(content: bytes, parts: Sequence[Part | RowGroup]) -> list[bytes]:
@@ -20,12 +20,14 @@ def decode_segment(
     """Yield the rows that `decoder` selects, by default all, from a whole segment that has been verified."""
     footer = Footer(key, content[-footer_size:])
     decoder = decoder or RowDecoder()
-    parts = list(map(footer.get_dictionary, range(footer.dictionary_count)))
-    dictionaries = list(map(DictionaryPages.from_content, slice_parts(content, parts)))
-    indexes = range(footer.row_group_count)[:: -1 if decoder.descending else 1]
-    for start in range(0, len(indexes), ROW_GROUPS_PER_BATCH):
-        groups = list(map(footer.get_row_group, indexes[start : start + ROW_GROUPS_PER_BATCH]))
-        for group, encoded in zip(groups, slice_parts(content, groups), strict=True):
-            expected_rows = len(groups) * ROW_GROUP_ROWS - decoder.row_count
-            decoder.add_row_group(encoded, dictionaries[group.dictionary_index], max(expected_rows, 0))
+    source, marks = SegmentBytes(-1, content, 0, -1, b""), b"\1" * footer.row_group_count
+    status = None
+    while status != FINISHED:
+        decoder.start_batch(BATCH_ROWS, BATCH_DATA_BYTES)
+        while status != FINISHED and not decoder.is_full:
+            status, index, _ = decoder.add_rows(footer, source, marks, (0, MAX_INTEGER), len(marks))
+            if status == NEEDS_NEXT_DICTIONARY:
+                dictionary_index = footer.get_row_group(index).dictionary_index
+                (dictionary,) = slice_parts(content, [footer.get_dictionary(dictionary_index)])
+                source = SegmentBytes(-1, content, 0, dictionary_index, dictionary)
         yield decoder.take_batch()

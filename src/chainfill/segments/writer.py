@@ -4,13 +4,14 @@ from dataclasses import dataclass
 from itertools import pairwise
 
 import numpy as np
+from numpy.typing import NDArray
 
 from chainfill.logs import LogBatch
 from chainfill.segments import layout, parquet
 from chainfill.segments.dictionary import DictionaryBuilder
 from chainfill.segments.encoder import encode_row_group
-from chainfill.segments.keys import encode_keys
 from chainfill.segments.layout import Part, RowGroup, compute_checksum
+from chainfill.segments.segment_index import SegmentIndex
 
 MIN_ROW_GROUP_ROWS = layout.ROW_GROUP_ROWS * 3 // 4
 
@@ -31,12 +32,11 @@ class SegmentWriter:
         self._size = len(parquet.MAGIC)
         self._row_groups: list[RowGroup] = []
         self._parquet_row_groups: list[bytes] = []
-        self._key_lists: list[bytes] = []
-        self._key_count = 0
+        self._key_lists: list[NDArray[np.uint32]] = []
         self._index_size = 0
         self._dictionary: DictionaryBuilder | None = None
         self._dictionary_entries: list[bytes] = []
-        self._page_offsets: list[tuple[int, list[int]]] = []
+        self._page_offsets: list[tuple[int, list[list[int]]]] = []
         """The row count and the page offsets of each row group that uses `_dictionary`."""
         self._pending: list[LogBatch] = []
         self._pending_row_count = 0
@@ -63,18 +63,22 @@ class SegmentWriter:
         """Return the segment. The writer must not be used again."""
         self._flush_pending()
         self._write_dictionary()
-        index = self._add_part(b"".join([*self._key_lists, bytes(8)]))
-        counts = len(self._row_groups), len(self._dictionary_entries), self._key_count
-        table = b"".join(
-            [
-                layout.FOOTER_HEADER.pack(layout.SEGMENT_FORMAT_VERSION, *counts, *index),
-                *(layout.ROW_GROUP_ENTRY.pack(*entry) for entry in self._row_groups),
-                *self._dictionary_entries,
-            ]
+        self._dictionary = None
+        index = SegmentIndex.encode(self._key_lists)
+        entries = b"".join(
+            [*(layout.ROW_GROUP_ENTRY.pack(*entry) for entry in self._row_groups), *self._dictionary_entries]
         )
-        metadata, footer = parquet.encode_file_metadata(self.row_count, self._parquet_row_groups, table)
-        data = b"".join([*self._parts, metadata, footer])
-        self._parts, self._key_lists, self._dictionary = [], [], None
+        extension_size = len(index.data) + layout.FOOTER_HEADER.size + len(entries)
+        metadata, trailer = parquet.encode_file_metadata(
+            self.row_count, self._parquet_row_groups, extension_size
+        )
+        counts = len(self._row_groups), len(self._dictionary_entries), index.key_count
+        index_part = Part(self._size + len(metadata), len(index.data), compute_checksum(index.data))
+        footer = (
+            layout.FOOTER_HEADER.pack(layout.SEGMENT_FORMAT_VERSION, *counts, *index_part) + entries + trailer
+        )
+        data = b"".join([*self._parts, metadata, index.data, footer])
+        self._parts, self._key_lists = [], []
         return EncodedSegment(data, self.row_count, len(footer))
 
     def _buffer_rows(self, logs: LogBatch, start: int, stop: int) -> None:
@@ -123,14 +127,16 @@ class SegmentWriter:
             last_transaction_index=logs.transaction_index.item(stop - 1),
             last_log_index=logs.log_index.item(stop - 1),
             dictionary_index=len(self._dictionary_entries),
+            core_start=encoded.core_start,
+            core_stop=encoded.core_stop,
+            core_checksum=compute_checksum(memoryview(encoded.data)[encoded.core_start : encoded.core_stop]),
         )
         if self._row_groups and self._row_groups[-1].last_position >= entry.first_position:
             raise ValueError(f"the log at {entry.first_position} does not follow the rows already written")
         self._row_groups.append(entry)
         self._page_offsets.append((stop - start, (encoded.page_offsets + entry.offset).tolist()))
-        self._key_lists.append(encode_keys(encoded.keys))
-        self._key_count += len(encoded.keys)
-        self._index_size += len(self._key_lists[-1])
+        self._key_lists.append(encoded.keys)
+        self._index_size += encoded.keys.nbytes
         return stop
 
     def _write_dictionary(self) -> None:
@@ -150,7 +156,7 @@ class SegmentWriter:
                 self._dictionary_entries.append(
                     b"".join([layout.PART_ENTRY.pack(*self._add_part(content)), *page_entries])
                 )
-            chunks = [*zip(pages[:-1:2], pages[1::2], pages[2::2], strict=True), (start, start, self._size)]
+            chunks = [*pages, (start, start, self._size)]
             self._parquet_row_groups.append(parquet.encode_row_group(row_count, chunks))
         self._page_offsets = []
 
