@@ -1,0 +1,26 @@
+# Counting events after a config change
+
+## Problem
+
+`event_count` is the sum of the records' row counts, unless two records hold the same log. To find those, each API
+process decoded every pair of overlapping records whose sources had a topic in common, after each start. Once a factory
+could gain an address, that applied to every pool event.
+
+## Measurement
+
+`--profile dense --scale 2 --seed 5`, in a local directory, on a busy 32-core machine. First one factory (12.9 million
+events), then two more addresses (20.1 million, none twice), then a `"*"` source for `Sync` (21.8 million, 6.4 million
+of them stored twice). Both versions gave the same counts. The figures are CPU time and bytes read.
+
+| Method | No log twice | 6.4 million twice | Next process, or a restart |
+|---|---|---|---|
+| Compare the keys of both layers | 6.9 s, 2.4 GB | 15.9-16.2 s, 5.2 GB | The same again |
+| Skip parts without a common contract | 0.01 s, nothing | | |
+| Read only the smaller layer, and apply the other's match rule to it | | 2.3-3.3 s, 1.0 GB | |
+| Keep each record's result in the node's cache directory | | | 0.01 s, nothing |
+
+Keeping the total per layer cut the cost of each new snapshot from 0.5-0.8 ms to 0.03-0.05 ms with 153 records. It no longer
+visits each record.
+
+Not built: the workers could mark copies as they write, but two parts that were never in one definition would still need
+this path.

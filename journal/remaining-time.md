@@ -1,0 +1,28 @@
+# The remaining time of a backfill
+
+## Problem
+
+The estimate was the missing blocks over the blocks committed in the last 10 s. Density grows along a chain, so a
+tenth of the way into a run it showed 10% to 30% of the true time.
+
+## Options
+
+Each figure is the factor between the estimate and the truth: the median over a run of about 100 s, then the 90th
+percentile. The runs had a rate limit, and the estimate by blocks was computed from `saved_fraction` in the same run.
+
+| Run | By blocks | By calls |
+|---|---|---|
+| `demo`, seed 21 | 2.16, 109 | 1.66, 5.6 |
+| `demo`, seed 22 | 4.31, 650 | 2.70, 6.0 |
+| `demo` with a cap of 1,000 results, seed 23 | 1.44, 4.6 | 1.08, 1.3 |
+| The same, seed 24 | 1.42, 5.7 | 1.11, 1.4 |
+| `range-cap`, seed 25 | 1.12, 1.7 | 1.07, 1.8 |
+
+- **By calls (chosen).** Unfetched blocks times the calls per block that the nearest tasks measure, over the rate of
+  calls. It follows the density at once, and holds under a range cap too.
+- **Blocks weighted by factory creations** (commit c874f14). In a model with 1,024 windows it halved the early error.
+  On the cluster it was worse than blocks: 3.47, 6.50 and 1.93 against 2.88, 4.57 and 1.81. Discovery writes about four
+  records for a million blocks, which is too coarse, and the longer window lagged more.
+- **Extrapolating the growth**, replayed on recorded runs: a little better on two, and worse on two.
+- **Sampling blocks ahead** is the only way to see a dense range before a task reaches it. It was not built, since it
+  spends the provider's calls on a display.
