@@ -1,6 +1,7 @@
 """The pool's decisions, in simulated time."""
 
 import msgspec
+import pytest
 
 from chainfill.config.model import ChainConfig, Endpoint
 from chainfill.rpc.endpoint_pool import PERMIT_LIFETIME, PROBE_TIMEOUT, EndpointPool
@@ -51,6 +52,16 @@ class Driver:
     def finish(self, permit, outcome=Outcome.SUCCESS, **fields):
         fields |= {"permit_id": permit.permit_id, "outcome": outcome, "call_count": 1}
         self.report(endpoint_index=permit.endpoint_index, **fields)
+
+
+@pytest.mark.parametrize(("backfill_count", "expected_head_count"), [(0, 200), (200, 160)])
+def test_head_gets_the_rate_that_the_backfill_leaves_unused(backfill_count, expected_head_count):
+    driver = Driver(build_chain(max_requests_per_second=10))
+    head_tickets = {driver.enqueue(HEAD_PRIORITY, endpoint_index=0) for _ in range(200)}
+    for _ in range(backfill_count):
+        driver.enqueue()
+    head_count = sum(permit.permit_id in head_tickets for permit in driver.collect_permits(200))
+    assert (head_count, driver.now) == pytest.approx((expected_head_count, 20), rel=0.02)
 
 
 def test_head_goes_first_then_the_lowest_block():

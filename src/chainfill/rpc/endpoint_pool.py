@@ -389,7 +389,7 @@ class EndpointPool:
                 queue and not key.endpoint_mask for key, queue in chain.queues.items()
             )
             checks_history = not self._is_probed(chain, state) or (
-                age > HISTORY_PROBE_INTERVAL and (state.is_history_doubted or is_blocked)
+                age > HISTORY_PROBE_INTERVAL and (state.needs_history_probe or is_blocked)
             )
             checks_head = (
                 state.has_alternative and min(age, now - state.trust.head_time) > HEAD_PROBE_INTERVAL
@@ -418,5 +418,5 @@ class EndpointPool:
         if report.history_start is not None:
             state.history_start = report.history_start
             state.history_checked_from = chain.start_block
-            state.is_history_doubted = False
+            state.needs_history_probe = False
         self._requeue_time = now

@@ -15,6 +15,8 @@ MIN_HEDGE_DELAY = 1.0
 INITIAL_SLOW_LATENCY = 2.0
 MIN_SLOW_CALL_LATENCY = 0.6
 HEDGE_QUANTILE = 0.97
+IDLE_SECONDS = 0.01
+"""Beyond its own share of the rate, the head gets the calls that the backfill leaves unused for this long."""
 
 _HEALTH_FAILURES = frozenset(
     {
@@ -43,7 +45,7 @@ class EndpointState:
         self.probe_time = -math.inf
         """When the last probe started or ended."""
         self.next_probe_time = -math.inf
-        self.is_history_doubted = False
+        self.needs_history_probe = False
         self.in_flight_count = 0
         self.last_error: str | None = None
         self.last_success_time = -math.inf
@@ -62,7 +64,9 @@ class EndpointState:
         return self._failure_count < UNHEALTHY_FAILURE_COUNT and self.wrong_chain_reason is None
 
     def get_ready_time(self, is_head: bool, is_pinned: bool) -> float:
-        ready_time = self.limiter.get_ready_time(is_head)
+        ready_time = min(
+            self.limiter.get_ready_time(is_head), self.limiter.get_ready_time(False) + IDLE_SECONDS
+        )
         return ready_time if is_pinned or self.is_healthy else max(ready_time, self._retry_time)
 
     def get_backoff(self) -> float:
@@ -73,7 +77,7 @@ class EndpointState:
         self.in_flight_count += 1
         if not is_pinned and not self.is_healthy:
             self._retry_time = now + self.get_backoff()
-        return self.limiter.take(call_count, is_head, now)
+        return self.limiter.take(call_count, is_head and now >= self.limiter.get_ready_time(True), now)
 
     def get_limits(self, query_caps: tuple[int | None, int] | None = None) -> EndpointLimits:
         values, trust = self.caps.values, self.trust
@@ -153,7 +157,7 @@ class EndpointState:
             self._error_count += 1
             self.last_error = report.error
             self.caps.record_failure(report, now)
-            self.is_history_doubted |= outcome is Outcome.PRUNED
+            self.needs_history_probe |= outcome is Outcome.PRUNED
             if outcome in _HEALTH_FAILURES and not self.caps.is_size_error(report.error_signature):
                 self._record_failure(report, grant, now)
 
