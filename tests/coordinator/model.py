@@ -11,10 +11,10 @@ import msgspec
 from chainfill.config import parse_config
 from chainfill.coordinator import commit_rules
 from chainfill.coordinator.compaction import plan_merge
+from chainfill.coordinator.finality import FinalityCheck
 from chainfill.coordinator.follower import (
     Commit,
     FetchHeaders,
-    FinalityCheck,
     HeadFollower,
     IndexBlocks,
     Observation,

@@ -7,7 +7,8 @@ import pytest
 from msgspec.structs import replace
 
 from chainfill.config import parse_config
-from chainfill.coordinator.follower import DEFAULT_FINALITY_DEPTH, FinalityCheck, HeadFollower, Observation
+from chainfill.coordinator.finality import DEFAULT_FINALITY_DEPTH, FinalityCheck
+from chainfill.coordinator.follower import HeadFollower, Observation
 from chainfill.metadata.records import ActivateDefinition, ProposeDefinition
 from tests.coordinator.model import CONFIG, DEFINITION, World
 

@@ -7,14 +7,15 @@ from http.client import IncompleteRead
 
 import pytest
 
-from tests.simulator.support import build_call, build_logs_call, wait_until
+from chainfill.testbed.waiting import wait_until
+from tests.simulator.support import build_call, build_logs_call
 
 FIRST_BLOCK, LAST_BLOCK = 2800, 2900
 LOGS_CALL = build_logs_call(FIRST_BLOCK, LAST_BLOCK)
 
 
 @pytest.fixture
-def honest_logs(simulator):
+def complete_logs(simulator):
     logs = simulator.get_logs(FIRST_BLOCK, LAST_BLOCK)
     assert len(logs) > 1000
     return logs
@@ -33,9 +34,9 @@ def get_position(log):
     return get_block_number(log), int(log["logIndex"], 16)
 
 
-def test_lagging_backend_clamps_or_answers_nothing(simulator, honest_logs):
+def test_lagging_backend_clamps_or_answers_nothing(simulator, complete_logs):
     clamped = get_faulty_logs(simulator, lag_blocks=150, lag_share=1, beyond_head="clamp")
-    assert clamped == [log for log in honest_logs if get_block_number(log) <= 2850]
+    assert clamped == [log for log in complete_logs if get_block_number(log) <= 2850]
     assert simulator.call("eth_blockNumber") == hex(2850)
     assert simulator.get_block(2851) is None
     assert get_faulty_logs(simulator, beyond_head="empty") == []
@@ -48,56 +49,56 @@ def test_batch_reaches_one_backend_unless_it_is_split(simulator, split_batches):
     assert len({reply["result"] for reply in replies}) == 1 + split_batches
 
 
-def test_random_empty_answers_hit_only_finalized_ranges(simulator, honest_logs):
+def test_random_empty_answers_hit_only_finalized_ranges(simulator, complete_logs):
     assert get_faulty_logs(simulator, empty_share=1) == []
     assert simulator.get_logs(2990, 3000)
 
 
-def test_silently_pruned_history(simulator, honest_logs):
+def test_silently_pruned_history(simulator, complete_logs):
     partial = get_faulty_logs(simulator, pruned_before=2850, pruned_answer="partial")
-    assert partial == [log for log in honest_logs if get_block_number(log) >= 2850]
+    assert partial == [log for log in complete_logs if get_block_number(log) >= 2850]
     assert get_faulty_logs(simulator, pruned_answer="empty") == []
 
 
-def test_hidden_cap_truncates_inside_a_block(simulator, honest_logs):
-    assert get_faulty_logs(simulator, hidden_result_cap=101) == honest_logs[:101]
-    assert simulator.get_logs(FIRST_BLOCK, 3000) == honest_logs[:101]
+def test_hidden_cap_truncates_inside_a_block(simulator, complete_logs):
+    assert get_faulty_logs(simulator, hidden_result_cap=101) == complete_logs[:101]
+    assert simulator.get_logs(FIRST_BLOCK, 3000) == complete_logs[:101]
     assert "_streamStatus" not in simulator.send_rpc(LOGS_CALL)
     simulator.set_provider(stream_status=True)
     assert simulator.send_rpc(LOGS_CALL)["_streamStatus"] == "truncated"
     assert simulator.send_rpc(build_logs_call(0, 0))["_streamStatus"] == "complete"
 
 
-def test_unordered_and_repeated_logs(simulator, honest_logs):
+def test_unordered_and_repeated_logs(simulator, complete_logs):
     logs = get_faulty_logs(simulator, unordered=True)
-    assert logs != honest_logs == sorted(logs, key=get_position)
+    assert logs != complete_logs == sorted(logs, key=get_position)
     logs = get_faulty_logs(simulator, unordered=False, duplicate_share=0.1)
-    assert len(logs) > len(honest_logs)
-    assert list({get_position(log): log for log in logs}.values()) == honest_logs
+    assert len(logs) > len(complete_logs)
+    assert list({get_position(log): log for log in logs}.values()) == complete_logs
 
 
-def test_removed_logs_belong_to_another_block_hash(simulator, honest_logs):
+def test_removed_logs_belong_to_another_block_hash(simulator, complete_logs):
     logs = get_faulty_logs(simulator, removed_share=1)
-    assert [log for log in logs if not log["removed"]] == honest_logs
+    assert [log for log in logs if not log["removed"]] == complete_logs
     (orphan_hash,) = {log["blockHash"] for log in logs if log["removed"]}
-    assert orphan_hash not in {log["blockHash"] for log in honest_logs}
+    assert orphan_hash not in {log["blockHash"] for log in complete_logs}
 
 
-def test_stray_logs_lie_outside_the_range(simulator, honest_logs):
+def test_stray_logs_lie_outside_the_range(simulator, complete_logs):
     logs = get_faulty_logs(simulator, stray_share=1)
-    assert len(logs) > len(honest_logs)
-    assert [log for log in logs if FIRST_BLOCK <= get_block_number(log) <= LAST_BLOCK] == honest_logs
+    assert len(logs) > len(complete_logs)
+    assert [log for log in logs if FIRST_BLOCK <= get_block_number(log) <= LAST_BLOCK] == complete_logs
 
 
-def test_dropped_logs_are_consistent_and_remain_in_receipts(simulator, honest_logs):
+def test_dropped_logs_are_consistent_and_remain_in_receipts(simulator, complete_logs):
     logs = get_faulty_logs(simulator, dropped_share=0.05)
     assert logs == simulator.get_logs(FIRST_BLOCK, 2850) + simulator.get_logs(2851, LAST_BLOCK)
-    missing = next(log for log in honest_logs if log not in logs)
+    missing = next(log for log in complete_logs if log not in logs)
     assert missing in simulator.call("eth_getTransactionReceipt", missing["transactionHash"])["logs"]
 
 
-def test_timestamp_forms(simulator, honest_logs):
-    timestamp = simulator.get_block(get_block_number(honest_logs[0]))["timestamp"]
+def test_timestamp_forms(simulator, complete_logs):
+    timestamp = simulator.get_block(get_block_number(complete_logs[0]))["timestamp"]
     for form, expected in {
         "hex": timestamp,
         "number": int(timestamp, 16),
@@ -107,9 +108,9 @@ def test_timestamp_forms(simulator, honest_logs):
         assert get_faulty_logs(simulator, timestamp_form=form)[0].get("blockTimestamp") == expected
 
 
-def test_zero_bloom_and_failing_finalized_tag(simulator, honest_logs):
+def test_zero_bloom_and_failing_finalized_tag(simulator, complete_logs):
     simulator.set_provider(zero_bloom=True, finalized_tag="null")
-    assert int(simulator.get_block(get_block_number(honest_logs[0]))["logsBloom"], 16) == 0
+    assert int(simulator.get_block(get_block_number(complete_logs[0]))["logsBloom"], 16) == 0
     assert simulator.get_block("finalized") is None
     simulator.set_provider(finalized_tag="error")
     reply = simulator.send_rpc(build_call("eth_getBlockByNumber", "finalized", False))
@@ -151,25 +152,27 @@ def test_transport_faults(simulator):
     }
 
 
-def test_stall_holds_only_its_range_and_target_until_released(simulator, honest_logs):
+def test_stall_holds_only_its_range_and_target_until_released(simulator, complete_logs):
     factory = simulator.control("/children", to_block=1)["children"][0]["parent"]
     simulator.set_provider(
         stalls=[{"first_block": 2850, "last_block": 2850, "seconds": 600, "target": "events"}]
     )
     with ThreadPoolExecutor() as executor:
         held = executor.submit(simulator.get_logs, FIRST_BLOCK, LAST_BLOCK)
-        wait_until(lambda: simulator.control("/counters")["stalled_requests"] == 1)
+        wait_until(
+            lambda: simulator.control("/counters")["stalled_requests"] == 1, "a stalled request", timeout=30
+        )
         assert simulator.get_logs(2851, LAST_BLOCK)
         assert simulator.get_logs(FIRST_BLOCK, LAST_BLOCK, address=factory)
         assert not held.done()
         simulator.set_provider(stalls=[])
-        assert held.result(timeout=30) == honest_logs
+        assert held.result(timeout=30) == complete_logs
 
 
-def test_stall_ends_after_its_duration(simulator, honest_logs):
+def test_stall_ends_after_its_duration(simulator, complete_logs):
     start_time = time.monotonic()
     stall = {"first_block": 0, "last_block": 2850, "seconds": 0.5}
-    assert get_faulty_logs(simulator, stalls=[stall]) == honest_logs
+    assert get_faulty_logs(simulator, stalls=[stall]) == complete_logs
     assert time.monotonic() - start_time >= 0.5
-    assert simulator.get_logs(FIRST_BLOCK, LAST_BLOCK) == honest_logs
+    assert simulator.get_logs(FIRST_BLOCK, LAST_BLOCK) == complete_logs
     assert simulator.control("/counters")["stalled_requests"] == 1

@@ -11,7 +11,8 @@ import pytest
 from web3 import Web3
 
 from chainfill.simulator.dialects import DEFAULT_ERRORS, DIALECTS, RefusalError
-from tests.simulator.support import COMMAND, build_call, build_logs_call, start_simulator, wait_until
+from chainfill.testbed.waiting import wait_until
+from tests.simulator.support import COMMAND, build_call, build_logs_call, start_simulator
 
 HEAD_CALL = build_call("eth_blockNumber")
 
@@ -216,7 +217,7 @@ def test_six_chains_with_two_endpoints_and_exit_with_the_parent(tmp_path):
         nodes = psutil.Process(simulator.process.pid).children()
         assert len(nodes) == 2
         simulator.process.kill()
-        wait_until(lambda: not any(map(is_alive, nodes)))
+        wait_until(lambda: not any(map(is_alive, nodes)), "the nodes to exit", timeout=30)
 
 
 def is_alive(process):

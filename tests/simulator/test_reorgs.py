@@ -3,7 +3,8 @@ from itertools import pairwise
 
 import pytest
 
-from tests.simulator.support import build_call, start_simulator, wait_until
+from chainfill.testbed.waiting import wait_until
+from tests.simulator.support import build_call, start_simulator
 
 
 @pytest.mark.parametrize(("depth", "length"), [(1, 2), (20, 20), (30, 5), (157, 158)])
@@ -58,7 +59,7 @@ def test_f3_reorg_follows_the_first_logs_near_the_head():
         assert simulator.control()["reorg_count"] == 0
         for _ in range(6):
             simulator.get_logs(1960, 1990)
-        wait_until(lambda: simulator.control()["reorg_count"])
+        wait_until(lambda: simulator.control()["reorg_count"], "the reorg", timeout=30)
         time.sleep(0.5)
         (reorg,) = simulator.control("/reorgs")["reorgs"]
         assert reorg["depth"] == 64

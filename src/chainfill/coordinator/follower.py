@@ -19,6 +19,7 @@ from typing import Any, TypeVar
 
 from chainfill.config.model import MAX_BLOCK, ChainDefinition
 from chainfill.coordinator.endpoint_views import EndpointView
+from chainfill.coordinator.finality import FinalityCheck, FinalityResolver, FinalizedBlock
 from chainfill.coordinator.gaps import Gap, find_gap, list_timelines
 from chainfill.metadata.chain_state import ChainState
 from chainfill.metadata.records import (
@@ -38,11 +39,6 @@ from chainfill.metadata.records import (
 from chainfill.rpc.client import BlockHeader
 from chainfill.rpc.errors import RpcError
 
-DEFAULT_FINALITY_DEPTH = 256
-FINALITY_TAG_GRACE_SECONDS = 600.0
-"""A tag that has worked may fail for this long before the depth, which may be too shallow, replaces it."""
-MIN_FINALITY_TAG_FAILURES = 4
-"""A transient error looks like an unsupported tag, and finality can't be taken back."""
 INITIAL_BLOCKS_PER_STEP = 16
 MIN_TIMED_STEP_BLOCKS = 8
 """These are fetched concurrently, so on a slow provider fewer would not be quicker."""
@@ -51,20 +47,14 @@ STEP_SECONDS = 1.0
 """A step commits all of its blocks or none, and no reorg is seen during it, so it has to be short."""
 PENDING_BLOCKS_PER_STEP = 16
 """Keeps the active definition's confirmations fresh while a pending one catches up."""
-HANDBACK_BLOCKS = 32
-PENDING_HANDBACK_BLOCKS = 512
+MAX_FOLLOWER_LAG_BLOCKS = 32
+MAX_PENDING_LAG_BLOCKS = 512
 """The base rises in such steps under a pending definition, so that its discovery can reach it."""
 CONFLICT_SECONDS = 1.5
 """How long an endpoint must insist on a branch that was abandoned, or on a change below finality."""
 SEARCH_FANOUT = 8
 
 Result = TypeVar("Result")
-
-
-@dataclass(frozen=True)
-class FinalityCheck:
-    header: BlockHeader | None
-    """Of the `finalized` tag. None if the tag failed, or if `finality_depth` replaces it."""
 
 
 @dataclass(frozen=True)
@@ -119,8 +109,7 @@ class HeadFollower:
         """More blocks can be fetched at once, with no wait for the next poll."""
         self._state = state
         self._step_size = INITIAL_BLOCKS_PER_STEP
-        self._finality_tag_time = float("-inf")
-        self._finality_error_count = 0
+        self._finality = FinalityResolver()
         self._abandoned_hashes: deque[bytes] = deque(maxlen=2048)
 
     def can_index(self, definition: ChainDefinition) -> bool:
@@ -158,7 +147,10 @@ class HeadFollower:
             self.is_behind = state.tip is None
             return
         is_outranked = any(view.is_outranked_by(other) for other in self.views)
-        finalized = None if is_outranked else self._resolve_finalized(observation)
+        finalized = None
+        if observation.finality is not None and not is_outranked:
+            depth, now = state.definitions[-1].finality_depth, observation.monotonic_time
+            finalized = self._finality.resolve_block(observation.finality, head.number, depth, now)
         report = ReportHead(head.number, None, observation.after_sequence)
         tip = state.tip
         if tip is None:
@@ -171,7 +163,8 @@ class HeadFollower:
         if stored_hash is None:
             return
         is_far_behind = (
-            finalized is not None and min(finalized[0], self._get_end_block()) > tip.number + HANDBACK_BLOCKS
+            finalized is not None
+            and min(finalized.number, self._get_end_block()) > tip.number + MAX_FOLLOWER_LAG_BLOCKS
         )
         headers: list[BlockHeader] = []
         if is_following and not is_far_behind and not is_outranked:
@@ -217,28 +210,7 @@ class HeadFollower:
             return True
         return head.hash in self._abandoned_hashes
 
-    def _resolve_finalized(self, observation: Observation) -> tuple[int, bytes | None] | None:
-        """Return the finalized block and, if it comes from the tag, its hash."""
-        assert observation.head is not None
-        if observation.finality is None:
-            return None
-        now = observation.monotonic_time
-        depth = self._state.definitions[-1].finality_depth
-        if depth is None:
-            header = observation.finality.header
-            if header is not None:
-                self._finality_tag_time, self._finality_error_count = now, 0
-                return header.number, header.hash
-            self._finality_error_count += 1
-            if (
-                self._finality_error_count < MIN_FINALITY_TAG_FAILURES
-                or now - self._finality_tag_time < FINALITY_TAG_GRACE_SECONDS
-            ):
-                return None
-            depth = DEFAULT_FINALITY_DEPTH
-        return max(0, observation.head.number - depth), None
-
-    def _jump_to_finalized(self, finalized: tuple[int, bytes | None]) -> Steps[list[Mutation]]:
+    def _jump_to_finalized(self, finalized: FinalizedBlock) -> Steps[list[Mutation]]:
         number, block_hash = finalized
         if block_hash is None or number > self._get_end_block():
             number = min(number, self._get_end_block())
@@ -259,7 +231,7 @@ class HeadFollower:
         return headers
 
     def _extend(
-        self, observation: Observation, headers: list[BlockHeader], finalized: tuple[int, bytes | None] | None
+        self, observation: Observation, headers: list[BlockHeader], finalized: FinalizedBlock | None
     ) -> Steps[None]:
         assert observation.head is not None
         state = self._state
@@ -324,7 +296,7 @@ class HeadFollower:
         return records
 
     def _advance_finality(
-        self, finalized: tuple[int, bytes | None] | None, new_headers: list[BlockHeader]
+        self, finalized: FinalizedBlock | None, new_headers: list[BlockHeader]
     ) -> list[Mutation]:
         state = self._state
         assert state.base_block is not None and state.finalized_block is not None
@@ -344,7 +316,7 @@ class HeadFollower:
             if finalized_block > state.finalized_block:
                 mutations.append(SetFinalized(finalized_block))
         covered = min(self._find_first_missing(definition) for definition in state.definitions) - 1
-        lag_limit = PENDING_HANDBACK_BLOCKS if state.pending_definition else HANDBACK_BLOCKS
+        lag_limit = MAX_PENDING_LAG_BLOCKS if state.pending_definition else MAX_FOLLOWER_LAG_BLOCKS
         if finalized_block - covered > lag_limit:
             covered = finalized_block
         base_block = min(finalized_block, covered)

@@ -10,11 +10,11 @@ from typing import Any
 
 from chainfill.config.model import ChainConfig
 from chainfill.coordinator.committer import Committer
+from chainfill.coordinator.finality import FinalityCheck
 from chainfill.coordinator.follower import (
     Command,
     Commit,
     FetchHeaders,
-    FinalityCheck,
     HeadFollower,
     IndexBlocks,
     Observation,
@@ -78,7 +78,7 @@ class HeadDriver:
         self._lock = asyncio.Lock()
         self._last_error: str | None = None
         self._success_time = time.monotonic()
-        self._doubt_time = float("-inf")
+        self._poll_request_time = float("-inf")
         self._prefetcher = HeadPrefetcher(self._state, self._client)
         self._schedules = [PollSchedule() for _ in chain.endpoints]
         self._checked_endpoints: set[int] = set()
@@ -88,7 +88,7 @@ class HeadDriver:
 
     def request_poll(self) -> None:
         """A worker has seen something that the stored branch may explain."""
-        self._doubt_time = time.monotonic()
+        self._poll_request_time = time.monotonic()
 
     def get_stall_reason(self) -> str | None:
         return self._last_error if time.monotonic() - self._success_time > STALL_SECONDS else None
@@ -125,7 +125,7 @@ class HeadDriver:
         if self._state.tip is None or self._is_following():
             return schedule.get_live_interval(len(self._schedules))
         has_conflict = self._follower.views[endpoint_index].conflict_time is not None
-        if time.monotonic() < self._doubt_time + IDLE_POLL_SECONDS:
+        if time.monotonic() < self._poll_request_time + IDLE_POLL_SECONDS:
             return MAX_LIVE_POLL_SECONDS
         is_urgent = schedule.failure_count or has_conflict or not self._has_backlog()
         return IDLE_POLL_SECONDS if is_urgent else BACKFILL_POLL_SECONDS

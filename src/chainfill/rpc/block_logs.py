@@ -72,7 +72,7 @@ async def fetch_receipt_logs(client: EndpointClient, header: BlockHeader) -> Log
         assert result.failure is not None
         client.report(lacks_receipts=True, error_signature=result.failure.signature)
     _check_endpoint_failure(client, result)
-    return None if result.logs is None else _validate(client, result.logs, header, LogFilter(None, None))
+    return None if result.logs is None else _validate_logs(client, result.logs, header, LogFilter(None, None))
 
 
 async def _fetch_witnessed_blocks(
@@ -113,10 +113,10 @@ async def _fetch_confirmed(client: EndpointClient, header: BlockHeader, log_filt
         limits = client.limits
         if may_have_logs(header, log_filter):
             # A query by number has proven its empty answer already.
-            is_doubtful = not is_by_number
+            needs_confirmation = not is_by_number
         else:
-            is_doubtful = header.logs_bloom is None and limits.has_omitted_logs
-        if not is_doubtful or empty_count >= limits.required_answers:
+            needs_confirmation = header.logs_bloom is None and limits.has_omitted_logs
+        if not needs_confirmation or empty_count >= limits.required_answers:
             return logs
         if empty_count == 1 and limits.required_answers > MAX_REPEATED_ANSWERS:
             # Receipts with any log at all are no random `[]`, so one call replaces many.
@@ -138,9 +138,9 @@ async def _fetch_untruncated(
     result = halves = None
     partial = LogBatch.empty()
     if _is_filter_allowed(client, log_filter):
-        result = await _query_block(client, header, log_filter)
+        result = await _request_block_logs(client, header, log_filter)
         if result.logs is not None:
-            partial = _validate(client, result.logs, header, log_filter)
+            partial = _validate_logs(client, result.logs, header, log_filter)
             if not any(is_possibly_truncated(len(logs), client.limits) for logs in (partial, result.logs)):
                 client.report(log_count=len(partial))
                 return partial, False
@@ -163,7 +163,7 @@ async def _fetch_untruncated(
         )
 
     # Receipts lack the logs that some chains add outside of transactions, so keep those of both.
-    logs = _validate(client, LogBatch.concatenate([partial, *parts]), header, log_filter)
+    logs = _validate_logs(client, LogBatch.concatenate([partial, *parts]), header, log_filter)
     if len(partial):
         client.report(
             log_count=len(partial), truncation_count=len(partial) if len(logs) > len(partial) else None
@@ -175,14 +175,16 @@ async def _is_below_cap(
     client: EndpointClient, header: BlockHeader, log_filter: LogFilter, log_count: int
 ) -> bool:
     """Decide whether a response that can't be split or compared with receipts is whole."""
-    wider = await _query_block(client, header, LogFilter(None, log_filter.addresses))
+    wider = await _request_block_logs(client, header, LogFilter(None, log_filter.addresses))
     if wider.logs is not None and len(wider.logs) > log_count:
         return True
     # Being the largest response so far is no evidence of a cap by itself; a round or known count is.
     return not is_suspicious_count(log_count, client.limits)
 
 
-async def _query_block(client: EndpointClient, header: BlockHeader, log_filter: LogFilter) -> CallResult:
+async def _request_block_logs(
+    client: EndpointClient, header: BlockHeader, log_filter: LogFilter
+) -> CallResult:
     result = await query_block(client, header, log_filter)
     _check_endpoint_failure(client, result)
     if result.failure is None and result.logs is None:
@@ -209,7 +211,9 @@ def _check_endpoint_failure(client: EndpointClient, result: CallResult) -> None:
         raise client.build_error(result.failure.message)
 
 
-def _validate(client: EndpointClient, logs: LogBatch, header: BlockHeader, log_filter: LogFilter) -> LogBatch:
+def _validate_logs(
+    client: EndpointClient, logs: LogBatch, header: BlockHeader, log_filter: LogFilter
+) -> LogBatch:
     try:
         logs = sort_logs(drop_stray_logs(logs, log_filter, header.number, header.number))
     except RpcError as error:

@@ -6,6 +6,7 @@ so a block there with a bloom or with transactions, but without logs or receipts
 See journal/pruned-history.md.
 """
 
+import logging
 from collections.abc import Sequence
 from enum import Enum
 
@@ -28,13 +29,15 @@ from chainfill.rpc.log_scan import (
 )
 from chainfill.rpc.permits import Canary, Outcome
 
+logger = logging.getLogger(__name__)
+
 SAMPLE_COUNT = 16
 MIN_HEADER_COUNT = 4
 MAX_HEADER_COUNT = 12_000
 MAX_HEADER_BATCH = 100
-SURPRISING_BLOCK_COUNT = 8
+SIGNIFICANT_BLOCK_COUNT = 8
 GENESIS_SHARE = 1 / 64
-"""A first log this early is believed, unless the spacing puts `SURPRISING_BLOCK_COUNT` others before it."""
+"""A first log this early is believed, unless the spacing puts `SIGNIFICANT_BLOCK_COUNT` others before it."""
 DEPLOYMENT_PROBE_CALLS = 64
 EMPTY_ANSWER_COUNT = 12
 """Answers that must agree before a block counts as pruned: some providers answer `[]` at random."""
@@ -42,7 +45,7 @@ PRUNED_ERROR_COUNT = 3
 BISECTION_STEPS = 8
 
 
-class _Verdict(Enum):
+class _ProbeResult(Enum):
     RETAINED = 1
     PRUNED = 2
     UNKNOWN = 3
@@ -61,19 +64,19 @@ async def find_history_start(
         return 0
     scan = await scan_blocks(client, start_block, min(start_block + WINDOW_BLOCKS, head_block), width=1)
     if scan.logs is not None:
-        verdict, block = await _examine_filtered(client, scan.logs), scan.blocks[0]
+        status, block = await _examine_filtered(client, scan.logs), scan.blocks[0]
     else:
         block_count = head_block + 1 - start_block
         offsets = {int(block_count ** (index / SAMPLE_COUNT)) - 1 for index in range(SAMPLE_COUNT)}
-        verdict, block = await _examine_blocks(client, sorted(start_block + offset for offset in offsets))
-    if verdict is not _Verdict.PRUNED:
+        status, block = await _examine_blocks(client, sorted(start_block + offset for offset in offsets))
+    if status is not _ProbeResult.PRUNED:
         lowest_block = head_block + 1 if block < 0 else block
-        verdict, block = await _search_below(client, sources, scan, start_block, lowest_block, head_block)
-    if verdict is _Verdict.UNKNOWN and scan.logs is None:
+        status, block = await _search_below(client, sources, scan, start_block, lowest_block, head_block)
+    if status is _ProbeResult.UNKNOWN and scan.logs is None:
         logs = (await scan_blocks(client, max(start_block, block), head_block, width=1)).logs
         if logs is not None:
-            verdict, block = await _examine_filtered(client, logs), int(logs.block_number.min())
-    return await _bisect_history_start(client, block, head_block) if verdict is _Verdict.PRUNED else 0
+            status, block = await _examine_filtered(client, logs), int(logs.block_number.min())
+    return await _bisect_history_start(client, block, head_block) if status is _ProbeResult.PRUNED else 0
 
 
 async def _search_below(
@@ -83,7 +86,7 @@ async def _search_below(
     start_block: int,
     lowest_block: int,
     head_block: int,
-) -> tuple[_Verdict, int]:
+) -> tuple[_ProbeResult, int]:
     """Return `PRUNED` and such a block, or `UNKNOWN` and the lowest block that shows logs."""
     deployment_block = None
     while lowest_block > start_block:
@@ -101,39 +104,46 @@ async def _search_below(
                 client, start_block, lowest_block
             ):
                 deployment_block = start_block
-        doubtful = [number for number in numbers if number >= (deployment_block or 0)]
-        needs_receipts = len(doubtful) > MIN_HEADER_COUNT and not await _has_bloom(client, lowest_block)
-        verdict, block = await _examine_blocks(client, doubtful, len(doubtful) if needs_receipts else 1)
-        if verdict is _Verdict.PRUNED:
-            return verdict, block
-        if verdict is _Verdict.UNKNOWN:
+        unproven = [number for number in numbers if number >= (deployment_block or 0)]
+        if len(unproven) > WINDOW_BLOCKS:
+            logger.info(
+                "%s shows no logs below block %d. Reading %d headers to rule out pruned history",
+                client.endpoint.label,
+                lowest_block,
+                len(unproven),
+            )
+        needs_receipts = len(unproven) > MIN_HEADER_COUNT and not await _has_bloom(client, lowest_block)
+        status, block = await _examine_blocks(client, unproven, len(unproven) if needs_receipts else 1)
+        if status is _ProbeResult.PRUNED:
+            return status, block
+        if status is _ProbeResult.UNKNOWN:
             break
         lowest_block = block
-    return _Verdict.UNKNOWN, lowest_block
+    return _ProbeResult.UNKNOWN, lowest_block
 
 
 def _count_required_headers(lowest_block: int, spacing: int, head_block: int) -> int:
-    if lowest_block < min(GENESIS_SHARE * head_block, SURPRISING_BLOCK_COUNT * spacing):
+    if lowest_block < min(GENESIS_SHARE * head_block, SIGNIFICANT_BLOCK_COUNT * spacing):
         return MIN_HEADER_COUNT
     return min(EXPECTED_BLOCK_COUNT * spacing, MAX_HEADER_COUNT)
 
 
 async def _bisect_history_start(client: EndpointClient, pruned_block: int, head_block: int) -> int:
-    doubtful_block, retained_block = pruned_block, head_block + 1
+    unproven_block, retained_block = pruned_block, head_block + 1
     for _ in range(BISECTION_STEPS):
-        middle = (doubtful_block + retained_block) // 2
-        if middle == doubtful_block:
+        middle = (unproven_block + retained_block) // 2
+        if middle == unproven_block:
             break
-        verdict, block = await _examine_blocks(client, range(middle, min(middle + 8, retained_block)))
-        if verdict is _Verdict.RETAINED:
+        status, block = await _examine_blocks(client, range(middle, min(middle + 8, retained_block)))
+        if status is _ProbeResult.RETAINED:
             retained_block = block
         else:
-            doubtful_block, pruned_block = middle, max(pruned_block, block)
-    if doubtful_block > pruned_block:  # Too few blocks have logs for a bisection by headers.
+            unproven_block, pruned_block = middle, max(pruned_block, block)
+    if unproven_block > pruned_block:  # Too few blocks have logs for a bisection by headers.
         lowest_block, _ = await find_lowest_log(client, pruned_block, retained_block, head_block)
         if (
             lowest_block > pruned_block
-            and (await _examine_blocks(client, [lowest_block]))[0] is _Verdict.RETAINED
+            and (await _examine_blocks(client, [lowest_block]))[0] is _ProbeResult.RETAINED
         ):
             return lowest_block
     return retained_block
@@ -146,8 +156,8 @@ async def _has_bloom(client: EndpointClient, block_number: int) -> bool:
 
 async def _examine_blocks(
     client: EndpointClient, numbers: Sequence[int], receipt_budget: int = 1
-) -> tuple[_Verdict, int]:
-    """Return the verdict on the first of `numbers` that allows one, or `UNKNOWN` and -1.
+) -> tuple[_ProbeResult, int]:
+    """Return the status of the first of `numbers` that shows one, or `UNKNOWN` and -1.
 
     At most `receipt_budget` blocks with transactions and without a bloom are judged by their receipts.
     """
@@ -155,23 +165,23 @@ async def _examine_blocks(
     while start < len(numbers):
         stop = start + min(max(MIN_HEADER_COUNT, start // 4), MAX_HEADER_BATCH)
         for header in filter(None, await client.get_headers(numbers[start:stop])):
-            verdict = _Verdict.UNKNOWN
+            status = _ProbeResult.UNKNOWN
             if header.logs_bloom is not None:
-                verdict = await _examine_logs(client, header)
+                status = await _examine_logs(client, header)
             elif receipt_budget and (header.has_transactions or header.number in numbers[:2]):
-                verdict = await _examine_receipts(client, header)
+                status = await _examine_receipts(client, header)
                 receipt_budget -= (
-                    receipt_budget if verdict is _Verdict.NO_RECEIPTS else header.has_transactions
+                    receipt_budget if status is _ProbeResult.NO_RECEIPTS else header.has_transactions
                 )
-            if verdict in (_Verdict.RETAINED, _Verdict.PRUNED):
-                return verdict, header.number
-            if verdict is _Verdict.NO_RECEIPTS and header.logs_bloom is not None and start > SAMPLE_COUNT:
-                return _Verdict.UNKNOWN, -1  # The endpoint has no way to show all logs of a block.
+            if status in (_ProbeResult.RETAINED, _ProbeResult.PRUNED):
+                return status, header.number
+            if status is _ProbeResult.NO_RECEIPTS and header.logs_bloom is not None and start > SAMPLE_COUNT:
+                return _ProbeResult.UNKNOWN, -1  # The endpoint has no way to show all logs of a block.
         start = stop
-    return _Verdict.UNKNOWN, -1
+    return _ProbeResult.UNKNOWN, -1
 
 
-async def _examine_logs(client: EndpointClient, header: BlockHeader) -> _Verdict:
+async def _examine_logs(client: EndpointClient, header: BlockHeader) -> _ProbeResult:
     for empty_count in range(EMPTY_ANSWER_COUNT):
         result = await call_endpoint(client, UNFILTERED.build_range_call(header.number, header.number))
         if result.failure is not None and result.failure.outcome is not Outcome.PRUNED:
@@ -179,25 +189,27 @@ async def _examine_logs(client: EndpointClient, header: BlockHeader) -> _Verdict
         if result.logs is not None and len(result.logs):
             client.report(omission_count=empty_count)
             return await _examine_filtered(client, result.logs)
-    return _Verdict.PRUNED
+    return _ProbeResult.PRUNED
 
 
-async def _examine_receipts(client: EndpointClient, header: BlockHeader, has_logs: bool = False) -> _Verdict:
+async def _examine_receipts(
+    client: EndpointClient, header: BlockHeader, has_logs: bool = False
+) -> _ProbeResult:
     for attempt_count in range(1, EMPTY_ANSWER_COUNT + 1):
         result = await call_endpoint(client, Call("eth_getBlockReceipts", (hex(header.number),)))
         if result.failure is not None and result.failure.outcome is not Outcome.PRUNED:
-            return _Verdict.NO_RECEIPTS
+            return _ProbeResult.NO_RECEIPTS
         if result.logs is not None and len(result.logs):
             return await _examine_filtered(client, result.logs)
         if result.failure is not None and attempt_count >= PRUNED_ERROR_COUNT:
             break
         if result.logs is not None and not has_logs:
-            return _Verdict.UNKNOWN
+            return _ProbeResult.UNKNOWN
     is_conclusive = has_logs or header.has_transactions or result.failure is not None
-    return _Verdict.PRUNED if is_conclusive else _Verdict.UNKNOWN
+    return _ProbeResult.PRUNED if is_conclusive else _ProbeResult.UNKNOWN
 
 
-async def _examine_filtered(client: EndpointClient, logs: LogBatch) -> _Verdict:
+async def _examine_filtered(client: EndpointClient, logs: LogBatch) -> _ProbeResult:
     """Ask for a known log by its address and topic: a node may keep logs longer than their index."""
     block = int(logs.block_number.min())
     row = int(logs.block_number.argmin())
@@ -205,7 +217,7 @@ async def _examine_filtered(client: EndpointClient, logs: LogBatch) -> _Verdict:
     for empty_count in range(EMPTY_ANSWER_COUNT):
         result = await call_endpoint(client, log_filter.build_range_call(block, block))
         if result.failure is not None and result.failure.outcome is not Outcome.PRUNED:
-            return _Verdict.UNKNOWN
+            return _ProbeResult.UNKNOWN
         if result.logs is not None and len(result.logs):
             client.report(
                 omission_count=empty_count,
@@ -213,5 +225,5 @@ async def _examine_filtered(client: EndpointClient, logs: LogBatch) -> _Verdict:
                 log_count=1,
                 canary=Canary(block, logs.address[row].tobytes()),
             )
-            return _Verdict.RETAINED
-    return _Verdict.PRUNED
+            return _ProbeResult.RETAINED
+    return _ProbeResult.PRUNED

@@ -9,7 +9,7 @@ from chainfill.simulator.chain import Chain
 from chainfill.simulator.layout import get_declared_factories
 
 
-def _quote(value: object) -> str:
+def _quote_value(value: object) -> str:
     """JSON's strings and arrays of strings are also TOML."""
     return msgspec.json.encode(value).decode()
 
@@ -18,7 +18,7 @@ def format_config(chains: Sequence[Chain], rpc_urls: Mapping[str, Sequence[str]]
     lines = []
     for chain in chains:
         lines += [f"[chains.{chain.name}]", f"chain_id = {chain.chain_id}"]
-        lines += [f"rpc_urls = {_quote(rpc_urls[chain.name])}", ""]
+        lines += [f"rpc_urls = {_quote_value(rpc_urls[chain.name])}", ""]
     factories = get_declared_factories(chains[0].settings)
     sources: list[Kind] = []
     for kind in Kind:  # Each parent precedes its children.
@@ -27,11 +27,11 @@ def format_config(chains: Sequence[Chain], rpc_urls: Mapping[str, Sequence[str]]
             continue
         sources.append(kind)
         lines += [f"[sources.{kind.name}]", "events = ["]
-        lines += [f"    {_quote(event.format_signature())}," for event in EVENTS if event.kind == kind]
+        lines += [f"    {_quote_value(event.format_signature())}," for event in EVENTS if event.kind == kind]
         lines.append("]")
         if kind in factories:
             for chain in chains:
-                addresses = _quote([chain.format_address(factories[kind])])
+                addresses = _quote_value([chain.format_address(factories[kind])])
                 lines.append(f"chains.{chain.name} = {{ addresses = {addresses} }}")
         elif rule is not None:
             parent, event, parameter = rule

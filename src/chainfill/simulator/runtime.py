@@ -64,10 +64,10 @@ class ChainRuntime:
     def add_action(self, action: Action) -> float:
         """Returns the action's time on the timeline."""
         with self.shared.edit_document() as document:
-            document.actions.append(self._stamp_action(action))
+            document.actions.append(self._set_action_time(action))
         return document.actions[-1].time
 
-    def _stamp_action(self, action: Action) -> Action:
+    def _set_action_time(self, action: Action) -> Action:
         return msgspec.structs.replace(action, time=time.time() - self.genesis_time)
 
     def trigger_switch_reorg(self, served_block: int) -> None:
@@ -83,7 +83,7 @@ class ChainRuntime:
             if not document.switch_reorg_triggered:
                 document.switch_reorg_triggered = True
                 action = Action("reorg", delay=settings.switch_reorg_delay, depth=depth)
-                document.actions.append(self._stamp_action(action))
+                document.actions.append(self._set_action_time(action))
 
     def start_stall(self, endpoint_index: int, stall: Stall) -> float:
         """The Unix time at which `stall` ends. The first call starts it."""

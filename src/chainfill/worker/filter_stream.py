@@ -168,13 +168,11 @@ class FilterStream:
         request.is_topic_scan = self.log_filter.addresses is None
         with await self._client.open_exchange(request) as exchange:
             is_avoided = avoided_endpoints >> exchange.permit.endpoint_index & 1
-            is_last_resort = bool(is_avoided) and self._proof.needs_other_endpoint
+            is_fallback = bool(is_avoided) and self._proof.needs_other_endpoint
             if self._needs_receipts(exchange.limits):
                 step = _Step.FETCH_SINGLE_BLOCK
             else:
-                step = await self._request_range(
-                    exchange, self._choose_range(exchange.limits), is_last_resort
-                )
+                step = await self._request_range(exchange, self._choose_range(exchange.limits), is_fallback)
         if self._in_flight is not None and self._in_flight[0] is exchange:
             self._in_flight, self._hedge_time = None, math.inf
         if step is _Step.FETCH_SINGLE_BLOCK:
@@ -245,7 +243,7 @@ class FilterStream:
             if not is_near_head(end, limits)
         ]
 
-    async def _request_range(self, exchange: Exchange, query: QueryShape, is_last_resort: bool) -> _Step:
+    async def _request_range(self, exchange: Exchange, query: QueryShape, is_fallback: bool) -> _Step:
         limits = exchange.limits
         query_filter = self._query_filter
         calls = [query_filter.build_range_call(query.first_block, query.last_block)]
@@ -286,11 +284,11 @@ class FilterStream:
             return self._handle_failure(exchange, query, result.failure)
         try:
             header = others[len(lookahead)] if needs_header else None
-            step = self._record_answer(exchange, query, last_block, result, header, is_last_resort)
+            step = self._record_answer(exchange, query, last_block, result, header, is_fallback)
             for entry, other in zip(lookahead, others, strict=False):
                 if other.failure is not None or self._has_missed_block:
                     break
-                self._record_answer(exchange, entry, entry.last_block, other, header, is_last_resort)
+                self._record_answer(exchange, entry, entry.last_block, other, header, is_fallback)
                 self._lookahead_block = entry.last_block
             return step
         except InvalidResponseError as error:
@@ -305,7 +303,7 @@ class FilterStream:
         last_block: int,
         result: CallResult,
         header: CallResult | None,
-        is_last_resort: bool,
+        is_fallback: bool,
     ) -> _Step:
         if result.logs is None:
             raise InvalidResponseError("eth_getLogs returned no array")
@@ -327,7 +325,7 @@ class FilterStream:
             len(result.logs),
             is_sequential=is_sequential(result.logs, requested, exchange.limits),
             has_header=header is not None and header.failure is None and not lacks_header,
-            is_last_resort=is_last_resort,
+            is_fallback=is_fallback,
             lacks_header=lacks_header,
         )
         exchange.report.has_stray_logs |= len(requested) < len(result.logs)

@@ -23,7 +23,7 @@ from chainfill.rpc.validation import MAX_STRAY_LOG_COUNT, is_possibly_truncated,
 
 SPARSE_LOG_COUNT = 8
 """With fewer logs in a response, resuming at its last log would waste over 12% of the calls."""
-MAX_UNSURPRISING_LOG_COUNT = 5
+MAX_INSIGNIFICANT_LOG_COUNT = 5
 LAG_HORIZON = 20_000
 """Blocks this close to the slowest known backend's head may be missing on another."""
 MIN_HEAD_SAMPLE_COUNT = 24
@@ -45,7 +45,7 @@ class Answer(NamedTuple):
     is_sequential: bool = True
     has_header: bool = False
     """The same batch returned the header of the last block."""
-    is_last_resort: bool = False
+    is_fallback: bool = False
     """No other healthy endpoint was left to ask."""
     lacks_header: bool = False
     """The same batch showed that a backend does not have the last block."""
@@ -120,7 +120,7 @@ class RangeProof:
     def needs_other_endpoint(self) -> bool:
         """Whether all votes come from endpoints that may be pruned at the frontier."""
         claims = self._get_open_claims()
-        is_known = any(not claim.is_before_known_history or claim.answer.is_last_resort for claim in claims)
+        is_known = any(not claim.is_before_known_history or claim.answer.is_fallback for claim in claims)
         return bool(claims) and not is_known and self.voter_mask.bit_count() < self._endpoint_count
 
     def needs_header(self, last_block: int, limits: EndpointLimits) -> bool:
@@ -209,7 +209,7 @@ class RangeProof:
             # A log after the gap shows as well as a header that the backend has the blocks.
             has_witness |= is_sufficient or answer.has_header or not claim.is_tail
             # An endpoint that has shown no older log may be pruned here, so every endpoint must agree.
-            has_history |= not claim.is_before_known_history or answer.is_last_resort
+            has_history |= not claim.is_before_known_history or answer.is_fallback
             if weight > 0.999 and has_witness and (has_history or len(voters) == self._endpoint_count):
                 return claim.end
         return 0
@@ -276,7 +276,7 @@ def _is_tail_credible(answer: Answer, limits: EndpointLimits) -> bool:
     if limits.max_range is None or log_count >= SPARSE_LOG_COUNT or is_near_head(answer.last_block, limits):
         return False
     density = log_count / (last_log_block - answer.first_block + 1)
-    return density * (answer.last_block - last_log_block) <= MAX_UNSURPRISING_LOG_COUNT
+    return density * (answer.last_block - last_log_block) <= MAX_INSIGNIFICANT_LOG_COUNT
 
 
 def _is_arbitrary_subset(answer: Answer, limits: EndpointLimits) -> bool:
