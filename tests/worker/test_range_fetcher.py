@@ -259,7 +259,7 @@ async def test_a_missing_header_is_none(one, profiles):
 
 
 async def test_the_logs_of_many_filters_are_merged_in_bounded_ranges(one, monkeypatch):
-    monkeypatch.setattr("chainfill.worker.range_fetcher.MAX_RANGE_LOGS", 500)
+    monkeypatch.setattr("chainfill.worker.plan_runner.MAX_RANGE_LOGS", 500)
     one.configure(**get_settings("address-required") | {"max_addresses": 400})
     async with one.open_driver() as driver:
         async with aclosing(aiter(driver.create_fetcher(0, driver.finalized_block))) as stream:

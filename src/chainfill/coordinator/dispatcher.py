@@ -307,7 +307,9 @@ class Dispatcher:
             if task is None:
                 if is_growth_due and self._permits.has_spare_rate(chain.name):
                     self._growth_times[chain.key] = now
-                    self._request_splits(scheduler.choose_splits(len(idle)))
+                    self._request_splits(
+                        scheduler.choose_splits(len(idle), not any(session.fetching_tasks.values()))
+                    )
                 return False
             if scheduler.has_rate_limit:
                 self._growth_times[chain.key], is_growth_due = now, False

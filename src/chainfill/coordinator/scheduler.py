@@ -30,14 +30,16 @@ RATE_LIMITED_TASK_SCALE = 12
 MAX_UNGATED_TASK_CALLS = 720
 """Bounds the logs of one task that wait for the frontier."""
 MAX_TASK_OVERSIZE = 2.5
-SPAN_GROWTH = 8
-"""A task spans at most this many times the longest finished one, since density and caps can surprise."""
+SPAN_GROWTH = 4
+"""A task spans at most this many times the longest earlier one, since density and caps can surprise."""
 MAX_DISCOVERY_SHARE = 0.08
 """Discovery is a separate pass where it adds at most this share to the calls."""
 MIN_SPLIT_CALLS = 4
 CALLS_PER_SPLIT = 32
 FREE_SPLIT_COUNT = 8
 """A split costs two or three calls. Beyond the free ones, each must be earned by `CALLS_PER_SPLIT` calls."""
+MAX_SHARED_FILTER_COUNT = 16
+"""A worker has no memory for two tasks with more filters, so the second would only wait."""
 UNMEASURED_TASK_LIMIT = 4
 HINT_BUCKET_BITS = 10
 
@@ -119,6 +121,10 @@ class Scheduler:
         for definition in self._list_served_definitions():
             gap = self._choose_gap(definition, limits, max_waiting_bytes)
             if gap is not None:
+                measurements = self._get_measurements(gap.event_mask)
+                measurements.longest_span = max(
+                    measurements.longest_span, gap.last_block - gap.first_block + 1
+                )
                 return self._lease(definition, gap)
         return self._lease_repair()
 
@@ -174,9 +180,7 @@ class Scheduler:
         self._replaced_ids.difference_update(record.id for record in task.replaces)
         self._release_blocks(lease, task.first_block)
         if is_finished and not task.replaces:
-            measurements = self._get_measurements(task.event_mask)
-            measurements.longest_span = max(measurements.longest_span, task.last_block - task.first_block + 1)
-            measurements.finished_count += 1
+            self._get_measurements(task.event_mask).finished_count += 1
 
     def find_obsolete_tasks(self) -> list[str]:
         """Return the tasks that a rollback or a config change has made useless."""
@@ -210,13 +214,14 @@ class Scheduler:
             [lease for lease in leases if self._is_oversized(lease) and not lease.is_splitting]
         )
 
-    def choose_splits(self, idle_slot_count: int) -> list[str]:
+    def choose_splits(self, idle_slot_count: int, has_empty_worker: bool = True) -> list[str]:
         """Return the longest tasks, whose upper halves idle workers should take."""
         candidates = [
             lease
             for lease in self.leases.values()
             if not lease.is_splitting
             and not lease.task.replaces
+            and (has_empty_worker or lease.status.calls_per_task <= MAX_SHARED_FILTER_COUNT)
             and lease.status.remaining_calls >= self._get_min_split_calls(lease.status)
         ]
         call_count = self.call_count + sum(lease.status.remaining_calls for lease in self.leases.values())

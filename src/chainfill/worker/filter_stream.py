@@ -63,7 +63,6 @@ class FilterStream:
         self.sizer = sizer
         self.next_block = first_block
         """The first block that `fetch_next` has not returned."""
-        self.call_count = 0
         self._client = client
         # A split may move the task's end below a stream that is ahead of the others.
         self._get_last_block: Callable[[], int] = lambda: max(get_last_block(), self.next_block)
@@ -270,7 +269,6 @@ class FilterStream:
         hedge_delay = limits.hedge_delay * min(2**self._hedge_count, MAX_HEDGE_GROWTH)
         self._hedge_time = asyncio.get_running_loop().time() + hedge_delay
         self._wakeup.set()
-        self.call_count += len(calls)
         result, *others = await exchange.send(calls, REQUEST_TIMEOUT)
 
         if canary is not None and others[-1].logs is not None:
@@ -430,7 +428,6 @@ class FilterStream:
     async def _fetch_single_block(self, exchange: Exchange) -> None:
         block_number = self._proof.next_block
         client = self._select_endpoint(exchange.permit.endpoint_index)
-        self.call_count += 3
         try:
             [header] = await client.get_headers([block_number])
             if header is None:

@@ -16,6 +16,7 @@ MAX_OVERDRAFT = 1.5
 
 def get_response_limit(available_log_count: int, filter_count: int) -> int:
     """Filters that the provider's caps require get full responses, even if the task must wait for them."""
+    filter_count = max(1, filter_count)
     max_log_count = (MERGE_BUDGET_LOGS + UNRESERVED_LOGS) // filter_count
     return min(max(UNRESERVED_LOGS, available_log_count // filter_count), max_log_count)
 
@@ -34,14 +35,23 @@ class MergeReservation:
 
     def __exit__(self, *_: object) -> None:
         self._transport.fetcher_count -= 1
-        self._shrink(0)
+        self.release()
+
+    @property
+    def is_contended(self) -> bool:
+        return self._log_count > 0 and self._budget.has_waiters
+
+    def get_fair_logs(self) -> int:
+        return UNRESERVED_LOGS + self._budget.capacity // max(MIN_TASK_COUNT, self._transport.fetcher_count)
 
     def get_available_logs(self) -> int:
-        """Return what the task can hold without waiting and without exceeding an equal share."""
+        """Return what the task can hold without waiting, or making another task wait."""
         budget = self._budget
-        equal_share = budget.capacity // max(MIN_TASK_COUNT, self._transport.fetcher_count)
-        free_count = 0 if budget.has_waiters else budget.capacity - budget.used
-        return UNRESERVED_LOGS + min(equal_share, self._log_count + free_count)
+        free_count = 0 if budget.has_waiters else budget.capacity - budget.used + self._log_count
+        return min(self.get_fair_logs(), UNRESERVED_LOGS + free_count)
+
+    def release(self) -> None:
+        self._shrink(0)
 
     async def resize(self, log_count: int) -> None:
         """Wait only if `log_count` is far more than the task has, since it gives that up meanwhile."""
@@ -51,7 +61,7 @@ class MergeReservation:
         elif self._budget.try_acquire(reserved_count - self._log_count):
             self._log_count = reserved_count
         elif reserved_count > MAX_OVERDRAFT * self._log_count:
-            self._shrink(0)  # Tasks that wait while holding a part could deadlock.
+            self.release()  # Tasks that wait while holding a part could deadlock.
             await self._budget.acquire(reserved_count)
             self._log_count = reserved_count
 

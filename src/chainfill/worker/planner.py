@@ -7,9 +7,9 @@ topics alone, which also returns the logs of unrelated contracts (decoys). See j
 import heapq
 import math
 from collections import Counter
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, replace
-from functools import cached_property
+from functools import cached_property, partial
 from typing import NamedTuple, TypeVar
 
 import msgspec
@@ -25,7 +25,7 @@ from chainfill.rpc.endpoint_caps import MAX_RESULTS
 from chainfill.rpc.log_filter import LogFilter, collect_topics, pack_addresses
 from chainfill.rpc.permits import EndpointLimits
 from chainfill.worker.density_forecast import MIN_DENSITY, ForecastErrors, estimate_call_ratio
-from chainfill.worker.merge_memory import get_response_limit
+from chainfill.worker.merge_memory import MergeReservation, get_response_limit
 
 SCAN_PENALTY = 1.05
 """At equal calls a list is better, since it moves fewer bytes."""
@@ -38,8 +38,10 @@ MAX_SIBLING_COUNT = 6
 """A group is divided into at most this many filters for the sake of its forecast."""
 MIN_SIBLING_SHARE = 0.04
 MIN_SIBLING_ADDRESS_COUNT = 40
-TOPIC_SHARE_ERROR = 0.06
-ADDRESS_SHARE_ERROR = 0.2
+SHARE_ERROR = 0.05
+PRIOR_LOG_COUNT = 25
+"""Each address list is assumed to have had this many logs besides those of the last range."""
+MAX_FIRST_PLAN_COST = 3.0
 SAMPLE_ROW_COUNT = 512
 
 Key = TypeVar("Key")
@@ -134,12 +136,12 @@ class Planner:
         last_block: int,
         hint: FetchHint | None,
         creation_only: bool,
-        get_available_logs: Callable[[], int],
+        reservation: MergeReservation,
     ) -> None:
-        """`get_available_logs` returns how many logs the task has memory for."""
-        self._get_available_logs = get_available_logs
+        self._reservation = reservation
+        self._source_mask = source_mask
         self._matcher = matcher
-        self._ungated_mask = ungated_mask
+        self._ungated_mask = ungated_mask & source_mask
         self._last_block = last_block
         self._demands = _build_demands(matcher, source_mask, ungated_mask, last_block, creation_only)
         self._topics = {topic for demand in self._demands for topic in demand.topics or ()}
@@ -155,6 +157,7 @@ class Planner:
         """By topic. None stands for any topic, which is what a demand with an anonymous event scans for."""
         self._scanned_keys: set[str] = set()
         """The demands whose decoys were measured since the last range."""
+        self._address_sample = np.empty(0, np.uint64)
         self._range_count = hint.range_count
         if self._range_count > MEASUREMENT_LIFETIME:
             self._decoy_ratios, self._range_count = {}, 0
@@ -184,26 +187,22 @@ class Planner:
             ),
         )
 
+    def choose_first_plan(self, block_count: int, limits: EndpointLimits) -> Plan:
+        """Start with few filters: one response measures what the hint knows only of other blocks."""
+        estimate_calls = partial(self.estimate_calls, block_count=block_count, limits=limits)
+        plans = sorted(self._list_plans(limits), key=estimate_calls)
+        max_calls = MAX_FIRST_PLAN_COST * estimate_calls(plans[0])
+        affordable = (plan for plan in plans if estimate_calls(plan) <= max_calls)
+        return min(affordable, key=lambda plan: plan.filter_count)
+
     def choose_plan(self, block_count: int, limits: EndpointLimits) -> Plan:
-        optional = [demand for demand in self._demands if demand.address_count is not None]
-        required = [demand for demand in self._demands if demand.address_count is None]
-        optional.sort(
-            key=lambda demand: self._decoy_ratios.get(demand.key, 0.0) / (demand.address_count or 1)
-        )
-
-        def estimate_calls(plan: Plan) -> float:
-            return self.estimate_calls(plan, block_count, limits)
-
-        plans = (
-            _build_plan(required + optional[:scan_count], optional[scan_count:], limits)
-            for scan_count in range(1 if limits.requires_address else len(optional) + 1)
-        )
-        plan = min(plans, key=estimate_calls)
+        estimate_calls = partial(self.estimate_calls, block_count=block_count, limits=limits)
+        plan = min(self._list_plans(limits), key=estimate_calls)
         return min([plan, *self._add_siblings(plan, limits)], key=estimate_calls)
 
     def estimate_calls(self, plan: Plan, block_count: int, limits: EndpointLimits) -> float:
         range_calls = max(1.0, block_count / (limits.max_range or math.inf))
-        response_limit = get_response_limit(self._get_available_logs(), max(1, plan.filter_count))
+        response_limit = get_response_limit(self._reservation.get_fair_logs(), plan.filter_count)
         call_count = 0.0
         for group in plan.groups:
             list_density = (self.estimate_density(group) or 0.0) / group.list_count
@@ -232,17 +231,29 @@ class Planner:
     def build_filters(self, group: Group) -> list[PlannedFilter]:
         """Return the filters of `group`, smallest share first. No log satisfies two of them."""
         count = group.list_count
-        address_lists: list[NDArray[np.uint8] | None] = [None]
+        address_lists: list[tuple[NDArray[np.uint8] | None, float, float]] = []
+        addresses = None
         if not group.is_scan:
             addresses = np.concatenate([self._get_addresses(demand) for demand in group.demands])
+        if addresses is None or count == 1:
+            address_lists.append((addresses, 1.0, SHARE_ERROR if group.topic_sets else 0.0))
+        else:
             # Interleaving spreads old and new contracts, and so the density, evenly over the lists.
-            address_lists = [np.ascontiguousarray(addresses[start::count]) for start in range(count)]
-        share_error = ADDRESS_SHARE_ERROR if count > 1 else TOPIC_SHARE_ERROR if group.topic_sets else 0.0
-        return [
-            PlannedFilter(LogFilter(topics, address_list), share / count, share_error)
-            for topics, share in group.topic_sets or [(group.topics, 1.0)]
-            for address_list in address_lists
+            for part in (np.ascontiguousarray(addresses[start::count]) for start in range(count)):
+                address_lists.append((part, *self._estimate_list_share(part, count)))
+        filters = [
+            PlannedFilter(LogFilter(topics, address_list), topic_share * list_share, share_error)
+            for topics, topic_share in group.topic_sets or [(group.topics, 1.0)]
+            for address_list, list_share, share_error in address_lists
         ]
+        return sorted(filters, key=lambda planned: planned.share)
+
+    def match_logs(self, logs: LogBatch) -> tuple[NDArray[np.uint64], NDArray[np.uint64]]:
+        """Return the sources that each row matches, and those that it may match once children are known."""
+        masks = self._matcher.match(logs, self._source_mask)
+        if not self._ungated_mask:
+            return masks, masks
+        return masks, masks | self._matcher.match_events(logs, self._ungated_mask)
 
     def record_decoys(
         self, group: Group, log_filter: LogFilter, logs: LogBatch, masks: NDArray[np.uint64], block_count: int
@@ -259,6 +270,7 @@ class Planner:
     def record_range(self, logs: LogBatch, block_count: int) -> None:
         """Measure all kept logs of a range."""
         self._range_count += 1
+        self._address_sample = _get_address_keys(logs.address)
         stride = len(logs) // SAMPLE_ROW_COUNT + 1
         masks = logs.source_mask[::stride]
         if self._ungated_mask:
@@ -279,6 +291,22 @@ class Planner:
             for topic, count in _count_topics(logs, self._topics, stride).items():
                 _blend(self._topic_shares, topic, count / len(masks), 0.2)
 
+    def _list_plans(self, limits: EndpointLimits) -> Iterator[Plan]:
+        optional = [demand for demand in self._demands if demand.address_count is not None]
+        required = [demand for demand in self._demands if demand.address_count is None]
+        optional.sort(
+            key=lambda demand: self._decoy_ratios.get(demand.key, 0.0) / (demand.address_count or 1)
+        )
+        for scan_count in range(1 if limits.requires_address else len(optional) + 1):
+            yield _build_plan(required + optional[:scan_count], optional[scan_count:], limits)
+
+    def _estimate_list_share(self, addresses: NDArray[np.uint8], list_count: int) -> tuple[float, float]:
+        """Return the share of the logs that one of `list_count` lists gets, and its relative error."""
+        sample = self._address_sample
+        log_count = int(np.isin(sample, _get_address_keys(addresses)).sum()) + PRIOR_LOG_COUNT
+        share = log_count / (len(sample) + list_count * PRIOR_LOG_COUNT)
+        return share, math.hypot(SHARE_ERROR, 1 / math.sqrt(log_count))
+
     def _estimate_call_ratio(self, filter_count: float) -> float:
         """Of `filter_count` equal filters, each extrapolates over `1 / filter_count` of its range."""
         sibling_ratio = estimate_call_ratio(self.errors.from_siblings)
@@ -286,7 +314,7 @@ class Planner:
 
     def _add_siblings(self, plan: Plan, limits: EndpointLimits) -> Iterator[Plan]:
         """Yield `plan` with one of its groups divided into more filters, as far as memory allows."""
-        spare_count = self._get_available_logs() // limits.max_results - plan.filter_count
+        spare_count = self._reservation.get_available_logs() // limits.max_results - plan.filter_count
         for index, group in enumerate(plan.groups):
             for divided in self._divide_group(group, min(MAX_SIBLING_COUNT, group.list_count + spare_count)):
                 yield Plan((*plan.groups[:index], divided, *plan.groups[index + 1 :]), True)
@@ -393,6 +421,11 @@ def _count_topics(logs: LogBatch, topics: Iterable[bytes], stride: int = 1) -> d
     prefixes = logs.topics.reshape(-1, 128).view(np.uint64)[::stride, 0]
     counts = Counter(prefixes.tolist())
     return {topic: counts[int.from_bytes(topic[:8], "little")] for topic in topics}
+
+
+def _get_address_keys(addresses: NDArray[np.uint8]) -> NDArray[np.uint64]:
+    """Return the last 8 bytes of each address, since the first ones may have been mined to be zero."""
+    return addresses[:, 12:].view(np.uint64).flatten()
 
 
 def _get_weight(log_count: float) -> float:

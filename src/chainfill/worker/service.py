@@ -134,8 +134,7 @@ class Worker:
             self._capacity = min(MAX_CAPACITY, self._capacity + 1 + self._capacity // 4)
 
     def _build_heartbeat(self) -> Heartbeat:
-        is_full = self._sinks.is_full or self._resources.transport.merge_budget.has_waiters
-        return Heartbeat(0 if is_full else self._capacity, self._sinks.get_error())
+        return Heartbeat(0 if self._sinks.is_full else self._capacity, self._sinks.get_error())
 
     def _start_session(self) -> list[WorkerMessage]:
         runners = [runner for runner, _ in self._runners.values()]

@@ -13,10 +13,10 @@ HEADER_BATCH_SIZE = 100
 CONCURRENT_HEADER_COUNT = 400
 
 
-async def add_timestamps(client: ChainClient, logs: LogBatch) -> tuple[LogBatch, int]:
-    """Return sorted `logs` with timestamps, and the header count. Raises `InvalidResponseError`."""
+async def add_timestamps(client: ChainClient, logs: LogBatch) -> LogBatch:
+    """Return sorted `logs` with timestamps. Raises `InvalidResponseError`."""
     if logs.block_timestamp.all():
-        return logs, 0
+        return logs
     blocks, first_rows, row_counts = np.unique(logs.block_number, return_index=True, return_counts=True)
     timestamps = np.maximum.reduceat(logs.block_timestamp, first_rows)
     missing = np.flatnonzero(timestamps == 0).tolist()
@@ -35,4 +35,4 @@ async def add_timestamps(client: ChainClient, logs: LogBatch) -> tuple[LogBatch,
                     f"the logs of block {header.number} have another hash than its header"
                 )
             timestamps[index] = header.timestamp
-    return replace(logs, block_timestamp=np.repeat(timestamps, row_counts)), len(missing)
+    return replace(logs, block_timestamp=np.repeat(timestamps, row_counts))
