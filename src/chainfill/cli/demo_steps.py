@@ -6,10 +6,12 @@ import json
 import logging
 import secrets
 import signal
+import subprocess
 import sys
 import tempfile
 import time
 from collections import Counter
+from collections.abc import Iterator
 from pathlib import Path
 from urllib.parse import urlencode
 
@@ -25,6 +27,7 @@ from chainfill.testbed.verification import GroundTruthMismatchError, split_block
 
 DEFAULT_PORT = 8080
 REORG_DEPTH = 64
+KERNEL_MODULES = ("chainfill.worker.service", "chainfill.api.server")
 
 console = Console(highlight=False, markup=False, soft_wrap=True)
 
@@ -43,7 +46,10 @@ def run_steps(
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="chainfill-demo-")))
         _print_heading(f"1. Simulated chain (seed {seed})")
         console.print("The first start compiles kernels and installs etcd and Garage, which takes a minute.")
-        simulator = stack.enter_context(Simulator(directory, "demo", seed=seed, scale=scale, node_count=2))
+        with _compile_kernels():
+            simulator = stack.enter_context(
+                Simulator(directory, "demo", seed=seed, scale=scale, node_count=2)
+            )
         chain = simulator.chain
         truth = chain.get("truth")
         console.print(
@@ -79,6 +85,21 @@ def run_steps(
                     indexer.process.check_running()
                     time.sleep(1)
         console.print("\nStopping the cluster and deleting its data.")
+
+
+@contextlib.contextmanager
+def _compile_kernels() -> Iterator[None]:
+    """The cluster compiles one role at a time, and its backfill would be over before an API could show it."""
+    commands = ([sys.executable, "-P", "-c", f"import {name}; {name}.warm_up()"] for name in KERNEL_MODULES)
+    # An error recurs in the cluster, which reports it.
+    processes = [subprocess.Popen(command, stderr=subprocess.DEVNULL) for command in commands]
+    try:
+        yield
+        for process in processes:
+            process.wait()
+    finally:
+        for process in processes:
+            process.kill()
 
 
 def _print_heading(text: str) -> None:
