@@ -47,7 +47,7 @@ def generate_logs():
     )
 
 
-def measure(label, function, row_count=ROW_COUNT):
+def measure_rate(label, function, row_count=ROW_COUNT):
     function()
     seconds = []
     for _ in range(REPEAT_COUNT):
@@ -69,15 +69,15 @@ def main():
 
     events = map(json.loads, renderer.render_json(page, 0, b"\n").splitlines())
     assert [list(event["args"].values())[2:] for event in events] == decode_page_with_eth_abi()
-    measure("eth-abi, data only", decode_page_with_eth_abi, len(page))
-    measure("JSON page of 100", lambda: renderer.render_json(page, 0, b","), len(page))
-    measure("NDJSON as bytes", lambda: renderer.render_json(logs, 0, b"\n"))
-    measure("NDJSON as a memoryview", lambda: renderer.render_json_view(logs, 0, b"\n"))
-    measure("Arrow", lambda: renderer.to_arrow(logs, 0))
-    measure("Arrow without args", lambda: renderer.to_arrow(logs, 0, include_args=False))
-    measure("typed columns", lambda: abi.decode_columns(logs, rows, SWAP))
-    measure("argument filter", lambda: abi.compare_argument(logs, rows, SWAP, (3,), "gte", ["-5000"]))
-    measure("address extraction", lambda: abi.extract_addresses(logs, rows, SWAP, (1,)))
+    measure_rate("eth-abi, data only", decode_page_with_eth_abi, len(page))
+    measure_rate("JSON page of 100", lambda: renderer.render_json(page, 0, b","), len(page))
+    measure_rate("NDJSON as bytes", lambda: renderer.render_json(logs, 0, b"\n"))
+    measure_rate("NDJSON as a memoryview", lambda: renderer.render_json_view(logs, 0, b"\n"))
+    measure_rate("Arrow", lambda: renderer.to_arrow(logs, 0))
+    measure_rate("Arrow without args", lambda: renderer.to_arrow(logs, 0, include_args=False))
+    measure_rate("typed columns", lambda: abi.decode_columns(logs, rows, SWAP))
+    measure_rate("argument filter", lambda: abi.compare_argument(logs, rows, SWAP, (3,), "gte", ["-5000"]))
+    measure_rate("address extraction", lambda: abi.extract_addresses(logs, rows, SWAP, (1,)))
 
 
 if __name__ == "__main__":

@@ -15,7 +15,7 @@ from tests.logs.builders import Log, build_batch
 ALICE, BOB = "0x" + "a1" * 20, "0x" + "0b" * 20
 
 
-def render(events, batch):
+def render_logs(events, batch):
     text = EventRenderer([("Source", events)]).render_json(batch, 0, b"\n").decode()
     return [json.loads(line) for line in text.splitlines()]
 
@@ -26,7 +26,7 @@ def pack_words(*values):
 
 def render_data(signature, data):
     event = parse_signature(signature)
-    return render([event], build_batch([Log(topics=(event.topic0,), data=data, source_mask=1)]))[0]
+    return render_logs([event], build_batch([Log(topics=(event.topic0,), data=data, source_mask=1)]))[0]
 
 
 def format_column_value(value):
@@ -61,7 +61,7 @@ def test_json_arrow_and_columns_agree_with_eth_abi(seed):
         logs = [generate_event_log(random, event) for _ in range(6)]
         expected = [decode_with_reference(event, log) for log in logs]
         batch = build_batch(logs)
-        assert [item["args"] for item in render([event], batch)] == expected, event
+        assert [item["args"] for item in render_logs([event], batch)] == expected, event
         table = EventRenderer([("Source", [event])]).to_arrow(batch, 0)
         table.validate(full=True)
         assert [json.loads(text) for text in table["args"].to_pylist()] == expected
@@ -78,7 +78,7 @@ def test_corrupt_data_never_gives_another_value_than_eth_abi(seed):
         event = generate_event(random)
         valid = generate_event_log(random, event)
         logs = [replace(valid, data=corrupt_data(random, valid.data)) for _ in range(20)]
-        for log, item in zip(logs, render([event], build_batch(logs)), strict=True):
+        for log, item in zip(logs, render_logs([event], build_batch(logs)), strict=True):
             try:
                 expected = decode_with_reference(event, log)
             except (DecodingError, OverflowError, MemoryError) as error:
@@ -180,7 +180,7 @@ def test_overloads_are_told_apart_by_topic_count_and_then_by_layout():
         encode_log(events[0], [ALICE, BOB, 5]),
         Log(source_mask=1),
     ]
-    items = render(events, build_batch(logs))
+    items = render_logs(events, build_batch(logs))
     assert [(item["event"], item["args"]) for item in items] == [
         ("Transfer", {"from": ALICE, "to": BOB, "id": "5"}),
         ("Transfer", {"from": ALICE, "to": BOB, "id": str(1 << 200)}),
@@ -226,7 +226,7 @@ def test_recorded_logs_agree_with_eth_abi(real_data_directory):
         selected = [
             log for log in logs if log.topics[:1] == (event.topic0,) and len(log.topics) == event.topic_count
         ]
-        for log, item in zip(selected, render([event], build_batch(selected)), strict=True):
+        for log, item in zip(selected, render_logs([event], build_batch(selected)), strict=True):
             if "data" in item:
                 with pytest.raises(DecodingError):
                     decode_with_reference(event, log)
@@ -245,7 +245,7 @@ def test_transfers_agree_with_the_ethereum_etl_answer_key(real_data_directory):
         parse_signature(f"Transfer(address indexed from, address indexed to, uint256 {keyword} value)")
         for keyword in ("", "indexed")
     ]
-    items = render(events, build_batch([convert_log(log) for log in raw_logs]))
+    items = render_logs(events, build_batch([convert_log(log) for log in raw_logs]))
     assert len(transfers) == 291
     assert [item["args"] for item in items if item["event"]] == [
         {"from": row["from_address"], "to": row["to_address"], "value": str(row["value"])}

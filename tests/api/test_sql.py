@@ -63,6 +63,7 @@ async def test_tables_hold_the_events_with_types_and_finality(server, leader):
     ]
     assert {"name": "amount", "type": "BIGNUM"} in result["columns"]
     assert (result["to_block"], result["finalized_block"]) == ({"test": 110}, {"test": 100})
+    assert result["config_version"] == {"test": (await server.get("events"))["config_version"]}
 
     sources = (await server.get("sources"))["sources"]
     assert await fetch_rows(server, f"SELECT DISTINCT name FROM {sources[0]['events'][0]['table']}") == [

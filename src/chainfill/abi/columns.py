@@ -91,7 +91,7 @@ class ColumnDecoder:
             step += 1
             for component in parameter.components:
                 fields.append(self._build_array(tokens, data, component, step))
-                step = max(step, int(steps[step, layout.PARTNER])) + 1
+                step = max(step, int(steps[step, layout.MATCHING_STEP])) + 1
             return pa.StructArray.from_arrays(fields, [item.name for item in parameter.components])
         token_indexes = np.flatnonzero(tokens.steps == step)
         limbs = tokens.words.view(np.int64).reshape(-1, 4)

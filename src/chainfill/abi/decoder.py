@@ -206,7 +206,7 @@ def _decode_event(
         kind = steps[step, layout.KIND]
         if kind == layout.ARRAY_END and remaining > 1:
             remaining -= 1
-            step = steps[step, layout.PARTNER] + 1
+            step = steps[step, layout.MATCHING_STEP] + 1
             continue
         if token == len(token_steps):
             return _TOKENS_FULL, token
@@ -258,7 +258,7 @@ def _decode_event(
                 depth += 1
                 base, cursor, heads_stop, remaining = position, position, value_stop, count
                 if count == 0:
-                    step = steps[step, layout.PARTNER] - 1
+                    step = steps[step, layout.MATCHING_STEP] - 1
         step += 1
 
 

@@ -35,7 +35,7 @@ DYNAMIC = 3
 COUNT = 4
 """The number of elements: 1 for a tuple, -1 if the data says."""
 ELEMENT_SIZE = 5
-PARTNER = 6
+MATCHING_STEP = 6
 """The step at the other end of a tuple or array."""
 VALUE_START, VALUE_SIZE = 7, 8
 """The significant bytes of a HEX word."""
@@ -130,7 +130,7 @@ class Program:
 
     def _add_end(self, first: int, kind: int) -> None:
         last = self._add_step(kind, bool(self._steps[first][RECORDED]))
-        self._steps[first][PARTNER], self._steps[last][PARTNER] = last, first
+        self._steps[first][MATCHING_STEP], self._steps[last][MATCHING_STEP] = last, first
 
 
 @lru_cache(maxsize=1024)

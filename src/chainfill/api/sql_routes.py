@@ -55,12 +55,13 @@ class SqlRequest(Struct, forbid_unknown_fields=True):
 
 
 class SqlResponse(Struct):
-    """`to_block` and `finalized_block` have an entry for each chain that the query names a table of."""
+    """Each map has an entry for each chain that the query names a table of."""
 
     columns: list[messages.Column]
     rows: list[list[Any]]
     to_block: dict[str, int]
     finalized_block: dict[str, int | None]
+    config_version: dict[str, str]
 
 
 def find_references(query: str, chain_names: Container[str]) -> set[tuple[str | None, str]]:
@@ -179,6 +180,7 @@ class SqlService:
             cast("list[list[Any]]", msgspec.Raw(reply.rows)),
             {chain.name: pinned.last_block for chain, pinned in pins.items()},
             {chain.name: pinned.snapshot.finalized_block for chain, pinned in pins.items()},
+            {chain.name: pinned.snapshot.definition.version for chain, pinned in pins.items()},
         )
 
 

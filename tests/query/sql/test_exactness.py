@@ -9,15 +9,15 @@ from chainfill.query.sql.engine import QueryEngine
 
 
 @pytest.fixture(scope="module")
-def evaluate():
+def evaluate_expression():
     """`a` is 10**18 + 1, which equals 1e18 as a DOUBLE."""
 
-    def evaluate_expression(expression, clause=""):
+    def select_expression(expression, clause=""):
         query = f"SELECT {expression} FROM (SELECT '1000000000000000001'::BIGNUM AS a) {clause}"
         return json.loads(engine.run_query(query, {}).rows)[0][0]
 
     with closing(QueryEngine(ApiConfig(), 1)) as engine:
-        yield evaluate_expression
+        yield select_expression
 
 
 @pytest.mark.parametrize(
@@ -41,12 +41,12 @@ def evaluate():
         ("log10(a)", 18.0),
     ],
 )
-def test_expression_is_exact_unless_it_is_floating_point(evaluate, expression, expected):
-    assert evaluate(expression) == expected
+def test_expression_is_exact_unless_it_is_floating_point(evaluate_expression, expression, expected):
+    assert evaluate_expression(expression) == expected
 
 
-def test_rewritten_expression_stays_equal_to_its_copy_in_group_by(evaluate):
-    assert evaluate("abs(a) - 1e18", "GROUP BY abs(a) - 1e18") == "1"
+def test_rewritten_expression_stays_equal_to_its_copy_in_group_by(evaluate_expression):
+    assert evaluate_expression("abs(a) - 1e18", "GROUP BY abs(a) - 1e18") == "1"
 
 
 @pytest.mark.parametrize(
@@ -60,6 +60,6 @@ def test_rewritten_expression_stays_equal_to_its_copy_in_group_by(evaluate):
         "TRY_CAST(a AS DECIMAL(38, 0))",
     ],
 )
-def test_inexact_expression_is_refused(evaluate, expression):
+def test_inexact_expression_is_refused(evaluate_expression, expression):
     with pytest.raises(InvalidRequestError, match=r"would round|no cast"):
-        evaluate(expression)
+        evaluate_expression(expression)

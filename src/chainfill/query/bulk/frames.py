@@ -1,11 +1,12 @@
-"""Length-prefixed frames on blocking sockets."""
+"""Length-prefixed frames on blocking sockets and on asyncio streams."""
 
+import asyncio
 import socket
 import struct
 
 import pyarrow as pa
 
-FRAME_HEADER = struct.Struct("<Q")
+_HEADER = struct.Struct("<Q")
 
 Buffer = bytes | memoryview
 
@@ -14,14 +15,23 @@ def view_buffer(buffer: pa.Buffer) -> memoryview:
     return memoryview(buffer).cast("B")
 
 
+async def write_frame(writer: asyncio.StreamWriter, payload: bytes) -> None:
+    writer.writelines([_HEADER.pack(len(payload)), payload])
+    await writer.drain()
+
+
+async def read_frame(reader: asyncio.StreamReader) -> bytes:
+    return await reader.readexactly(*_HEADER.unpack(await reader.readexactly(_HEADER.size)))
+
+
 def send_frame(connection: socket.socket, *parts: Buffer) -> None:
-    for part in (FRAME_HEADER.pack(sum(map(len, parts))), *filter(len, parts)):
+    for part in (_HEADER.pack(sum(map(len, parts))), *filter(len, parts)):
         connection.sendall(part)
 
 
 def receive_frame(connection: socket.socket) -> memoryview:
     """Raises `EOFError` if the peer has closed the connection."""
-    return _receive_exactly(connection, *FRAME_HEADER.unpack(_receive_exactly(connection, FRAME_HEADER.size)))
+    return _receive_exactly(connection, *_HEADER.unpack(_receive_exactly(connection, _HEADER.size)))
 
 
 def _receive_exactly(connection: socket.socket, size: int) -> memoryview:

@@ -16,6 +16,7 @@ from chainfill.query.refusals import UnavailableError
 PARTITIONS_PER_READER = 2
 """In flight or waiting to be consumed, over all scans of a client. This bounds its memory."""
 MIN_WINDOW = 2
+WINDOW_GROWTH_FACTOR = 8
 
 
 class ReaderClient:
@@ -27,7 +28,7 @@ class ReaderClient:
 
     @property
     def max_window(self) -> int:
-        return max(PARTITIONS_PER_READER * self.reader_count // len(self.scans), MIN_WINDOW)
+        return PARTITIONS_PER_READER * self.reader_count // len(self.scans)
 
     def close(self) -> None:
         self._executor.shutdown(wait=False, cancel_futures=True)
@@ -89,10 +90,15 @@ class ParallelScan:
                 self._futures[ranges[index]] = self._readers.submit_task(
                     self._task.narrow_range(ranges[index])
                 )
-        future = self._futures[ranges[0]]
-        window = max(self._window - 1, MIN_WINDOW) if future.done() else 2 * self._window
-        self._window = min(window, self._readers.max_window)
-        return future
+        return self._futures[ranges[0]]
+
+    def _resize_window(self) -> None:
+        next_future = self._futures.get(self._pending_ranges[0])
+        if next_future is None or not next_future.done():
+            self._window *= WINDOW_GROWTH_FACTOR
+        elif 2 * sum(future.done() for future in self._futures.values()) > len(self._futures):
+            self._window -= 1
+        self._window = max(min(self._window, self._readers.max_window), MIN_WINDOW)
 
     def _take_partition(self) -> Partition:
         scan_range = self._pending_ranges.pop(0)
@@ -100,4 +106,6 @@ class ParallelScan:
         self._planner.record_result(scan_range, partition)
         if partition.remainder is not None:
             self._pending_ranges.insert(0, partition.remainder)
+        if self._pending_ranges:
+            self._resize_window()
         return partition

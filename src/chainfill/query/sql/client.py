@@ -10,7 +10,7 @@ import msgspec
 import psutil
 
 from chainfill.config.model import ApiConfig
-from chainfill.query.bulk.frames import FRAME_HEADER
+from chainfill.query.bulk.frames import read_frame, write_frame
 from chainfill.query.bulk.launcher import BulkLauncher
 from chainfill.query.bulk.sockets import Role
 from chainfill.query.bulk.tasks import narrow_snapshot
@@ -37,10 +37,9 @@ async def request_query(
         reader, writer = await asyncio.open_unix_connection(sock=connection, limit=1 << 20)
         with contextlib.closing(writer):
             async with asyncio.timeout(START_TIMEOUT_SECONDS):
-                process = psutil.Process(int(await _receive_frame(reader)))
+                process = psutil.Process(int(await read_frame(reader)))
                 for payload in map(msgspec.msgpack.encode, _list_messages(query, chains)):
-                    writer.writelines([FRAME_HEADER.pack(len(payload)), payload])
-                    await writer.drain()
+                    await write_frame(writer, payload)
                     await asyncio.sleep(0)
             reply: messages.Reply = _reply_decoder.decode(await _wait_for_reply(reader, process, config))
             return reply
@@ -60,13 +59,9 @@ def _list_messages(query: str, chains: Sequence[messages.ChainInput]) -> Iterato
     yield messages.QueryRequest(query, inputs)
 
 
-async def _receive_frame(reader: asyncio.StreamReader) -> bytes:
-    return await reader.readexactly(*FRAME_HEADER.unpack(await reader.readexactly(FRAME_HEADER.size)))
-
-
 async def _wait_for_reply(reader: asyncio.StreamReader, process: psutil.Process, config: ApiConfig) -> bytes:
     deadline = time.monotonic() + config.sql_timeout_seconds
-    reply = asyncio.create_task(_receive_frame(reader))
+    reply = asyncio.create_task(read_frame(reader))
     try:
         while not (await asyncio.wait([reply], timeout=MEMORY_POLL_SECONDS))[0]:
             if message := _find_exceeded_limit(process, config, deadline):

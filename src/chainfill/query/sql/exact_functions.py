@@ -14,7 +14,7 @@ def _parse_integer(text: str) -> int:
     return int(Fraction(text) if _ROUND_NUMBER.fullmatch(text) else text)
 
 
-def _divide(dividend: int, divisor: int) -> int:
+def _divide_toward_zero(dividend: int, divisor: int) -> int:
     """Round toward zero, as SQL and Solidity do."""
     quotient = abs(dividend) // abs(divisor)
     return quotient if (dividend < 0) == (divisor < 0) else -quotient
@@ -25,8 +25,8 @@ def define_exact_functions(connection: duckdb.DuckDBPyConnection) -> None:
     connection.execute("CREATE MACRO _bignum() AS random()::BIGNUM")
     operations: dict[str, Callable[[int, int], int]] = {
         "multiply": lambda a, b: a * b,
-        "divide": _divide,
-        "remainder": lambda a, b: a - b * _divide(a, b),
+        "divide": _divide_toward_zero,
+        "remainder": lambda a, b: a - b * _divide_toward_zero(a, b),
     }
     for name, operation in operations.items():
         _define_operation(connection, f"bignum_{name}", operation)
@@ -35,11 +35,11 @@ def define_exact_functions(connection: duckdb.DuckDBPyConnection) -> None:
 def _define_operation(
     connection: duckdb.DuckDBPyConnection, name: str, operation: Callable[[int, int], int]
 ) -> None:
-    def apply(left: str, right: str) -> str:
+    def apply_operation(left: str, right: str) -> str:
         try:
             return str(operation(_parse_integer(left), _parse_integer(right)))
         except (ValueError, ZeroDivisionError) as error:
             raise ValueError(f"{name}({left[:80]}, {right[:80]}): {error}") from None
 
-    connection.create_function(f"{name}_text", apply)
+    connection.create_function(f"{name}_text", apply_operation)
     connection.execute(f"CREATE MACRO {name}(a, b) AS {name}_text(a::VARCHAR, b::VARCHAR)::BIGNUM")

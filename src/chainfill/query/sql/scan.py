@@ -8,6 +8,7 @@ from functools import cached_property
 import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.dataset
+from pyarrow import acero
 
 from chainfill.logs import LogBatch
 from chainfill.metadata.snapshot import Snapshot
@@ -42,13 +43,20 @@ class TableEncoder(Encoder[pa.RecordBatch]):
         return TableDecoder(self.table, names, use_bignum=True)
 
     def convert_logs(self, logs: LogBatch, finalized_block: int) -> pa.RecordBatch:
-        batch = self._decoder.build_batch(logs, finalized_block)
-        if self.predicate is not None and len(batch):
-            batch = batch.filter(self.predicate)
-        return batch.select(self.columns)
+        return self._decoder.build_batch(logs, finalized_block)
 
     def serialize_batches(self, batches: Sequence[pa.RecordBatch]) -> Sequence[Buffer]:
-        return [view_buffer(batch.serialize()) for batch in batches if len(batch)]
+        if not any(map(len, batches)):
+            return []
+        rows = pa.Table.from_batches(batches)
+        if self.predicate is not None:
+            # `Table.filter` would use a thread pool, whose hand-overs cost more than a small partition.
+            source = acero.Declaration("table_source", acero.TableSourceNodeOptions(rows))
+            plan = acero.Declaration("filter", acero.FilterNodeOptions(self.predicate), [source])
+            rows = plan.to_table(use_threads=False)
+        return [
+            view_buffer(batch.serialize()) for batch in rows.select(self.columns).to_batches() if len(batch)
+        ]
 
 
 class TableDataset(pyarrow.dataset.Dataset):  # type: ignore[misc]
