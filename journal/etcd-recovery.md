@@ -46,13 +46,13 @@ to full membership by itself. It could not cut power, so unsynced writes survive
 ## Deadlocks at the start
 
 SIGKILL of three members of five left the cluster without a quorum for good in 4 of 16 runs. The soak test above had
-missed it. Two laggards had started at the same moment, each with an empty disk. In that case etcd 3.4.16 opens its peer
+missed it. Two lagging members had started at the same moment, each with an empty disk. In that case etcd 3.4.16 opens its peer
 port, requests `/version` from every member with no timeout (`isCompatibleWithCluster`), and serves its own port only
 afterwards. Each waited for the other. The supervisor did require an answer from every running member, but both had
 checked before either ran.
 
 - *Kill a member that is not up after a timeout.* Both would be killed and started together again. Not built.
-- *Start laggards on their own disks.* That skips the version check, but two disks can really be empty. Not built.
+- *Start lagging members on their own disks.* That skips the version check, but two disks can really be empty. Not built.
 - *Announce, then check again* (chosen), as learners already did. Of two members that announce at once, at least one
   sees the other and backs off for a random time.
 
@@ -61,14 +61,19 @@ Reading the rules again for states that nothing leaves found two more:
 - With four members, three voters have a smaller quorum than four, so the check before a removal refused every rejoin.
   The condition is now that all other peers are voters, which is the same for odd sizes.
 - etcd does not sync its commit index, so a restarted member can still list the old id of a node that is by now a
-  learner. That node was the first laggard in line, and refused to start because it was a learner.
+  learner. That node was the first lagging member in line, and refused to start because it was a learner.
 
 `tests/cluster/test_etcd_start_order.py` runs the real supervisor code over a model of etcd's start in seeded
 interleavings. Without the announcement it fails for five and seven members.
 
-One state still needs an operator: all voters die between a learner's catching up and its promotion, and the learner has
+A throwaway soak test then ran 584 rounds of overlapping SIGKILLs on 3, 4 and 5 real members, the last 200 with pauses and
+old or empty disks too. No acknowledged commit was lost, and the slowest round was back at full membership after 19 s.
+
+Two states, found by reading, still need an operator. In the first, all voters die between a learner's catching up and its promotion, and the learner has
 an entry that the leader had sent and not yet written. That looks the same as voters with old disks, so the voters wait,
-and their message says what to do. No test has produced it.
+and their message says what to do. In the second, all members die in the milliseconds between the cluster's very first
+election and the commit of its version. etcd then refuses a member with an empty disk as incompatible, and the metadata
+directories, which hold nothing yet, have to be deleted. No test has produced either.
 
 ## Credentials
 

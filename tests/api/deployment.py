@@ -14,15 +14,9 @@ from chainfill.metadata.connect import open_metadata_store
 from chainfill.segments import BlobStore, ObjectStore
 from chainfill.settings import DirectoryLocation, ProcessSettings, SqliteLocation
 from tests.api.scripted_leader import ScriptedLeader, build_config
+from tests.harness.waiting import wait_until_async
 
 SECRET = "cluster-secret"
-
-
-async def wait_until(get_value, timeout=30):
-    async with asyncio.timeout(timeout):
-        while not (value := await get_value()):
-            await asyncio.sleep(0.02)
-    return value
 
 
 def find_bulk_service():
@@ -98,7 +92,7 @@ class Server:
             status = await self.get("")
             return status if fields.items() <= status.items() else None
 
-        return await wait_until(get_matching_status)
+        return await wait_until_async(get_matching_status, timeout=30)
 
     async def subscribe(self, **parameters):
         response = await self.request("stream", **parameters)
@@ -165,5 +159,5 @@ class Deployment:
 
         self._stack.push_async_callback(stop_server)
         server = Server(self._session, settings.port)
-        await wait_until(has_started, timeout=300)
+        await wait_until_async(has_started, timeout=300)
         return task.result() if task.done() else server

@@ -10,8 +10,9 @@ from chainfill.api.access import AccessControl, QuotaTable
 from chainfill.api.responses import RateLimitedError, UnauthorizedError
 from chainfill.config.model import ApiConfig
 from chainfill.settings import ProcessSettings
-from tests.api.deployment import SECRET, wait_until
+from tests.api.deployment import SECRET
 from tests.api.scripted_leader import build_config
+from tests.harness.waiting import wait_until_async
 
 
 def build_headers(token):
@@ -23,7 +24,7 @@ async def wait_for_response(server, expected_status, token):
         async with server.request("", headers=build_headers(token)) as response:
             return response.status == expected_status
 
-    await wait_until(has_status)
+    await wait_until_async(has_status, timeout=30)
 
 
 async def test_first_key_makes_keys_mandatory_and_revoking_ends_streams(deployment, server):

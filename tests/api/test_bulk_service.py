@@ -14,8 +14,9 @@ import yarl
 
 from chainfill.api import export
 from chainfill.query.bulk import launcher, partitions
-from tests.api.deployment import find_bulk_service, wait_until
+from tests.api.deployment import find_bulk_service
 from tests.api.scripted_leader import build_config
+from tests.harness.waiting import wait_until_async
 
 
 @pytest.fixture(autouse=True)
@@ -47,7 +48,7 @@ async def wait_for_exit(processes):
                     return False
         return True
 
-    await wait_until(have_exited)
+    await wait_until_async(have_exited, timeout=30)
 
 
 async def test_readers_continue_an_export_in_both_orders(server, leader, monkeypatch):

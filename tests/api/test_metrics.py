@@ -6,7 +6,7 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from chainfill.metadata.commit_log import CommitLog
 from chainfill.metadata.store import MetadataUnavailableError
-from tests.api.deployment import wait_until
+from tests.harness.waiting import wait_until_async
 
 ALERT_RULES_PATH = Path(__file__).parents[2] / "deploy" / "alerts.yml"
 
@@ -33,7 +33,7 @@ async def test_any_process_reports_the_chain_and_the_requests_of_its_node(deploy
         families = await scrape_metrics(other_server)
         return sum_samples(families, "chainfill_api_response_seconds_count", route=route) == 3 and families
 
-    families = await wait_until(scrape_all_requests)
+    families = await wait_until_async(scrape_all_requests, timeout=30)
     assert sum_samples(families, "chainfill_api_responses_total", route=route, outcome="ok") == 2
     assert sum_samples(families, "chainfill_api_responses_total", outcome="invalid_request") == 1
     assert sum_samples(families, "chainfill_watermark_block", chain="test") == 110

@@ -9,7 +9,7 @@ from chainfill.api import keys
 from chainfill.cli import progress
 from chainfill.cli.api_requests import ApiRequestError
 from chainfill.cli.status import show_status
-from tests.api.deployment import wait_until
+from tests.harness.waiting import wait_until_async
 
 
 async def test_status_prints_a_backfill_and_names_each_failure(deployment, leader, capsys):
@@ -39,7 +39,7 @@ async def test_progress_is_bars_on_a_terminal_and_log_lines_otherwise(
     async def has_reported():
         return "live at block 110" in console.file.getvalue() or "test: live; watermark 110" in caplog.text
 
-    await wait_until(has_reported)
+    await wait_until_async(has_reported, timeout=30)
     task.cancel()
     await asyncio.wait([task])
     assert (bool(console.file.getvalue()), bool(caplog.text)) == (is_terminal, not is_terminal)

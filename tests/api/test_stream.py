@@ -9,8 +9,8 @@ from chainfill.api import live_feed, responses, stream_routes
 from chainfill.metadata import records
 from chainfill.metadata.commit_log import CommitLog
 from chainfill.metadata.store import MetadataUnavailableError
-from tests.api.deployment import wait_until
 from tests.api.scripted_leader import POOL_B, WALLETS, format_hex
+from tests.harness.waiting import wait_until_async
 
 
 async def test_stream_runs_from_history_into_the_head_through_reorgs(server, leader, monkeypatch):
@@ -115,6 +115,6 @@ async def test_subscriber_that_stops_reading_is_disconnected(deployment, leader,
         async with server.request("/metrics") as response:
             return 'route="/v1/chains/{chain}/stream"' in await response.text()
 
-    await wait_until(has_ended)
+    await wait_until_async(has_ended, timeout=30)
     with pytest.raises(aiohttp.ClientError):
         await subscriber.response.read()

@@ -1,6 +1,5 @@
 """A cluster of `chainfill node` commands on loopback, with the means to fail them."""
 
-import asyncio
 import contextlib
 import json
 import os
@@ -17,6 +16,7 @@ from chainfill.metadata.etcd_messages import DeleteRange, Operation, Put, Transa
 from chainfill.testbed.ports import PortRange
 from chainfill.testbed.processes import CHAINFILL_COMMAND, BackgroundProcess
 from chainfill.testbed.waiting import wait_until
+from tests.harness.waiting import wait_until_async
 
 SECRET = "a secret that only the tests use"
 START_TIMEOUT = 300
@@ -30,14 +30,6 @@ rpc_urls = ["http://127.0.0.1:{port}"]
 events = ["Transfer(address indexed from, address indexed to, uint256 value)"]
 chains.unused = {{ addresses = "*" }}
 """
-
-
-async def wait_until_async(condition, description, timeout=60):
-    deadline = time.monotonic() + timeout
-    while not (result := await condition()):
-        assert time.monotonic() < deadline, f"timeout of {timeout} s waiting for {description}"
-        await asyncio.sleep(0.05)
-    return result
 
 
 async def call_gateway(location, method, request, timeout):

@@ -7,14 +7,15 @@ import signal
 
 import pytest
 
-from chainfill.cluster.etcd_member import reclaim_space
+from chainfill.cluster.etcd_server import reclaim_space
 from chainfill.cluster.etcd_wal import EMPTY_POSITION, LogPosition, read_log_position
 from chainfill.metadata.commit_log import CommitLog
 from chainfill.metadata.connect import create_metadata_store
 from chainfill.metadata.election import NotLeaderError, acquire_leadership
 from chainfill.metadata.etcd_client import EtcdClient
 from chainfill.metadata.store import MetadataUnavailableError, get_prefix_range
-from tests.cluster.nodes import NodeCluster, wait_until_async
+from tests.cluster.nodes import NodeCluster
+from tests.harness.waiting import wait_until_async
 
 
 class Writer:
@@ -115,18 +116,18 @@ async def test_member_with_a_bad_disk_rejoins_as_a_learner(cluster, disk):
 
 @pytest.mark.parametrize("disk", ["old", "empty"])
 async def test_bad_disk_cannot_outvote_the_only_copy(cluster, disk):
-    """Commits are on `keeper` and `victim` only. `victim` forgets them, and comes back beside `lagging`."""
-    keeper, victim, lagging = cluster.peers
-    async with run_writer(keeper) as writer:
-        copy = victim.copy_disk("metadata") if disk == "old" else None
+    """Commits are on `intact` and `damaged` only. `damaged` forgets them, and comes back beside `lagging`."""
+    intact, damaged, lagging = cluster.peers
+    async with run_writer(intact) as writer:
+        copy = damaged.copy_disk("metadata") if disk == "old" else None
         lagging.kill()
         await writer.wait_for_commits(20)
         cluster.kill()
-        victim.replace_disk("metadata", copy)
-        for node in (victim.start(), lagging.start()):
+        damaged.replace_disk("metadata", copy)
+        for node in (damaged.start(), lagging.start()):
             await asyncio.to_thread(node.wait_for_log, "needs all peers, and misses n0")
             assert node.list_processes() == []
-        keeper.start()
+        intact.start()
         await wait_for_voters(cluster)
 
 

@@ -9,8 +9,8 @@ from chainfill.cluster.etcd_recovery import (
     MemberState,
     StartMode,
     choose_start_mode,
-    is_laggard_disk_needed,
-    may_start_laggard,
+    is_outdated_disk_needed,
+    may_start_lagging_member,
 )
 from chainfill.cluster.etcd_wal import EMPTY_POSITION, LogPosition
 from chainfill.cluster.topology import get_quorum
@@ -18,28 +18,30 @@ from chainfill.cluster.topology import get_quorum
 POSITIONS = [EMPTY_POSITION, LogPosition(2, 9), LogPosition(3, 7), LogPosition(3, 8)]
 
 
-def start_members(reports, is_overdue):
+def start_members(reports, has_timed_out):
     """Apply the rules until no member starts. Return the reports afterwards."""
     for name in list(reports) * len(reports):
         if reports[name].state == MemberState.WAITING:
             if choose_start_mode(name, reports) == StartMode.OWN_DISK:
                 reports = {**reports, name: MemberReport(MemberState.RUNNING, reports[name].position)}
-            elif may_start_laggard(name, reports, list(reports), is_overdue):
-                position = reports[name].position if is_laggard_disk_needed(reports) else EMPTY_POSITION
+            elif may_start_lagging_member(name, reports, list(reports), has_timed_out):
+                position = reports[name].position if is_outdated_disk_needed(reports) else EMPTY_POSITION
                 reports = {**reports, name: MemberReport(MemberState.RUNNING, position)}
     return reports
 
 
 @pytest.mark.parametrize("member_count", [2, 3, 4, 5])
-@pytest.mark.parametrize("is_overdue", [False, True])
-def test_a_quorum_forms_and_only_a_most_advanced_log_can_lead(member_count, is_overdue):
+@pytest.mark.parametrize("has_timed_out", [False, True])
+def test_a_quorum_forms_and_only_a_most_advanced_log_can_lead(member_count, has_timed_out):
     quorum = get_quorum(member_count)
     names = "abcde"[:member_count]
     for positions, running_count in product(product(POSITIONS, repeat=member_count), range(quorum)):
         if max(positions) == EMPTY_POSITION:
             continue
         states = [MemberState.RUNNING] * running_count + [MemberState.WAITING] * member_count
-        after = start_members(dict(zip(names, map(MemberReport, states, positions), strict=True)), is_overdue)
+        after = start_members(
+            dict(zip(names, map(MemberReport, states, positions), strict=True)), has_timed_out
+        )
         running = [report.position for report in after.values() if report.state == MemberState.RUNNING]
         assert len(running) >= quorum
         assert all(max(positions) in voters for voters in combinations(running, quorum))
@@ -52,7 +54,7 @@ def test_only_members_without_an_election_bootstrap():
     bootstrapped = MemberReport(MemberState.RUNNING, LogPosition(1, 3))
     elected = MemberReport(MemberState.WAITING, LogPosition(2, 4))
     assert choose_start_mode("a", {"a": empty, "b": bootstrapped, "c": empty}) == StartMode.BOOTSTRAP
-    assert choose_start_mode("a", {"a": empty, "b": elected, "c": empty}) == StartMode.LAGGARD
+    assert choose_start_mode("a", {"a": empty, "b": elected, "c": empty}) == StartMode.LAGGING
 
 
 def test_a_removed_member_leaves_the_vote_to_a_voter():
@@ -61,5 +63,5 @@ def test_a_removed_member_leaves_the_vote_to_a_voter():
         "b": MemberReport(MemberState.WAITING, LogPosition(3, 7)),
         "c": MemberReport(MemberState.JOINING, EMPTY_POSITION),
     }
-    assert may_start_laggard("b", reports, ["a", "b"], is_overdue=False)
-    assert not may_start_laggard("c", reports, ["a", "b"], is_overdue=True)
+    assert may_start_lagging_member("b", reports, ["a", "b"], has_timed_out=False)
+    assert not may_start_lagging_member("c", reports, ["a", "b"], has_timed_out=True)

@@ -7,6 +7,7 @@ from types import SimpleNamespace
 import pytest
 
 from chainfill.cluster import etcd_member
+from chainfill.cluster.etcd_server import get_peer_url
 from chainfill.cluster.etcd_wal import EMPTY_POSITION, LogPosition
 from chainfill.cluster.topology import Peer, get_quorum
 from chainfill.metadata.etcd_client import EtcdCallError
@@ -61,7 +62,7 @@ class ModelledMember(etcd_member.EtcdMember):
         await self.cluster.delay()
         if not self.cluster.members[peer.name].is_serving:
             raise EtcdCallError(peer.name, "timeout")
-        return [Member(peer_urls=[self._get_peer_url(peer)]) for peer in self.cluster.peers]
+        return [Member(peer_urls=[get_peer_url(self._plan, peer)]) for peer in self.cluster.peers]
 
 
 class ModelledCluster:
@@ -101,12 +102,12 @@ class ModelledCluster:
 
 
 @pytest.mark.parametrize(("member_count", "recent_count"), [(3, 1), (5, 1), (5, 2), (7, 1)])
-async def test_concurrent_laggards_form_a_quorum(tmp_path, monkeypatch, member_count, recent_count):
+async def test_concurrent_lagging_members_form_a_quorum(tmp_path, monkeypatch, member_count, recent_count):
     positions = [OUTDATED_POSITION] * (member_count - recent_count) + [RECENT_POSITION] * recent_count
     for seed in range(30):
         serving = await ModelledCluster(tmp_path, monkeypatch, positions, seed).start_members()
-        laggard_count = len(serving) - serving.count(RECENT_POSITION)
-        assert laggard_count < get_quorum(member_count) <= len(serving), f"seed {seed}"
+        lagging_count = len(serving) - serving.count(RECENT_POSITION)
+        assert lagging_count < get_quorum(member_count) <= len(serving), f"seed {seed}"
 
 
 async def test_learner_starts_as_a_voter_if_its_removal_is_not_applied(tmp_path, monkeypatch):

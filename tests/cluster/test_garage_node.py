@@ -8,7 +8,8 @@ import obstore
 import pytest
 from obstore.store import S3Store
 
-from tests.cluster.nodes import NodeCluster, wait_until_async
+from tests.cluster.nodes import NodeCluster
+from tests.harness.waiting import wait_until_async
 
 OBJECTS = {f"chain/{index}": random.Random(index).randbytes(100_000) for index in range(40)}
 
@@ -66,22 +67,22 @@ def cluster(testbed):
 
 @pytest.mark.parametrize("disk", ["empty", "old", "damaged"])
 async def test_replica_is_rebuilt(cluster, disk):
-    """The victim is the node that writes layouts and creates the bucket, so it could do the most harm."""
-    victim, survivor, _ = cluster.peers
-    await put_objects(victim, list(OBJECTS)[:20])
-    copy = victim.copy_disk("storage") if disk == "old" else None
-    await put_objects(victim, list(OBJECTS)[20:])
+    """The damaged node writes layouts and creates the bucket, so it could do the most harm."""
+    damaged_node, survivor, _ = cluster.peers
+    await put_objects(damaged_node, list(OBJECTS)[:20])
+    copy = damaged_node.copy_disk("storage") if disk == "old" else None
+    await put_objects(damaged_node, list(OBJECTS)[20:])
     await wait_for_all_blocks(*cluster.peers)
-    victim.kill()
+    damaged_node.kill()
     if disk == "damaged":
-        (victim.directory / "storage/meta/db.lmdb/data.mdb").write_bytes(b"damaged" * 10_000)
+        (damaged_node.directory / "storage/meta/db.lmdb/data.mdb").write_bytes(b"damaged" * 10_000)
     else:
-        victim.replace_disk("storage", copy)
-    start_storage(victim)
-    await wait_for_all_blocks(victim)
-    await assert_serves_objects(victim)
+        damaged_node.replace_disk("storage", copy)
+    start_storage(damaged_node)
+    await wait_for_all_blocks(damaged_node)
+    await assert_serves_objects(damaged_node)
     await assert_serves_objects(survivor)
-    assert "layout version" not in victim.read_log()
+    assert "layout version" not in damaged_node.read_log()
 
 
 async def test_start_after_a_power_loss_emptied_the_unsynced_files(cluster):

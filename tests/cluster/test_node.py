@@ -123,10 +123,10 @@ async def test_no_internal_port_is_usable_without_credentials(testbed):
     listeners = {connection.laddr for connection in connections if connection.status == psutil.CONN_LISTEN}
     assert listeners == {("127.0.0.1", node.port + service) for service in Service if service != Service.API}
 
-    stranger = cluster.add_node("worker")
-    stranger.environment["CHAINFILL_SECRET"] = "the secret of another cluster"
-    stranger.start().wait_for_log("Check the host name, and the secret")
-    assert stranger.list_processes() == []
+    unauthorized = cluster.add_node("worker")
+    unauthorized.environment["CHAINFILL_SECRET"] = "the secret of another cluster"
+    unauthorized.start().wait_for_log("Check the host name, and the secret")
+    assert unauthorized.list_processes() == []
 
     def create_context(client):
         context = ssl.create_default_context(cafile=node.stores.metadata.ca_file)
@@ -138,7 +138,8 @@ async def test_no_internal_port_is_usable_without_credentials(testbed):
     for service, path in paths.items():
         address = f"127.0.0.1:{node.port + service}/{path}"
         statuses = [
-            request_status(f"https://{address}", create_context(client)) for client in (node, stranger, None)
+            request_status(f"https://{address}", create_context(client))
+            for client in (node, unauthorized, None)
         ]
         assert statuses == [200, None, None]
         assert request_status(f"http://{address}") in (None, 400)

@@ -11,7 +11,6 @@ first reports `JOINING`, then reads the others' reports, and backs off if one of
 import asyncio
 import contextlib
 import logging
-import os
 import random
 import tempfile
 import time
@@ -22,31 +21,25 @@ from typing import Any
 import aiohttp
 import msgspec
 
-from chainfill.cluster.certificates import write_certificates
-from chainfill.cluster.credentials import get_tls_files
 from chainfill.cluster.etcd_recovery import (
     MemberReport,
     MemberState,
     StartMode,
     choose_start_mode,
     find_most_advanced,
-    is_laggard_disk_needed,
-    may_start_laggard,
+    is_outdated_disk_needed,
+    may_start_lagging_member,
 )
+from chainfill.cluster.etcd_server import CALL_TIMEOUT_SECONDS, get_peer_url, reclaim_space, start_etcd
 from chainfill.cluster.etcd_wal import EMPTY_POSITION, LogPosition, read_log_position
 from chainfill.cluster.peer_reports import PeerReports, describe_failures
-from chainfill.cluster.processes import Process, ProcessSpec, rotate_log, start_server
+from chainfill.cluster.processes import Process, ProcessSpec, rotate_log
 from chainfill.cluster.topology import NodePlan, Peer, Role, Service, get_quorum
 from chainfill.cluster.waiting import Waiter
 from chainfill.errors import ChainfillError
-from chainfill.files import clear_directory, create_directory, sync_path, write_file
-from chainfill.key_derivation import derive_key
+from chainfill.files import clear_directory, sync_path, write_file
 from chainfill.metadata.etcd_client import EtcdCallError, EtcdClient
 from chainfill.metadata.etcd_messages import (
-    ALARM_DEACTIVATE,
-    ALARM_NO_SPACE,
-    AlarmRequest,
-    DefragmentRequest,
     Member,
     MemberAddRequest,
     MemberListRequest,
@@ -58,16 +51,12 @@ from chainfill.metadata.etcd_messages import (
 
 logger = logging.getLogger(__name__)
 
-SMALL_WORKER_COUNT = 16
 QUORUM_TIMEOUT_SECONDS = 1.0
-CALL_TIMEOUT_SECONDS = 3.0
-OVERDUE_SECONDS = 5.0
+ELECTION_WAIT_SECONDS = 5.0
 MAX_JOIN_BACKOFF_SECONDS = 0.4
 MAINTENANCE_INTERVAL_SECONDS = 20.0
 STOP_TIMEOUT_SECONDS = 1.0
 """Enough to hand over the Raft leadership. etcd keeps trying for seconds if the others stop too."""
-QUOTA_BYTES = 4 << 30
-MIN_DEFRAGMENTED_BYTES = 128 << 20
 
 
 class _NotYetError(ChainfillError):
@@ -113,7 +102,7 @@ class EtcdMember:
             try:
                 if (url := await self._find_quorum()) is not None:
                     return await self._join_as_learner(url)
-                return await self._start_without_quorum(waiter.elapsed_seconds > OVERDUE_SECONDS)
+                return await self._start_without_quorum(waiter.elapsed_seconds > ELECTION_WAIT_SECONDS)
             except (_NotYetError, EtcdCallError) as error:
                 if self._state == MemberState.JOINING:
                     self._state = MemberState.WAITING
@@ -157,41 +146,43 @@ class EtcdMember:
                 await self._client.call(url, MemberRemoveRequest(member.member_id), CALL_TIMEOUT_SECONDS)
         write_file(self._learner_marker, b"")
         clear_directory(self._directory / "member")
-        request = MemberAddRequest([self._get_peer_url(self._plan.peer)], is_learner=True)
+        request = MemberAddRequest([get_peer_url(self._plan, self._plan.peer)], is_learner=True)
         members = (await self._client.call(url, request, CALL_TIMEOUT_SECONDS)).members
         logger.info("etcd on %s joins as a learner", name)
         return await self._launch(members)
 
-    async def _start_without_quorum(self, is_overdue: bool) -> Process:
-        reports = await self._collect_reports(is_overdue)
+    async def _start_without_quorum(self, has_timed_out: bool) -> Process:
+        reports = await self._collect_reports(has_timed_out)
         mode = choose_start_mode(self._plan.name, reports)
-        if mode == StartMode.LAGGARD:
-            return await self._start_as_laggard(reports, is_overdue)
+        if mode == StartMode.LAGGING:
+            return await self._start_as_lagging_member(reports, has_timed_out)
         if mode == StartMode.BOOTSTRAP:
             self._discard_disk()
         process = await self._launch(None)
         self._state = MemberState.RUNNING
         return process
 
-    async def _collect_reports(self, is_overdue: bool) -> dict[str, MemberReport]:
+    async def _collect_reports(self, has_timed_out: bool) -> dict[str, MemberReport]:
         """Return the reports of all members. This one counts as waiting, even while it reports `JOINING`."""
         reports, failures = await self._reports.collect(Role.METADATA, self._others, MemberReport)
         reports[self._plan.name] = MemberReport(MemberState.WAITING, await self._read_position())
         has_majority = len(reports) >= get_quorum(len(self._plan.metadata_peers))
-        if failures and not (self._allow_missing_peers and has_majority and is_overdue):
+        if failures and not (self._allow_missing_peers and has_majority and has_timed_out):
             raise _NotYetError(
                 f"without a quorum it needs all peers, and misses {describe_failures(failures)}. "
                 "If they are lost, start the remaining majority with --allow-missing-peers."
             )
         return reports
 
-    async def _start_as_laggard(self, reports: dict[str, MemberReport], is_overdue: bool) -> Process:
-        await self._check_laggard_may_start(reports, is_overdue)
+    async def _start_as_lagging_member(
+        self, reports: dict[str, MemberReport], has_timed_out: bool
+    ) -> Process:
+        await self._check_start_rules(reports, has_timed_out)
         self._state = MemberState.JOINING
-        members = await self._check_laggard_may_start(await self._collect_reports(is_overdue), is_overdue)
+        members = await self._check_start_rules(await self._collect_reports(has_timed_out), has_timed_out)
         # etcd exits if the disk is damaged or belongs to a removed member. A learner's has another member id.
         is_disk_usable = not self._has_tried_disk and not self._learner_marker.exists()
-        if not is_disk_usable or not is_laggard_disk_needed(self._get_voters(members)):
+        if not is_disk_usable or not is_outdated_disk_needed(self._get_voters(members)):
             logger.info(
                 "etcd on %s discards its outdated log and copies the most recent one", self._plan.name
             )
@@ -199,9 +190,7 @@ class EtcdMember:
         self._has_tried_disk = True
         return await self._launch(members)
 
-    async def _check_laggard_may_start(
-        self, reports: dict[str, MemberReport], is_overdue: bool
-    ) -> list[Member]:
+    async def _check_start_rules(self, reports: dict[str, MemberReport], has_timed_out: bool) -> list[Member]:
         """Return the members to join, or raise `_NotYetError`."""
         members = await self._get_configuration(reports)
         voters, most_advanced = self._get_voters(members), find_most_advanced(reports)
@@ -210,7 +199,7 @@ class EtcdMember:
                 f"etcd on {', '.join(sorted(most_advanced))} has the most recent log and is no voter. "
                 "If this persists and no other disk is old, stop that node and delete its metadata directory."
             )
-        if not may_start_laggard(self._plan.name, reports, voters, is_overdue):
+        if not may_start_lagging_member(self._plan.name, reports, voters, has_timed_out):
             raise _NotYetError("other members have more recent logs and have to elect a leader first")
         return members
 
@@ -236,7 +225,7 @@ class EtcdMember:
         raise _NotYetError(f"etcd on {', '.join(most_advanced)} has the most recent log and is not running")
 
     async def _fetch_members(self, peer: Peer) -> list[Member]:
-        url = self._get_peer_url(peer)
+        url = get_peer_url(self._plan, peer)
         connector: aiohttp.BaseConnector
         with tempfile.TemporaryDirectory() as link_directory:
             if self._plan.peer_socket_directory is None:
@@ -262,71 +251,27 @@ class EtcdMember:
             for item in items
         ]
 
-    def _get_peer_url(self, peer: Peer) -> str:
-        if self._plan.peer_socket_directory is not None:
-            # etcd stores peer URLs. These name sockets in its working directory, so that --port can change.
-            return f"unix://{peer.name}:0"
-        return f"https://{peer.get_address(Service.ETCD_PEER)}"
-
     def _get_name(self, member: Member) -> str:
         names = (
-            peer.name for peer in self._plan.metadata_peers if self._get_peer_url(peer) in member.peer_urls
+            peer.name
+            for peer in self._plan.metadata_peers
+            if get_peer_url(self._plan, peer) in member.peer_urls
         )
         return next(names, member.name)
 
     async def _launch(self, members: Sequence[Member] | None) -> Process:
         """Start etcd. With an empty disk it joins `members`, or founds the cluster if that is None."""
-        plan = self._plan
-        peer_urls = {peer.name: self._get_peer_url(peer) for peer in plan.metadata_peers}
+        peer_urls = {peer.name: get_peer_url(self._plan, peer) for peer in self._plan.metadata_peers}
         if members is not None:
             peer_urls = {self._get_name(member): member.peer_urls[0] for member in members}
-        files = get_tls_files(plan.runtime_directory)
-        options: dict[str, object] = {
-            "name": plan.name,
-            "data-dir": self._directory,
-            "listen-client-urls": f"https://{plan.get_bind_address(Service.ETCD_CLIENT)}",
-            "advertise-client-urls": f"https://{plan.peer.get_address(Service.ETCD_CLIENT)}",
-            "listen-peer-urls": self._get_peer_url(plan.peer),
-            "initial-advertise-peer-urls": self._get_peer_url(plan.peer),
-            "initial-cluster": ",".join(f"{name}={url}" for name, url in peer_urls.items()),
-            "initial-cluster-state": "new" if members is None else "existing",
-            "initial-cluster-token": derive_key(plan.secret, "etcd cluster token")[:8].hex(),
-            "pre-vote": "true",
-            "heartbeat-interval": 50,
-            "election-timeout": 500,
-            # etcd's own check refuses membership changes for 5 seconds after any reconnection.
-            "strict-reconfig-check": "false",
-            "auto-compaction-mode": "periodic",
-            "auto-compaction-retention": "1m",
-            "quota-backend-bytes": QUOTA_BYTES,
-            # etcd keeps this many entries in memory, and ours can be large.
-            "snapshot-count": 5000,
-            "max-wals": 2,
-            "max-snapshots": 2,
-            "logger": "zap",
-            "log-outputs": "stderr",
-        }
-        tls_prefixes = [""]
-        if plan.peer_socket_directory is None:
-            options["listen-peer-urls"] = f"https://{plan.get_bind_address(Service.ETCD_PEER)}"
-            tls_prefixes.append("peer-")
-        for prefix in tls_prefixes:
-            options[f"{prefix}cert-file"] = options[f"{prefix}key-file"] = files.certificate_file
-            options[f"{prefix}trusted-ca-file"] = files.ca_file
-            options[f"{prefix}client-cert-auth"] = "true"
-        is_small_cluster = plan.peer_socket_directory is not None and plan.worker_count <= SMALL_WORKER_COUNT
-        environment = {
-            # A certificate proves the secret. Matching it to the source address would fail behind NAT.
-            "ETCD_EXPERIMENTAL_PEER_SKIP_CLIENT_SAN_VERIFICATION": "true",
-            # Idle Go threads spin. One is enough for the few clients of a small cluster on one machine.
-            "GOMAXPROCS": os.environ.get("GOMAXPROCS", "1" if is_small_cluster else "4"),
-        }
-        write_certificates(plan)
-        working_directory = plan.peer_socket_directory or plan.runtime_directory
-        create_directory(working_directory)
-        create_directory(self._directory)
-        command = [str(self._program), *(f"--{option}={value}" for option, value in options.items())]
-        return await start_server(command, environment, self._log_path, working_directory)
+        return await start_etcd(
+            self._plan,
+            self._program,
+            self._directory,
+            self._log_path,
+            peer_urls,
+            is_new_cluster=members is None,
+        )
 
     async def _monitor(self) -> None:
         try:
@@ -362,16 +307,3 @@ class EtcdMember:
             if (url := await self._find_quorum()) is None:
                 raise EtcdCallError(self._local_url, "the other members have no quorum")
             await self._client.call(url, MemberPromoteRequest(status.header.member_id), CALL_TIMEOUT_SECONDS)
-
-
-async def reclaim_space(client: EtcdClient, url: str, min_bytes: int = MIN_DEFRAGMENTED_BYTES) -> None:
-    """Defragment the member at `url` if most of its file is free, and clear its alarm once it has space."""
-    status = await client.call(url, StatusRequest(), CALL_TIMEOUT_SECONDS)
-    file_bytes, used_bytes = status.file_bytes, status.used_bytes
-    if file_bytes > max(min_bytes, 2 * used_bytes):
-        await client.call(url, DefragmentRequest(), timeout=60.0)
-        logger.info("Defragmented etcd at %s, which used %d of %d bytes", url, used_bytes, file_bytes)
-    elif file_bytes < QUOTA_BYTES * 0.9:
-        for alarm in (await client.call(url, AlarmRequest(ALARM_NO_SPACE), CALL_TIMEOUT_SECONDS)).alarms:
-            request = AlarmRequest(ALARM_NO_SPACE, ALARM_DEACTIVATE, alarm.member_id)
-            await client.call(url, request, CALL_TIMEOUT_SECONDS)

@@ -4,13 +4,13 @@ A disk cannot tell that it is an old copy, and a member that forgot entries can 
 them. So a member starts only after it has heard from all others, and by these rules:
 
 1. A member whose log is at least as advanced as every other log has forgotten nothing. It starts on its disk.
-2. The others are *laggards*. Fewer than a quorum of them may run, so each election needs the vote of a most
+2. The others are *lagging*. Fewer than a quorum of them may run, so each election needs the vote of a most
    advanced member, which Raft gives only to a log as advanced as its own.
-3. If laggards are needed for a quorum, the least advanced ones start, with an empty disk. The logs of the
-   others remain, so an entry that was on a majority stays on one. With an even number of voters that does
+3. If lagging members are needed for a quorum, the least advanced ones start, with an empty disk. The logs of
+   the others remain, so an entry that was on a majority stays on one. With an even number of voters that does
    not hold, so they first try their own disks, which rule 2 makes safe.
 
-The remaining laggards then find a quorum and join as learners.
+The remaining lagging members then find a quorum and join as learners.
 """
 
 from collections.abc import Collection, Mapping
@@ -28,7 +28,7 @@ BOOTSTRAP_TERM = 1
 class MemberState(StrEnum):
     WAITING = "waiting"
     JOINING = "joining"
-    """About to start, or started, as a learner or a laggard, and not yet a voter in a quorum."""
+    """About to start, or started, as a learner or a lagging member, and not yet a voter in a quorum."""
     RUNNING = "running"
 
 
@@ -40,7 +40,7 @@ class MemberReport(Struct, frozen=True):
 class StartMode(Enum):
     BOOTSTRAP = auto()
     OWN_DISK = auto()
-    LAGGARD = auto()
+    LAGGING = auto()
 
 
 def find_most_advanced(reports: Mapping[str, MemberReport]) -> set[str]:
@@ -52,27 +52,27 @@ def choose_start_mode(name: str, reports: Mapping[str, MemberReport]) -> StartMo
     """`reports` has all members, `name` included, and was collected after the member had stopped."""
     if all(report.position.term <= BOOTSTRAP_TERM for report in reports.values()):
         return StartMode.BOOTSTRAP
-    return StartMode.OWN_DISK if name in find_most_advanced(reports) else StartMode.LAGGARD
+    return StartMode.OWN_DISK if name in find_most_advanced(reports) else StartMode.LAGGING
 
 
-def may_start_laggard(
-    name: str, reports: Mapping[str, MemberReport], voters: Collection[str], is_overdue: bool
+def may_start_lagging_member(
+    name: str, reports: Mapping[str, MemberReport], voters: Collection[str], has_timed_out: bool
 ) -> bool:
-    """Tell whether the laggard `name` may start, under its member id in the configuration `voters`.
+    """Tell whether the lagging member `name` may start, under its member id in the configuration `voters`.
 
-    `is_overdue` says that the most advanced members had the time to form a quorum and did not.
+    `has_timed_out` says that the most advanced members had the time to form a quorum and did not.
     """
     quorum = get_quorum(len(voters))
     most_advanced = find_most_advanced(reports) & set(voters)
-    if not most_advanced or (len(most_advanced) >= quorum and not is_overdue):
+    if not most_advanced or (len(most_advanced) >= quorum and not has_timed_out):
         return False
-    laggards = [voter for voter in voters if voter in reports and voter not in most_advanced]
-    laggards.sort(
+    lagging = [voter for voter in voters if voter in reports and voter not in most_advanced]
+    lagging.sort(
         key=lambda voter: (reports[voter].state == MemberState.WAITING, reports[voter].position, voter)
     )
-    return name in laggards[: quorum - 1]
+    return name in lagging[: quorum - 1]
 
 
-def is_laggard_disk_needed(voters: Collection[str]) -> bool:
-    """Tell whether discarding the disks of the starting laggards could leave an entry on a minority."""
+def is_outdated_disk_needed(voters: Collection[str]) -> bool:
+    """Tell whether discarding the disks of the lagging members could leave an entry on a minority."""
     return len(voters) % 2 == 0

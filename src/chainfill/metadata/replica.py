@@ -96,12 +96,6 @@ class ChainReplica:
                     return time.monotonic() - start_time
         return float("inf")
 
-    def get_fresh_head(self) -> int | None:
-        """Return a head that a provider reported recently enough to be `latest`."""
-        report = self.state.head_report
-        is_fresh = self.get_report_age(report) < MAX_REPORT_AGE_SECONDS
-        return report.head_block if report is not None and is_fresh else None
-
     def is_confirmed(self, block_number: int) -> bool:
         """Tell whether the current state's block may be sent now: it is finalized or freshly confirmed."""
         state = self.state
