@@ -8,6 +8,7 @@ import eth_abi
 import numpy as np
 
 from chainfill import abi
+from chainfill.abi.columns import ColumnDecoder
 from chainfill.logs import LogBatch
 
 SWAP = abi.parse_signature(
@@ -75,7 +76,7 @@ def main():
     measure_rate("NDJSON as a memoryview", lambda: renderer.render_json_view(logs, 0, b"\n"))
     measure_rate("Arrow", lambda: renderer.to_arrow(logs, 0))
     measure_rate("Arrow without args", lambda: renderer.to_arrow(logs, 0, include_args=False))
-    measure_rate("typed columns", lambda: abi.decode_columns(logs, rows, SWAP))
+    measure_rate("typed columns", lambda: ColumnDecoder([SWAP], SWAP, None).decode(logs, rows))
     measure_rate("argument filter", lambda: abi.compare_argument(logs, rows, SWAP, (3,), "gte", ["-5000"]))
     measure_rate("address extraction", lambda: abi.extract_addresses(logs, rows, SWAP, (1,)))
 

@@ -8,7 +8,8 @@ import numpy as np
 import pytest
 from eth_abi.exceptions import DecodingError, NonEmptyPaddingBytes
 
-from chainfill.abi import DecodeError, EventRenderer, decode_columns, decode_log, load_abi, parse_signature
+from chainfill.abi import EventRenderer, load_abi, parse_signature
+from chainfill.abi.columns import ColumnDecoder
 from tests.abi.generators import decode_with_reference, encode_log, generate_event, generate_event_log
 from tests.logs.builders import Log, build_batch
 
@@ -65,7 +66,7 @@ def test_json_arrow_and_columns_agree_with_eth_abi(seed):
         table = EventRenderer([("Source", [event])]).to_arrow(batch, 0)
         table.validate(full=True)
         assert [json.loads(text) for text in table["args"].to_pylist()] == expected
-        for name, column in decode_columns(batch, np.arange(6), event).items():
+        for name, column in ColumnDecoder([event], event, None).decode(batch, np.arange(6)).columns.items():
             column.validate(full=True)
             assert format_column_value(column.to_pylist()) == [item[name] for item in expected]
 
@@ -191,16 +192,14 @@ def test_overloads_are_told_apart_by_topic_count_and_then_by_layout():
     assert "several events" in items[3]["decode_error"]
 
 
-def test_decode_log_returns_the_arguments_or_names_the_cause():
+def test_unnamed_argument_is_named_by_its_position():
     event = parse_signature("E(address indexed who, int24, (bool ok, string note) result)")
     log = encode_log(event, [ALICE, -5, (True, "hi")])
-    assert decode_log(event, log.topics, log.data) == {
+    assert render_logs([event], build_batch([log]))[0]["args"] == {
         "who": ALICE,
         "arg1": "-5",
         "result": {"ok": True, "note": "hi"},
     }
-    with pytest.raises(DecodeError, match="too short"):
-        decode_log(event, log.topics, b"")
 
 
 def find_logs(document):

@@ -10,12 +10,12 @@ from chainfill.abi import (
     ArgumentError,
     check_argument,
     compare_argument,
-    decode_columns,
     extract_addresses,
     find_argument,
     identify_events,
     parse_signature,
 )
+from chainfill.abi.columns import ColumnDecoder
 from tests.abi.generators import encode_log, generate_integer
 from tests.logs.builders import Log, build_batch
 
@@ -98,9 +98,10 @@ def test_unsuitable_filter_value_is_refused(declaration, comparison, text, messa
         check_argument(parse_signature(f"E({declaration} x)"), (0,), comparison, [text])
 
 
-def test_rows_of_other_events_are_identified_and_decode_to_null():
+def test_rows_of_other_events_are_identified_and_left_out_of_the_columns():
     events = [parse_signature("A(uint64 x, int8 y)"), parse_signature("B(bool z)")]
     batch = build_batch([encode_log(events[1], [True]), encode_log(events[0], [2**64 - 1, -1]), Log()])
     assert identify_events(batch, np.arange(3), events).tolist() == [1, 0, -1]
-    columns = decode_columns(batch, np.arange(3), events[0], ["x"])
-    assert {name: column.to_pylist() for name, column in columns.items()} == {"x": [None, 2**64 - 1, None]}
+    rows, _, columns = ColumnDecoder(events, events[0], ["x"]).decode(batch, np.arange(3))
+    assert rows.tolist() == [1]
+    assert {name: column.to_pylist() for name, column in columns.items()} == {"x": [2**64 - 1]}

@@ -20,9 +20,13 @@ SECRET = "cluster-secret"
 
 
 def find_bulk_service():
-    children = [child for child in psutil.Process().children() if child.status() != psutil.STATUS_ZOMBIE]
-    (service,) = [child for child in children if "chainfill.query.bulk" in child.cmdline()]
-    return service
+    """Return the one that is running, or None."""
+    services = []
+    for child in psutil.Process().children():
+        with contextlib.suppress(psutil.NoSuchProcess):
+            services += [child] if "chainfill.query.bulk" in child.cmdline() else []
+    assert len(services) <= 1
+    return next(iter(services), None)
 
 
 @dataclass

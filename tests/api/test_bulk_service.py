@@ -22,7 +22,7 @@ from tests.harness.waiting import wait_until_async
 @pytest.fixture(autouse=True)
 def use_readers_after_one_batch(monkeypatch):
     monkeypatch.setattr(launcher, "LARGE_CHAIN_EVENTS", 0)
-    monkeypatch.setattr(export, "MAX_LOCAL_ROWS", 1)
+    monkeypatch.setattr(export, "MAX_LOCAL_SECONDS", 0)
     monkeypatch.setattr("chainfill.query.scan.BATCH_ROWS", 1)
 
 
@@ -99,6 +99,18 @@ async def test_reorg_during_an_export_by_readers_never_mixes_branches(large_serv
         with pytest.raises(aiohttp.ClientError):
             await descending.read()
         assert list(map(json.loads, (await ascending.read()).splitlines())) == leader.list_events()
+
+
+async def test_export_outlasts_its_service(large_server, leader, monkeypatch):
+    monkeypatch.setattr(partitions, "MIN_PARTITION_ROWS", 1000)
+    monkeypatch.setattr(partitions, "MAX_PARTITION_ROWS", 1000)
+    async with large_server.request("events", format="ndjson", timeout=30) as response:
+        content = await response.content.readexactly(3 << 20)
+        service = find_bulk_service()
+        service.kill()
+        content += await response.content.read()
+    assert list(map(json.loads, content.splitlines())) == leader.list_events()
+    assert find_bulk_service() != service
 
 
 async def test_aborted_export_is_an_error_for_a_client_without_chunked_encoding(large_server, leader):

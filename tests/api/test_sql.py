@@ -6,7 +6,7 @@ from datetime import UTC, datetime
 import pytest
 
 from chainfill.api.sql_routes import find_references
-from tests.api.deployment import find_bulk_service
+from tests.api.deployment import find_bulk_service, wait_until
 from tests.api.scripted_leader import (
     GENESIS_TIME,
     POOL_A,
@@ -176,10 +176,12 @@ async def test_limits_refuse_a_query_and_the_next_one_works(deployment):
 
 
 async def test_running_query_leaves_lookups_alone_and_ends_with_its_request(server):
-    await fetch_rows(server, "SELECT 1")
-    (process,) = find_bulk_service().children()
+    async def list_busy_engines():
+        workers = service.children() if (service := find_bulk_service()) else []
+        return [worker for worker in workers if worker.cpu_times().user > 0.5]
+
     request = asyncio.create_task(post_query(server, ENDLESS_QUERY))
-    await asyncio.sleep(0.3)
+    (process,) = await wait_until(list_busy_engines, timeout=120)
     assert len((await server.get("events", limit=5))["events"]) == 5
     assert not request.done()
     request.cancel()

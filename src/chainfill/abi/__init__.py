@@ -13,21 +13,18 @@ from chainfill.abi.arguments import (
     get_parameter,
     get_topic_index,
 )
-from chainfill.abi.errors import AbiError, ArgumentError, DecodeError
+from chainfill.abi.errors import AbiError, ArgumentError
 from chainfill.abi.files import load_abi
 from chainfill.abi.model import Event, Parameter
 from chainfill.abi.signatures import format_event, parse_signature
 from chainfill.abi.types import format_type, get_value_slice, is_hashed
 
 if TYPE_CHECKING:
-    from chainfill.abi.columns import decode_columns
-    from chainfill.abi.renderer import EventRenderer, decode_log
+    from chainfill.abi.renderer import EventRenderer
     from chainfill.abi.selection import compare_argument, extract_addresses, identify_events
 else:
     _LAZY_MODULES = {
-        "decode_columns": "columns",
         "EventRenderer": "renderer",
-        "decode_log": "renderer",
         "compare_argument": "selection",
         "extract_addresses": "selection",
         "identify_events": "selection",
@@ -43,14 +40,11 @@ else:
 __all__ = [
     "AbiError",
     "ArgumentError",
-    "DecodeError",
     "Event",
     "EventRenderer",
     "Parameter",
     "check_argument",
     "compare_argument",
-    "decode_columns",
-    "decode_log",
     "encode_topic",
     "extract_addresses",
     "find_argument",

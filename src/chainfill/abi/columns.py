@@ -28,20 +28,11 @@ class DecodedRows(NamedTuple):
     columns: dict[str, pa.Array]
 
 
-def decode_columns(
-    logs: LogBatch, rows: Integers, event: Event, names: Collection[str] | None = None
-) -> dict[str, pa.Array]:
-    """Return the parameters in `names` (default: all), with a null where a row does not decode.
+class ColumnDecoder:
+    """Decodes the logs of one event of a source, with a null where a log does not decode. Thread-safe.
 
     Integers of up to 64 bits are int64 or uint64, and wider ones are decimal text, so all are exact.
     """
-    decoder = ColumnDecoder([event], event, names)
-    tokens = decode_rows(decoder.program, logs, rows)
-    return decoder.build_columns(tokens, logs.data, tokens.statuses)
-
-
-class ColumnDecoder:
-    """Decodes the logs of one event of a source. Thread-safe."""
 
     def __init__(
         self, events: Sequence[Event], event: Event, names: Collection[str] | None, use_bignum: bool = False
@@ -64,9 +55,9 @@ class ColumnDecoder:
         tokens = decode_rows(self.program, logs, rows)
         is_event = tokens.event_indexes == self._event_index
         statuses = tokens.statuses[is_event]
-        return DecodedRows(rows[is_event], statuses, self.build_columns(tokens, logs.data, statuses))
+        return DecodedRows(rows[is_event], statuses, self._build_columns(tokens, logs.data, statuses))
 
-    def build_columns(self, tokens: Tokens, data: Bytes, statuses: Integers) -> dict[str, pa.Array]:
+    def _build_columns(self, tokens: Tokens, data: Bytes, statuses: Integers) -> dict[str, pa.Array]:
         columns = {
             parameter.name: self._build_array(
                 tokens,

@@ -7,9 +7,5 @@ class AbiError(ChainfillError):
     """An ABI file, event signature or type is invalid."""
 
 
-class DecodeError(ChainfillError):
-    """The topics and data of a log do not have the layout of the event."""
-
-
 class ArgumentError(ChainfillError):
     """A filter value or operator does not apply to the type of the argument."""

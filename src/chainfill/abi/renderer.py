@@ -2,18 +2,15 @@
 
 import json
 from collections.abc import Sequence
-from dataclasses import replace
-from typing import Any
 
 import numpy as np
 import pyarrow as pa
 
 from chainfill.abi.columns import build_error_column, build_text_array, build_validity, wrap_fixed_binary
-from chainfill.abi.decoder import ERROR_MESSAGES, LOSSY, Bytes, Integers, Tokens, decode_rows
-from chainfill.abi.errors import DecodeError
+from chainfill.abi.decoder import LOSSY, Bytes, Integers, Tokens, decode_rows
 from chainfill.abi.json_writer import JsonWriter, write_argument_objects
 from chainfill.abi.model import Event
-from chainfill.abi.program import Program, compile_events
+from chainfill.abi.program import Program
 from chainfill.logs import MAX_TOPIC_COUNT, LogBatch
 
 
@@ -142,24 +139,3 @@ def restore_logs(batch: pa.RecordBatch) -> LogBatch:
         data=np.frombuffer(data_buffer, np.uint8)[offsets[0] : offsets[-1]].copy(),
         source_mask=np.zeros(len(batch), np.uint64),
     )
-
-
-def decode_log(event: Event, topics: Sequence[bytes], data: bytes) -> dict[str, Any]:
-    """Return the `args` of one log as the API renders them. Raises `DecodeError`."""
-    if len(topics) > MAX_TOPIC_COUNT or any(len(topic) != 32 for topic in topics):
-        raise DecodeError(f"expected at most {MAX_TOPIC_COUNT} topics of 32 bytes")
-    padded_topics = bytearray(b"".join(topics).ljust(MAX_TOPIC_COUNT * 32, b"\0"))
-    logs = replace(
-        LogBatch.empty(),
-        block_number=np.zeros(1, np.int64),
-        topic_count=np.array([len(topics)], np.uint8),
-        topics=np.frombuffer(padded_topics, np.uint8).reshape(1, MAX_TOPIC_COUNT, 32),
-        data_offsets=np.array([0, len(data)], np.int64),
-        data=np.frombuffer(bytearray(data), np.uint8),
-    )
-    program = compile_events((event,), None)
-    tokens = decode_rows(program, logs, np.zeros(1, np.int64))
-    if tokens.statuses[0] > LOSSY:
-        raise DecodeError(f"{event.signature}: {ERROR_MESSAGES[int(tokens.statuses[0])]}")
-    arguments: dict[str, Any] = json.loads(write_argument_objects(program, tokens, logs.data)[1].tobytes())
-    return arguments

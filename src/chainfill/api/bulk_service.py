@@ -37,4 +37,4 @@ async def run_bulk_service(application: web.Application) -> AsyncIterator[None]:
     yield
     task.cancel()
     context.readers.close()
-    context.bulk_launcher.stop_service()
+    context.bulk_launcher.close()

@@ -27,7 +27,8 @@ from chainfill.query.snapshots import PinnedRange, RangeRequest, Selection
 
 logger = logging.getLogger(__name__)
 
-MAX_LOCAL_ROWS = 10_000
+MAX_LOCAL_SECONDS = 0.05
+"""After this time, the readers of the bulk service continue the export of a large chain."""
 MAX_WRITE_BYTES = 3 << 20
 """The branch is confirmed before each write, and the event loop serves other requests after it."""
 
@@ -37,19 +38,22 @@ async def _read_partitions(
 ) -> AsyncGenerator[Partition]:
     """The first rows are read in this process, so that a short result costs no more than a page."""
     if not needs_readers:
-        row_count = 0
+        is_large = is_large_chain(task.snapshot)
+        deadline = asyncio.get_running_loop().time() + MAX_LOCAL_SECONDS if is_large else None
         scan = context.scanner.scan(task.snapshot, task.event_filter, task.scan_range)
         async with contextlib.aclosing(scan):
-            async for logs in scan:
+            while True:
+                try:
+                    async with asyncio.timeout_at(deadline):
+                        logs = await anext(scan)
+                except StopAsyncIteration:
+                    return
+                except TimeoutError:
+                    break
                 buffers = await asyncio.to_thread(task.encoder.encode_logs, logs, task.finalized_block)
                 positions = get_position(logs, 0), get_position(logs, len(logs) - 1)
                 yield Partition(buffers, positions)
-                row_count += len(logs)
-                if row_count >= MAX_LOCAL_ROWS and is_large_chain(task.snapshot):
-                    task = task._replace(scan_range=task.scan_range._replace(after=positions[1]))
-                    break
-            else:
-                return
+                task = task._replace(scan_range=task.scan_range._replace(after=positions[1]))
     async with contextlib.aclosing(ParallelScan(task, context.readers).stream_partitions()) as partitions:
         async for partition in partitions:
             yield partition

@@ -5,6 +5,7 @@ import pickle
 import socket
 import subprocess
 import sys
+import threading
 from contextlib import ExitStack, suppress
 from dataclasses import replace
 
@@ -32,6 +33,8 @@ class BulkLauncher:
     def __init__(self, settings: ProcessSettings, config: ApiConfig) -> None:
         self._settings = replace(settings, secret="")
         self._config = config
+        self._lock = threading.Lock()
+        self._is_closed = False
         self._process: subprocess.Popen[bytes] | None = None
 
     def connect(self, role: Role) -> socket.socket:
@@ -42,15 +45,22 @@ class BulkLauncher:
             fcntl.flock(directory, fcntl.LOCK_EX)
             with suppress(FileNotFoundError, ConnectionRefusedError):
                 return open_connection(self._settings, role)
-            self.stop_service()
-            self._start_service(directory)
+            with self._lock:
+                if not self._is_closed:
+                    self._stop_service()
+                    self._start_service(directory)
             return open_connection(self._settings, role)
 
     def ensure_service(self) -> None:
         self.connect(Role.ENGINE).close()
 
-    def stop_service(self) -> None:
+    def close(self) -> None:
         """Stop the service if this process started it."""
+        with self._lock:
+            self._is_closed = True
+            self._stop_service()
+
+    def _stop_service(self) -> None:
         if self._process is not None:
             with suppress(BrokenPipeError), self._process:
                 self._process.kill()

@@ -1,6 +1,7 @@
 """Runs one scan on many reader processes, and returns its partitions in order."""
 
 import asyncio
+import logging
 import socket
 from collections.abc import AsyncGenerator, Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -12,6 +13,8 @@ from chainfill.query.bulk.sockets import Role
 from chainfill.query.bulk.tasks import Partition, ScanTask
 from chainfill.query.positions import ScanRange
 from chainfill.query.refusals import UnavailableError
+
+logger = logging.getLogger(__name__)
 
 PARTITIONS_PER_READER = 2
 """In flight or waiting to be consumed, over all scans of a client. This bounds its memory."""
@@ -37,13 +40,14 @@ class ReaderClient:
         return self._executor.submit(self._read_partition, task)
 
     def _read_partition(self, task: ScanTask) -> Partition:
-        try:
-            with self._connect(Role.READER) as connection:
-                return request_partition(connection, task)
-        except (EOFError, OSError) as error:
-            raise UnavailableError(
-                "A reader process stopped. The server's log may have the cause."
-            ) from error
+        """The second attempt replaces a reader, or a whole service, that was killed."""
+        for _ in range(2):
+            try:
+                with self._connect(Role.READER) as connection:
+                    return request_partition(connection, task)
+            except (EOFError, OSError) as error:
+                logger.warning("A reader process did not answer: %r", error)
+        raise UnavailableError("A reader process stopped. The server's log may have the cause.")
 
 
 class ParallelScan:

@@ -4,6 +4,7 @@ import asyncio
 import itertools
 import pickle
 import socket
+import struct
 import time
 from contextlib import aclosing, suppress
 
@@ -22,6 +23,7 @@ from chainfill.settings import ProcessSettings
 INDEX_REFRESH_SECONDS = 1.0
 MAX_OVERSIZE_FACTOR = 2
 """A partition ends early at this multiple of the encoder's `partition_bytes`."""
+REPLY_TIMEOUT_SECONDS = 300
 TRANSFER_TIMEOUT_SECONDS = 30.0
 """A paused client holds a reader no longer than this."""
 
@@ -56,6 +58,8 @@ class PartitionReader:
 
 
 def request_partition(connection: socket.socket, task: ScanTask) -> Partition:
+    # `settimeout` would make the socket non-blocking, and a frame would take many system calls.
+    connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVTIMEO, struct.pack("ll", REPLY_TIMEOUT_SECONDS, 0))
     send_frame(connection, pickle.dumps(task))
     outcome = pickle.loads(receive_frame(connection))
     if isinstance(outcome, Exception):
