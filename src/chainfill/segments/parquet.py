@@ -9,8 +9,13 @@ from collections.abc import Sequence
 from functools import lru_cache
 from typing import NamedTuple
 
-from chainfill.logs.memory import store8, store16, store32, subroutine
-from chainfill.segments.layout import SEGMENT_FORMAT_VERSION
+import numpy as np
+from numpy.typing import NDArray
+
+from chainfill.jit import kernel
+from chainfill.logs.memory import get_address, store8, store16, store32, subroutine
+from chainfill.segments.encodings import write_varint
+from chainfill.segments.layout import MAX_ROW_GROUP_ROWS, SEGMENT_FORMAT_VERSION, scratch
 from chainfill.segments.words import REFERENCE_SIZE
 
 MAGIC = b"PAR1"
@@ -111,7 +116,6 @@ def _encode_schema() -> bytes:
     return _encode_list(0xC, elements)
 
 
-@lru_cache
 def _encode_chunk_prefix(column: Column) -> bytes:
     """Encode a ColumnChunk up to the value of its ColumnMetaData's `num_values`."""
     encodings = [column.encoding, RLE, *([PLAIN] if column.encoding == RLE_DICTIONARY else [])]
@@ -122,6 +126,11 @@ def _encode_chunk_prefix(column: Column) -> bytes:
     )
 
 
+_CHUNK_PREFIXES = np.frombuffer(b"".join(map(_encode_chunk_prefix, COLUMNS)), np.uint8)
+_CHUNK_PREFIX_BOUNDS = np.cumsum([0, *(len(_encode_chunk_prefix(column)) for column in COLUMNS)])
+
+
+@lru_cache(maxsize=MAX_ROW_GROUP_ROWS)
 def encode_sparse_page(row_count: int, value_size: int | None) -> bytes:
     """Encode a page of nulls. With `value_size`, its first row has a value, which the caller appends."""
     null_count = row_count - (value_size is not None)
@@ -142,17 +151,40 @@ def encode_sparse_page(row_count: int, value_size: int | None) -> bytes:
     )
 
 
-def encode_row_group(row_count: int, chunk_offsets: Sequence[Sequence[int]]) -> bytes:
-    """`chunk_offsets` holds the file offsets of each column's first page, data page and end."""
-    encoded_row_count = _encode_integer(row_count)
-    chunks = []
-    for column, (start, data_page, stop) in zip(COLUMNS, chunk_offsets, strict=True):
-        size = _encode_integer(stop - start)
-        dictionary_field = b"\x26" + _encode_integer(start) if start < data_page else b""
-        fields = (encoded_row_count, size, size, _encode_integer(data_page), dictionary_field)
-        chunks.append(_encode_chunk_prefix(column) + b"%b\x16%b\x16%b\x26%b%b\0\0" % fields)
-    total_size = _encode_integer(sum(stop - start for start, _, stop in chunk_offsets))
-    return b"\x19%b\x16%b\x16%b\0" % (_encode_list(0xC, chunks), total_size, encoded_row_count)
+@subroutine
+def _write_field(output: int, header: int, value: int) -> int:
+    return write_varint(store8(output, header), value << 1)
+
+
+@kernel
+def _write_row_group(
+    row_count: int,
+    page_offsets: NDArray[np.int64],
+    last_start: int,
+    last_stop: int,
+    buffer: NDArray[np.uint8],
+) -> int:
+    column_count = len(page_offsets) + 1
+    output, total_size = store8(store8(get_address(buffer), 0x19), column_count << 4 | 0xC), 0
+    for column in range(column_count):
+        start, data_page, stop = last_start, last_start, last_stop
+        if column < len(page_offsets):
+            start, data_page, stop = page_offsets[column]
+        for index in range(_CHUNK_PREFIX_BOUNDS[column], _CHUNK_PREFIX_BOUNDS[column + 1]):
+            output = store8(output, _CHUNK_PREFIXES[index])
+        output = write_varint(output, row_count << 1)
+        output = _write_field(_write_field(output, 0x16, stop - start), 0x16, stop - start)
+        output = _write_field(output, 0x26, data_page)
+        output = store16(_write_field(output, 0x26, start) if start < data_page else output, 0)
+        total_size += stop - start
+    return store8(_write_field(_write_field(output, 0x16, total_size), 0x16, row_count), 0) - get_address(
+        buffer
+    )
+
+
+def encode_row_group(row_count: int, page_offsets: NDArray[np.int64], last_page: tuple[int, int]) -> bytes:
+    """`page_offsets` locates the first page, the data page and the end of all but the last column."""
+    return scratch.slots[: _write_row_group(row_count, page_offsets, *last_page, scratch.slots)].tobytes()
 
 
 def encode_file_metadata(

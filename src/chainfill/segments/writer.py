@@ -36,7 +36,7 @@ class SegmentWriter:
         self._index_size = 0
         self._dictionary: DictionaryBuilder | None = None
         self._dictionary_entries: list[bytes] = []
-        self._page_offsets: list[tuple[int, list[list[int]]]] = []
+        self._page_offsets: list[tuple[int, NDArray[np.int64]]] = []
         """The row count and the page offsets of each row group that uses `_dictionary`."""
         self._pending: list[LogBatch] = []
         self._pending_row_count = 0
@@ -134,7 +134,7 @@ class SegmentWriter:
         if self._row_groups and self._row_groups[-1].last_position >= entry.first_position:
             raise ValueError(f"the log at {entry.first_position} does not follow the rows already written")
         self._row_groups.append(entry)
-        self._page_offsets.append((stop - start, (encoded.page_offsets + entry.offset).tolist()))
+        self._page_offsets.append((stop - start, encoded.page_offsets + entry.offset))
         self._key_lists.append(encoded.keys)
         self._index_size += encoded.keys.nbytes
         return stop
@@ -156,8 +156,7 @@ class SegmentWriter:
                 self._dictionary_entries.append(
                     b"".join([layout.PART_ENTRY.pack(*self._add_part(content)), *page_entries])
                 )
-            chunks = [*pages, (start, start, self._size)]
-            self._parquet_row_groups.append(parquet.encode_row_group(row_count, chunks))
+            self._parquet_row_groups.append(parquet.encode_row_group(row_count, pages, (start, self._size)))
         self._page_offsets = []
 
     def _add_part(self, data: bytes) -> Part:
