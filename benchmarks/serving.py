@@ -26,6 +26,7 @@ import numpy as np
 import psutil
 from exports import measure_file_exports, measure_http_exports
 from serving_lookups import KINDS, check_sample, collect_keys, generate_lookups
+from serving_requests import measure_requests
 from serving_streams import run_subscribers
 from sql import measure_queries
 
@@ -36,8 +37,9 @@ from chainfill.testbed.indexer import Indexer
 from chainfill.testbed.simulator import Simulator, SimulatorClient
 from chainfill.testbed.waiting import wait_until
 
-PARTS = ("lookups", "streams", "exports", "sql", "files")
+PARTS = ("lookups", "requests", "streams", "exports", "sql", "files")
 REPEAT_COUNT = 3
+REQUEST_REPEAT_COUNT = 5
 TARGET_SECONDS = 0.05
 MAX_CHECKED_SAMPLES = 300
 BLOCK_SECONDS = 2.0
@@ -201,6 +203,9 @@ class Benchmark:
             raise ChainfillError(f"{len(differences)} wrong answers, the first: {differences[0]}")
         print(f"  {len(samples)} sampled answers match the ground truth")
 
+    def measure_requests(self):
+        measure_requests(self._chain_urls[0], self._chain, self._keys, REQUEST_REPEAT_COUNT)
+
     def _mine_blocks(self, first_block, block_count):
         """Return the time just before each block exists. The phase varies against the indexer's polls."""
         times = {}
@@ -270,6 +275,8 @@ def run_benchmark(options, stack):
             benchmark.measure_lookups("Mixed lookups", rate, options.seconds)
     if options.overload_rate:
         benchmark.measure_overload()
+    if "requests" in options.parts:
+        benchmark.measure_requests()
     if "streams" in options.parts:
         benchmark.measure_streams()
     url = (options.api_url or indexer.api_urls)[0]

@@ -142,7 +142,7 @@ def generate_lookups(chain_urls, keys, seed, rate, seconds, start_time, source_h
     return generator.results, generator.samples
 
 
-def _matches(event, parameters):
+def _matches_filters(event, parameters):
     actual = {**event, "args.to": event["args"].get("to")}
     names = parameters.keys() & {"address", "transaction_hash", "args.to"}
     return all(actual[name] == parameters[name] for name in names)
@@ -167,7 +167,9 @@ def check_sample(chain, parameters, expected_block, body, generator):
             if event not in chain.list_events(from_block=number, to_block=number, branch=branch):
                 return f"{parameters}: unknown event {event}"
     positions = list(map(_get_position, events))
-    if positions != sorted(set(positions)) or not all(_matches(event, parameters) for event in events):
+    if positions != sorted(set(positions)) or not all(
+        _matches_filters(event, parameters) for event in events
+    ):
         return f"{parameters}: events are unordered, repeated or do not match"
     if expected_block is None:
         return None
@@ -185,7 +187,11 @@ def check_sample(chain, parameters, expected_block, body, generator):
             bounds = max(low, (first_block,)), min(high, (last_block, 2**32))
             truth = chain.list_events(from_block=first_block, to_block=last_block)
             expected, actual = (
-                [e for e in items if bounds[0] <= _get_position(e) <= bounds[1] and _matches(e, parameters)]
+                [
+                    e
+                    for e in items
+                    if bounds[0] <= _get_position(e) <= bounds[1] and _matches_filters(e, parameters)
+                ]
                 for items in (truth, events)
             )
             if actual != expected:

@@ -19,7 +19,7 @@ class _Message(msgspec.Struct):
     events: list[_Event]
 
 
-async def _subscribe(session, url, address, first_block, receipts):
+async def _run_subscriber(session, url, address, first_block, receipts):
     parameters = {"from_block": first_block} | ({"address": address} if address else {})
     async with session.get(f"{url}/stream", params=parameters) as response:
         response.raise_for_status()
@@ -41,7 +41,7 @@ async def _run_subscribers(chain_urls, addresses, first_block, end_time):
             async with asyncio.timeout(end_time - time.time()), asyncio.TaskGroup() as tasks:
                 for index, address in enumerate(addresses):
                     url = chain_urls[index % len(chain_urls)]
-                    tasks.create_task(_subscribe(session, url, address, first_block, receipts[index]))
+                    tasks.create_task(_run_subscriber(session, url, address, first_block, receipts[index]))
     return receipts
 
 
