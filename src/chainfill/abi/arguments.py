@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Sequence
+from functools import lru_cache
 from typing import Literal
 
 from eth_hash.auto import keccak
@@ -19,6 +20,7 @@ _DECIMAL = re.compile(r"([+-]?[0-9]{1,100})(?:\.([0-9]{1,80}))?")
 _HEX_INTEGER = re.compile(r"0[xX][0-9a-fA-F]{1,64}")
 
 
+@lru_cache(maxsize=1024)
 def find_argument(event: Event, name: str) -> ArgumentPath | None:
     """Resolve a name, a position or a dotted path of either. Return None if there is no such argument."""
     path = []
@@ -39,6 +41,7 @@ def get_parameter(event: Event, path: ArgumentPath) -> Parameter:
     return parameter
 
 
+@lru_cache(maxsize=1024)
 def get_topic_index(event: Event, position: int) -> int | None:
     """Return which topic holds the parameter at `position`, or None if it is not indexed."""
     if not event.parameters[position].indexed:
@@ -46,6 +49,7 @@ def get_topic_index(event: Event, position: int) -> int | None:
     return sum(parameter.indexed for parameter in event.parameters[:position]) + (not event.anonymous)
 
 
+@lru_cache(maxsize=1024)
 def encode_topic(parameter: Parameter, text: str) -> bytes:
     """Return the topic of an indexed parameter whose value the API renders as `text`.
 

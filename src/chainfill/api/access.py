@@ -60,21 +60,23 @@ class QuotaTable:
         descriptor = os.open(path, os.O_RDWR | os.O_CREAT, 0o600)
         try:
             os.ftruncate(descriptor, 8 * QUOTA_SLOT_COUNT)
-            self._paid_until = memoryview(mmap.mmap(descriptor, 0)).cast("d")
+            self._arrival_times = memoryview(mmap.mmap(descriptor, 0)).cast("d")
         finally:
             os.close(descriptor)
 
     def charge(self, key: ApiKey, now: float) -> None:
         slot, interval = key.id % QUOTA_SLOT_COUNT, 1 / key.requests_per_second
         burst = max(BURST_SECONDS, interval)
-        paid_until = self._paid_until[slot]
+        theoretical_arrival_time = self._arrival_times[slot]
         # A time beyond the burst is from before the clock was set back.
-        debt = max(paid_until - now, 0.0) if paid_until < now + burst + 1 else 0.0
-        if debt + interval > burst:
+        delay = (
+            max(theoretical_arrival_time - now, 0.0) if theoretical_arrival_time < now + burst + 1 else 0.0
+        )
+        if delay + interval > burst:
             raise RateLimitedError(
-                f"The key's quota is {key.requests_per_second:g} requests a second.", debt + interval - burst
+                f"The key's quota is {key.requests_per_second:g} requests a second.", delay + interval - burst
             )
-        self._paid_until[slot] = now + debt + interval
+        self._arrival_times[slot] = now + delay + interval
 
 
 class AccessControl:

@@ -17,7 +17,8 @@ from chainfill.query.children import ChildPage
 from chainfill.query.cursors import encode_cursor
 from chainfill.query.positions import Position, get_block_end
 from chainfill.query.refusals import InvalidRequestError
-from chainfill.query.snapshots import PinnedRange, Selection
+from chainfill.query.selection import Selection
+from chainfill.query.snapshots import PinnedRange
 
 MAX_INLINE_ROWS = 1000
 """Larger pages are rendered in a thread, by kernels that release the GIL."""

@@ -23,7 +23,8 @@ from chainfill.query.export.formats import CONTENT_TYPES, ExportFormat, create_f
 from chainfill.query.filters import EventFilter
 from chainfill.query.positions import Position, get_position
 from chainfill.query.refusals import InvalidRequestError, RefusalError, ReorgError, UnavailableError
-from chainfill.query.snapshots import PinnedRange, RangeRequest, Selection
+from chainfill.query.selection import Selection
+from chainfill.query.snapshots import PinnedRange, RangeRequest
 
 logger = logging.getLogger(__name__)
 

@@ -15,7 +15,8 @@ from chainfill.query.cursors import Cursor, decode_cursor
 from chainfill.query.export.formats import CONTENT_TYPES
 from chainfill.query.filters import EventFilter, build_event_filter
 from chainfill.query.refusals import InvalidRequestError
-from chainfill.query.snapshots import DEFAULT_TIMEOUT_SECONDS, Anchor, BlockTag, RangeRequest, Selection
+from chainfill.query.selection import Selection
+from chainfill.query.snapshots import DEFAULT_TIMEOUT_SECONDS, Anchor, BlockTag, RangeRequest
 
 DEFAULT_LIMIT = 100
 MAX_LIMIT = 10_000
@@ -172,12 +173,12 @@ class Query:
         if text.isdigit():
             return self._get_integer(name, 0, 0, MAX_UNIX_TIME, " (Unix seconds)")
         try:
-            moment = datetime.fromisoformat(text)
+            date_time = datetime.fromisoformat(text)
         except ValueError:
             raise InvalidRequestError(
                 f"{name} must be Unix seconds or ISO 8601 (with + written as %2B), not {text!r}."
             ) from None
-        seconds = moment.replace(tzinfo=moment.tzinfo or UTC).timestamp()
+        seconds = date_time.replace(tzinfo=date_time.tzinfo or UTC).timestamp()
         return math.ceil(seconds) if name == "from_time" else math.floor(seconds)
 
     def _get_shared_filters(self) -> dict[str, Any]:

@@ -19,7 +19,8 @@ from chainfill.metadata.snapshot import Snapshot
 from chainfill.query.filters import EventFilter, build_event_filter
 from chainfill.query.positions import ScanRange
 from chainfill.query.refusals import IncompleteRangeError, InvalidRequestError, RefusalError, UnavailableError
-from chainfill.query.snapshots import PinnedRange, RangeRequest, Selection
+from chainfill.query.selection import Selection
+from chainfill.query.snapshots import PinnedRange, RangeRequest
 
 MAX_RESULTS = 10_000
 MAX_BATCH_SIZE = 100

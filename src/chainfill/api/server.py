@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import gc
 import socket
+from collections import defaultdict
 
 import numpy as np
 from aiohttp import web
@@ -27,11 +28,13 @@ from chainfill.api.status import synchronize_chain
 from chainfill.config.model import Config
 from chainfill.errors import ChainfillError
 from chainfill.logs import LogBatch
-from chainfill.matching import ChildSet
+from chainfill.matching import ChildSet, Matcher
 from chainfill.metadata.active_config import ActiveConfig
 from chainfill.metadata.connect import open_metadata_store
+from chainfill.query.warm_up import build_zero_log
 from chainfill.query.warm_up import warm_up as warm_up_scans
 from chainfill.segments import BlobStore, ObjectStore
+from chainfill.segments.blob_store import choose_max_downloads
 from chainfill.settings import ProcessSettings
 
 MAX_REQUEST_LINE_BYTES = 64 << 10
@@ -102,7 +105,7 @@ async def _publish_metrics(context: Context) -> None:
         await asyncio.sleep(PUBLISH_INTERVAL_SECONDS)
 
 
-async def _listen(runner: web.AppRunner, settings: ProcessSettings) -> None:
+async def _start_listeners(runner: web.AppRunner, settings: ProcessSettings) -> None:
     host, port = settings.bind_host, settings.port
     family = socket.AF_INET6 if ":" in host else socket.AF_INET
     try:
@@ -117,12 +120,16 @@ async def _listen(runner: web.AppRunner, settings: ProcessSettings) -> None:
 async def run_api(settings: ProcessSettings, config: Config) -> None:
     """Serve until cancelled."""
     warm_up()
+    for chain in config.chains.values():
+        Matcher(chain.definition, defaultdict(ChildSet)).match(build_zero_log(), 1)
     async with contextlib.AsyncExitStack() as stack:
         store = await open_metadata_store(settings.metadata)
         stack.push_async_callback(store.close)
         objects = ObjectStore.open(settings.objects)
         stack.push_async_callback(objects.close)
-        blobs = BlobStore(objects, settings.cache_directory, settings.cache_bytes)
+        blobs = BlobStore(
+            objects, settings.cache_directory, settings.cache_bytes, choose_max_downloads(settings.objects)
+        )
         context = Context(settings, config.api, store, blobs)
         stack.push_async_callback(context.replica_probe.close)
         active = await ActiveConfig.open(store, settings, config)
@@ -143,6 +150,6 @@ async def run_api(settings: ProcessSettings, config: Config) -> None:
                 tasks.create_task(context.access.run(store))
                 tasks.create_task(_publish_metrics(context))
                 await is_loaded.wait()
-                await _listen(runner, settings)
+                await _start_listeners(runner, settings)
         except* ChainfillError as errors:
             raise errors.exceptions[0] from None

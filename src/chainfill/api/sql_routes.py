@@ -24,13 +24,13 @@ from chainfill.query.refusals import (
     UnavailableError,
     UnknownChainError,
 )
+from chainfill.query.selection import Selection
 from chainfill.query.snapshots import (
     DEFAULT_TIMEOUT_SECONDS,
     MAX_READ_ATTEMPTS,
     BlockTag,
     PinnedRange,
     RangeRequest,
-    Selection,
 )
 from chainfill.query.sql import messages
 from chainfill.query.sql.client import request_query

@@ -20,7 +20,8 @@ from chainfill.query.cursors import Cursor, decode_cursor, encode_cursor
 from chainfill.query.filters import EventFilter, InvalidFilterError, filter_logs
 from chainfill.query.positions import AFTER_LAST, Position, ScanRange, get_block_end
 from chainfill.query.refusals import InvalidRequestError, RefusalError
-from chainfill.query.snapshots import ChainReader, PinnedRange, RangeRequest, Selection
+from chainfill.query.selection import Selection
+from chainfill.query.snapshots import ChainReader, PinnedRange, RangeRequest
 
 HISTORY_PAGE_ROWS = 1000
 STREAM_HEADERS = {"Content-Type": "text/event-stream", "X-Accel-Buffering": "no"}

@@ -40,8 +40,6 @@ NEW_RUN_BYTES = 384 << 20
 """Segment bytes per new run. Building needs about a fifth of it in memory."""
 NEW_RUN_SEGMENTS = 256
 CONCURRENT_RUNS = 4
-CONCURRENT_DOWNLOADS = 384
-"""During a backfill, a read waits for over half a second behind the object store's writes."""
 MAX_PENDING_BYTES = 6 << 30
 """Of the segments whose indexes, about a sixteenth of that, are being downloaded or wait for a run."""
 MAX_UNMERGED_SECONDS = 1.0
@@ -241,7 +239,7 @@ class MergedIndex:
         for blob in queue:
             if blob not in downloads and blob not in written:
                 size += blob.size
-                if size > min(room, MAX_PENDING_BYTES) or len(downloads) >= CONCURRENT_DOWNLOADS:
+                if size > min(room, MAX_PENDING_BYTES) or len(downloads) >= self._blobs.max_downloads:
                     break
                 downloads[blob] = asyncio.create_task(self._read_index(blob))
         if not downloads and not written and not self._is_full:

@@ -16,11 +16,14 @@ from chainfill.segments.segment_index import SegmentIndex, mark_row_groups
 from chainfill.segments.whole_segment import decode_segment, slice_parts
 
 
-def warm_up() -> None:
+def build_zero_log() -> LogBatch:
     columns = {name: np.zeros((1, *shape), dtype) for name, (dtype, shape) in ROW_COLUMNS.items()}
-    logs = LogBatch(**columns, data_offsets=np.zeros(2, np.int64), data=np.zeros(0, np.uint8))  # type: ignore[arg-type]
+    return LogBatch(**columns, data_offsets=np.zeros(2, np.int64), data=np.zeros(0, np.uint8))  # type: ignore[arg-type]
+
+
+def warm_up() -> None:
     writer = SegmentWriter()
-    writer.append(logs)
+    writer.append(build_zero_log())
     segment = writer.finish()
     (logs,) = decode_segment("warm-up", segment.data, segment.footer_size)
     LogBatch.concatenate([logs, logs]).sort_unique()

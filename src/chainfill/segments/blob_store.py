@@ -17,12 +17,17 @@ from chainfill.segments.object_store import ObjectStore
 from chainfill.segments.segment_index import SegmentIndex
 from chainfill.segments.whole_segment import decode_segment
 from chainfill.segments.writer import EncodedSegment
+from chainfill.settings import ObjectStoreLocation, S3Location
 
 Result = TypeVar("Result")
 
 MAX_COALESCED_GAP = 512 << 10
 """Parts this close are fetched in one request, which costs the store more than the bytes between them."""
 CONCURRENT_DOWNLOADS = 32
+DOWNLOADS_PER_GATEWAY = 8
+"""During a backfill a read waits for half a second behind the writes, so an API server needs hundreds in
+flight to keep up with a large store. That many would overload a small one."""
+MAX_LOOKUP_DOWNLOADS = 96
 MAX_OPEN_FILES = 64
 MISSES_BEFORE_FILL = 5
 """Garage reads and verifies a whole 4 MB block for any range, so this many cost as much as a segment."""
@@ -41,6 +46,11 @@ async def gather_or_cancel(awaitables: Iterable[Awaitable[Result]]) -> list[Resu
             task.cancel()
 
 
+def choose_max_downloads(location: ObjectStoreLocation) -> int:
+    gateway_count = len(location.endpoints) if isinstance(location, S3Location) else 0
+    return max(CONCURRENT_DOWNLOADS, DOWNLOADS_PER_GATEWAY * gateway_count)
+
+
 def get_footer_part(blob: ObjectBlob) -> Part:
     return Part(blob.size - blob.footer_size, blob.footer_size, blob.footer_checksum)
 
@@ -48,10 +58,18 @@ def get_footer_part(blob: ObjectBlob) -> Part:
 class BlobStore:
     """Every byte that it returns has just passed a checksum that the record vouches for."""
 
-    def __init__(self, objects: ObjectStore, cache_directory: Path, cache_bytes: int | None) -> None:
+    def __init__(
+        self,
+        objects: ObjectStore,
+        cache_directory: Path,
+        cache_bytes: int | None,
+        max_downloads: int = CONCURRENT_DOWNLOADS,
+    ) -> None:
         self.objects = objects
         self.cache = DiskCache(cache_directory, cache_bytes)
-        self._download_slots = asyncio.Semaphore(CONCURRENT_DOWNLOADS)
+        self.max_downloads = max_downloads
+        self._download_slots = asyncio.Semaphore(min(max_downloads, MAX_LOOKUP_DOWNLOADS))
+        self._max_fills = min(CONCURRENT_FILLS, max(1, max_downloads // 8))
         self._descriptors: dict[str, int] = {}
         self._miss_counts: Counter[int] = Counter()
         self._fills: dict[int, asyncio.Task[None]] = {}
@@ -178,12 +196,12 @@ class BlobStore:
 
     def _count_misses(self, blob: ObjectBlob, count: int) -> None:
         """Cache all of an object in the background once lookups keep missing it."""
-        if not self.has_room_to_fill(CONCURRENT_FILLS * blob.size):
+        if not self.has_room_to_fill(self._max_fills * blob.size):
             self._miss_counts.clear()
             return
         self._miss_counts[blob.checksum] += count
         is_due = self._miss_counts[blob.checksum] >= MISSES_BEFORE_FILL and blob.checksum not in self._fills
-        if is_due and len(self._fills) < CONCURRENT_FILLS:
+        if is_due and len(self._fills) < self._max_fills:
             self._fills[blob.checksum] = asyncio.create_task(self._fill_after_misses(blob))
 
     async def _fill_after_misses(self, blob: ObjectBlob) -> None:
