@@ -28,7 +28,7 @@ from exports import measure_file_exports, measure_http_exports
 from serving_lookups import KINDS, check_sample, collect_keys, generate_lookups
 from serving_requests import measure_requests
 from serving_streams import run_subscribers
-from sql import measure_queries
+from sql import measure_queries, repeat_top_pools_query
 
 from chainfill.errors import ChainfillError
 from chainfill.segments.disk_cache import measure_directory
@@ -282,6 +282,9 @@ def run_benchmark(options, stack):
     url = (options.api_url or indexer.api_urls)[0]
     if "sql" in options.parts:
         measure_queries(url, REPEAT_COUNT)
+    if {"sql", "lookups"} <= set(options.parts):
+        with repeat_top_pools_query(url):
+            benchmark.measure_lookups("Beside SQL", options.rate[0], options.seconds)
     if "exports" in options.parts:
         measure_http_exports(url, chain, options.export_events, REPEAT_COUNT)
     if "files" in options.parts:

@@ -8,8 +8,10 @@ import contextlib
 import json
 import secrets
 import tempfile
+import threading
 import time
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from exports import measure_file_exports, measure_http_exports, time_command
@@ -87,6 +89,24 @@ def measure_queries(url, repeat_count):
         assert sum(row[2] for row in rows) == count
         if rank:
             check_volume(url, address, to_block, rows)
+
+
+@contextlib.contextmanager
+def repeat_top_pools_query(url):
+    """Keep the node's bulk service busy, for a measurement of its effect on lookups."""
+
+    def repeat_query():
+        while not has_ended.is_set():
+            measure_query(url, "top 10 pools beside lookups", TOP_POOLS, "finalized", 1)
+
+    has_ended = threading.Event()
+    with ThreadPoolExecutor(1) as executor:
+        future = executor.submit(repeat_query)
+        try:
+            yield
+        finally:
+            has_ended.set()
+    future.result()
 
 
 def main():
