@@ -102,7 +102,7 @@ def list_requests(chain_url, chain, keys):
         "children, by address": child_page({"address": quiet}),
         "children, all": partial(count_all_rows, children, {}),
         "getLogs, 100 blocks": logs([busy], last_block - 100),
-        "getLogs, 1,000 pools": logs(ranked[-1000:], last_block - 1000),
+        "getLogs, 1,000 pools": logs(ranked[-1000:], last_block - 100),
         "getLogs, quiet pool, all": logs([quiet], pairs[quiet]),
         "stream, quiet pool, all": stream({"address": quiet, "from_block": 0}, last_block),
         "stream, 2,000 blocks": stream({"from_block": last_block - 2000}, last_block),

@@ -15,6 +15,7 @@ from chainfill.query import layer_scan, merged_index, scan, spans
 from chainfill.query.filters import InvalidFilterError, build_event_filter
 from chainfill.query.scan import Scanner, ScanRange
 from chainfill.segments import BlobStore, CorruptObjectError, MissingObjectError
+from chainfill.segments.reader import SegmentReader
 from tests.logs.builders import Log, build_batch
 from tests.query.stored_chain import StoredChain, encode_word, format_hex, parse_definition
 
@@ -402,6 +403,41 @@ async def test_processes_share_one_merged_index(chain):
     for task in tasks:
         task.cancel()
     assert len(list(chain.blobs.cache.index_directory.glob("*/*.run*"))) == 1
+
+
+async def test_scan_needs_no_writable_cache(chain, entries, tmp_path):
+    (tmp_path / "file").touch()
+    chain.scanner = Scanner(BlobStore(chain.objects, tmp_path / "file", 1 << 30))
+    expected = build_batch([entry.log for entry in entries if entry.log.address == STABLE])
+    event_filter = build_event_filter(DEFINITION, addresses=[format_hex(STABLE)])
+    assert await chain.read_logs(event_filter, ScanRange(0, LAST_BLOCK), 500) == expected
+
+
+@pytest.mark.parametrize("is_remote", [False, True])
+async def test_scan_of_several_dictionaries_and_of_a_log_larger_than_its_buffers(tmp_path, is_remote):
+    random = Random(5)
+    logs = [
+        Log(
+            index // 20,
+            log_index=index,
+            address=STABLE if index % 90 == 0 else VAULT,
+            topics=tuple(random.randbytes(32) for _ in range(4)),
+            data=random.randbytes(3_000_001 if index == 900 else 32 * 12),
+            source_mask=1,
+        )
+        for index in range(11_000)
+    ]
+    chain = StoredChain(tmp_path, DEFINITION, LAST_BLOCK, is_remote)
+    blob = (await chain.add_record(logs, 0, LAST_BLOCK)).logs
+    assert (await SegmentReader(chain.blobs).open_segment(blob)).footer.dictionary_count > 1
+    event_filter = build_event_filter(DEFINITION, addresses=[format_hex(STABLE)])
+    assert await chain.read_logs(event_filter, ScanRange(0, LAST_BLOCK), 7) == build_batch(logs[::90])
+    assert await chain.read_logs(event_filter, ScanRange(0, LAST_BLOCK, True)) == build_batch(
+        logs[::90][::-1]
+    )
+    assert await chain.read_logs(build_event_filter(DEFINITION), ScanRange(0, LAST_BLOCK)) == build_batch(
+        logs
+    )
 
 
 async def test_lookups_work_when_the_index_exceeds_the_cache(chain, entries):

@@ -36,10 +36,14 @@ async def _read_segment_blocks(
         if len(_select_blocks(blocks, group.first_block, group.last_block))
     ]
     marks = np.isin(np.arange(len(groups)), indexes).tobytes()
+    prefetched: dict[int, bytes] = {}
 
     async def fetch_row_group(index: int) -> bytes:
-        upcoming = indexes[indexes.index(index) :][:MAX_PREFETCHED_ROW_GROUPS]
-        return (await reader.prefetch_row_groups(segment, [groups[number] for number in upcoming]))[0]
+        if index not in prefetched:
+            upcoming = indexes[indexes.index(index) :][:MAX_PREFETCHED_ROW_GROUPS]
+            contents = await reader.prefetch_row_groups(segment, [groups[number] for number in upcoming])
+            prefetched.update(zip(upcoming, contents, strict=True))
+        return prefetched[index]
 
     batches, bounds, is_finished = [], (int(blocks[0]), int(blocks[-1])), False
     while not is_finished:

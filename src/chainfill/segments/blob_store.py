@@ -183,16 +183,22 @@ class BlobStore:
             tail = memoryview(await self.objects.get_range(blob.key, blob.index_offset, blob.size))
             if compute_checksum(tail[-footer_part.size :]) == footer_part.checksum:
                 footers = [bytes(tail[-footer_part.size :])]
-                await self._write_cache(blob, footer_part.offset, footers[0])
+                await self._write_cache(blob, [footer_part], footers)
         footer = Footer(blob.key, footers[0] if footers else await self.read_part(blob, footer_part))
         index: bytes | memoryview = tail[: footer.index.size]
         if compute_checksum(index) != footer.index.checksum:
             index = await self.read_part(blob, footer.index, is_cached=False)
         return SegmentIndex(index, footer.row_group_count, footer.key_count)
 
-    async def _write_cache(self, blob: ObjectBlob, offset: int, data: bytes) -> None:
+    async def _write_cache(
+        self, blob: ObjectBlob, parts: Sequence[Part | RowGroup], contents: Sequence[bytes]
+    ) -> None:
+        def write_parts() -> None:
+            for part, content in zip(parts, contents, strict=True):
+                self.cache.write(blob, part.offset, content)
+
         if not self.objects.is_local:
-            await asyncio.to_thread(self.cache.write, blob, offset, data)
+            await asyncio.to_thread(write_parts)
 
     def _count_misses(self, blob: ObjectBlob, count: int) -> None:
         """Cache all of an object in the background once lookups keep missing it."""
@@ -244,6 +250,6 @@ class BlobStore:
                 results = [data[part.offset - start : part.offset - start + part.size] for part in parts]
                 if list(map(compute_checksum, results)) == [part.checksum for part in parts]:
                     if is_cached:
-                        await self._write_cache(blob, start, data)
+                        await self._write_cache(blob, parts, results)
                     return results
         raise CorruptObjectError(blob.key, f"checksum mismatch in bytes {start} to {stop} of {blob.size}")
