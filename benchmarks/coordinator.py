@@ -44,12 +44,12 @@ from chainfill.testbed.indexer import Indexer
 from chainfill.testbed.simulator import Simulator
 from chainfill.worker.leader_link import LeaderLink
 
-BLOCK_COUNT = 300_000_000
-EVENTS_PER_BLOCK = 110
+BLOCK_COUNT = 200_000_000
+EVENTS_PER_BLOCK = 168
 CHILD_COUNT = 2_000_000
-BLOCKS_PER_CALL = 86
-BLOCKS_PER_RECORD = 2_400
-FILLED_BLOCK_COUNT = 182_000_000
+BLOCKS_PER_CALL = 56
+BLOCKS_PER_RECORD = 1_600
+FILLED_BLOCK_COUNT = 120_000_000
 CALLS_PER_TASK = 48
 RAMP_SECONDS = 15
 TASKS_PER_WORKER = 4
@@ -169,7 +169,7 @@ def run_worker_process(*arguments):
     uvloop.run(run_workers(*arguments))
 
 
-async def measure(indexer, counters, seconds):
+async def measure_leader(indexer, counters, seconds):
     async with await open_metadata_store(read_store_locations(indexer.data_directory).metadata) as store:
         replica = ChainReplica(store, CHAIN_KEY)
 
@@ -234,7 +234,7 @@ def main():
             arguments = (indexer.data_directory, names[index::PROCESS_COUNT], call_seconds, counter)
             context.Process(target=run_worker_process, args=arguments, daemon=True).start()
         try:
-            asyncio.run(asyncio.wait_for(measure(indexer, counters, options.seconds), 400))
+            asyncio.run(asyncio.wait_for(measure_leader(indexer, counters, options.seconds), 400))
         finally:
             for child in multiprocessing.active_children():
                 child.kill()

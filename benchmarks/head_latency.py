@@ -58,6 +58,12 @@ class StreamReader:
         return time.monotonic()
 
 
+def list_expected_events(chain: SimulatorClient, from_block: int) -> list[dict]:
+    """Without `source`, which `rename_chain` changes."""
+    events = chain.list_events(from_block=from_block)
+    return [{key: value for key, value in event.items() if key != "source"} for event in events]
+
+
 async def measure_latencies(
     chain: SimulatorClient, chain_urls: list[str], reorg_count: int, seed: str
 ) -> dict:
@@ -77,7 +83,7 @@ async def measure_latencies(
             start = time.monotonic()
             head_block = chain.run_action("reorg" if fields else "mine", **fields)["head_block"]
             # A stream sends nothing for an empty block.
-            for last_event in chain.list_events(from_block=head_block)[-1:]:
+            for last_event in list_expected_events(chain, head_block)[-1:]:
                 async with asyncio.timeout(SAMPLE_TIMEOUT_SECONDS):
                     times = await asyncio.gather(*(reader.wait_for_event(last_event) for reader in readers))
                 latencies[kind].append(max(times) - start)
@@ -85,7 +91,7 @@ async def measure_latencies(
                 break
         for task in tasks:
             task.cancel()
-    expected_events = chain.list_events(from_block=from_block)
+    expected_events = list_expected_events(chain, from_block)
     for reader in readers:
         pairs = zip(expected_events, reader.events, strict=True)
         assert all(expected.items() <= event.items() for expected, event in pairs), (

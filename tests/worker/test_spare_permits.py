@@ -14,7 +14,15 @@ def test_request_asks_for_as_many_spares_as_recent_calls():
     spares, requests = SparePermits(), [PermitRequest("a", 0) for _ in range(4)]
     for request, now in zip(requests, (0, 0.1, 0.2, 10), strict=True):
         assert spares.take(request, now) is None
+        spares.add(request, [], now)
     assert [request.spare_count for request in requests] == [0, 1, 2, 0]
+
+
+def test_only_one_open_request_asks_for_spares():
+    spares, requests = build_spares(1), [PermitRequest("a", 0) for _ in range(3)]
+    for request in requests:
+        spares.take(request, 0)
+    assert [request.spare_count for request in requests] == [0, 1, 0]
 
 
 def test_each_spare_is_used_or_refunded_once():

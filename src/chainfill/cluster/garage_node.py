@@ -86,7 +86,7 @@ class GarageNode:
 
     async def _start(self) -> Process:
         if self._failed_start_count >= MAX_FAILED_START_COUNT and not self._is_database_new:
-            await self._set_database_aside()
+            await self._move_damaged_database()
         create_directory(self._directory)
         create_directory(self._directory / "data")
         key = derive_signing_key(self._plan.secret, f"garage node {self._plan.name}")
@@ -111,7 +111,7 @@ class GarageNode:
         self._failed_start_count += 1
         return process
 
-    async def _set_database_aside(self) -> None:
+    async def _move_damaged_database(self) -> None:
         """Start over from the replicas after repeated failures, provided that all other peers have theirs."""
         reports, failures = await self._reports.collect(Role.STORAGE, self._others, GarageReport)
         is_replicated = self._plan.stores.replication_factor >= 3

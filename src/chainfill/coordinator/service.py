@@ -179,9 +179,6 @@ async def _maintain_leadership(leadership: Leadership) -> None:
 
 
 async def run_coordinator(settings: ProcessSettings, config: Config) -> None:
-    async with contextlib.AsyncExitStack() as stack:
-        store = await open_metadata_store(settings.metadata)
-        stack.push_async_callback(store.close)
+    async with await open_metadata_store(settings.metadata) as store:
         objects = ObjectStore.open(settings.objects)
-        stack.push_async_callback(objects.close)
         await Coordinator(settings, await ActiveConfig.open(store, settings, config), store, objects).run()

@@ -210,7 +210,7 @@ class EndpointPool:
             if key.is_pinned or not queue or queue[0][1] not in chain.requests:
                 continue
             request, arrival_time = chain.requests[queue[0][1]]
-            causes = [self._get_obstacle(chain, state, request) for state in chain.endpoints]
+            causes = [self._get_unavailability(chain, state, request) for state in chain.endpoints]
             is_lasting = now - arrival_time > STALL_SECONDS or all(
                 now - state.last_success_time > STALL_SECONDS for state in chain.endpoints
             )
@@ -288,9 +288,9 @@ class EndpointPool:
                 eligible |= 1 << index
                 healthy |= state.is_healthy << index
                 unsuitable |= (request.is_topic_scan and state.caps.values.requires_address) << index
-        for disfavoured in (unsuitable, request.avoided_endpoints):
-            if eligible & healthy & ~disfavoured:
-                eligible &= ~disfavoured
+        for avoided in (unsuitable, request.avoided_endpoints):
+            if eligible & healthy & ~avoided:
+                eligible &= ~avoided
         return eligible
 
     def _get_ineligibility(self, chain: _Chain, state: EndpointState, request: PermitRequest) -> str | None:
@@ -318,7 +318,7 @@ class EndpointPool:
             return f"its head {head} trails that of another endpoint, {best_head}"
         return None
 
-    def _get_obstacle(self, chain: _Chain, state: EndpointState, request: PermitRequest) -> str | None:
+    def _get_unavailability(self, chain: _Chain, state: EndpointState, request: PermitRequest) -> str | None:
         return self._get_ineligibility(chain, state, request) or (
             None if state.is_healthy else state.last_error
         )

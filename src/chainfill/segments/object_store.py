@@ -46,6 +46,3 @@ class ObjectStore(ABC):
     def get_local_path(self, key: str) -> str | None:
         """Return the object's file if the store is on this machine, where a cache would gain nothing."""
         return None
-
-    async def close(self) -> None:  # noqa: B027
-        """Release the connections, if the store has any."""

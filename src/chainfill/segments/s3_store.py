@@ -36,7 +36,7 @@ FAILOVER_DURATION = 10.0
 """Seconds for which a gateway that another has overtaken is asked last."""
 
 
-async def _download(gateway: Gateway, key: str, options: Any) -> bytes:
+async def _download_object(gateway: Gateway, key: str, options: Any) -> bytes:
     try:
         response = await obstore.get_async(gateway, key, options=options)
     except (BaseError, FileNotFoundError) as error:
@@ -53,7 +53,7 @@ async def _download(gateway: Gateway, key: str, options: Any) -> bytes:
         raise CorruptObjectError(key, "the S3 gateways have the key, but cannot send the content") from None
 
 
-def _summarize(error: Exception) -> str:
+def _summarize_error(error: Exception) -> str:
     return str(error).partition("\n\nDebug source")[0]
 
 
@@ -106,7 +106,7 @@ class S3Store(ObjectStore):
                 # The link may only be slow.
                 self._write_timeout_factor = min(2 * self._write_timeout_factor, MAX_WRITE_TIMEOUT_FACTOR)
                 raise ObjectStoreError(key, f"the S3 gateway did not answer within {timeout:.0f} s") from None
-            raise ObjectStoreError(key, f"the S3 gateway failed: {_summarize(error)}") from None
+            raise ObjectStoreError(key, f"the S3 gateway failed: {_summarize_error(error)}") from None
         self._write_timeout_factor = max(1.0, 0.95 * self._write_timeout_factor)
 
     async def get(self, key: str) -> bytes:
@@ -137,7 +137,7 @@ class S3Store(ObjectStore):
 
     async def _read(self, key: str, options: Any, size: int) -> bytes:
         start_time, delay = time.monotonic(), self._read_hedge_delay
-        data = await self._request(key, partial(_download, key=key, options=options), delay, size)
+        data = await self._request(key, partial(_download_object, key=key, options=options), delay, size)
         was_hedged = time.monotonic() - start_time > delay + size / HEDGE_BYTES_PER_SECOND
         delay = self._read_hedge_delay * math.exp(0.1 * (was_hedged - (1 - READ_HEDGE_QUANTILE)))
         self._read_hedge_delay = min(max(delay, MIN_READ_HEDGE_DELAY), MAX_READ_HEDGE_DELAY)
@@ -155,7 +155,7 @@ class S3Store(ObjectStore):
             raise ObjectStoreError(key, f"no S3 gateway answered within {timeout:.0f} s") from None
         except (BaseError, OSError) as error:
             raise ObjectStoreError(
-                key, f"all S3 gateways failed; the last with: {_summarize(error)}"
+                key, f"all S3 gateways failed; the last with: {_summarize_error(error)}"
             ) from None
 
     def _choose_gateways(self) -> list[int]:

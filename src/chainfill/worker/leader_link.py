@@ -130,7 +130,7 @@ class LeaderLink:
             leader = await wait_for_leader(self._store, 0, self._wait_for_silence)
             while True:
                 async with asyncio.TaskGroup() as group:
-                    connecting = group.create_task(self._stay_connected(session, leader))
+                    connecting = group.create_task(self._maintain_connection(session, leader))
                     leader = await wait_for_leader(self._store, leader.term, self._wait_for_silence)
                     connecting.cancel()
 
@@ -148,7 +148,7 @@ class LeaderLink:
             if self._is_silent():
                 return
 
-    async def _stay_connected(self, session: aiohttp.ClientSession, leader: Leader) -> None:
+    async def _maintain_connection(self, session: aiohttp.ClientSession, leader: Leader) -> None:
         delay, has_config = MIN_RETRY_SECONDS, False
         while True:
             try:

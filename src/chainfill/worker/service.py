@@ -1,7 +1,6 @@
 """The worker process: takes leased tasks from the leader and runs several at once."""
 
 import asyncio
-import contextlib
 import time
 from functools import partial
 
@@ -189,13 +188,9 @@ class Worker:
 
 
 async def run_worker(settings: ProcessSettings, config: Config) -> None:
-    async with contextlib.AsyncExitStack() as stack:
-        store = await open_metadata_store(settings.metadata)
-        stack.push_async_callback(store.close)
+    async with await open_metadata_store(settings.metadata) as store, RpcTransport() as transport:
         objects = ObjectStore.open(settings.objects)
-        stack.push_async_callback(objects.close)
         blobs = BlobStore(objects, settings.cache_directory, settings.cache_bytes)
         active = await ActiveConfig.open(store, settings, config)
-        transport = await stack.enter_async_context(RpcTransport())
         async with asyncio.TaskGroup() as group:
             await Worker(settings, active, store, blobs, transport, group).run()

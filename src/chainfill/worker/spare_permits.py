@@ -14,6 +14,7 @@ class SparePermits:
     def __init__(self) -> None:
         self._permits: defaultdict[_Key, deque[tuple[float, Permit]]] = defaultdict(deque)
         self._request_times: defaultdict[_Key, deque[float]] = defaultdict(deque)
+        self._refilling_keys: set[_Key] = set()
 
     def take(self, request: PermitRequest, now: float) -> Permit | None:
         """Return a permit for `request`, or else set its `spare_count` from the recent demand."""
@@ -26,10 +27,13 @@ class SparePermits:
         times.append(now)
         if permits and now - permits[-1][0] <= LIFETIME_SECONDS:
             return permits.pop()[1]
-        request.spare_count = len(times) - 1
+        # Requests that miss together must not each ask for the whole demand.
+        request.spare_count = len(times) - 1 if key not in self._refilling_keys else 0
+        self._refilling_keys.add(key)
         return None
 
     def add(self, request: PermitRequest, permits: list[Permit], now: float) -> None:
+        self._refilling_keys.discard(_get_key(request))
         self._permits[_get_key(request)].extend((now, permit) for permit in permits)
 
     def release(self, now: float, outdated_chain: str | None = None) -> list[CallReport]:
