@@ -9,6 +9,7 @@ call at a fixed pace while the leader's CPU time is measured. Last, the leader i
 
 import argparse
 import asyncio
+import math
 import multiprocessing
 import signal
 import tempfile
@@ -43,6 +44,7 @@ from chainfill.segments.record_builder import create_id, list_fingerprints
 from chainfill.testbed.indexer import Indexer
 from chainfill.testbed.simulator import Simulator
 from chainfill.worker.leader_link import LeaderLink
+from chainfill.worker.sinks import SEGMENT_AGE_SECONDS
 
 BLOCK_COUNT = 200_000_000
 EVENTS_PER_BLOCK = 168
@@ -52,7 +54,7 @@ BLOCKS_PER_RECORD = 1_600
 FILLED_BLOCK_COUNT = 120_000_000
 CALLS_PER_TASK = 48
 RAMP_SECONDS = 15
-TASKS_PER_WORKER = 4
+TASKS_PER_WORKER = 3
 PROCESS_COUNT = 8
 ETCD_THREADS = {"GOMAXPROCS": "4"}
 """As under `chainfill node`."""
@@ -90,13 +92,14 @@ class SimulatedWorker:
             await asyncio.sleep(0.5)
 
     async def run_task(self, task):
+        step = BLOCKS_PER_RECORD if task.event_mask else BLOCKS_PER_RECORD * 100
         if task.event_mask and task.first_block > FILLED_BLOCK_COUNT:
+            step = min(step, BLOCKS_PER_CALL * math.ceil(SEGMENT_AGE_SECONDS / self.call_seconds))
             # The leader sized the task by the filling. Its statuses give the rest back.
             last_block = min(task.last_block, task.first_block + CALLS_PER_TASK * BLOCKS_PER_CALL - 1)
             task = msgspec.structs.replace(task, last_block=last_block)
             self.tasks[task.id] = (task, asyncio.current_task())
             self.link.send(TaskStatus(task.id, task.first_block, last_block))
-        step = BLOCKS_PER_RECORD if task.event_mask else BLOCKS_PER_RECORD * 100
         for first_block in range(task.first_block, task.last_block + 1, step):
             last_block = min(first_block + step - 1, task.last_block)
             if task.event_mask and task.first_block > FILLED_BLOCK_COUNT:

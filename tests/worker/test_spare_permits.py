@@ -4,9 +4,13 @@ from chainfill.rpc.permits import CallReport, EndpointLimits, Outcome, Permit, P
 from chainfill.worker.spare_permits import LIFETIME_SECONDS, SparePermits, lowers_limits
 
 
+def build_permit(*spare_ids):
+    return Permit(99, 0, 1, EndpointLimits(), spare_ids=list(spare_ids))
+
+
 def build_spares(*permit_ids):
     spares = SparePermits()
-    spares.add(PermitRequest("a", 0), [Permit(entry, 0, 1, EndpointLimits()) for entry in permit_ids], 0)
+    spares.add(PermitRequest("a", 0), build_permit(*permit_ids), 0)
     return spares
 
 
@@ -14,7 +18,7 @@ def test_request_asks_for_as_many_spares_as_recent_calls():
     spares, requests = SparePermits(), [PermitRequest("a", 0) for _ in range(4)]
     for request, now in zip(requests, (0, 0.1, 0.2, 10), strict=True):
         assert spares.take(request, now) is None
-        spares.add(request, [], now)
+        spares.add(request, build_permit(), now)
     assert [request.spare_count for request in requests] == [0, 1, 2, 0]
 
 

@@ -26,6 +26,7 @@ from chainfill.metadata.records import (
     ProposeDefinition,
     RecordKind,
     RemoveRecords,
+    ReportHead,
     Rollback,
     SetStallReason,
 )
@@ -70,7 +71,7 @@ class ChainLeader:
         self.cancels_tasks = False
         """A commit may have made tasks obsolete."""
         self.update_count = 0
-        """Rises when a commit changes what workers need to know."""
+        """Rises when a commit may change what workers need to know."""
         self._chain = chain
         self._permits = permits
         self._head = HeadDriver(
@@ -231,8 +232,9 @@ class ChainLeader:
             match mutation:
                 case AddRecord(record) if record.kind is RecordKind.EVENTS:
                     self._event_count += record.row_count
-                case AddRecord():
-                    self.update_count += 1
+                    continue
+                case ReportHead():
+                    continue
                 case Rollback(ancestor_block=ancestor, reason=reason):
                     level = logging.INFO if reason == REORG_REASON else logging.ERROR
                     logger.log(level, "Chain %s rolled back to block %d: %s", self.name, ancestor, reason)
@@ -241,4 +243,5 @@ class ChainLeader:
                     self.cancels_tasks = True
                 case SetStallReason(reason) if reason is not None:
                     logger.warning("Chain %s is stalled: %s", self.name, reason)
+            self.update_count += 1
         self.on_change()

@@ -48,6 +48,8 @@ MIN_TICK_SECONDS = 0.02
 GROWTH_INTERVAL_SECONDS = 0.1
 """Between splits, and under a rate limit between additional tasks, so that each shows its effect first."""
 MAX_TASKS_PER_TICK = 200
+FRAMES_PER_ITERATION = 32
+"""A leadership heartbeat takes several iterations of the event loop, so overload must not lengthen them."""
 MAX_WAITING_PERMITS = 3
 """With more requests than this in the permit queue, the rate is the limit and more tasks gain nothing."""
 WAITING_BYTES_PER_WORKER = 256 << 20
@@ -65,7 +67,9 @@ class Dispatcher:
         self._save_times: dict[tuple[str, int], float] = {}
         """Since when each task has held a fetched block that the watermark or a frontier waits for."""
         self._has_changes = asyncio.Event()
+        self._frame_slots = asyncio.Semaphore(FRAMES_PER_ITERATION)
         self._sent_update_counts: dict[str, int] = {}
+        self._broadcast_update_counts: dict[str, int] = {}
         self._idle = {key: IdleQueue(key) for key in self._chains}
         self._finished_counts: Counter[str] = Counter()
         self._growth_times = dict.fromkeys(self._chains, 0.0)
@@ -120,7 +124,9 @@ class Dispatcher:
         session = None
         try:
             while session is None or self._sessions.get(session.name) is session:
-                for message in await channel.receive():
+                messages = await channel.receive()
+                await self._wait_for_turn()
+                for message in messages:
                     if isinstance(message, Hello):
                         session = self._open_session(message, channel)
                     elif session is not None and self._sessions.get(session.name) is session:
@@ -138,6 +144,10 @@ class Dispatcher:
                 permit_task.cancel()
             if session is not None:
                 self._close_session(session)
+
+    async def _wait_for_turn(self) -> None:
+        await self._frame_slots.acquire()
+        asyncio.get_running_loop().call_soon(self._frame_slots.release)
 
     def _open_session(self, hello: Hello, channel: Channel[WorkerMessage]) -> WorkerSession:
         if hello.name in self._sessions:
@@ -262,11 +272,14 @@ class Dispatcher:
             chain.cancels_tasks = False
             for task_id in chain.scheduler.find_obsolete_tasks():
                 self._cancel_task(task_id)
-        if is_heartbeat_due or self._sent_update_counts.get(chain.key) != chain.update_count:
+        is_broadcast = is_heartbeat_due and self._broadcast_update_counts.get(chain.key) != chain.update_count
+        if is_broadcast:
+            self._broadcast_update_counts[chain.key] = chain.update_count
+        if is_broadcast or self._sent_update_counts.get(chain.key) != chain.update_count:
             self._sent_update_counts[chain.key] = chain.update_count
             last_blocks: dict[WorkerSession, int] = {}
             for task_id, lease in chain.scheduler.leases.items():
-                if lease.task.ungated_mask or is_heartbeat_due:
+                if lease.task.ungated_mask or is_broadcast:
                     session = self._owners[task_id]
                     last_blocks[session] = max(lease.task.last_block, last_blocks.get(session, 0))
             for session, last_block in last_blocks.items():

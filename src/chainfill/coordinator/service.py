@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import gc
 import hmac
 import logging
 import time
@@ -32,6 +33,8 @@ logger = logging.getLogger(__name__)
 ENDPOINT_STATE_KEY = "endpoints"
 PROGRESS_INTERVAL_SECONDS = 1.0
 STANDBY_INTERVAL_SECONDS = 1.0
+GC_THRESHOLD = 20_000
+"""With the default, full collections take a fifth of the time of a leader of 1,000 workers."""
 
 
 class Coordinator:
@@ -179,6 +182,7 @@ async def _maintain_leadership(leadership: Leadership) -> None:
 
 
 async def run_coordinator(settings: ProcessSettings, config: Config) -> None:
+    gc.set_threshold(GC_THRESHOLD)
     async with await open_metadata_store(settings.metadata) as store:
         objects = ObjectStore.open(settings.objects)
         await Coordinator(settings, await ActiveConfig.open(store, settings, config), store, objects).run()

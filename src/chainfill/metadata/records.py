@@ -11,11 +11,11 @@ REORG_REASON = "reorg"
 """`Rollback.reason` for an ordinary reorg. Any other reason describes an error."""
 
 
-class InlineBlob(Struct, frozen=True, array_like=True, tag=0):
+class InlineBlob(Struct, frozen=True, array_like=True, tag=0, gc=False):
     data: bytes
 
 
-class ObjectBlob(Struct, frozen=True, array_like=True, tag=1):
+class ObjectBlob(Struct, frozen=True, array_like=True, tag=1, gc=False):
     key: str
     size: int
     checksum: int
@@ -35,13 +35,13 @@ class RecordKind(IntEnum):
     CHILDREN = 1
 
 
-class RowCount(Struct, frozen=True, array_like=True):
+class RowCount(Struct, frozen=True, array_like=True, gc=False):
     last_block: int
     source_mask: int
     count: int
 
 
-class Record(Struct, frozen=True, array_like=True):
+class Record(Struct, frozen=True, array_like=True, gc=False):
     """All rows of `sources` in a block range. Blob rows outside the range or the sources are void."""
 
     id: str

@@ -340,30 +340,10 @@ class EndpointPool:
         call_count = min(
             request.call_count, state.caps.values.max_batch_size, max(2, int(state.limiter.rate / 4))
         )
-        permit = self._create_permit(chain, key, endpoint_index, ticket, call_count, now)
-        if request.spare_count and self._allows_spares(chain, state):
-            count = min(request.spare_count, int(state.limiter.rate * SPARE_PERMIT_SECONDS))
-            permit.spares = [
-                self._create_permit(chain, key, endpoint_index, next(self._tickets), 1, now)
-                for _ in range(count)
-            ]
-        return permit
-
-    def _allows_spares(self, chain: _Chain, state: EndpointState) -> bool:
-        """Under a rate limit, each call has to wait for those of lower blocks."""
-        head_block = max(other.trust.head_block or 0 for other in chain.endpoints)
-        any_request = PermitRequest("", chain.start_block, last_block=head_block)
-        return (
-            state.is_healthy
-            and not state.limiter.has_limit
-            and self._get_ineligibility(chain, state, any_request) is None
-        )
-
-    def _create_permit(
-        self, chain: _Chain, key: _QueueKey, endpoint_index: int, ticket: int, call_count: int, now: float
-    ) -> Permit:
-        state = chain.endpoints[endpoint_index]
-        grant = state.grant(call_count, key.is_head, key.is_pinned, now)
+        spare_ids = list(itertools.islice(self._tickets, self._count_spares(chain, state, request)))
+        grant = state.grant(call_count + len(spare_ids), key.is_head, key.is_pinned, now)
+        state.in_flight_count += len(spare_ids)
+        self._leases.update(dict.fromkeys(spare_ids, _Lease(state, grant, 1)))
         self._leases[ticket] = _Lease(state, grant, call_count)
         if not key.is_head:
             chain.grant_time = now
@@ -372,7 +352,16 @@ class EndpointPool:
             if key.is_pinned and state.probe_id:
                 state.next_probe_time = now + PROBE_TIMEOUT
         query_caps = None if key.is_pinned else state.caps.draw_query_caps(now)
-        return Permit(ticket, endpoint_index, call_count, state.get_limits(query_caps))
+        return Permit(ticket, endpoint_index, call_count, state.get_limits(query_caps), spare_ids=spare_ids)
+
+    def _count_spares(self, chain: _Chain, state: EndpointState, request: PermitRequest) -> int:
+        """Under a rate limit there are none, since each call has to wait for those of lower blocks."""
+        if not request.spare_count or state.limiter.has_limit or not state.is_healthy:
+            return 0
+        head_block = max(other.trust.head_block or 0 for other in chain.endpoints)
+        if self._get_ineligibility(chain, state, PermitRequest("", chain.start_block, last_block=head_block)):
+            return 0
+        return min(request.spare_count, int(state.limiter.rate * SPARE_PERMIT_SECONDS))
 
     @staticmethod
     def _is_probed(chain: _Chain, state: EndpointState) -> bool:

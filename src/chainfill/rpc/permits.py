@@ -104,8 +104,8 @@ class Permit(Struct, omit_defaults=True):
     probe_from_block: int | None = None
     """Set when the holder must first examine the endpoint: chain id, head, and history from this block."""
     checks_head_only: bool = False
-    spares: "list[Permit]" = []
-    """For one call each, on any blocks. See `SparePermits`."""
+    spare_ids: list[int] = []
+    """Further permits for one call each, on any blocks. See `SparePermits`."""
 
 
 class QueryShape(Struct, frozen=True, array_like=True):

@@ -110,7 +110,7 @@ class LeaderLink:
             raise
         finally:
             del self._permit_times[request_id]
-        self._spares.add(request, permit.spares, time.monotonic())
+        self._spares.add(request, permit, time.monotonic())
         return permit
 
     def report(self, report: CallReport) -> None:

@@ -32,9 +32,11 @@ class SparePermits:
         self._refilling_keys.add(key)
         return None
 
-    def add(self, request: PermitRequest, permits: list[Permit], now: float) -> None:
+    def add(self, request: PermitRequest, permit: Permit, now: float) -> None:
         self._refilling_keys.discard(_get_key(request))
-        self._permits[_get_key(request)].extend((now, permit) for permit in permits)
+        self._permits[_get_key(request)].extend(
+            (now, Permit(spare_id, permit.endpoint_index, 1, permit.limits)) for spare_id in permit.spare_ids
+        )
 
     def release(self, now: float, outdated_chain: str | None = None) -> list[CallReport]:
         """Drop the expired permits and those of `outdated_chain`, and return the reports that refund them."""
