@@ -3,6 +3,7 @@
 from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from collections.abc import Iterator
+from itertools import pairwise
 
 from chainfill.config.model import MAX_BLOCK, ChainDefinition, Source
 from chainfill.metadata.records import Record, RecordKind
@@ -96,13 +97,17 @@ class Coverage:
 
     def find_missing_blocks(self, definition: ChainDefinition) -> BlockSet:
         """Return the blocks, future ones included, for which the events of any source are not saved."""
-        missing = BlockSet()
+        gaps = set()  # The sources share nearly all of them.
         for source in definition.sources:
-            blocks, first_block = self._sets[RecordKind.EVENTS, source.fingerprint], source.start_block
-            while (first_block := blocks.find_first_missing(first_block)) <= source.end_block:
-                last_block = min(blocks.find_first_present(first_block) - 1, source.end_block)
+            runs = [(-1, -1), *self._sets[RecordKind.EVENTS, source.fingerprint], (MAX_BLOCK + 1, 0)]
+            gaps |= {
+                (max(lower[1] + 1, source.start_block), min(upper[0] - 1, source.end_block))
+                for lower, upper in pairwise(runs)
+            }
+        missing = BlockSet()
+        for first_block, last_block in sorted(gaps):
+            if first_block <= last_block:
                 missing.add(first_block, last_block)
-                first_block = last_block + 1
         return missing
 
     def get_frontier(self, definition: ChainDefinition, source_mask: int) -> int:
