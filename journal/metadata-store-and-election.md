@@ -25,6 +25,10 @@ The test was 1,000 clients in 5 processes with 7 watches each, and SIGKILL of on
 | Watches over gRPC, calls over the gateway | 900 to 960, 470 MB | 0.5 to 1.1 s | Each watch read its key again on a new connection. 20,000 aborted handshakes, no Raft leader, and no recovery in 90 s |
 | Everything over gRPC, one connection to each member (chosen) | 360, 290 MB | 0.5 to 1.3 s | The write during the kill took 1.6 s to the median watch and 16 s to the last; later ones were as before |
 
+With real `ChainReplica`s, 120 clients of 6 chains and 2 commits a second on each chain, etcd used 1.4 cores in all. No
+replica's last read was older than 1.0 s, or 1.5 s after SIGKILL of the Raft leader (one run). These reads are now the limit:
+1,000 such processes would need about 12 cores (extrapolated), which is all that three members of four threads have.
+
 The library is grpclib, which is pure Python on asyncio, with pure-protobuf dataclasses for the fields that we use. The
 price is the client's CPU time. Milliseconds of CPU for a call, three alternating runs, at a load average of 35 to 60:
 
