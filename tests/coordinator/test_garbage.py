@@ -38,7 +38,6 @@ async def leader(tmp_path):
     async with await open_metadata_store(SqliteLocation(tmp_path / "metadata.sqlite")) as store:
         objects = ObjectStore.open(DirectoryLocation(tmp_path / "objects"))
         yield Leader(store, await acquire_leadership(store, "first", "url"), objects)
-        await objects.close()
 
 
 async def test_orphan_is_deleted_only_after_its_offer_would_be_refused(leader):
