@@ -234,8 +234,8 @@ class Checker:
             # A reorg that moves the end may be older than the first page, by as much as that may be stale.
             session.valid_time = exchange.sent - STALENESS_LIMIT_SECONDS
             session.is_end_finalized = to_block <= (response.get("finalized_block") or 0)
-            # eth_getLogs must return what a node would, under any config.
-            if "config_version" in response or exchange.interface == "rpc":
+            # A file names no config. Nor does eth_getLogs, which must return all that a node would.
+            if not exchange.interface.endswith(" file"):
                 session.config_candidates = {self._is_reduced(response.get("config_version"))}
             self._check_range_end(exchange)
         elif to_block != session.to_block:

@@ -216,7 +216,9 @@ class RecordingClient:
             else:
                 names = [column["name"] for column in result["columns"]]
                 self._add_table_rows(exchange, (dict(zip(names, row, strict=True)) for row in result["rows"]))
-            exchange.response = {name: result[name][self._chain] for name in ("to_block", "finalized_block")}
+            exchange.response = {
+                name: result[name][self._chain] for name in ("to_block", "finalized_block", "config_version")
+            }
         self._record(exchange)
 
     async def read_stream(self, server, request, session, last_event_id, deadline):

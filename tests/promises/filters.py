@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 EQUALITY_FIELDS = ("transaction_hash", "block_hash", "address", "parent", "event", "source")
 """The most selective comes first."""
-OPERATORS = {"IN": lambda value, values: value in values, ">=": operator.ge, "<=": operator.le}
+COMPARISONS = {">=": operator.ge, "<=": operator.le}
 EVENT_FILTER_KINDS = ("source", "event", "address", "transaction_hash", "argument", "comparison", "time")
 CHILD_FILTER_KINDS = ("source", "address", "parent", "argument", "comparison", "time")
 
@@ -27,9 +27,13 @@ def format_value(value):
     return str(value).lower() if isinstance(value, bool) else value
 
 
+def is_integer(value):
+    return str(value).lstrip("-").isdigit()
+
+
 def list_integer_arguments(item):
     values = get_filter_values(item)
-    return [name for name in values if name.startswith("args.") and values[name].lstrip("-").isdigit()]
+    return [name for name in values if name.startswith("args.") and is_integer(values[name])]
 
 
 def parse_time(value):
@@ -60,9 +64,13 @@ def parse_conditions(request):
 
 
 def apply_condition(items, condition):
-    field, compare, operand = condition.field, OPERATORS[condition.operator], condition.operand
-    convert = str if condition.operator == "IN" else int
-    return [item for item in items if field in item.values and compare(convert(item.values[field]), operand)]
+    field, _, operand = condition
+    if condition.operator == "IN":
+        return [item for item in items if item.values.get(field) in operand]
+    compare = COMPARISONS[condition.operator]
+    return [
+        item for item in items if is_integer(value := item.values.get(field)) and compare(int(value), operand)
+    ]
 
 
 def format_column(field):

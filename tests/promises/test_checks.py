@@ -28,6 +28,7 @@ def create_event(row):
         "address": f"0xa{number}",
         "block_timestamp": 60 * number,
         "args.amount": str(number),
+        "args.id": "0xd",
     }
     return Item(row[:3], {"decoded": row, "raw": row}, values)
 
@@ -149,6 +150,7 @@ CASES = {
         [create_page(99, [], 10, {"block_hash": "0xc"}, interface="rpc")],
         Promise.COMPLETE,
     ),
+    "comparison with a hash": ([create_page(99, [], 10, {"args.id.gte": "0"})], None),
     "right sum": ([create_aggregate(5, 40)], None),
     "wrong sum": ([create_aggregate(5, 41)], Promise.COMPLETE),
     "initial config": ([create_page(99, OLD[::2], 10, config_version="initial")], None),
