@@ -273,11 +273,12 @@ class Checker:
             require(to_block <= finalized_block, Promise.LABELED, f"the provider finalized {finalized_block}")
 
     def _check_message(self, exchange):
-        message, rows = exchange.response, exchange.rows
+        message = exchange.response
         session = self._get_session(exchange)
         if message["type"] == "rollback":
             self._roll_back(session, message["ancestor_block"])
         elif message["type"] == "config":
+            self._check_progress(exchange, session)
             session.config_candidates = {self._is_reduced(message["config_version"])}
         elif message["type"] == "finalized" and session.blocks:
             self._check_labels(exchange, session.blocks)
@@ -286,14 +287,17 @@ class Checker:
                 exchange.request.get("to_block") != "finalized" or not exchange.first_unfinalized_label
             )
             require(is_allowed, Promise.LABELED, "a stream of finalized events has an unfinalized one")
-            start = session.position
-            if message["to_block"] is not None:
-                session.position = max(start, (message["to_block"] + 1,))
-            if rows:
-                session.position = max(session.position, get_position_after(rows[-1]))
-            self._check_claim(exchange, session, rows, start, session.position)
+            self._check_progress(exchange, session)
             if session.blocks and not message.get("stale"):
                 self._check_freshness(exchange, session.blocks)
+
+    def _check_progress(self, exchange, session):
+        start, rows, to_block = session.position, exchange.rows, exchange.response.get("to_block")
+        if to_block is not None:
+            session.position = max(start, (to_block + 1,))
+        if rows:
+            session.position = max(session.position, get_position_after(rows[-1]))
+        self._check_claim(exchange, session, rows, start, session.position)
 
     def _check_claim(self, exchange, session, rows, start, stop):
         """Return the last blocks of the chains on which `rows` are those with `start <= row < stop`."""

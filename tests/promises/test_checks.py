@@ -166,6 +166,10 @@ CASES = {
         [INITIAL_MESSAGE, create_message(99, "config", config_version="full"), FULL_MESSAGE],
         None,
     ),
+    "config skips an event": (
+        [INITIAL_MESSAGE, create_message(99, "config", config_version="full", to_block=10)],
+        Promise.COMPLETE,
+    ),
     "unannounced config": ([INITIAL_MESSAGE, FULL_MESSAGE], Promise.COMPLETE),
     "count of the initial config": ([create_status(0, 10, "old", 6, "initial")], None),
     "count without the added source": ([create_status(0, 10, "old", 6)], Promise.COUNTS),
