@@ -1,10 +1,13 @@
 """One suite for both object stores, then the failover between S3 gateways."""
 
+import asyncio
 import socket
 from dataclasses import replace
 from random import Random
 
 import pytest
+from aiohttp import web
+from aiohttp.test_utils import RawTestServer
 
 from chainfill.segments import CorruptObjectError, MissingObjectError, ObjectStore, ObjectStoreError, s3_store
 
@@ -120,3 +123,17 @@ async def test_next_request_reaches_the_gateways_that_were_not_tried(garage, pre
     with pytest.raises(ObjectStoreError):
         await objects.get(prefix)
     assert await objects.get(prefix) == b"value"
+
+
+async def test_read_is_repeated_after_the_gateways_timed_out_internally(garage, monkeypatch):
+    async def answer_request(request):
+        if (status := next(statuses, 200)) != 200:
+            await asyncio.sleep(0.1)
+        return web.Response(status=status, body=b"value", headers=headers)
+
+    statuses = iter([503] * s3_store.MAX_ATTEMPTS)
+    headers = {"ETag": '"1"', "Last-Modified": "Mon, 01 Jan 2024 00:00:00 GMT"}
+    monkeypatch.setattr(s3_store, "get_replica_timeout", lambda gateway_count: 0.05)
+    async with RawTestServer(answer_request) as server:
+        location = replace(garage, endpoints=(str(server.make_url("")),) * s3_store.MAX_ATTEMPTS)
+        assert await ObjectStore.open(location).get("key") == b"value"

@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import math
+import random
 import time
 from collections.abc import Awaitable, Callable, Sequence
 from datetime import timedelta
@@ -30,6 +31,7 @@ MAX_WRITE_TIMEOUT_FACTOR = 64
 HEDGE_BYTES_PER_SECOND = 10e6
 MAX_ATTEMPTS = 3
 """Gateways fail alike when the store is overloaded, and trying all of them would multiply its load."""
+MAX_BUSY_RETRIES = 3
 OPERATION_TIMEOUT = 30.0
 TIMEOUT_BYTES_PER_SECOND = 250e3
 FAILOVER_DURATION = 10.0
@@ -168,6 +170,21 @@ class S3Store(ObjectStore):
         )
         return indexes[:MAX_ATTEMPTS]
 
+    async def _retry_while_busy(
+        self, operation: Callable[[Gateway], Awaitable[Result]], index: int
+    ) -> Result:
+        """Garage reports a timeout of its own RPCs like a lost quorum or a damaged block, but not at once."""
+        replica_timeout = get_replica_timeout(len(self._gateways))
+        for _ in range(MAX_BUSY_RETRIES):
+            start_time = time.monotonic()
+            try:
+                return await operation(self._gateways[index])
+            except (BaseError, CorruptObjectError):
+                if time.monotonic() - start_time < replica_timeout:
+                    raise
+            await asyncio.sleep(random.uniform(0, replica_timeout))
+        return await operation(self._gateways[index])
+
     async def _hedge(self, operation: Callable[[Gateway], Awaitable[Result]], hedge_delay: float) -> Result:
         gateway_count = len(self._gateways)
         order = self._choose_gateways()
@@ -178,7 +195,7 @@ class S3Store(ObjectStore):
             while True:
                 if untried:
                     index = untried.pop(0)
-                    attempts[asyncio.ensure_future(operation(self._gateways[index]))] = index
+                    attempts[asyncio.ensure_future(self._retry_while_busy(operation, index))] = index
                 finished, _ = await asyncio.wait(
                     attempts, timeout=hedge_delay if untried else None, return_when=asyncio.FIRST_COMPLETED
                 )

@@ -21,6 +21,8 @@ from chainfill.segments import BlobStore, ObjectStore
 from chainfill.settings import ProcessSettings
 
 INDEX_REFRESH_SECONDS = 1.0
+MAX_DOWNLOADS = 4
+"""With hundreds of reads in flight from all readers together, Garage's own RPCs time out."""
 MAX_OVERSIZE_FACTOR = 2
 """A partition ends early at this multiple of the encoder's `partition_bytes`."""
 REPLY_TIMEOUT_SECONDS = 300
@@ -84,7 +86,9 @@ async def _answer_request(connection: socket.socket, reader: PartitionReader) ->
 
 async def _answer_requests(settings: ProcessSettings, channel: WorkerChannel) -> None:
     objects = ObjectStore.open(settings.objects)
-    reader = PartitionReader(BlobStore(objects, settings.cache_directory, settings.cache_bytes))
+    reader = PartitionReader(
+        BlobStore(objects, settings.cache_directory, settings.cache_bytes, MAX_DOWNLOADS)
+    )
     while True:
         # The event loop keeps running between requests, for the downloads that fill the cache.
         connection = await asyncio.to_thread(channel.receive_connection)
