@@ -150,7 +150,8 @@ class EndpointClient:
     async def _request_headers(self, numbers: Sequence[int]) -> list[BlockHeader | None]:
         # A permit may allow only a few calls, and serial batches would multiply the latency.
         calls = [build_header_call(number) for number in numbers]
-        size = max(MIN_HEADER_BATCH, math.ceil(len(calls) / MAX_CONCURRENT_HEADER_BATCHES))
+        min_size = min(MIN_HEADER_BATCH, self.limits.max_batch_size)
+        size = max(min_size, math.ceil(len(calls) / MAX_CONCURRENT_HEADER_BATCHES))
         batches = await asyncio.gather(
             *(
                 self.call(calls[start : start + size], is_block_missing)
