@@ -357,8 +357,10 @@ class HeadFollower:
         if head.number == conflict_block and state.get_block_hash(head.number - 1) == head.parent_hash:
             return BlockId(head.number - 1, head.parent_hash)
         ancestor = yield from _search_ancestor(
-            [block for block in state.blocks if block.number < conflict_block]
+            [block for block in state.blocks if block.number <= conflict_block]
         )
+        if ancestor is not None and ancestor.number == conflict_block:
+            raise InconsistentEndpointError(f"block {conflict_block} changed during the poll")
         if ancestor is None:
             limit = min(conflict_block, state.blocks[0].number)
             hashes = {
@@ -395,8 +397,9 @@ def _fetch_hash(head: BlockHeader, number: int) -> Steps[bytes]:
 def _search_ancestor(candidates: list[BlockId]) -> Steps[BlockId | None]:
     """Return the highest of the ascending `candidates` that the endpoint still has by number."""
     low, high = -1, len(candidates)
-    # Most reorgs are shallow, so the first round probes at doubling depths.
-    probes = sorted({max(0, high - 2**power) for power in range(high.bit_length() + 1)}) if candidates else []
+    # Most reorgs are shallow, so the first round also yields all headers of the new branch.
+    depths = {*range(1, SEARCH_FANOUT), *(2**power for power in range(high.bit_length() + 1))}
+    probes = sorted({max(0, high - depth) for depth in depths}) if candidates else []
     while probes:
         headers = yield from _fetch_headers([candidates[index].number for index in probes])
         for index, header in zip(probes, headers, strict=True):

@@ -182,12 +182,22 @@ class HeadDriver:
         sequence, epoch = self._state.sequence, self._state.branch_epoch
         schedule.sequence = sequence
         head = await self._fetch_head(endpoint_index)
-        branch = [] if head is None else await self._prefetch_blocks(head, endpoint_index)
         if finality_task is not None:
             await finality_task
+        # After its own rollback, a poll goes on to index the branch that it has seen.
+        while await self._run_step(endpoint_index, head, start_time, sequence, epoch):
+            epoch += 1
+
+    async def _run_step(
+        self, endpoint_index: int, head: BlockHeader | None, start_time: float, sequence: int, epoch: int
+    ) -> bool:
+        """Return whether the step has rolled the chain back."""
+        schedule = self._schedules[endpoint_index]
+        branch = [] if head is None else await self._prefetch_blocks(head, endpoint_index)
         async with self._lock:
-            if start_time < schedule.handled_time:
-                return  # A later poll has overtaken it, and may have seen a later branch.
+            # A later poll that has overtaken this one may have seen a later branch.
+            if start_time < schedule.handled_time or epoch != self._state.branch_epoch:
+                return False
             schedule.handled_time = start_time
             finality_epoch, finality = self._finality_checks.pop(endpoint_index, (epoch, None))
             finality = finality if finality_epoch == epoch else None
@@ -203,6 +213,7 @@ class HeadDriver:
                 seconds = time.monotonic() - observation.monotonic_time
                 self._follower.record_step(seconds - ROUND_TRIPS_PER_POLL * schedule.latency, has_failed)
             schedule.is_behind = self._follower.is_behind and not has_failed
+            return schedule.is_behind and self._state.branch_epoch > epoch
 
     def _repeat_head_report(self) -> list[Mutation]:
         """Readers date a poll by the entry before it, so a recent entry keeps its result fresh for longer."""
@@ -266,7 +277,7 @@ class HeadDriver:
                 headers = {header.number: header for header in branch}
                 if all(number in headers for number in blocks):
                     return [headers[number] for number in blocks]
-                return await self._client.get_headers(blocks, endpoint_index)
+                return await self._prefetcher.fetch_headers(blocks, endpoint_index)
             case IndexBlocks():
                 try:
                     return await self._index_blocks(command, observation)

@@ -47,6 +47,13 @@ class HeadPrefetcher:
         if len(self._headers) > 2 * MAX_HEADER_COUNT:
             del self._headers[next(iter(self._headers))]
 
+    async def fetch_headers(self, numbers: Sequence[int], endpoint_index: int) -> list[BlockHeader | None]:
+        """Ask the endpoint, and keep its answers for `fetch_branch`. Raises `RpcError`."""
+        headers = await self._client.get_headers(numbers, endpoint_index)
+        for header in filter(None, headers):
+            self.add_header(header)
+        return headers
+
     async def fetch_branch(self, head: BlockHeader, endpoint_index: int) -> list[BlockHeader]:
         """Return `head` after its ancestors above the tip, as far down as the endpoint serves them."""
         for is_retry in (False, True):
@@ -59,7 +66,7 @@ class HeadPrefetcher:
             )
             keys = [(endpoint_index, number) for number in missing if number not in known]
             if numbers := [key[1] for key in keys if key not in self._header_tasks]:
-                task = self._start_task(self._fetch_headers(numbers, endpoint_index))
+                task = self._start_task(self._run_header_task(numbers, endpoint_index))
                 self._header_tasks.update({(endpoint_index, number): task for number in numbers})
             done, _ = await asyncio.wait({self._header_tasks[key] for key in keys})
             if any(task.exception() for task in done):
@@ -109,10 +116,9 @@ class HeadPrefetcher:
             branch.append(parent)
         return branch[::-1]
 
-    async def _fetch_headers(self, numbers: list[int], endpoint_index: int) -> None:
+    async def _run_header_task(self, numbers: list[int], endpoint_index: int) -> None:
         try:
-            for header in filter(None, await self._client.get_headers(numbers, endpoint_index)):
-                self.add_header(header)
+            await self.fetch_headers(numbers, endpoint_index)
         finally:
             for number in numbers:
                 del self._header_tasks[endpoint_index, number]
