@@ -25,7 +25,32 @@ that the rest of its range is empty. Spans join where they share a log, claims a
 - **No overlap when the last log lies in the last block asked for.** It would save up to 3%, but is sound only against a fixed
   count, not against a cap on bytes.
 
-Not built: adding a busy contract to a sparse filter, so that every range has witnesses. It should bring the last row near 1.
+## Cheaper empty ranges
+
+End to end, all calls over the floor, seed 11, on the "mostly empty" chain of docs/performance.md. The active chain has 99 undeclared
+token transfers for each other operation.
+
+| | Active chain | Chain with almost no logs |
+|---|---|---|
+| Two answers and a header | 2.07 | 2.05 |
+| Witnesses: other contracts' events in the filter (`worker/witnesses.py`) | 1.47 | 2.10 |
+| No header while witnesses are steady. The forecast, which sees only the filter's own logs, had kept asking for one | 1.19 | |
+| A confirmation's batch also holds the first answers for up to 10 more ranges, and one header for all | 1.19 | 1.78 |
+
+The rarest events of a sample are chosen, not the busiest: a popular token would exceed the result cap. A change of witnesses
+restarts the proof, since a log of the new filter would refute a true claim about the old one.
+
+Where nothing can witness a range, the second answer remains. Asking again for only a sample was rejected once more, by
+calculation: an endpoint that answers `[]` once in 200 passes 128 tests half of the time, then loses one range with logs in
+200, and a 10% sample sees a tenth of those losses. Holding commits or refetching after a contradiction does not help with a
+contradiction that never comes. Skipping headers far below the head fails when a node starts to sync again.
+
+No run of these lost a log:
+
+| Test | Runs |
+|---|---|
+| `tests/worker/test_witnesses.py`'s chain: 9 faults, `[]` at 0.5%, 2% and 40% among them, at 3 densities of witnesses, 20 seeds | 540 |
+| The simulator under a range cap: 12 fault and dialect profiles, both chains, 15 seeds | 360 |
 
 ## What failed
 
