@@ -276,7 +276,7 @@ class World:
                 self.scheduler.release_task(task.id, is_finished=True)
 
     def split_task(self):
-        for task_id in self.scheduler.choose_splits(1):
+        for task_id in self.scheduler.choose_splits(1, has_empty_worker=True):
             running = self.tasks[task_id]
             next_block = max(running.next_blocks.values())
             if len(running.next_blocks) == 1 and next_block < running.task.last_block:

@@ -78,3 +78,11 @@ def test_a_task_that_proves_too_long_is_split_once_per_report(has_rate_limit, re
 
     assert scheduler.choose_oversized_tasks() == [task.id] * is_split
     assert scheduler.choose_oversized_tasks() == []
+
+
+@pytest.mark.parametrize("has_empty_worker", [False, True])
+def test_a_task_with_many_filters_is_split_only_for_a_worker_without_tasks(has_empty_worker):
+    _, scheduler = create_scheduler()
+    task = scheduler.lease_task(ProviderLimits(range_cap=4), 1 << 30)
+    scheduler.update_task(TaskStatus(task.id, task.first_block + 1, task.last_block, 500, calls_per_task=33))
+    assert scheduler.choose_splits(1, has_empty_worker) == [task.id] * has_empty_worker

@@ -6,6 +6,7 @@ from contextlib import aclosing
 import pytest
 
 from chainfill.logs import LogBatch
+from chainfill.rpc.budget import Budget
 from chainfill.rpc.errors import AddressFilterRequiredError
 from chainfill.rpc.log_filter import build_head_filter
 from chainfill.simulator.digest import Digest, digest_logs
@@ -46,12 +47,12 @@ class Providers:
 
 
 @pytest.fixture(scope="module")
-def one(module_testbed):
+def provider(module_testbed):
     return Providers(module_testbed.start_simulator("small", CHAIN))
 
 
 @pytest.fixture(scope="module")
-def two(module_testbed):
+def providers(module_testbed):
     arguments = ["--endpoint", "default", "--endpoint", "default"]
     return Providers(module_testbed.start_simulator("small", CHAIN, name="two", arguments=arguments))
 
@@ -78,22 +79,22 @@ def two(module_testbed):
         "timestamps-number",
     ],
 )
-async def test_backfill_is_exact(one, profiles):
-    one.configure(**get_settings(profiles))
-    async with one.open_driver() as driver:
+async def test_backfill_is_exact(provider, profiles):
+    provider.configure(**get_settings(profiles))
+    async with provider.open_driver() as driver:
         driver.check_digest(await driver.backfill(task_blocks=2_500))
 
 
-async def test_stray_logs_in_every_truncated_response_neither_witness_nor_stall(one):
-    one.configure(hidden_result_cap=1_000, stray_share=1)
-    async with one.open_driver() as driver:
+async def test_stray_logs_in_every_truncated_response_neither_witness_nor_stall(provider):
+    provider.configure(hidden_result_cap=1_000, stray_share=1)
+    async with provider.open_driver() as driver:
         driver.check_digest(await driver.backfill(task_blocks=2_500))
 
 
 @pytest.mark.parametrize("profiles", ["bad-hints", "wide-hints", "no-receipts", "unknown"])
-async def test_a_block_over_the_result_cap_is_fetched_whole(one, profiles):
-    one.configure(**get_settings(profiles) | {"max_results": 2_000})
-    async with one.open_driver() as driver:
+async def test_a_block_over_the_result_cap_is_fetched_whole(provider, profiles):
+    provider.configure(**get_settings(profiles) | {"max_results": 2_000})
+    async with provider.open_driver() as driver:
         driver.check_digest(await driver.backfill(7_000, 9_000), 7_000, 9_000)
 
 
@@ -107,12 +108,12 @@ async def test_odd_log_indexes_survive_truncation(testbed, log_index_form):
 @pytest.mark.parametrize(
     "profiles", ["timestamps-zero", "timestamps-absent,proxyd", "timestamps-absent,no-batches"]
 )
-async def test_headers_are_fetched_only_for_blocks_with_events(one, profiles):
-    one.configure(**get_settings(profiles) | {"requests_per_second": None})
-    blocks = {event["block_number"] for event in one.control.list_events(to_block=1_500)}
-    async with one.open_driver() as driver:
+async def test_headers_are_fetched_only_for_blocks_with_events(provider, profiles):
+    provider.configure(**get_settings(profiles) | {"requests_per_second": None})
+    blocks = {event["block_number"] for event in provider.control.list_events(to_block=1_500)}
+    async with provider.open_driver() as driver:
         driver.check_digest(await driver.backfill(0, 1_500), 0, 1_500)
-    counters = one.control.get("counters")
+    counters = provider.control.get("counters")
     assert len(blocks) <= counters["calls_by_method"]["eth_getBlockByNumber"] < min(len(blocks) + 50, 1_000)
     assert "no-batches" in profiles or counters["http_requests"] < len(blocks) / 2
 
@@ -132,43 +133,43 @@ async def test_headers_are_fetched_only_for_blocks_with_events(one, profiles):
     ],
     ids=lambda settings: ",".join(settings),
 )
-async def test_a_second_endpoint_covers_for_the_first(two, settings):
-    two.configure()
-    two.configure(endpoint=0, **settings)
-    async with two.open_driver() as driver:
+async def test_a_second_endpoint_covers_for_the_first(providers, settings):
+    providers.configure()
+    providers.configure(endpoint=0, **settings)
+    async with providers.open_driver() as driver:
         driver.check_digest(await driver.backfill(task_blocks=1_000))
 
 
-async def test_endpoints_share_the_load(two):
-    two.configure(latency_ms=20)
-    async with two.open_driver() as driver:
+async def test_endpoints_share_the_load(providers):
+    providers.configure(latency_ms=20)
+    async with providers.open_driver() as driver:
         driver.check_digest(await driver.backfill(task_blocks=250))
-    counts = [two.control.get("counters", endpoint=index)["calls"] for index in (0, 1)]
+    counts = [providers.control.get("counters", endpoint=index)["calls"] for index in (0, 1)]
     assert min(counts) > max(counts) / 3
 
 
-async def test_a_range_that_hangs_does_not_hold_up_the_others(one):
-    one.configure(stalls=[{"first_block": 100, "last_block": 100, "seconds": 600}])
-    async with one.open_driver() as driver:
+async def test_a_range_that_hangs_does_not_hold_up_the_others(provider):
+    provider.configure(stalls=[{"first_block": 100, "last_block": 100, "seconds": 600}])
+    async with provider.open_driver() as driver:
         hanging = asyncio.create_task(driver.backfill(0, 999))
-        while one.control.get("counters")["stalled_requests"] < 3:
+        while provider.control.get("counters")["stalled_requests"] < 3:
             await asyncio.sleep(0.1)
         driver.check_digest(await driver.backfill(2_000), 2_000)
         assert driver.permits.describe_endpoints("sim")[0].is_healthy
         assert not hanging.done()
-        one.configure()
+        provider.configure()
         driver.check_digest(await hanging, 0, 999)
 
 
-async def test_a_response_over_the_size_limit_is_split(one):
-    one.configure(gzip=True)
-    async with one.open_driver(max_response_bytes=1 << 20) as driver:
+async def test_a_response_over_the_size_limit_is_split(provider):
+    provider.configure(gzip=True)
+    async with provider.open_driver(max_response_bytes=1 << 20) as driver:
         driver.check_digest(await driver.backfill(10_000), 10_000)
 
 
-async def test_split_tasks_cover_the_range_once(one):
-    one.configure(max_results=500, max_addresses=400)
-    async with one.open_driver() as driver:
+async def test_split_tasks_cover_the_range_once(provider):
+    provider.configure(max_results=500, max_addresses=400)
+    async with provider.open_driver() as driver:
         pending, digests = [(8_000, driver.finalized_block)], {}
         while pending:
             first_block, last_block = pending.pop()
@@ -182,9 +183,9 @@ async def test_split_tasks_cover_the_range_once(one):
         driver.check_digest(sum((digests[block] for block in sorted(digests)), Digest()), 8_000)
 
 
-async def test_ungated_sources_keep_rows_of_unknown_contracts(one):
-    one.configure()
-    async with one.open_driver() as driver:
+async def test_ungated_sources_keep_rows_of_unknown_contracts(provider):
+    provider.configure()
+    async with provider.open_driver() as driver:
         sources = driver.chain.definition.sources
         ungated_mask = sum(1 << index for index, source in enumerate(sources) if source.factories)
         fetcher = driver.create_fetcher(0, 5_000, ungated_mask)
@@ -192,19 +193,19 @@ async def test_ungated_sources_keep_rows_of_unknown_contracts(one):
         assert (logs.source_mask == 0).any()
         driver.check_digest(digest_logs(logs.select(logs.source_mask)), 0, 5_000)
 
-        one.configure(require_address=True)
+        provider.configure(require_address=True)
         with pytest.raises(AddressFilterRequiredError):
             await anext(aiter(driver.create_fetcher(0, 5_000, ungated_mask)))
         assert not driver.permits.allows_topic_scans("sim")
 
 
-async def test_creation_only_yields_the_creation_events(one):
-    one.configure()
-    async with one.open_driver() as driver:
+async def test_creation_only_yields_the_creation_events(provider):
+    provider.configure()
+    async with provider.open_driver() as driver:
         fetcher = driver.create_fetcher(0, driver.finalized_block, creation_only=True)
         logs = LogBatch.concatenate([fetched.logs async for fetched in fetcher])
         creation_masks, children = driver.matcher.find_children(logs, driver.source_mask)
-    expected = {child["address"] for child in one.control.list_children(to_block=driver.finalized_block)}
+    expected = {child["address"] for child in provider.control.list_children(to_block=driver.finalized_block)}
     assert {f"0x{address.tobytes().hex()}" for address in children.address} == expected
     assert creation_masks.all()
 
@@ -222,10 +223,10 @@ async def test_creation_only_yields_the_creation_events(one):
         "block-hash-ignored,no-receipts",
     ],
 )
-async def test_block_logs_by_hash_are_exact(one, profiles):
-    one.configure(**get_settings(profiles))
+async def test_block_logs_by_hash_are_exact(provider, profiles):
+    provider.configure(**get_settings(profiles))
     first_block, last_block = LARGE_BLOCK - 5, LARGE_BLOCK + 5
-    async with one.open_driver() as driver:
+    async with provider.open_driver() as driver:
         headers = await driver.client.get_headers(range(first_block, last_block + 1), 0)
         logs = await driver.client.get_block_logs(
             headers, build_head_filter(driver.chain.definition.sources), 0
@@ -236,9 +237,9 @@ async def test_block_logs_by_hash_are_exact(one, profiles):
 
 @pytest.mark.parametrize("profile", ["block-hash-error", "block-hash-ignored"])
 @pytest.mark.parametrize("empty_share", [0.5, 1])
-async def test_an_empty_answer_by_block_number_is_not_believed(one, profile, empty_share):
-    one.configure(**get_settings(f"{profile},no-receipts,zero-bloom"), empty_share=empty_share)
-    async with one.open_driver() as driver:
+async def test_an_empty_answer_by_block_number_is_not_believed(provider, profile, empty_share):
+    provider.configure(**get_settings(f"{profile},no-receipts,zero-bloom"), empty_share=empty_share)
+    async with provider.open_driver() as driver:
         first_block, last_block = driver.finalized_block - 4, driver.finalized_block
         headers = await driver.client.get_headers(range(first_block, last_block + 1), 0)
         logs = await driver.client.get_block_logs(
@@ -250,18 +251,18 @@ async def test_an_empty_answer_by_block_number_is_not_believed(one, profile, emp
 
 
 @pytest.mark.parametrize("profiles", ["finalized-error", "finalized-null", "unknown,finalized-error"])
-async def test_a_missing_header_is_none(one, profiles):
-    one.configure(**get_settings(profiles))
-    async with one.open_driver() as driver:
+async def test_a_missing_header_is_none(provider, profiles):
+    provider.configure(**get_settings(profiles))
+    async with provider.open_driver() as driver:
         assert await driver.client.get_header("finalized", 0) is None
         assert await driver.client.get_header(driver.head_block + 1, 0) is None
         assert (await driver.client.get_header("latest", 0)).number == driver.head_block
 
 
-async def test_the_logs_of_many_filters_are_merged_in_bounded_ranges(one, monkeypatch):
+async def test_the_logs_of_many_filters_are_merged_in_bounded_ranges(provider, monkeypatch):
     monkeypatch.setattr("chainfill.worker.plan_runner.MAX_RANGE_LOGS", 500)
-    one.configure(**get_settings("address-required") | {"max_addresses": 400})
-    async with one.open_driver() as driver:
+    provider.configure(**get_settings("address-required") | {"max_addresses": 400})
+    async with provider.open_driver() as driver:
         async with aclosing(aiter(driver.create_fetcher(0, driver.finalized_block))) as stream:
             ranges = [fetched async for fetched in stream]
         driver.check_digest(sum((digest_logs(fetched.logs) for fetched in ranges), Digest()))
@@ -269,3 +270,36 @@ async def test_the_logs_of_many_filters_are_merged_in_bounded_ranges(one, monkey
         fetched.last_block + 1 for fetched in ranges[:-1]
     ]
     assert all((fetched.logs.block_number < fetched.last_block).sum() <= 500 for fetched in ranges)
+
+
+@pytest.mark.parametrize("profiles", ["random-empty", "lagging", "unordered,stray-logs", "bad-hints"])
+async def test_a_long_task_divides_its_filter_and_stays_exact(provider, profiles):
+    provider.configure(**get_settings(profiles), max_results=300)
+    async with provider.open_driver() as driver:
+        fetcher = driver.create_fetcher(8_000, driver.finalized_block)
+        digest, filter_counts = Digest(), set()
+        async for fetched in fetcher:
+            digest += digest_logs(fetched.logs)
+            filter_counts.add(fetcher.hint.calls_per_task)
+        driver.check_digest(digest, 8_000)
+    assert max(filter_counts) > 1
+
+
+async def test_a_stalled_task_gives_its_memory_to_one_that_waits(provider, monkeypatch):
+    monkeypatch.setattr("chainfill.worker.range_fetcher.STALL_TIMEOUT", 0.5)
+    monkeypatch.setattr("chainfill.worker.merge_memory.UNRESERVED_LOGS", 1_000)
+    stall = {"first_block": 14_000, "last_block": 14_000, "seconds": 600}
+    provider.configure(require_address=True, max_addresses=200, max_results=300, stalls=[stall])
+    async with provider.open_driver() as driver:
+        budget = driver.client.transport.merge_budget = Budget(100)
+        stalled = asyncio.create_task(driver.backfill(8_000, task_blocks=20_000))
+        while not (provider.control.get("counters")["stalled_requests"] and budget.used):
+            assert not stalled.done()
+            await asyncio.sleep(0.1)
+
+        driver.check_digest(await driver.backfill(16_000, task_blocks=20_000), 16_000)
+
+        assert not stalled.done()
+        provider.control.post("provider", stalls=[])
+        driver.check_digest(await stalled, 8_000)
+        assert budget.used == 0

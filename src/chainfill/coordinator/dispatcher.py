@@ -302,8 +302,8 @@ class Dispatcher:
         if considers_merges and (session := idle.peek()) and (task := chain.lease_merge()):
             self._assign_task(session, chain, task)
         # While the rate is still being learned, a limit may turn up under which the long tasks are right.
-        is_paced = self._permits.is_backfill_paced(chain.name)
-        if scheduler.has_rate_limit or not is_paced:
+        is_learning_rate = not scheduler.has_rate_limit and self._permits.is_backfill_paced(chain.name)
+        if not is_learning_rate:
             self._request_splits(scheduler.choose_oversized_tasks())
         waiting_count = self._permits.get_waiting_count(chain.name)
         if waiting_count >= max(MAX_WAITING_PERMITS, len(scheduler.leases) // 50) and scheduler.leases:
@@ -318,11 +318,10 @@ class Dispatcher:
                 return False
             task = chain.lease_task(WAITING_BYTES_PER_WORKER * len(self._sessions))
             if task is None:
-                if is_growth_due and self._permits.has_spare_rate(chain.name):
+                if is_growth_due and not is_learning_rate and self._permits.has_spare_rate(chain.name):
                     self._growth_times[chain.key] = now
-                    self._request_splits(
-                        scheduler.choose_splits(len(idle), not any(session.fetching_tasks.values()))
-                    )
+                    has_empty_worker = not any(session.fetching_tasks.values())
+                    self._request_splits(scheduler.choose_splits(len(idle), has_empty_worker))
                 return False
             if scheduler.has_rate_limit:
                 self._growth_times[chain.key], is_growth_due = now, False

@@ -214,7 +214,7 @@ class Scheduler:
             [lease for lease in leases if self._is_oversized(lease) and not lease.is_splitting]
         )
 
-    def choose_splits(self, idle_slot_count: int, has_empty_worker: bool = True) -> list[str]:
+    def choose_splits(self, idle_slot_count: int, has_empty_worker: bool) -> list[str]:
         """Return the longest tasks, whose upper halves idle workers should take."""
         candidates = [
             lease

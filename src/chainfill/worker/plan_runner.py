@@ -16,7 +16,8 @@ from chainfill.worker.density_forecast import DensityForecast
 from chainfill.worker.density_profile import DensityProfile
 from chainfill.worker.filter_stream import FilterStream
 from chainfill.worker.merge_memory import MergeReservation, get_response_limit
-from chainfill.worker.planner import Group, Plan, Planner
+from chainfill.worker.planner import Planner
+from chainfill.worker.plans import Group, Plan
 from chainfill.worker.range_sizer import TYPICAL_LOG_BYTES, RangeSizer
 
 CONCURRENT_FILTER_SHARE = 0.25
@@ -33,15 +34,15 @@ class MemoryContentionError(Exception):
 
 
 @dataclass(eq=False)
-class _Lane:
+class _FilterState:
     """One filter of the plan, and its complete logs that wait for the other filters."""
 
     group: Group
     stream: FilterStream
     due_block: int
     """It asks again once all filters have reached this block, shortly before it would hold them up."""
-    scout: "_Lane | None" = None
-    """A sibling whose first response this lane waits for, so that a wrong estimate costs only one call."""
+    first_sibling: "_FilterState | None" = None
+    """A sibling whose first response this filter waits for, so that a wrong estimate costs only one call."""
     batches: list[LogBatch] = field(default_factory=list)
     task: asyncio.Task[None] | None = None
 
@@ -66,17 +67,17 @@ class PlanRunner:
         self._get_limits = get_limits
         self._create_stream = create_stream
         self._response_limit = get_response_limit(0, plan.filter_count)
-        self._lanes = [lane for group in plan.groups for lane in self._build_lanes(group)]
+        self._filters = [state for group in plan.groups for state in self._build_filters(group)]
 
     async def aclose(self) -> None:
-        tasks = [lane.task for lane in self._lanes if lane.task is not None]
-        self._lanes = []
+        tasks = [state.task for state in self._filters if state.task is not None]
+        self._filters = []
         self._reservation.release()
         for task in tasks:
             task.cancel()
         await asyncio.gather(*tasks, return_exceptions=True)
 
-    async def advance_lanes(self, stall_timeout: float) -> int:
+    async def advance_filters(self, stall_timeout: float) -> int:
         """Return the block through which all filters are complete, once it has risen or reached the end.
 
         Raises `MemoryContentionError` only after `stall_timeout` seconds in which no filter advanced.
@@ -84,24 +85,24 @@ class PlanRunner:
         start_block = self.get_complete_block()
         while (complete_block := self.get_complete_block()) == start_block < self._get_last_block():
             await self._reserve_memory()
-            for lane in self._select_due_lanes(complete_block):
-                lane.task = asyncio.create_task(self._fetch_lane(lane))
-            tasks = [lane.task for lane in self._lanes if lane.task]
+            for state in self._select_due_filters(complete_block):
+                state.task = asyncio.create_task(self._fetch_filter(state))
+            tasks = [state.task for state in self._filters if state.task]
             done, _ = await asyncio.wait(tasks, timeout=stall_timeout, return_when=asyncio.FIRST_COMPLETED)
             if not done and self._reservation.is_contended:
                 raise MemoryContentionError
-            for lane in self._lanes:
-                if lane.task is not None and lane.task.done():
-                    lane.task.result()
-                    lane.task = None
+            for state in self._filters:
+                if state.task is not None and state.task.done():
+                    state.task.result()
+                    state.task = None
         return complete_block
 
     def get_complete_block(self) -> int:
-        return min([self._get_last_block(), *(lane.stream.next_block - 1 for lane in self._lanes)])
+        return min([self._get_last_block(), *(state.stream.next_block - 1 for state in self._filters)])
 
     def choose_range_ends(self, complete_block: int) -> list[int]:
         """Merging copies the logs, so doing it for all filters at once would double their memory."""
-        batches = [batch for lane in self._lanes for batch in lane.batches]
+        batches = [batch for state in self._filters for batch in state.batches]
         if sum(map(len, batches)) <= MAX_RANGE_LOGS:
             return [complete_block]
         blocks = np.concatenate([batch.block_number for batch in batches])
@@ -112,67 +113,76 @@ class PlanRunner:
         """Remove the logs through `last_block`. Return them and their range's end, if possible at a log."""
         first_block = self._next_block
         parts = [
-            batch.slice_blocks(first_block, last_block) for lane in self._lanes for batch in lane.batches
+            batch.slice_blocks(first_block, last_block) for state in self._filters for batch in state.batches
         ]
         logs = sort_logs(*parts) if len(parts) > 1 else LogBatch.concatenate(parts)
         if len(logs) and last_block < self._get_last_block():
             last_block = int(logs.block_number[-1])
-        for lane in self._lanes:
-            lane.batches = [
+        for state in self._filters:
+            state.batches = [
                 _drop_blocks(batch, last_block)
-                for batch in lane.batches
+                for batch in state.batches
                 if batch.block_number[-1] > last_block
             ]
         self._next_block = last_block + 1
         return logs, last_block
 
-    def _build_lanes(self, group: Group) -> list[_Lane]:
+    def _build_filters(self, group: Group) -> list[_FilterState]:
         first_block = self._next_block
-        profile = DensityProfile(first_block, self._planner.estimate_density(group), group.filter_count)
-        lanes: list[_Lane] = []
+        profile = DensityProfile(
+            first_block, self._planner.statistics.estimate_density(group), group.filter_count
+        )
+        filters: list[_FilterState] = []
         for log_filter, share, share_error in self._planner.build_filters(group):
-            forecast = DensityForecast(profile, self._planner.errors, share, share_error)
+            forecast = DensityForecast(profile, self._planner.statistics.errors, share, share_error)
             sizer = RangeSizer(forecast, lambda: TYPICAL_LOG_BYTES * self._response_limit)
             stream = self._create_stream(group, log_filter, sizer)
-            lanes.append(_Lane(group, stream, first_block, scout=lanes[0] if lanes else None))
-        return lanes
+            filters.append(
+                _FilterState(group, stream, first_block, first_sibling=filters[0] if filters else None)
+            )
+        return filters
 
-    def _select_due_lanes(self, complete_block: int) -> list[_Lane]:
-        """The lowest lanes ask first, and few at a time, since each response improves the next forecast."""
+    def _select_due_filters(self, complete_block: int) -> list[_FilterState]:
+        """The lowest filters ask first, and few at a time, since each response improves the next forecast."""
         limits = self._get_limits()
-        max_count = max(len(self._plan.groups), int(self.concurrent_share * len(self._lanes)))
-        free_count = max_count - sum(lane.task is not None for lane in self._lanes)
-        due_lanes: list[_Lane] = []
-        for lane in sorted(self._lanes, key=lambda lane: lane.stream.next_block):
-            if lane.scout is not None and lane.scout.stream.next_block > lane.stream.next_block:
-                lane.scout = None
-            is_due = lane.due_block <= complete_block + 1 and lane.stream.next_block <= self._get_last_block()
+        max_count = max(len(self._plan.groups), int(self.concurrent_share * len(self._filters)))
+        free_count = max_count - sum(state.task is not None for state in self._filters)
+        due_filters: list[_FilterState] = []
+        for state in sorted(self._filters, key=lambda state: state.stream.next_block):
+            if (
+                state.first_sibling is not None
+                and state.first_sibling.stream.next_block > state.stream.next_block
+            ):
+                state.first_sibling = None
+            is_due = (
+                state.due_block <= complete_block + 1 and state.stream.next_block <= self._get_last_block()
+            )
             if (
                 is_due
-                and not (lane.task or lane.scout)
-                and (len(due_lanes) < free_count or lane.stream.sizer.is_range_capped(limits))
+                and not (state.task or state.first_sibling)
+                and (len(due_filters) < free_count or state.stream.sizer.is_range_capped(limits))
             ):
-                due_lanes.append(lane)
-        return due_lanes
+                due_filters.append(state)
+        return due_filters
 
-    async def _fetch_lane(self, lane: _Lane) -> None:
-        stream = lane.stream
+    async def _fetch_filter(self, state: _FilterState) -> None:
+        stream = state.stream
         first_block = stream.next_block
         logs = await stream.fetch_next()
         block_count = max(1, stream.next_block - first_block)
-        lane.due_block = stream.next_block - int(CONCURRENT_FILTER_SHARE * block_count)
+        state.due_block = stream.next_block - int(CONCURRENT_FILTER_SHARE * block_count)
         masks, kept_masks = self._planner.match_logs(logs)
-        if lane.group.is_scan:
-            self._planner.record_decoys(lane.group, stream.log_filter, logs, kept_masks, block_count)
+        if state.group.is_scan:
+            self._planner.meter.record_decoys(state.group, stream.log_filter, logs, kept_masks, block_count)
         logs = replace(logs, source_mask=masks)
         if not kept_masks.all():
             logs = logs.take(kept_masks != 0)
         if len(logs):
-            lane.batches.append(logs)
+            state.batches.append(logs)
 
     async def _reserve_memory(self) -> None:
         """Reserve one response for each filter, once the first response has shown the density."""
-        sizers = [lane.stream.sizer for lane in self._lanes]
+        sizers = [state.stream.sizer for state in self._filters]
         if not any(sizer.forecast.has_measured for sizer in sizers):
             return
         limits = self._get_limits()

@@ -18,7 +18,8 @@ from chainfill.rpc.stall_tracker import StallTracker
 from chainfill.worker.filter_stream import FilterRefusedError, FilterStream
 from chainfill.worker.merge_memory import MergeReservation
 from chainfill.worker.plan_runner import MemoryContentionError, PlanRunner
-from chainfill.worker.planner import FetchHint, Group, Plan, Planner
+from chainfill.worker.planner import FetchHint, Planner
+from chainfill.worker.plans import Group, Plan
 from chainfill.worker.range_sizer import RangeSizer
 from chainfill.worker.timestamps import add_timestamps
 
@@ -70,10 +71,11 @@ class RangeFetcher:
         self._ungated_mask = ungated_mask & source_mask
         self._next_block = first_block
         self._head_block = head_block
-        self._initial_limits = hint.limits if hint else EndpointLimits()
+        hint = hint or FetchHint()
+        self._initial_limits = hint.limits
         self._reservation = MergeReservation(client.transport)
         self._planner = Planner(
-            matcher, source_mask, ungated_mask, last_block, hint, creation_only, self._reservation
+            matcher, source_mask, ungated_mask, last_block, hint.statistics, creation_only, self._reservation
         )
         self._runner: PlanRunner | None = None
         self._needs_addresses = False
@@ -99,13 +101,14 @@ class RangeFetcher:
         """
         fetched_block = self._runner.get_complete_block() + 1 if self._runner else self._next_block
         middle = (fetched_block + self.last_block) // 2
-        is_worthwhile = self.remaining_calls >= MIN_SPLIT_CALLS_PER_FILTER * max(1, self._plan.filter_count)
-        if not is_worthwhile or not fetched_block <= middle < self.last_block:
+        is_long_enough = self.remaining_calls >= MIN_SPLIT_CALLS_PER_FILTER * max(1, self._plan.filter_count)
+        if not is_long_enough or not fetched_block <= middle < self.last_block:
             if self._runner is not None:
                 self._runner.concurrent_share = 1.0
             return None
         upper_half = (middle + 1, self.last_block)
         self.last_block = middle
+        self._planner.lower_last_block(middle)
         return upper_half
 
     async def _fetch_ranges(self) -> AsyncGenerator[FetchedRange, None]:
@@ -149,7 +152,7 @@ class RangeFetcher:
         )
         try:
             while self._next_block <= self.last_block and self._plan is plan:
-                for last_block in runner.choose_range_ends(await runner.advance_lanes(self._stall_timeout)):
+                for last_block in runner.choose_range_ends(await runner.advance_filters(self._stall_timeout)):
                     yield await self._finish_range(*runner.merge_logs(last_block))
         finally:
             self._runner = None
@@ -168,7 +171,7 @@ class RangeFetcher:
 
     async def _finish_range(self, logs: LogBatch, last_block: int) -> FetchedRange:
         first_block = self._next_block
-        self._planner.record_range(logs, last_block - first_block + 1)
+        self._planner.meter.record_range(logs, last_block - first_block + 1)
         if self._matcher.definition.block_timestamps:
             logs = await add_timestamps(self._client, logs)
         self._next_block = last_block + 1

@@ -35,11 +35,11 @@ class RangeSizer:
         self._last_signature: int | None = None
 
     def get_block_count(self, first_block: int, limits: EndpointLimits) -> int:
-        forecast, affordable_count = self.forecast, self._get_affordable_log_count()
+        forecast, max_log_count = self.forecast, self._get_max_log_count()
         log_count = forecast.choose_log_count(first_block, self._cap_share * limits.max_results)
-        block_count = forecast.estimate_block_count(first_block, min(log_count, affordable_count))
+        block_count = forecast.estimate_block_count(first_block, min(log_count, max_log_count))
         if block_count is not None and block_count < limits.uncapped_range:
-            max_block_count = forecast.estimate_block_count(first_block, affordable_count)
+            max_block_count = forecast.estimate_block_count(first_block, max_log_count)
             block_count = max(block_count, min(limits.uncapped_range, max_block_count or 0))
         # A range that repeats a known block needs a second one to make progress.
         block_count = INITIAL_BLOCK_COUNT if block_count is None else max(2, round(block_count))
@@ -123,5 +123,5 @@ class RangeSizer:
                 )
             )
 
-    def _get_affordable_log_count(self) -> float:
+    def _get_max_log_count(self) -> float:
         return min(self._get_max_bytes() / self.bytes_per_log, MAX_RESULTS)

@@ -1,0 +1,142 @@
+"""Measures how a task's logs are spread over blocks, topics and contracts. No I/O and no clock."""
+
+import math
+from collections import Counter
+from collections.abc import Iterable, Sequence
+from typing import TypeVar
+
+import msgspec
+import numpy as np
+from msgspec import Struct, field
+from numpy.typing import NDArray
+
+from chainfill.logs import LogBatch
+from chainfill.matching import Matcher
+from chainfill.rpc.log_filter import LogFilter
+from chainfill.worker.demands import Demand
+from chainfill.worker.density_forecast import MIN_DENSITY, ForecastErrors
+from chainfill.worker.plans import Group
+
+MEASUREMENT_LIFETIME = 1_000
+"""Ranges after which a plan that was found worse counts as unmeasured, so that it is tried again."""
+SAMPLE_ROW_COUNT = 512
+PRIOR_LOG_COUNT = 25
+"""A few logs say little, so earlier knowledge counts as this many."""
+
+Key = TypeVar("Key")
+
+
+class LogStatistics(Struct):
+    densities: dict[str, float] = field(default_factory=dict)
+    """Matching logs per block, by demand key."""
+    decoy_ratios: dict[str, float] = field(default_factory=dict)
+    """Decoys of a source's topics per matching log of all sources, by demand key."""
+    topic_shares: dict[bytes, float] = field(default_factory=dict)
+    errors: ForecastErrors = field(default_factory=ForecastErrors)
+    range_count: int = 0
+
+    @property
+    def total_density(self) -> float:
+        return max(sum(self.densities.values()), MIN_DENSITY)
+
+    def estimate_density(self, group: Group) -> float | None:
+        """Estimate the logs per block that all filters of `group` return."""
+        if not any(demand.key in self.densities for demand in group.demands):
+            return None
+        density = sum(self.densities.get(demand.key, 0.0) for demand in group.demands)
+        if group.is_scan:
+            decoy_ratio = sum(self.decoy_ratios.get(demand.key, 0.0) for demand in group.demands)
+            density += decoy_ratio * self.total_density
+        return density
+
+    def select_demands(self, demands: Sequence[Demand]) -> "LogStatistics":
+        """Return a copy without the measurements of other demands."""
+        keys = {demand.key for demand in demands}
+        topics = {topic for demand in demands for topic in demand.topics or ()}
+        return LogStatistics(
+            {key: density for key, density in self.densities.items() if key in keys},
+            {key: ratio for key, ratio in self.decoy_ratios.items() if key in keys},
+            {topic: share for topic, share in self.topic_shares.items() if topic in topics},
+            msgspec.structs.replace(self.errors),
+            self.range_count,
+        )
+
+
+class LogMeter:
+    """Updates `statistics`, which start as those of another task."""
+
+    def __init__(
+        self, matcher: Matcher, demands: Sequence[Demand], ungated_mask: int, statistics: LogStatistics
+    ) -> None:
+        statistics = self.statistics = statistics.select_demands(demands)
+        if statistics.range_count > MEASUREMENT_LIFETIME:
+            statistics.decoy_ratios, statistics.range_count = {}, 0
+            errors = statistics.errors
+            errors.from_siblings = min(errors.from_siblings, errors.extrapolated / 2)
+        self._matcher = matcher
+        self._demands = demands
+        self._ungated_mask = ungated_mask
+        self._topics = {topic for demand in demands for topic in demand.topics or ()}
+        self._decoy_densities: dict[bytes | None, float] = {}
+        """By topic. None stands for any topic, which is what a demand with an anonymous event scans for."""
+        self._scanned_demands: set[Demand] = set()
+        """Those whose decoys were measured since the last range."""
+        self._address_keys = np.empty(0, np.uint64)
+        """Of the last range's logs."""
+
+    def estimate_list_share(self, addresses: NDArray[np.uint8], list_count: int) -> tuple[float, float]:
+        """Return the share of the logs that one of `list_count` lists gets, and its relative error."""
+        log_count = int(np.isin(self._address_keys, _get_address_keys(addresses)).sum()) + PRIOR_LOG_COUNT
+        return log_count / (len(self._address_keys) + list_count * PRIOR_LOG_COUNT), 1 / math.sqrt(log_count)
+
+    def record_decoys(
+        self, group: Group, log_filter: LogFilter, logs: LogBatch, masks: NDArray[np.uint64], block_count: int
+    ) -> None:
+        """Measure the complete `logs` of one filter of a scan. `masks` is zero for dropped rows."""
+        stride = len(logs) // SAMPLE_ROW_COUNT + 1
+        decoys = logs.take(np.flatnonzero(masks[::stride] == 0) * stride)
+        counts = _count_topics(decoys, log_filter.topics or self._topics)
+        weight = (len(logs) + 1) / (len(logs) + PRIOR_LOG_COUNT)
+        self._scanned_demands.update(group.demands)
+        for topic, count in [*counts.items(), (None, len(decoys))]:
+            _update_average(self._decoy_densities, topic, count * stride / block_count, weight)
+
+    def record_range(self, logs: LogBatch, block_count: int) -> None:
+        """Measure all kept logs of a range."""
+        statistics = self.statistics
+        statistics.range_count += 1
+        stride = len(logs) // SAMPLE_ROW_COUNT + 1
+        masks = logs.source_mask[::stride]
+        if self._ungated_mask:
+            sample = logs.take(np.arange(0, len(logs), stride))
+            masks = masks | self._matcher.match_events(sample, self._ungated_mask)
+        # The range between the responses of two filters may be far shorter than the one before.
+        log_count = max(len(logs), statistics.total_density * block_count)
+        weight = (log_count + 1) / (log_count + len(self._address_keys) + PRIOR_LOG_COUNT)
+        self._address_keys = _get_address_keys(logs.address)
+        for demand in self._demands:
+            count = int(np.count_nonzero(masks & np.uint64(1 << demand.source_index)))
+            _update_average(statistics.densities, demand.key, (count * stride + 0.01) / block_count, weight)
+        for demand in self._scanned_demands:
+            decoy_density = sum(self._decoy_densities.get(topic, 0.0) for topic in demand.topics or (None,))
+            statistics.decoy_ratios[demand.key] = decoy_density / statistics.total_density
+        self._scanned_demands.clear()
+        if len(masks) >= SAMPLE_ROW_COUNT // 4:
+            for topic, count in _count_topics(logs, self._topics, stride).items():
+                _update_average(statistics.topic_shares, topic, count / len(masks), weight / 2)
+
+
+def _count_topics(logs: LogBatch, topics: Iterable[bytes], stride: int = 1) -> dict[bytes, int]:
+    """Count every `stride`th row by its first topic."""
+    prefixes = logs.topics.reshape(-1, 128).view(np.uint64)[::stride, 0]
+    counts = Counter(prefixes.tolist())
+    return {topic: counts[int.from_bytes(topic[:8], "little")] for topic in topics}
+
+
+def _get_address_keys(addresses: NDArray[np.uint8]) -> NDArray[np.uint64]:
+    """Return the last 8 bytes of each address, since the first ones may have been mined to be zero."""
+    return addresses[:, 12:].view(np.uint64).flatten()
+
+
+def _update_average(averages: dict[Key, float], key: Key, value: float, weight: float) -> None:
+    averages[key] = weight * value + (1 - weight) * averages.get(key, value)
