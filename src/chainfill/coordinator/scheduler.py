@@ -32,6 +32,8 @@ MAX_UNGATED_TASK_CALLS = 720
 MAX_TASK_OVERSIZE = 2.5
 SPAN_GROWTH = 4
 """A task spans at most this many times the longest earlier one, since density and caps can surprise."""
+DISCOVERY_SPAN_GROWTH = 16
+"""Discovery finds few logs, so most of its calls confirm the empty ends of its tasks."""
 MAX_DISCOVERY_SHARE = 0.08
 """Discovery is a separate pass where it adds at most this share to the calls."""
 MIN_SPLIT_CALLS = 4
@@ -314,7 +316,8 @@ class Scheduler:
         return running_count < 1 << measurements.finished_count
 
     def _choose_end(self, measurements: _Measurements, definition: ChainDefinition, first_block: int) -> int:
-        span = max(definition.chunk_size, SPAN_GROWTH * measurements.longest_span)
+        growth = DISCOVERY_SPAN_GROWTH if measurements is self._discovery else SPAN_GROWTH
+        span = max(definition.chunk_size, growth * measurements.longest_span)
         nearest = measurements.find_nearest(first_block)
         if nearest is not None and nearest.calls_per_block > 0:
             span = min(span, max(1, int(self._get_task_calls(nearest) / nearest.calls_per_block)))
