@@ -342,7 +342,7 @@ async def test_applied_config_takes_effect_without_interrupting_the_other_chain(
     await leader.propose_config(config)
     await leader.save_blocks(0, 110, TOKEN_BIT)
     await leader.commit(records.ActivateDefinition())
-    await subscriber.read_until("config", config_version=leader.definition.version)
+    await subscriber.read_until("config", config_version=leader.definition.version, to_block=110)
     await leader.mine_blocks(1)
     await subscriber.read_until("events", to_block=111)
     assert subscriber.events[-1]["source"] == "Token"

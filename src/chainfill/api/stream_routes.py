@@ -94,7 +94,9 @@ class _Subscription:
                 self._add_message(b"rollback", ancestor_block=ancestor_block)
         if cursor.config_version != snapshot.definition.version:
             self._cursor = msgspec.structs.replace(self._cursor, config_version=snapshot.definition.version)
-            self._add_message(b"config", config_version=snapshot.definition.version)
+            self._add_message(
+                b"config", config_version=snapshot.definition.version, to_block=self._complete_block
+            )
 
     async def _read_events(self, pinned: PinnedRange) -> tuple[bytes, Position | None]:
         snapshot, scan_range = pinned.snapshot, pinned.scan_range

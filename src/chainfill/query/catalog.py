@@ -16,6 +16,9 @@ _get_last_block = attrgetter("last_block")
 
 
 def find_overlap(items: Sequence[Record | Span], first_block: int, last_block: int) -> range:
+    if items and first_block <= items[0].last_block and items[-1].first_block <= last_block:
+        # The common case. Each step of a search would miss the CPU cache.
+        return range(len(items))
     start = bisect_left(items, first_block, key=_get_last_block)
     return range(start, bisect_right(items, last_block, key=_get_first_block))
 
