@@ -198,7 +198,11 @@ class Benchmark:
         slow_counts = Counter(int(item.start_seconds) for item in results if item.latency > TARGET_SECONDS)
         print(f"  over {1000 * TARGET_SECONDS:g} ms, by second: {dict(sorted(slow_counts.most_common(8)))}")
         samples = self._random.sample(samples, min(len(samples), MAX_CHECKED_SAMPLES))
-        differences = [text for item in samples if (text := check_sample(self._chain, *item, self._random))]
+        checks = [
+            self._executor.submit(check_sample, self._chain, *item, random.Random(self._random.random()))
+            for item in samples
+        ]
+        differences = [text for check in checks if (text := check.result())]
         if differences:
             raise ChainfillError(f"{len(differences)} wrong answers, the first: {differences[0]}")
         print(f"  {len(samples)} sampled answers match the ground truth")

@@ -23,8 +23,26 @@ run that went unnoticed would hide events. Without an order, building is one cou
 Runs are read with `pread` and not mapped: a probe of a 457 MB run took 8.7 µs, and a truncated file is an error
 and not a SIGBUS.
 
-Runs take only segments below the watermark, in block order. A scan for the latest events of a busy pool then
-stops in the first run. The price is that segments behind a slow chunk are merged only once it is committed.
+## Keeping up with a backfill
+
+At 2 billion events the first lookup came 30 to 60 s after the watermark. Each API server must download every index,
+so the floor is set by its link: 4.7 bytes per event at 43 million events a second was 200 of its 250 MB/s.
+
+| Version | Result |
+|---|---|
+| Runs of consecutive segments only, since interleaved runs cost a lookup one step per segment | 30 s at 2 billion events and 30 million a second. 300 workers leave gaps everywhere until the end |
+| Runs in commit order. A span of records renumbers the row groups of all runs that it touches, so the order is free. The record gives the index's offset: 4.7 bytes per event, where a guessed range took 6.2. 48 reads in flight (commit dde8f4e) | 26 s at 1 billion events and 43 million a second |
+| 8 reads in flight per gateway, a run from whichever indexes arrive first, and a scan that uses runs built after its start | See "Full scale" in docs/performance.md |
+| The index sorted by key over the segment, each key once: 3.5 bytes per event | The same run |
+
+- I cut the reads in flight from 96 to 48, because I feared that a saturated link made the S3 store repeat them. The
+  opposite was the limit: a read waits 0.5 to 0.8 s behind Garage's writes, so 48 gave 60 segments a second of 170.
+- Of those 26 s, 16 came after the index was complete. The lookup had begun earlier, and went on downloading the
+  indexes of the catalog with which it had started.
+- A fixed 384 reads would overload three nodes, which failed reads at 512 in flight and none at 128.
+- I expected sorted input to make a run three times cheaper to build, and the commit says so. It did not: 14 to 23 ns
+  per event against 12 to 19. The old scatter was not bound by its cache misses.
+- Not built: runs in the object store, which would spare the download. Every probe would cost Garage a 4 MB block per run.
 
 ## Full scale, simulated
 
@@ -51,9 +69,6 @@ segments twice a second in every API process, for 5.6 ms each time. It now compa
   events hold the same wallet at that position. A busy pool with an event that it never emits scans to the budget.
   Keys of (address, topic0) would fix the second for an estimated 1.8 bytes per event, which the size target lacks.
 
-A scattered row costs 60-70 µs: about 19 to read and verify its row group and pages, 18 in the two kernels, and the
-rest in system calls and Python. That, and not the index, bounds the lookups of quiet pools and wallets.
-
 ## Reading from Garage
 
 I assumed that a ranged read costs in proportion to its size. Garage reads and verifies the whole 4 MB block, so
@@ -70,6 +85,8 @@ any request cost it about 10 ms of CPU (one node, loopback).
 - A segment that lookups miss five times is downloaded whole while the cache has room. The cold pool's lookup took
   400-470 ms before and 220-280 ms after, but the load fell in between, so this is no evidence of a gain. Its purpose
   is to end the misses sooner.
+- A cold history page is bound by dictionaries, of about 2 MB per segment. Downloading single pages was not built: it
+  saves an estimated 75% of the bytes, but needs a second round trip and 1.7 times as many block reads.
 - The cache is one sparse file per object. A hole fails its checksum like any damage, so processes share it without locks.
 - When all replicas of a block are damaged, Garage answers 200 and cuts the body. That was first reported as an
   unavailable store, so the range was never repaired. A fault test found it; it is now a corrupt object.

@@ -79,6 +79,18 @@ One run each, on 30 million events. The curve is flat, because Python's share pe
 
 The gain ends where a dictionary is full.
 
+## Chunks, and an index sorted by key
+
+Both came with commit 7b0e06c; journal/api-serving.md and journal/indexes.md have the reasons.
+
+| Change | Bytes/log | Writer's CPU, old and new sharing one core |
+|---|---|---|
+| 32 chunk checksums and a core checksum per row group | +0.15 | +3% for both (266 to 274 and 293 to 296 ns) |
+| One sort per segment in place of one per row group | -0.9 | |
+| A row group's Parquet metadata from a kernel | 0 | -6% against the start (292 to 275, 286 to 271 and 348 to 322 ns) |
+
+I estimated 3.1 bytes for the index and measured 3.5. Coding the row groups of a frequent key as gaps would save about 0.2.
+
 ## Real logs
 
 The recorded mainnet responses have only a few hundred logs each, so 4 KB of page tables and a dictionary without
@@ -98,5 +110,5 @@ zstd wins where data repeats within a log, as the offsets and lengths of dynamic
 
 - Unsigned S3 payloads saved 0.9 CPU-seconds per GB in the client and 0.6 in one Garage node, about 90 ns per event.
   The signature is the only check of an upload before its record is committed, so it stays.
-- The result sits on the 60-byte target, not under it. What is left is small: bitmaps that repeat (0.4 bytes) and the
+- What is left is small: bitmaps that repeat (0.4 bytes) and the
   header of each dictionary entry (0.3).
