@@ -6,7 +6,7 @@ from datetime import UTC, datetime
 import pytest
 
 from chainfill.api.sql_routes import find_references
-from tests.api.deployment import find_bulk_service, wait_until
+from tests.api.deployment import find_bulk_service
 from tests.api.scripted_leader import (
     GENESIS_TIME,
     POOL_A,
@@ -17,6 +17,7 @@ from tests.api.scripted_leader import (
     build_config,
     format_hex,
 )
+from tests.harness.waiting import wait_until_async
 
 MAX_UINT256 = 2**256 - 1
 ENDLESS_QUERY = "SELECT max(hash(i)) FROM range(1000000000000000) AS r(i)"
@@ -181,7 +182,7 @@ async def test_running_query_leaves_lookups_alone_and_ends_with_its_request(serv
         return [worker for worker in workers if worker.cpu_times().user > 0.5]
 
     request = asyncio.create_task(post_query(server, ENDLESS_QUERY))
-    (process,) = await wait_until(list_busy_engines, timeout=120)
+    (process,) = await wait_until_async(list_busy_engines, timeout=120)
     assert len((await server.get("events", limit=5))["events"]) == 5
     assert not request.done()
     request.cancel()
