@@ -115,10 +115,13 @@ def test_from_bytes_refuses_other_content():
 def test_merge_returns_each_log_of_any_batch_once(logs, batch_count, is_sorted):
     random = Random(batch_count)
     logs = [replace(log, transaction_index=random.choice([0, 1, 2**31, 2**32 - 1])) for log in logs]
+    logs = [replace(log, source_mask=random.randrange(3)) for log in logs]
     parts = [random.sample(logs, random.randrange(60)) for _ in range(batch_count)]
     batches = [build_batch(sorted(part, key=get_key) if is_sorted else part) for part in parts]
     expected = sorted({get_key(log): log for part in parts for log in part}.values(), key=get_key)
     assert LogBatch.merge(batches) == build_batch(expected)
+    matched = [log for log in expected if log.source_mask]
+    assert LogBatch.merge(batches, drops_unmatched=True) == build_batch(matched)
 
 
 def test_take_refuses_columns_of_inconsistent_sizes(logs):

@@ -190,8 +190,10 @@ async def test_ungated_sources_keep_rows_of_unknown_contracts(provider):
         ungated_mask = sum(1 << index for index, source in enumerate(sources) if source.factories)
         fetcher = driver.create_fetcher(0, 5_000, ungated_mask)
         logs = LogBatch.concatenate([fetched.logs async for fetched in fetcher])
-        assert (logs.source_mask == 0).any()
-        driver.check_digest(digest_logs(logs.select(logs.source_mask)), 0, 5_000)
+        masks = driver.matcher.match(logs, driver.source_mask)
+        assert (masks == 0).any()
+        assert (logs.source_mask & masks == masks).all()
+        driver.check_digest(digest_logs(logs.select(masks)), 0, 5_000)
 
         provider.configure(require_address=True)
         with pytest.raises(AddressFilterRequiredError):

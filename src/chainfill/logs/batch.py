@@ -131,12 +131,15 @@ class LogBatch:
         return LogBatch.merge([self])
 
     @staticmethod
-    def merge(batches: Sequence["LogBatch"]) -> "LogBatch":
-        """Return `concatenate(batches).sort_unique()`, copying each row once."""
+    def merge(batches: Sequence["LogBatch"], drops_unmatched: bool = False) -> "LogBatch":
+        """Return `concatenate(batches).sort_unique()`, copying each row once.
+
+        `drops_unmatched` leaves out the rows whose `source_mask` is 0.
+        """
         batches = [batch for batch in batches if len(batch)] or [LogBatch.empty()]
         if len(batches) == 1 and batches[0]._is_strictly_sorted():
-            return batches[0]
-        return _BatchTable(batches).merge()
+            return batches[0].select(batches[0].source_mask) if drops_unmatched else batches[0]
+        return _BatchTable(batches).merge(drops_unmatched)
 
     def to_bytes(self) -> bytes:
         return serialize_columns(_FORMAT_TAG, _COLUMN_TYPES, self._get_columns())
@@ -176,13 +179,13 @@ class _BatchTable:
             if not self._kernels.describe_columns(self._table, index, columns):
                 raise ValueError(f"the columns of a batch of {len(columns[0])} rows have inconsistent sizes")
 
-    def merge(self) -> LogBatch:
+    def merge(self, drops_unmatched: bool) -> LogBatch:
         kernels, row_count = self._kernels, int(self._starts[-1])
         entries = np.empty((2, row_count, 3), np.int64)
         order = np.empty(row_count + 2, np.int64)
-        half = kernels.sort_rows(self._table[:-1], entries, order)
+        half, row_count = kernels.sort_rows(self._table[:-1], entries, order, drops_unmatched)
         copies = entries[1 - half]
-        unique_count = kernels.drop_copies(entries[half], order, copies)
+        unique_count = kernels.drop_copies(entries[half, :row_count], order, copies)
         logs = self.take(order[:unique_count])
         row, column = kernels.merge_copies(self._table, self._starts, copies[: row_count - unique_count])
         if row >= 0:

@@ -130,28 +130,32 @@ def is_strictly_sorted(
 
 
 @nonallocating_kernel
-def sort_rows(table: NDArray[np.int64], entries: NDArray[np.int64], runs: NDArray[np.int64]) -> int:
+def sort_rows(
+    table: NDArray[np.int64], entries: NDArray[np.int64], runs: NDArray[np.int64], drops_unmatched: bool
+) -> tuple[int, int]:
     """Sort the rows of all batches stably, by merging the runs that are in order already.
 
     `entries` has the shape (2, rows, 3), and `runs` the length rows + 2. Returns the half of `entries` that
-    holds the sorted (block number, position in the block, index).
+    holds the sorted (block number, position in the block, index), and their count.
     """
-    index = run_count = 0
+    count = run_count = first_index = 0
     for batch in range(len(table)):
         for row in range(table[batch, _ROW_COUNT]):
-            entries[0, index, 0] = load64(table[batch, _BLOCK_NUMBER] + 8 * row)
+            entries[0, count, 0] = load64(table[batch, _BLOCK_NUMBER] + 8 * row)
             # The offset keeps the position within an int64.
             transaction_index = load32(table[batch, _TRANSACTION_INDEX] + 4 * row) - (1 << 31)
-            entries[0, index, 1] = transaction_index << 32 | load32(table[batch, _LOG_INDEX] + 4 * row)
-            entries[0, index, 2] = index
-            entry = get_address(entries) + _ENTRY_SIZE * index
-            if index == 0 or _is_before(entry, entry - _ENTRY_SIZE):
-                runs[run_count] = index
+            entries[0, count, 1] = transaction_index << 32 | load32(table[batch, _LOG_INDEX] + 4 * row)
+            entries[0, count, 2] = first_index + row
+            entry = get_address(entries) + _ENTRY_SIZE * count
+            is_kept = (not drops_unmatched) | (load64(table[batch, _SOURCE_MASK] + 8 * row) != 0)
+            if is_kept & (count == 0 or _is_before(entry, entry - _ENTRY_SIZE)):
+                runs[run_count] = count
                 run_count += 1
-            index += 1
+            count += is_kept
+        first_index += table[batch, _ROW_COUNT]
     half = 0
     while run_count > 1:
-        runs[run_count] = runs[run_count + 1] = index
+        runs[run_count] = runs[run_count + 1] = count
         source, target = get_address(entries[half]), get_address(entries[1 - half])
         for run in range(0, run_count, 2):
             left, right = source + _ENTRY_SIZE * runs[run], source + _ENTRY_SIZE * runs[run + 1]
@@ -164,7 +168,7 @@ def sort_rows(table: NDArray[np.int64], entries: NDArray[np.int64], runs: NDArra
             target = copy_bytes(copy_bytes(target, left, left_end - left), right, right_end - right)
             runs[run >> 1] = runs[run]
         run_count, half = run_count + 1 >> 1, 1 - half
-    return half
+    return half, count
 
 
 @inline_subroutine

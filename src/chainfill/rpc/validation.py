@@ -21,10 +21,10 @@ def drop_stray_logs(logs: LogBatch, log_filter: LogFilter, first_block: int, las
     return logs if is_requested.all() else logs.take(is_requested)
 
 
-def sort_logs(*batches: LogBatch) -> LogBatch:
+def sort_logs(*batches: LogBatch, drops_unmatched: bool = False) -> LogBatch:
     """Sort, and merge copies. Raises `InvalidResponseError` for conflicting copies or block hashes."""
     try:
-        logs = LogBatch.merge(batches)
+        logs = LogBatch.merge(batches, drops_unmatched)
     except ConflictingLogsError as error:
         raise InvalidResponseError(str(error)) from None
     hashes = logs.block_hash.view(np.uint64)[:, 3]

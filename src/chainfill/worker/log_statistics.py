@@ -11,7 +11,6 @@ from msgspec import Struct, field
 from numpy.typing import NDArray
 
 from chainfill.logs import LogBatch
-from chainfill.matching import Matcher
 from chainfill.rpc.log_filter import LogFilter
 from chainfill.worker.demands import Demand
 from chainfill.worker.density_forecast import MIN_DENSITY, ForecastErrors
@@ -65,17 +64,13 @@ class LogStatistics(Struct):
 class LogMeter:
     """Updates `statistics`, which start as those of another task."""
 
-    def __init__(
-        self, matcher: Matcher, demands: Sequence[Demand], ungated_mask: int, statistics: LogStatistics
-    ) -> None:
+    def __init__(self, demands: Sequence[Demand], statistics: LogStatistics) -> None:
         statistics = self.statistics = statistics.select_demands(demands)
         if statistics.range_count > MEASUREMENT_LIFETIME:
             statistics.decoy_ratios, statistics.range_count = {}, 0
             errors = statistics.errors
             errors.from_siblings = min(errors.from_siblings, errors.extrapolated / 2)
-        self._matcher = matcher
         self._demands = demands
-        self._ungated_mask = ungated_mask
         self._topics = {topic for demand in demands for topic in demand.topics or ()}
         self._decoy_densities: dict[bytes | None, float] = {}
         """By topic. None stands for any topic, which is what a demand with an anonymous event scans for."""
@@ -107,9 +102,6 @@ class LogMeter:
         statistics.range_count += 1
         stride = len(logs) // SAMPLE_ROW_COUNT + 1
         masks = logs.source_mask[::stride]
-        if self._ungated_mask:
-            sample = logs.take(np.arange(0, len(logs), stride))
-            masks = masks | self._matcher.match_events(sample, self._ungated_mask)
         # The range between the responses of two filters may be far shorter than the one before.
         log_count = max(len(logs), statistics.total_density * block_count)
         weight = (log_count + 1) / (log_count + len(self._address_keys) + PRIOR_LOG_COUNT)

@@ -115,7 +115,7 @@ class PlanRunner:
         parts = [
             batch.slice_blocks(first_block, last_block) for state in self._filters for batch in state.batches
         ]
-        logs = sort_logs(*parts) if len(parts) > 1 else LogBatch.concatenate(parts)
+        logs = sort_logs(*parts, drops_unmatched=True)
         if len(logs) and last_block < self._get_last_block():
             last_block = int(logs.block_number[-1])
         for state in self._filters:
@@ -171,14 +171,12 @@ class PlanRunner:
         logs = await stream.fetch_next()
         block_count = max(1, stream.next_block - first_block)
         state.due_block = stream.next_block - int(CONCURRENT_FILTER_SHARE * block_count)
-        masks, kept_masks = self._planner.match_logs(logs)
+        masks = self._planner.match_logs(logs)
         if state.group.is_scan:
-            self._planner.meter.record_decoys(state.group, stream.log_filter, logs, kept_masks, block_count)
-        logs = replace(logs, source_mask=masks)
-        if not kept_masks.all():
-            logs = logs.take(kept_masks != 0)
-        if len(logs):
-            state.batches.append(logs)
+            self._planner.meter.record_decoys(state.group, stream.log_filter, logs, masks, block_count)
+        if masks.any():
+            # The merge drops the other rows, which saves a copy.
+            state.batches.append(replace(logs, source_mask=masks))
 
     async def _reserve_memory(self) -> None:
         """Reserve one response for each filter, once the first response has shown the density."""

@@ -68,7 +68,7 @@ class Planner:
             build_demands, matcher, source_mask, ungated_mask, creation_only=creation_only
         )
         self._demands = self._build_demands(last_block)
-        self.meter = LogMeter(matcher, self._demands, self._ungated_mask, statistics)
+        self.meter = LogMeter(self._demands, statistics)
         self.statistics = self.meter.statistics
 
     def lower_last_block(self, last_block: int) -> None:
@@ -142,12 +142,12 @@ class Planner:
         ]
         return sorted(filters, key=lambda planned: planned.share)
 
-    def match_logs(self, logs: LogBatch) -> tuple[NDArray[np.uint64], NDArray[np.uint64]]:
-        """Return the sources that each row matches, and those that it may match once children are known."""
+    def match_logs(self, logs: LogBatch) -> NDArray[np.uint64]:
+        """Return the sources that each row matches, or may match once children are known."""
         masks = self._matcher.match(logs, self._source_mask)
-        if not self._ungated_mask:
-            return masks, masks
-        return masks, masks | self._matcher.match_events(logs, self._ungated_mask)
+        if self._ungated_mask:
+            masks |= self._matcher.match_events(logs, self._ungated_mask)
+        return masks
 
     def _list_plans(self, limits: EndpointLimits) -> Iterator[Plan]:
         optional = [demand for demand in self._demands if demand.address_count is not None]

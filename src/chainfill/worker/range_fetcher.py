@@ -48,7 +48,7 @@ class RangeFetcher:
     """Iterate it once, under `contextlib.aclosing`. It retries until cancelled.
 
     Rows carry their matches within `source_mask`. The children of the sources in `ungated_mask` are not
-    known yet, so all rows with their events are kept. `creation_only` fetches only creation events.
+    known yet, so all rows with their events match. `creation_only` fetches only creation events.
     Raises `AddressFilterRequiredError` if there are ungated sources and no endpoint serves a topic scan.
     """
 
