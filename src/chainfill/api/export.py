@@ -9,11 +9,11 @@ import struct
 import time
 from collections.abc import AsyncGenerator, Iterable
 
-from aiohttp import web
+from aiohttp import HttpVersion11, web
 
 from chainfill.api.context import CLIENT, CONTEXT, Chain, Context
 from chainfill.api.parameters import Query
-from chainfill.api.responses import abort_connection, write_with_timeout
+from chainfill.api.responses import WRITE_TIMEOUT_SECONDS, abort_connection
 from chainfill.metadata.object_keys import MAX_SNAPSHOT_AGE_SECONDS
 from chainfill.query.bulk.frames import Buffer
 from chainfill.query.bulk.launcher import is_large_chain
@@ -28,7 +28,7 @@ from chainfill.query.snapshots import PinnedRange, RangeRequest
 
 logger = logging.getLogger(__name__)
 
-MAX_LOCAL_SECONDS = 0.05
+MAX_LOCAL_SECONDS = 0.02
 """After this time, the readers of the bulk service continue the export of a large chain."""
 MAX_WRITE_BYTES = 3 << 20
 """The branch is confirmed before each write, and the event loop serves other requests after it."""
@@ -136,7 +136,19 @@ class _Export:
             self.response.headers["Chainfill-Config-Version"] = snapshot.definition.version
             await self.response.prepare(self._request)
             await self.response.write(self._format.prefix)
-        await write_with_timeout(self.response, data)
+        await _write_without_copy(self._request, data)
+
+
+async def _write_without_copy(request: web.Request, data: Buffer) -> None:
+    """Before Python 3.12.9, aiohttp copies each chunk to frame it, which takes a fifth of the loop's time."""
+    transport = request.transport
+    if transport is None or transport.is_closing():
+        raise ConnectionResetError("the client has disconnected")
+    is_chunked = data and request.version >= HttpVersion11
+    for part in (b"%x\r\n" % len(data), data, b"\r\n") if is_chunked else (data,):
+        transport.write(part)
+    async with asyncio.timeout(WRITE_TIMEOUT_SECONDS):
+        await request.writer.drain()
 
 
 def _split_buffers(buffers: Iterable[Buffer]) -> list[memoryview]:

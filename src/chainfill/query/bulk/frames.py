@@ -4,6 +4,7 @@ import asyncio
 import socket
 import struct
 
+import numpy as np
 import pyarrow as pa
 
 _HEADER = struct.Struct("<Q")
@@ -35,8 +36,8 @@ def receive_frame(connection: socket.socket) -> memoryview:
 
 
 def _receive_exactly(connection: socket.socket, size: int) -> memoryview:
-    # Arrow's allocator reuses large buffers, whose page faults would cost more than the copy.
-    buffer = remainder = view_buffer(pa.allocate_buffer(size))
+    # NumPy asks for huge pages, and unlike `bytearray` it does not clear memory that it reuses.
+    buffer = remainder = np.empty(size, np.uint8).data
     while remainder:
         # One system call per frame, so that the threads of a process do not contend for the GIL.
         if not (received_count := connection.recv_into(remainder, 0, socket.MSG_WAITALL)):

@@ -69,8 +69,9 @@ class ParallelScan:
                 yield self._take_partition()
 
     async def stream_partitions(self) -> AsyncGenerator[Partition]:
-        """`read_partitions` for an event loop."""
+        """`read_partitions` for an event loop, and for a consumer that needs all of them."""
         with self._register_scan():
+            self._resize_window()
             while self._pending_ranges:
                 await asyncio.wrap_future(self._submit_window())
                 yield self._take_partition()
