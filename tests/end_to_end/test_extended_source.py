@@ -4,9 +4,11 @@ import tomllib
 
 import pytest
 
+from chainfill.testbed.http import request_json
 from chainfill.testbed.verification import split_blocks, verify_ranges
 from chainfill.testbed.waiting import wait_until
 from tests.end_to_end.test_apply import apply_config
+from tests.end_to_end.test_repair import run_repair
 
 FAMILIES = {"V2Factory": "V2Pair", "V3Factory": "V3Pool", "LendingProvider": "LendingPool"}
 FIRST_OPTIONS = {"address_count": 1, "rule_count": 2, "omitted_event": "Sync", "start_block": 3_000}
@@ -49,6 +51,9 @@ def assert_has_whole_chain(indexer, chain):
     assert sorted((child["address"], child["creation_block"]) for child in children) == sorted(
         (child["address"], child["creation_block"]) for child in chain.list_children()
     )
+    query = {"query": "SELECT count(*) FROM Factory_PoolCreated", "to_block": "watermark", "timeout": 30}
+    [[row_count]] = request_json(f"{indexer.api.url}/v1/sql", body=query)["rows"]
+    assert int(row_count) == truth["source_counts"]["V3Factory"]
     status = indexer.wait_for_status(lambda status: status["event_count"], "event_count")
     assert (status["event_count"], status["child_count"]) == (truth["event_count"], truth["child_count"])
 
@@ -79,6 +84,7 @@ def test_additions_fetch_only_their_own_events_and_undoing_them_fetches_nothing(
         added_count = event_count - previous_count
         # Discovery and the proofs of completeness repeat about 1,000 events. The first config has 34,000.
         assert 0 < added_count <= chain.get("served")["events_served"] < added_count + previous_count // 3
+    assert run_repair(indexer, "sim", 2_900, 3_100).returncode == 0
     assert_has_whole_chain(indexer, chain)
 
     assert apply_options(FIRST_OPTIONS) == first_count

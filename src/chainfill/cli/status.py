@@ -1,6 +1,7 @@
 """`chainfill status`."""
 
 import json
+import math
 from typing import Annotated, Any
 
 import typer
@@ -27,20 +28,24 @@ def format_count(value: float | None) -> str:
     return "-" if value is None else f"{value:,.0f}"
 
 
-def format_duration(seconds: float | None) -> str:
-    if seconds is None:
-        return "-"
-    minutes, whole_seconds = divmod(round(seconds), 60)
+def format_duration(seconds: float) -> str:
+    minutes, whole_seconds = divmod(math.ceil(seconds), 60)
     return f"{minutes // 60}:{minutes % 60:02}:{whole_seconds:02}"
 
 
 def format_state(status: dict[str, Any]) -> str:
     """Return the state, with the progress of a backfill or the reason for a stall."""
-    if status["state"] == "backfilling":
-        rate = format_count(status["events_per_second"])
-        time_left = format_duration(status["estimated_seconds_left"])
-        return f"backfilling {status['saved_fraction']:.1%}, {rate} events/s, ETA {time_left}"
-    return f"stalled: {status['stall_reason']}" if status["state"] == "stalled" else str(status["state"])
+    if status["state"] == "stalled":
+        return f"stalled: {status['stall_reason'].removesuffix('.')}"
+    if status["state"] != "backfilling":
+        return str(status["state"])
+    is_config_change = status["config_version"] and status["pending_config_version"]
+    text = f"backfilling {status['saved_fraction']:.1%}{' of the new config' if is_config_change else ''}"
+    if status["events_per_second"]:
+        text += f", {format_count(status['events_per_second'])} events/s"
+    if status["estimated_seconds_left"]:
+        text += f", ETA {format_duration(status['estimated_seconds_left'])}"
+    return text
 
 
 def show_status(
