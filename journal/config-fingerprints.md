@@ -58,3 +58,5 @@ What went wrong on the way:
   of another, which is the stored part. Separate filters gave 166,975.
 - Two filters then made a topic scan look cheaper, and the first step rose from 24,156 to 38,432. A part whose
   addresses fit in one list is now never scanned beside a stored one.
+- Dividing a source of 40,000 addresses takes 0.15 s of CPU with 2 parts. At the limit of 64 it took 7.5 s, and takes 2.5 s
+  now that subset tests build no sets. That can cost one election per change.

@@ -17,7 +17,7 @@ from msgspec.structs import replace
 
 from chainfill.config.fingerprints import MatchRule, RuleKey, add_version, build_match_rule, get_event_key
 from chainfill.config.model import MAX_BLOCK, MAX_SOURCES_PER_CHAIN, ChainDefinition, FactoryRule, Source
-from chainfill.config.regions import Region, intersect_regions, subtract_regions
+from chainfill.config.regions import Region, subtract_regions
 
 _ANY_ADDRESS = frozenset([b"*"])
 
@@ -29,11 +29,11 @@ def divide_sources(
 ) -> tuple[ChainDefinition, list[MatchRule]]:
     """Return `definition` with its parts, and their match rules."""
     stored = _StoredParts(stored_row_counts, previous)
-    while len((division := _Division(definition, stored)).parts) > MAX_SOURCES_PER_CHAIN:
+    while len((division := _Division(definition, stored)).indexes) > MAX_SOURCES_PER_CHAIN:
         # The smallest stored part is fetched again, together with the new logs of its source.
-        reused = [rule for rule in stored.rules if rule in division.parts]
+        reused = [rule for rule in stored.rules if rule in division.indexes]
         stored.rules.remove((reused or stored.rules)[-1])
-    return division.build_definition(), list(division.parts)
+    return division.build_definition(), list(division.indexes)
 
 
 class _StoredParts:
@@ -71,7 +71,7 @@ class _StoredParts:
 
 class _Division:
     def __init__(self, definition: ChainDefinition, stored: _StoredParts) -> None:
-        self.parts: dict[MatchRule, Source] = {}
+        self._parts: dict[MatchRule, Source] = {}
         self._definition = definition
         self._source_parts: dict[int, list[MatchRule]] = {}
         self._depths: dict[MatchRule, int] = {}
@@ -87,18 +87,19 @@ class _Division:
                 self._depths[rule] = max(parent_depths, default=-1) + 1
         # In config order, so that a definition without a divided source is its own list of parts.
         rules = dict.fromkeys(rule for _, parts in sorted(self._source_parts.items()) for rule in parts)
-        self._indexes = {rule: index for index, rule in enumerate(rules)}
+        self.indexes = {rule: index for index, rule in enumerate(rules)}
+
+    def build_definition(self) -> ChainDefinition:
+        definition = self._definition
         for index, source in enumerate(definition.sources):
             factories = self._expand_factories(source)
             for rule in self._source_parts[index]:
                 self._add_part(source, rule, [factories[key] for key in factories if key in rule.factories])
-
-    def build_definition(self) -> ChainDefinition:
-        definition, parts = self._definition, tuple(self.parts.values())
+        parts = tuple(self._parts.values())
         if parts == definition.sources:
             return definition
         sources = tuple(
-            replace(source, part_indexes=tuple(self._indexes[rule] for rule in self._source_parts[index]))
+            replace(source, part_indexes=tuple(self.indexes[rule] for rule in self._source_parts[index]))
             for index, source in enumerate(definition.sources)
         )
         return replace(definition, sources=sources, divided=add_version(replace(definition, sources=parts)))
@@ -115,8 +116,8 @@ class _Division:
         self, source: Source, rule: MatchRule, factories: Sequence[tuple[MatchRule, FactoryRule]]
     ) -> None:
         # Sources that share a part may name its events differently, and factory rules refer to either.
-        events = dict.fromkeys((*self.parts.get(rule, source).events, *source.events))
-        self.parts[rule] = replace(
+        events = dict.fromkeys((*self._parts.get(rule, source).events, *source.events))
+        self._parts[rule] = replace(
             source,
             fingerprint=rule.fingerprint,
             events=tuple(
@@ -125,7 +126,7 @@ class _Division:
             addresses=tuple(sorted(rule.addresses)),
             start_block=rule.start_block,
             end_block=rule.end_block,
-            factories=tuple(replace(item, parent_index=self._indexes[parent]) for parent, item in factories),
+            factories=tuple(replace(item, parent_index=self.indexes[parent]) for parent, item in factories),
             discovery_end_block=max((parent.end_block for parent, _ in factories), default=MAX_BLOCK),
             depth=self._depths[rule],
         )
@@ -144,16 +145,15 @@ def _get_child_region(rule: MatchRule) -> Region[RuleKey]:
 def _is_subset(rule: MatchRule, whole: MatchRule) -> bool:
     return (
         (rule.chain_id, rule.block_timestamps) == (whole.chain_id, whole.block_timestamps)
-        and not subtract_regions(_get_address_region(rule), [_get_address_region(whole)])
-        and not subtract_regions(_get_child_region(rule), [_get_child_region(whole)])
+        and _get_address_region(whole).contains(_get_address_region(rule))
+        and _get_child_region(whole).contains(_get_child_region(rule))
     )
 
 
 def _are_disjoint(left: MatchRule, right: MatchRule) -> bool:
-    return (
-        intersect_regions(_get_address_region(left), _get_address_region(right)).is_empty
-        and intersect_regions(_get_child_region(left), _get_child_region(right)).is_empty
-    )
+    return not _get_address_region(left).overlaps(_get_address_region(right)) and not _get_child_region(
+        left
+    ).overlaps(_get_child_region(right))
 
 
 def _drop_overlapping_parts(rules: Sequence[MatchRule]) -> list[MatchRule]:

@@ -18,14 +18,19 @@ class Region(NamedTuple, Generic[Contract]):
     def is_empty(self) -> bool:
         return not self.contracts or not self.events or self.first_block > self.last_block
 
+    def contains(self, other: "Region[Contract]") -> bool:
+        return other.is_empty or (
+            self.first_block <= other.first_block <= other.last_block <= self.last_block
+            and other.events <= self.events
+            and other.contracts <= self.contracts
+        )
 
-def intersect_regions(left: Region[Contract], right: Region[Contract]) -> Region[Contract]:
-    return Region(
-        left.contracts & right.contracts,
-        left.events & right.events,
-        max(left.first_block, right.first_block),
-        min(left.last_block, right.last_block),
-    )
+    def overlaps(self, other: "Region[Contract]") -> bool:
+        return (
+            max(self.first_block, other.first_block) <= min(self.last_block, other.last_block)
+            and not self.events.isdisjoint(other.events)
+            and not self.contracts.isdisjoint(other.contracts)
+        )
 
 
 def subtract_regions(region: Region[Contract], removed: Iterable[Region[Contract]]) -> list[Region[Contract]]:
@@ -40,9 +45,14 @@ def subtract_regions(region: Region[Contract], removed: Iterable[Region[Contract
 
 
 def _subtract_region(region: Region[Contract], removed: Region[Contract]) -> list[Region[Contract]]:
-    common = intersect_regions(region, removed)
-    if common.is_empty:
+    if not region.overlaps(removed):
         return [region]
+    common = Region(
+        region.contracts & removed.contracts,
+        region.events & removed.events,
+        max(region.first_block, removed.first_block),
+        min(region.last_block, removed.last_block),
+    )
     pieces = [
         region._replace(contracts=region.contracts - common.contracts),
         region._replace(contracts=common.contracts, last_block=common.first_block - 1),
