@@ -17,6 +17,16 @@ lookups. Segments hold raw, packed logs of several sources, so DuckDB can't read
 DuckDB can't serialize a plan that has an Arrow scan or a `BIGNUM` constant. So the check binds against empty tables,
 with such constants masked. It depends on the plan's JSON form, which is why DuckDB's minor version is pinned.
 
+The first check listed the operations that must not round. Trying 125 expressions on known values found wrong answers that
+it had missed: `a % 1e18` gave 0 for 10^18 + 1, `a IN [1e18]` and `INTERSECT` matched it, `1e30::BIGNUM` was off by 2 × 10^13,
+and `TRY_CAST(a AS DECIMAL(38))` was null for every value. The check now lists the floating-point functions, so one that
+nobody thought of is refused. Its first version refused `abs(a) UNION ALL b`, so all rewrites now precede any refusal.
+`list_reduce` with `*`, and `fdiv`, still return a `DOUBLE`.
+
+The same review found three mistakes in handling text: a rewrite also changed `'abs(a)'` inside a string, a checksummed
+address could never match a `string` argument, and a comment that ended in a chain's name and a full stop restricted the
+next table to that chain. Pushdown was right: 71 predicates gave the same rows as over a materialized copy.
+
 ## Scanning
 
 A table is a pyarrow dataset, so DuckDB hands over each scan's columns and predicate. The predicate is applied
@@ -42,14 +52,12 @@ busiest pool fell from 4.6 s to 0.7-0.8 s.
 ## Isolation
 
 DuckDB's memory limit does not cover every allocation, and an interrupt is only cooperative. A separate process can be
-killed for time, memory or a disconnect. Starting one takes 1.3 to 1.8 s, so it is kept between queries. Each query
-gets a fresh database, which takes 60 ms to open and is therefore opened in advance. The API process sends only the
-records that changed since the last query, 256 at a time. Beside a running query, the p99 of 300 lookups was
-7.0 ms, against 7.2 ms without one.
+killed for time, memory or a disconnect. Each query gets a fresh database, which takes 30 to 60 ms to open and is
+therefore opened in advance. [bulk-service.md](bulk-service.md) describes the processes.
 
 ## Export
 
-The command reads the API's Arrow stream, so it has the API's guarantees and works from any machine.
+At first the command converted the API's Arrow stream itself, as recorded here. The server's readers now do that.
 
 | Parquet writer, 2.5 million swaps | Wall time | CPU time |
 |---|---|---|

@@ -22,7 +22,7 @@ from tests.harness.waiting import wait_until_async
 @pytest.fixture(autouse=True)
 def use_readers_after_one_batch(monkeypatch):
     monkeypatch.setattr(launcher, "LARGE_CHAIN_EVENTS", 0)
-    monkeypatch.setattr(export, "MAX_LOCAL_SECONDS", 0)
+    monkeypatch.setattr(export, "DENSE_BATCH_ROWS", 1)
     monkeypatch.setattr("chainfill.query.scan.BATCH_ROWS", 1)
 
 
@@ -51,7 +51,9 @@ async def wait_for_exit(processes):
     await wait_until_async(have_exited, timeout=30)
 
 
-async def test_readers_continue_an_export_in_both_orders(server, leader, monkeypatch):
+@pytest.mark.parametrize("local_seconds", [0, 30])
+async def test_readers_continue_an_export_in_both_orders(server, leader, monkeypatch, local_seconds):
+    monkeypatch.setattr(export, "MAX_LOCAL_SECONDS", local_seconds)
     monkeypatch.setattr(partitions, "MIN_PARTITION_ROWS", 7)
     for order, expected in {"asc": leader.list_events(), "desc": leader.list_events()[::-1]}.items():
         contents = {}

@@ -28,8 +28,9 @@ from chainfill.query.snapshots import PinnedRange, RangeRequest
 
 logger = logging.getLogger(__name__)
 
-MAX_LOCAL_SECONDS = 0.02
-"""After this time, the readers of the bulk service continue the export of a large chain."""
+MAX_LOCAL_SECONDS = 0.25
+DENSE_BATCH_ROWS = 10_000
+"""After that time or a batch of this size, the bulk service's readers continue on a large chain."""
 MAX_WRITE_BYTES = 3 << 20
 """The branch is confirmed before each write, and the event loop serves other requests after it."""
 
@@ -55,6 +56,8 @@ async def _read_partitions(
                 positions = get_position(logs, 0), get_position(logs, len(logs) - 1)
                 yield Partition(buffers, positions)
                 task = task._replace(scan_range=task.scan_range._replace(after=positions[1]))
+                if is_large and len(logs) >= DENSE_BATCH_ROWS:
+                    break
     async with contextlib.aclosing(ParallelScan(task, context.readers).stream_partitions()) as partitions:
         async for partition in partitions:
             yield partition
@@ -161,7 +164,7 @@ def _split_buffers(buffers: Iterable[Buffer]) -> list[memoryview]:
 
 def _reset_connection(request: web.Request) -> None:
     """HTTP/1.0, which proxies use, has no final chunk. Only a TCP reset shows that the body is incomplete."""
-    if request.transport is not None:
+    if request.transport is not None and not request.transport.is_closing():
         with contextlib.suppress(OSError):
             connection = request.transport.get_extra_info("socket")
             connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))

@@ -1,6 +1,8 @@
 """`chainfill export`."""
 
+import signal
 import sys
+import threading
 from collections.abc import Sequence
 from enum import StrEnum
 from pathlib import Path
@@ -50,6 +52,8 @@ def export_events(
     parameters = {**filters, "from_block": from_block, "to_block": to_block, "format": file_format}
     target = f"/v1/chains/{quote(chain, safe='')}/events?{urlencode(parameters, doseq=True)}"
     buffer = memoryview(bytearray(COPY_BYTES))
+    if threading.current_thread() is threading.main_thread():
+        signal.signal(signal.SIGTERM, signal.default_int_handler)  # Removes the partial file too.
     try:
         # The file gets its name only when it is complete.
         with TemporaryDirectory(prefix=".chainfill-export-", dir=output.parent) as directory:
