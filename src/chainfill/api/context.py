@@ -33,6 +33,8 @@ from chainfill.segments import BlobStore, ObjectStoreError
 from chainfill.settings import ProcessSettings
 
 LOOKUP_TIMEOUT_SECONDS = 30.0
+MIN_REBALANCED_QUEUE_LENGTH = 6
+REBALANCE_INTERVAL_SECONDS = 0.05
 HEAD_POLL_INTERVAL_SECONDS = 1.0
 CHILD_COUNT_TIMEOUT_SECONDS = 2.0
 EVENT_COUNT_TIMEOUT_SECONDS = 2.0
@@ -127,6 +129,7 @@ class Context:
     ) -> None:
         self.settings = settings
         self.api_config = config
+        self._next_rebalance_time = 0.0
         self.store = store
         self.blobs = blobs
         self.scanner = Scanner(blobs)
@@ -150,6 +153,21 @@ class Context:
         path = self.settings.cache_directory / "api" / self.settings.node
         path.mkdir(parents=True, exist_ok=True)
         return path
+
+    def should_close_connection(self) -> bool:
+        """Move a client of a busy process to any process of the node, by making it connect again.
+
+        The kernel spreads connections at random, which leaves one process with twice the load of another.
+        """
+        if (
+            self.lookup_queue.waiting_count < MIN_REBALANCED_QUEUE_LENGTH
+            or self.settings.api_process_count == 1
+        ):
+            return False
+        if time.monotonic() < self._next_rebalance_time:
+            return False
+        self._next_rebalance_time = time.monotonic() + REBALANCE_INTERVAL_SECONDS
+        return True
 
     def get_chain(self, request: web.Request) -> Chain:
         name = request.match_info["chain"]

@@ -63,7 +63,10 @@ async def handle_request(request: web.Request, handler: Handler) -> web.StreamRe
     route = "unknown" if resource is None else resource.canonical
     response, outcome = await _run_handler(request, handler, route)
     seconds = None if response.prepared else time.monotonic() - start_time
-    request.app[CONTEXT].metrics.record_response(route, outcome, seconds)
+    context = request.app[CONTEXT]
+    context.metrics.record_response(route, outcome, seconds)
+    if context.should_close_connection():
+        response.force_close()
     return response
 
 

@@ -10,7 +10,7 @@ import logging
 import math
 import random
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 
 from chainfill.metadata.records import ObjectBlob
 from chainfill.query.merged_index import list_segments, summarize_segments
@@ -21,7 +21,7 @@ logger = logging.getLogger(__name__)
 
 POLL_INTERVAL_SECONDS = 1.0
 PASS_INTERVAL_SECONDS = 60.0
-"""Between passes while no segment is added. A pass repeats what failed or was deleted."""
+"""Between passes over all segments. A pass repeats what failed or was deleted."""
 CONCURRENT_DOWNLOADS = 2
 """Per process. The processes of a node skip the segments that another is downloading."""
 BACKFILL_PASS_INTERVAL_SECONDS = 10.0
@@ -29,19 +29,10 @@ BACKFILL_BYTES_PER_SECOND = 32e6
 """Per node. It keeps up with a backfill that a provider limits, and takes little from a faster one."""
 
 
-async def fill_segments(blobs: BlobStore, segments: Sequence[ObjectBlob], max_bytes: float = math.inf) -> int:
-    """Cache the segments, the last first, unless some would not fit. Stop after `max_bytes`.
+async def _download_segments(blobs: BlobStore, segments: Sequence[ObjectBlob], max_bytes: float) -> int:
+    queue, size = iter(segments), 0
 
-    Returns the size of the segments that it tried to download.
-    """
-    size = 0
-
-    def list_missing() -> list[ObjectBlob]:
-        blobs.cache.evict()
-        missing = [blob for blob in reversed(segments) if not blobs.cache.has_whole_object(blob)]
-        return missing if blobs.has_room_to_fill(sum(map(blobs.cache.count_missing_bytes, missing))) else []
-
-    async def download(queue: Iterator[ObjectBlob]) -> None:
+    async def download() -> None:
         nonlocal size
         for blob in queue:
             if size >= max_bytes or not blobs.has_room_to_fill(blob.size):
@@ -56,14 +47,28 @@ async def fill_segments(blobs: BlobStore, segments: Sequence[ObjectBlob], max_by
                 return
             await asyncio.sleep(0)
 
-    queue = iter(await asyncio.to_thread(list_missing))
-    await asyncio.gather(*(download(queue) for _ in range(CONCURRENT_DOWNLOADS)))
+    await asyncio.gather(*(download() for _ in range(CONCURRENT_DOWNLOADS)))
     return size
+
+
+async def fill_segments(blobs: BlobStore, segments: Sequence[ObjectBlob], max_bytes: float = math.inf) -> int:
+    """Cache the segments, the last first, unless some would not fit. Stop after `max_bytes`.
+
+    Returns the size of the segments that it tried to download.
+    """
+
+    def list_missing() -> list[ObjectBlob]:
+        blobs.cache.evict()
+        missing = [blob for blob in reversed(segments) if not blobs.cache.has_whole_object(blob)]
+        return missing if blobs.has_room_to_fill(sum(map(blobs.cache.count_missing_bytes, missing))) else []
+
+    return await _download_segments(blobs, await asyncio.to_thread(list_missing), max_bytes)
 
 
 async def maintain_cache(blobs: BlobStore, reader: ChainReader, process_count: int) -> None:
     """Until cancelled, fill the cache that `process_count` processes share, and shrink it on a full disk."""
     version, next_pass_time = None, time.monotonic() + BACKFILL_PASS_INTERVAL_SECONDS
+    known_segments: set[ObjectBlob] = set()
     backfill_rate = BACKFILL_BYTES_PER_SECOND / process_count
     while True:
         await asyncio.sleep(POLL_INTERVAL_SECONDS)
@@ -76,8 +81,13 @@ async def maintain_cache(blobs: BlobStore, reader: ChainReader, process_count: i
                 max_bytes = backfill_rate * BACKFILL_PASS_INTERVAL_SECONDS
                 size = await fill_segments(blobs, list_segments(snapshot), max_bytes)
                 version, next_pass_time = None, time.monotonic() + max(size, max_bytes) / backfill_rate
-        elif is_due or summarize_segments(snapshot) != version:
-            await fill_segments(blobs, list_segments(snapshot))
-            version = summarize_segments(snapshot)
+        elif is_due or version is None:
+            version, known_segments = summarize_segments(snapshot), set(segments := list_segments(snapshot))
+            await fill_segments(blobs, segments)
             # The jitter keeps the processes of a node from listing the cache at the same moment.
             next_pass_time = time.monotonic() + PASS_INTERVAL_SECONDS * random.uniform(0.5, 1)
+        elif summarize_segments(snapshot) != version:
+            segments = [blob for blob in list_segments(snapshot) if blob not in known_segments]
+            version = summarize_segments(snapshot)
+            known_segments.update(segments)
+            await _download_segments(blobs, segments, math.inf)

@@ -83,7 +83,7 @@ class CandidateStream:
         # A scan of many segments is slower than the merge, which therefore overtakes it.
         if is_segment(record.logs) and (location := self._index.locations.get(record.logs.checksum)):
             span = MergedSpan(record.first_block)
-            span.append(record, 0, location)
+            span.append(record, location)
             if (marks := await span.probe(self._reader, self._clauses)) is not None:
                 return bytes(marks)
         return bytes(mark_row_groups(*await self._reader.read_postings(get_logs(record)), self._clauses))

@@ -165,9 +165,7 @@ class MergedIndex:
             try:
                 has_worked = await self._add_runs(get_snapshot, max_unmerged_seconds)
                 is_backfilling = has_worked or self._unmerged_since is not None
-                has_worked |= await self._merge_runs(
-                    get_snapshot(), SMALL_RUN_ROW_GROUPS if is_backfilling else MAX_ROW_GROUPS
-                )
+                has_worked |= await self._merge_runs(get_snapshot(), is_backfilling)
             except CorruptRunError:
                 has_worked = True
             if not has_worked and self._unmerged_since is None:
@@ -175,7 +173,7 @@ class MergedIndex:
             self.refresh()
             return has_worked
 
-    async def _merge_runs(self, snapshot: Snapshot, max_input_row_groups: int) -> bool:
+    async def _merge_runs(self, snapshot: Snapshot, is_backfilling: bool) -> bool:
         checksums = [blob.checksum for blob in list_segments(snapshot)]
         live_runs = list({self.locations[value].run: None for value in checksums if value in self.locations})
         kept_names = {"lock", *(run.path.name for run in live_runs)}
@@ -184,7 +182,8 @@ class MergedIndex:
             with suppress(FileNotFoundError):
                 if path.name not in kept_names and abs(time.time() - path.stat().st_mtime) > 60:
                     path.unlink()
-        runs = choose_merge([run for run in live_runs if run.row_group_count < max_input_row_groups])
+        runs = choose_merge([run for run in live_runs if run.row_group_count < SMALL_RUN_ROW_GROUPS])
+        runs = runs if runs or is_backfilling else choose_merge(live_runs)
         if not runs or sum(run.size for run in runs) > self._measure_room(1.0):
             return False
         await self._write_file(lambda file: write_merged_run(file, runs, checksums))

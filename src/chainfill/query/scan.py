@@ -227,11 +227,9 @@ class Scanner:
                 await asyncio.sleep(INDEX_RETRY_SECONDS)
             else:
                 # A catalog keeps its runs open, and with them the disk space of those that were deleted.
-                self._catalogs = {
-                    key: catalog
-                    for key, catalog in self._catalogs.items()
-                    if catalog.locations is self._indexes[key[0]].locations
-                }
+                for key, catalog in self._catalogs.items():
+                    if catalog.locations is not (locations := self._indexes[key[0]].locations):
+                        self._catalogs[key] = LayerCatalog(catalog.layer, locations, catalog)
                 await asyncio.sleep(0 if has_worked else POLL_INTERVAL_SECONDS)
 
     def get_index(self, snapshot: Snapshot) -> MergedIndex:

@@ -41,17 +41,16 @@ class Span:
     def __init__(self, first_block: int) -> None:
         self.records: list[Record] = []
         self.first_block = self.last_block = first_block
-        self.layer_stop = 0
-        """The index in the layer after that of the last record."""
+        self.locations: list[RunLocation] = []
         self._group_bounds = [0]
         """Record i has the row groups from `_group_bounds[i]` up to `_group_bounds[i + 1]`."""
 
     def can_append(self, location: RunLocation | None) -> bool:
         return len(self.records) < MAX_UNMERGED_SEGMENTS
 
-    def append(self, record: Record, layer_index: int, location: RunLocation | None) -> None:
+    def append(self, record: Record, location: RunLocation | None) -> None:
         self.records.append(record)
-        self.last_block, self.layer_stop = record.last_block, layer_index + 1
+        self.last_block = record.last_block
 
     async def probe(self, reader: SegmentReader, clauses: Sequence[Clause]) -> bytearray | None:
         """Mark the row groups that have a key of every clause. None if each record must be probed."""
@@ -97,23 +96,22 @@ class MergedSpan(Span):
 
     def __init__(self, first_block: int) -> None:
         super().__init__(first_block)
-        self._locations: list[RunLocation] = []
         self._common_clauses: LruCache[NDArray[np.uint8]] = LruCache(CLAUSE_CACHE_BYTES)
         """Marks as bits, by keys."""
 
     def can_append(self, location: RunLocation | None) -> bool:
         assert location is not None
-        return location.run is self._locations[-1].run or self._group_bounds[-1] < MIN_MERGED_ROW_GROUPS
+        return location.run is self.locations[-1].run or self._group_bounds[-1] < MIN_MERGED_ROW_GROUPS
 
-    def append(self, record: Record, layer_index: int, location: RunLocation | None) -> None:
+    def append(self, record: Record, location: RunLocation | None) -> None:
         assert location is not None
-        super().append(record, layer_index, location)
-        self._locations.append(location)
+        super().append(record, location)
+        self.locations.append(location)
         self._group_bounds.append(self._group_bounds[-1] + location.row_group_count)
 
     @cached_property
     def _prober(self) -> RunProber:
-        return RunProber(self._locations)
+        return RunProber(self.locations)
 
     async def probe(self, reader: SegmentReader, clauses: Sequence[Clause]) -> bytearray | None:
         try:

@@ -95,6 +95,9 @@ class DiskCache:
         return f"{self._object_prefix}{blob.checksum:016x}-{blob.size}"
 
     def mark_used(self, path: str) -> None:
+        # Setting a file's time can wait for the file system's journal, and only an eviction needs it.
+        if 2 * self.used_bytes < self.capacity:
+            return
         now = time.monotonic()
         if now > self._touch_expiry:
             self._touched_paths.clear()
