@@ -25,13 +25,16 @@ committed before its own poll started, so the 5 s bound needs no new argument.
 | Header batches are sent concurrently, also where they hold one call | No batches, 1 s, 0.25 s blocks: 60% to 0 |
 | The timeout of head calls follows their own latency | Not measured alone. It followed only range queries, so it stayed at 1.5 s after a fast backfill |
 | A catch-up step's time budget excludes its round trips | Not measured alone. Steps shrank to 8 blocks, fewer than a fast chain adds meanwhile |
+| A step that is behind covers 4 times the blocks mined during the last, and only the newest waiting poll is handled | At 1.4 s with 1 s more for 20% of the calls and 0.25 s blocks, a 157-block reorg took 44 s and the follower then stayed 125 to 195 blocks behind. Now 20-22 s, and 17 to 37 blocks |
+| Polls and finality checks follow a low rate limit | At 4 calls a second, a live chain takes 2.7 of them instead of 3.6 |
+| A backfill request that waits for a permit counts as a backlog. Pacing alone flickered, so the head took the backfill's calls | At 4 calls a second the history took 22 s instead of 64, and the head was reached after 74 s instead of 96. Catch-up steps can still outlast the 12 s after which the status says `stalled` |
 
 ## Rejected
 
 - **Confirming the stored tip from each poll, without waiting for the new logs.** It keeps `to_block=watermark` fresh, but
   `latest` needs a fresh head that is also indexed.
 - **Overlapping polls on every endpoint.** Where a rate limit and not latency holds up the step, they take the calls that it
-  is waiting for.
+  is waiting for. For the same reason the latency excludes the wait for a permit, which it did not at first.
 - **A longer validity than 4 s.** The last second is for sending the response.
 
 ## Without `blockHash` filters

@@ -169,3 +169,15 @@ def test_one_refusal_of_the_finalized_tag_does_not_finalize_by_depth(poller):
     for _ in range(20):
         poller.poll(0, blocks, seconds=3)
     assert poller.state.finalized_block == finalized_block
+
+
+def test_slow_steps_still_catch_up_with_a_fast_chain(poller):
+    poller.world.commit(
+        [ProposeDefinition(replace(DEFINITION, version="deep", finality_depth=10_000)), ActivateDefinition()]
+    )
+    blocks = poller.fork(poller.world.chain.blocks, 0, 150)
+    for _ in range(3):
+        blocks = poller.fork(blocks, 0, 30)
+        poller.poll(0, blocks, seconds=8)
+        poller.follower.record_step(8, has_failed=False)
+    assert poller.is_on(blocks)

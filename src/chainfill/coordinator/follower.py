@@ -40,11 +40,12 @@ from chainfill.rpc.client import BlockHeader
 from chainfill.rpc.errors import RpcError
 
 INITIAL_BLOCKS_PER_STEP = 16
-MIN_TIMED_STEP_BLOCKS = 8
-"""These are fetched concurrently, so on a slow provider fewer would not be quicker."""
+"""Only a failure makes a step smaller, since each step costs about five calls besides its headers."""
 MAX_BLOCKS_PER_STEP = 512
 STEP_SECONDS = 1.0
 """A step commits all of its blocks or none, and no reorg is seen during it, so it has to be short."""
+CATCH_UP_SPEED = 4
+"""However long it takes, a step that is behind covers this many times the blocks mined during the last."""
 PENDING_BLOCKS_PER_STEP = 16
 """Keeps the active definition's confirmations fresh while a pending one catches up."""
 MAX_FOLLOWER_LAG_BLOCKS = 32
@@ -130,7 +131,7 @@ class HeadFollower:
 
     def record_step(self, seconds: float, has_failed: bool) -> None:
         if has_failed or seconds > 2 * STEP_SECONDS:
-            self._step_size = max(1 if has_failed else MIN_TIMED_STEP_BLOCKS, self._step_size // 2)
+            self._step_size = max(1 if has_failed else INITIAL_BLOCKS_PER_STEP, self._step_size // 2)
         elif seconds < STEP_SECONDS and (self.is_behind or self._step_size < INITIAL_BLOCKS_PER_STEP):
             self._step_size = min(MAX_BLOCKS_PER_STEP, 2 * self._step_size)
         elif not self.is_behind:
@@ -139,6 +140,9 @@ class HeadFollower:
     def handle_observation(self, observation: Observation, is_following: bool) -> Steps[None]:
         state, head = self._state, observation.head
         view = self.views[observation.endpoint_index]
+        if self.is_behind and head is not None and view.head is not None:
+            min_step_size = CATCH_UP_SPEED * (head.number - view.head.number)
+            self._step_size = max(self._step_size, min(min_step_size, MAX_BLOCKS_PER_STEP))
         view.observe(head, head is not None and self._is_outdated(head), observation.monotonic_time)
         self.is_behind = False
         if head is None or observation.branch_epoch != state.branch_epoch:

@@ -105,7 +105,8 @@ class HeadDriver:
         definition, base_block = self._state.definition, self._state.base_block
         if self._has_unleased_blocks():
             return True
-        is_paced = self._permits.is_backfill_paced(self._chain.definition.name)
+        name = self._chain.definition.name
+        is_paced = self._permits.is_backfill_paced(name) or self._permits.get_waiting_count(name)
         if definition is None or base_block is None or not is_paced:
             return False
         coverage = self._state.coverage
@@ -156,7 +157,7 @@ class HeadDriver:
             schedule.start_time = time.monotonic()
             schedule.pending_count += 1
             finality_task = None
-            if self._state.tip is None or schedule.is_finality_due(is_following):
+            if self._state.tip is None or schedule.is_finality_due(is_following, rate):
                 schedule.finality_time = math.inf
                 finality_task = group.create_task(self._check_finality(endpoint_index, schedule.start_time))
             # A live poll does not wait for the check, since the next one can take the result.
@@ -194,11 +195,12 @@ class HeadDriver:
         """Return whether the step has rolled the chain back."""
         schedule = self._schedules[endpoint_index]
         branch = [] if head is None else await self._prefetch_blocks(head, endpoint_index)
+        if epoch == self._state.branch_epoch:
+            schedule.ready_time = max(schedule.ready_time, start_time)
         async with self._lock:
-            # A later poll that has overtaken this one may have seen a later branch.
-            if start_time < schedule.handled_time or epoch != self._state.branch_epoch:
+            # A later poll that is ready too may have seen a later branch.
+            if start_time < schedule.ready_time or epoch != self._state.branch_epoch:
                 return False
-            schedule.handled_time = start_time
             finality_epoch, finality = self._finality_checks.pop(endpoint_index, (epoch, None))
             finality = finality if finality_epoch == epoch else None
             observation = Observation(
@@ -225,12 +227,11 @@ class HeadDriver:
             if endpoint_index not in self._checked_endpoints:
                 await self._client.check_chain_id(endpoint_index)
                 self._checked_endpoints.add(endpoint_index)
-            start_time = time.monotonic()
             head = await self._client.get_header("latest", endpoint_index)
         except RpcError as error:
             self._last_error = f"cannot follow the head: {error}"
             return None
-        self._schedules[endpoint_index].latency = time.monotonic() - start_time
+        self._schedules[endpoint_index].latency = self._client.get_head_latency(endpoint_index)
         return head
 
     async def _prefetch_blocks(self, head: BlockHeader, endpoint_index: int) -> list[BlockHeader]:

@@ -8,13 +8,14 @@ MAX_LIVE_POLL_SECONDS = 0.9
 """With several endpoints each is polled less often, but one alone must still keep the head fresh."""
 FINALITY_INTERVAL_SECONDS = 2.0
 BACKFILL_FINALITY_INTERVAL_SECONDS = 30.0
+CALLS_PER_FINALITY_CHECK = 30
 SLOW_LATENCY_SECONDS = 0.25
 """From this latency on, polls overlap. In series, confirmations would expire before the next one arrives."""
 ROUND_TRIPS_PER_POLL = 4
 """For the head, its ancestors, their logs, and the confirmation of an empty answer."""
 MAX_PENDING_POLLS = 24
 MAX_RATE_SHARE = 0.3
-"""Overlapping polls must leave most of a rate limit to the headers and logs."""
+"""Polls must leave most of a rate limit to the headers and logs."""
 
 
 @dataclass
@@ -23,8 +24,8 @@ class PollSchedule:
     start_time: float = -math.inf
     sequence: int = 0
     """Both as of the start of the newest poll."""
-    handled_time: float = -math.inf
-    """The start of the newest poll that the follower has handled."""
+    ready_time: float = -math.inf
+    """The start of the newest poll that is ready for the follower."""
     finality_time: float = -math.inf
     latency: float = 0.0
     failure_count: int = 0
@@ -38,14 +39,18 @@ class PollSchedule:
         )
 
     def get_next_time(self, interval: float, is_following: bool, calls_per_second: float) -> float:
+        paced_interval = 1 / (MAX_RATE_SHARE * calls_per_second)
         if not self.pending_count:
+            interval = max(interval, min(paced_interval, MAX_LIVE_POLL_SECONDS))
             return self.start_time + (0 if self.is_behind else interval)
         max_pending_count = min(ROUND_TRIPS_PER_POLL * self.latency / interval, MAX_PENDING_POLLS)
         may_overlap = is_following and not self.failure_count and self.latency >= SLOW_LATENCY_SECONDS
         if not may_overlap or self.pending_count >= max_pending_count:
             return math.inf
-        return self.start_time + max(interval, 1 / (MAX_RATE_SHARE * calls_per_second))
+        return self.start_time + max(interval, paced_interval)
 
-    def is_finality_due(self, is_following: bool) -> bool:
+    def is_finality_due(self, is_following: bool, calls_per_second: float) -> bool:
         interval = FINALITY_INTERVAL_SECONDS if is_following else BACKFILL_FINALITY_INTERVAL_SECONDS
-        return self.start_time - self.finality_time >= interval
+        return self.start_time - self.finality_time >= max(
+            interval, CALLS_PER_FINALITY_CHECK / calls_per_second
+        )

@@ -61,6 +61,9 @@ class ChainClient:
             return (await client.get_headers([block]))[0]
         return await client.get_tagged_header(block)
 
+    def get_head_latency(self, endpoint_index: int) -> float:
+        return self._head_clients[endpoint_index].latency
+
     async def get_headers(self, numbers: Sequence[int], endpoint_index: int) -> list[BlockHeader | None]:
         return await self._head_clients[endpoint_index].get_headers(numbers)
 

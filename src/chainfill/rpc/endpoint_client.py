@@ -58,6 +58,8 @@ class EndpointClient:
         self.endpoint = chain.endpoints[endpoint_index]
         self.limits = EndpointLimits()
         """As of the last permit."""
+        self.latency = 0.0
+        """Of the last response, without the wait for its permit."""
         self.supports_block_hash: bool | None = None
         """Whether `blockHash` filters work. None until `block_query` has checked."""
         self._definition = chain.definition
@@ -89,6 +91,7 @@ class EndpointClient:
             with Exchange(name, self.endpoint, permit, self._transport, self._permits) as exchange:
                 timeout = max(FIRST_TIMEOUT, permit.limits.hedge_delay) * TIMEOUT_GROWTH**timeout_count
                 batch_results = await exchange.send([calls[index] for index in indexes], timeout)
+                self.latency = exchange.report.latency
                 if all(result.failure is None or is_final(result) for result in batch_results):
                     exchange.report.outcome = Outcome.SUCCESS
                 elif exchange.report.outcome is Outcome.UNKNOWN_ERROR and calls[0].method in _LOG_METHODS:
