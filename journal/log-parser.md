@@ -51,13 +51,15 @@ The row count is unknown before the scan.
 
 | Option | Result dropped at once | 20 results retained | Resident growth with 20 retained |
 |---|---|---|---|
-| **Per-thread buffers of the upper bound, then an exact copy** | 186-197 | 210-223 | 70 MB |
+| Per-thread buffers of the upper bound, then an exact copy (ff515e6) | 186-197 | 210-223 | 70 MB |
 | New upper-bound arrays, shrunk in place with `resize` | 158-172 | 213-247 | 203-212 MB |
 
 Writing in place is 14% faster only while nothing is retained. Workers do retain batches, and the gaps that
-shrinking leaves in the heap then triple the memory.
+shrinking leaves in the heap then triple the memory. Since the parser works
+[chunk by chunk](receiving-responses.md), the upper bound is needed for one chunk only, so it now writes in place
+and shrinks by about a quarter.
 
-The copy needs an allocator that keeps freed memory:
+Either way needs an allocator that keeps freed memory:
 
 | glibc malloc | Parse | Page faults per 1,000 logs |
 |---|---|---|
@@ -77,6 +79,10 @@ caller flags and constant arguments. These changes were made together and gave 6
 - Functions off the hot path are never inlined (`prevent_inlining`).
 - Each helper is compiled once (`subroutine`).
 - Helpers take an (address, size) pair in place of an array, which is seven arguments.
+
+Undoing one at a time later, in three runs each against 8.0-8.4 s: 7.9-8.6 s without the first, 8.2-8.7 without the second,
+8.4-10.3 without the third, and 9.5-10.2 without all three. So most of the gain must be the fourth, which was not undone, or
+the shape of the code as a whole.
 
 Loading the cached kernel takes 0.25 s as the first kernel of a process, which includes Numba's own setup.
 

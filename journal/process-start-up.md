@@ -29,6 +29,29 @@ coordinator and the workers are running. Three starts each on an empty store wit
 | `chainfill run` | 1.7 to 2.0 s | 3.0 to 3.2 s |
 | `chainfill cluster` | 3.8 to 3.9 s | 4.7 to 4.8 s |
 
+## From the start to the first commit
+
+The first commit of `chainfill run` came after 2.6 to 4.3 s, against a target of 3. A trace of one start, at a load of 68, with 30 ms of latency:
+
+| Step | Ends at, s |
+|---|---|
+| The command's imports | 0.4 |
+| The fork server's imports, endpoint check and kernels | 1.9 |
+| Election, and three calls of the leader | 2.1 |
+| Seven calls in a row that probe the endpoint | 2.4 |
+| Four calls of discovery, and its commit | 2.6 |
+| The first rows are proven complete | 2.75 |
+| They wait for 0.5 s, and then for the leader's next heartbeat | 3.6 |
+
+- The record at a chain's start block is now cut at its first rows, which removes the last step. On an idle machine the median
+  went from 2.8 s (18 runs, with the latency tail) to 2.15 s (27 runs, without it).
+- The slow starts are most likely the provider's: 1% of its responses take 0.5 to 1.5 s, and 18 calls were in a row. Independent ones now run
+  together.
+- `PYTHONDONTWRITEBYTECODE` was set where these figures were taken, so a checkout without `compileall` compiles all its modules at
+  each start, and later commits have more of them. `make install` runs `compileall`.
+- Not taken: Numba loads its whole compiler before it reads a cached kernel. Skipping that saves 0.08 to 0.15 s, but means replacing
+  a private method.
+
 ## Installing etcd and Garage
 
 Two installers that ran at once sometimes ended with SIGABRT and no message (once on a fresh machine, and once in 32 tries). We

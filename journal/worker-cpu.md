@@ -44,29 +44,62 @@ One unverified run in cluster mode gave 227,000: workers 1,800, Garage 1,950, et
 |---|---|---|---|
 | Merge sorted runs in a kernel and copy each row once, for `concatenate`, `lexsort` and `take` | 173-249 | 51-70 | Alone, three filters |
 | `take` in a kernel | 49-84 | 37-48 | Alone |
-| The same two and a kernel that compares copies, on a 50-log overlap (µs per response) | 184-197 | 48-57 | Alone |
 | One idle timer per body, not per chunk | 503-623 | 499-604 | Alone |
 | Then 4 MiB of read-ahead, not 512 KiB, which saves pausing the socket | 499-604 | 317-428 | Alone |
 | Check discovery on the parents' rows only | 60 | 36 | Profile |
-| Topic prefixes and candidate rows in kernels, with prefetch: `Matcher.match`, with the row above | 110 | 66 | Profile |
 | The planner samples two columns, not whole rows | 40 | 20 | Profile |
 
-The read-ahead gains less in the worker than alone: about 100 ns together with the timer.
+The read-ahead went away again when responses came to be parsed as they arrive.
+
+These were first timed in groups, and later one by one: in random order, with the L2 cache flushed before each call, as three
+medians of 60 calls.
+
+| Change | Without | With |
+|---|---|---|
+| A 50-log overlap between responses, µs: `take` in a kernel | 244-290 | 228-274 |
+| Then the merge of sorted runs in a kernel | 228-274 | 134-153 |
+| Then the comparison of copies in a kernel | 134-153 | 66-79 |
+| `Matcher.match`, ns per log: candidate rows in a kernel | 30-40 | 29-37 |
+| `Matcher.match`: prefetching the topics | 31-40 | 29-37 |
+| `match_topics` with 4 topics, ns per log: prefetching | 11-15 | 11-12 |
+| `match_topics`: a kernel, not `numpy.isin` | 9-10 | 11-12 |
+
+So the last four gain next to nothing, and the fall from 110 to 66 ns that they were credited with belongs mostly to the check of
+discovery. In a fixed order, whichever variant ran first lost by 20%, since it fetched the input into the L3 cache for the others.
+
+Later changes, in the whole worker:
+
+| Change | Before | After | How measured |
+|---|---|---|---|
+| [Parse as the body arrives](receiving-responses.md), CPU s | 73.6, 79.5, 77.4 | 65.4, 65.8, 65.1 | Idle machine, 40 million events |
+| Drop decoys inside the merge, ns per event; up to 40 MiB more memory | 1,733, 2,110, 1,864, 1,702 | 1,641, 1,951, 1,814, 1,688 | Each pair at the same time, busy machine |
+
+## Wall time
+
+On 8 idle cores, 40 million events took 15 s where the workers' CPU time explained 9.3. The rest was 2.6 s to the first
+commit, about 2 s in which the first, sparse ranges wait for the provider and each worker grows from 3 tasks, and workers that
+stop growing at 70 to 90% of a core. Commit 420a3c5, three seeds:
+
+| Variant | Wall s | Workers' CPU s | Peak MiB | Taken |
+|---|---|---|---|---|
+| 7 workers | 15.2, 14.8, 14.8 | 65, 66, 65 | 329-345 | |
+| 8 workers | 13.7, 12.8, 13.4 | 68, 60, 63 | 321-358 | Yes, for `run` |
+| 7 workers that grow to 90-98% of a core | 14.5, 13.2, 14.2 | 72, 67, 69 | 384-386 | No |
+| 8 of those | 16.4, 12.5, 13.6 | 71, 67, 67 | 384-386 | No: 0.8 more bytes per event, and no faster |
 
 ## What failed or was not taken
 
 | Option | Result |
 |---|---|
 | Copy each chunk into a buffer of the body's own at once, with or without a protocol that drains aiohttp synchronously | 359-502 against 359-429. The guess was that the temporary chunks would stay in L2. |
-| After the headers, swap in a `BufferedProtocol` that receives straight into the buffer | 221-304, near the limit of 200-231, and the largest gain left. It bypasses aiohttp's parser and serves only bodies with a `Content-Length`, so it would be a second receive path. A prototype only. |
+| After the headers, swap in a `BufferedProtocol` that receives straight into the buffer | 221-304, near the limit of 200-231. It bypasses aiohttp's parser and serves only bodies with a `Content-Length`, so it would be a second receive path. A prototype only. |
 | `POSIX_FADV_DONTNEED` after the fsync | 39-50 against 172-231, probably since this virtual machine pays for the first use of each page. The API reads segments on its event loop, so first lookups would block on the disk. |
 | One allocation per batch, not twelve | `_int_malloc` fell from 3.0% to 2.3%, and the peak rose by 15 MiB. |
-| Huge pages for the heap, or for the body buffer | Within the noise in two pairs of runs each. |
+| Huge pages for the heap, or for the body buffer | Within the noise in two pairs of runs each. Again with `glibc.malloc.hugetlb=1` on an idle machine: 65.6, 56.5 and 64.1 CPU s against 65.4, 65.8 and 65.1. |
+| Python's objects on those huge pages too (`PYTHONMALLOC=malloc`) | 68.5, 60.3 and 67.4 CPU s: worse. |
+| Copy a filter's unmerged rows once two thirds are merged, not one third | 1 to 10% less CPU time, but 18 to 51 MiB more, which is too near the size at which the heap is trimmed. |
 | Prefetching the target of a row copy | Within the noise. |
 | Two Tokio threads for Garage | 29.0-31.1 against 28.9-32.6 CPU-seconds. |
-
-Untried: a scanner that resumes between chunks (the join costs 80 ns), and dropping decoys inside the merge (40-80 ns for
-a topic scan with a pilot).
 
 ## Memory
 
@@ -81,7 +114,14 @@ adds to those above. Case A has 600 ms of latency and a result cap of 50,000; ca
 | A receive budget of 32 MiB, not 48 | 525, 507 | 446, 461 |
 | No further change here: other seeds, on a later commit (a third run passed its timeout of 130 s) | 605, 549 | not run |
 
-Case A still exceeds 512 MiB. Trimming costs page faults: case A went from 23.5 to 44-56 CPU-seconds and B from 52 to 78-98, under a varying load. The
-main benchmark stays below the threshold. The likely cause remains: one sample had about 220 MiB of logs in the filters while the merge
-budget had reserved 55.
-Untried: taking no new tasks above a resident size.
+Trimming costs page faults: case A went from 23.5 to 44-56 CPU-seconds and B from 52 to 78-98, under a varying load.
+
+Wrong guess: that the rest was logs waiting in the filters. Listing a worker's objects showed 171 filters alive with 6 in use.
+Finished tasks are reference cycles, and Python schedules a full collection by object count, so one almost never came. The garbage kept
+workers above the trim threshold, where every response faults its memory in again. A full collection takes 3 to 9 ms, since the
+modules are frozen, and now runs every 512 MiB of responses. The threshold rose from 384 to 432 MiB.
+
+| `cluster`, 2 workers, 90,000 children, 100 ms of latency; one run each | Page faults per event | System ns per event | Peak MiB |
+|---|---|---|---|
+| Before, 30 million events | 0.172 | 1,090 | 492 |
+| After, 20 million events; it reached neither threshold | 0.006 | 533 | 376 |
