@@ -160,6 +160,13 @@ class LeaderHeartbeat(Struct, frozen=True, tag=15):
     worker_count: int
 
 
+class ShedTasks(Struct, frozen=True, tag=16):
+    """Other workers have no task, so a saturated one should stop up to `count` of its own early."""
+
+    chain: str
+    count: int
+
+
 def get_leader_idle_seconds(worker_count: int) -> float:
     """Return the leader's `IDLE_SECONDS`. It grows with the cluster, and the workers' timeouts with it."""
     return IDLE_SECONDS + worker_count / MAX_HEARTBEATS_PER_SECOND
@@ -182,7 +189,14 @@ WorkerMessage = (
     | ReportCall
 )
 LeaderMessage = (
-    LeaderHeartbeat | ChainUpdate | AssignTask | CancelTask | SplitTask | OfferResult | GrantPermit
+    LeaderHeartbeat
+    | ChainUpdate
+    | AssignTask
+    | CancelTask
+    | SplitTask
+    | OfferResult
+    | GrantPermit
+    | ShedTasks
 )
 
 WORKER_DECODER = msgspec.msgpack.Decoder(list[WorkerMessage])

@@ -25,6 +25,7 @@ from chainfill.protocol import (
     Offer,
     OfferResult,
     ReportCall,
+    ShedTasks,
     SplitTask,
     Task,
     TaskFinished,
@@ -105,6 +106,8 @@ class Dispatcher:
                 for chain in self._chains.values():
                     self._update_workers(chain, is_heartbeat_due)
                     is_throttled |= is_adopting or self._assign_tasks(chain, now, is_heartbeat_due)
+                    if is_heartbeat_due and not is_adopting:
+                        self._rebalance_tasks(chain)
                 await asyncio.sleep(MIN_TICK_SECONDS)
                 if not is_throttled:
                     with contextlib.suppress(TimeoutError):
@@ -327,6 +330,21 @@ class Dispatcher:
                 self._growth_times[chain.key], is_growth_due = now, False
             self._assign_task(session, chain, task)
         return True
+
+    def _rebalance_tasks(self, chain: ChainLeader) -> None:
+        """Near the end, a worker can hold many tasks that are each too short to split."""
+        scheduler = chain.scheduler
+        if scheduler.has_rate_limit or any(map(scheduler.has_unleased_blocks, chain.state.definitions)):
+            return
+        counts = Counter(
+            self._owners[task_id] for task_id, lease in scheduler.leases.items() if lease.is_fetching
+        )
+        empty_count = len(self._sessions) - len(counts)
+        for session, task_count in counts.most_common():
+            if (count := min(task_count // 2, empty_count)) == 0:
+                break
+            session.channel.send(ShedTasks(chain.key, count))
+            empty_count -= count
 
     def _request_splits(self, task_ids: list[str]) -> None:
         for task_id in task_ids:

@@ -163,6 +163,10 @@ class RpcTransport:
         self._links: defaultdict[str, _Link] = defaultdict(_Link)
         self._background_tasks: set[asyncio.Task[None]] = set()
 
+    @property
+    def lacks_memory(self) -> bool:
+        return self.merge_budget.has_waiters or self._receive_budget.has_waiters
+
     async def __aenter__(self) -> Self:
         self._heap = Heap()
         self._session = aiohttp.ClientSession(

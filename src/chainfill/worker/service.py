@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from collections import Counter
 from functools import partial
 
 from chainfill.config.model import Config, Endpoint
@@ -18,6 +19,7 @@ from chainfill.protocol import (
     Hello,
     LeaderHeartbeat,
     LeaderMessage,
+    ShedTasks,
     SplitTask,
     Task,
     TaskFinished,
@@ -76,6 +78,7 @@ class Worker:
         self._runners: dict[str, tuple[TaskRunner, asyncio.Task[None]]] = {}
         self._capacity = MIN_CAPACITY
         self._fill_time = float("-inf")
+        self._is_saturated = False
         self._sent_heartbeat: Heartbeat | None = None
 
     async def run(self) -> None:
@@ -115,17 +118,19 @@ class Worker:
     def _adjust_capacity(self, cpu_share: float) -> None:
         """Take more tasks while provider latency leaves the CPU idle; fewer tasks give larger segments."""
         runners = [runner for runner, _ in self._runners.values() if runner.is_fetching]
-        if self._sinks.has_filled():
+        has_filled, lacks_memory = self._sinks.has_filled(), self._resources.transport.lacks_memory
+        self._is_saturated = has_filled or lacks_memory or cpu_share >= IDLE_CPU_SHARE
+        if has_filled:
             self._fill_time = time.monotonic()
             self._capacity = max(MIN_CAPACITY, self._capacity * 2 // 3)
             # Tasks far beyond the capacity would hold up the watermark and end long after all others.
             for runner in sorted(runners, key=lambda runner: runner.task.first_block)[2 * self._capacity :]:
                 while runner.split():
                     self._link.send_later(runner.get_status())
-        elif cpu_share > BUSY_CPU_SHARE:
+        elif lacks_memory or cpu_share > BUSY_CPU_SHARE:
             self._capacity = max(MIN_CAPACITY, self._capacity - 1)
         elif (
-            cpu_share < IDLE_CPU_SHARE
+            not self._is_saturated
             and time.monotonic() - self._fill_time > GROWTH_DELAY_SECONDS
             and sum(runner.has_started for runner in runners) >= self._capacity
             and not self._link.is_waiting_for_permit
@@ -156,6 +161,16 @@ class Worker:
                 runner = self._runners[task_id][0]
                 runner.split()
                 self._link.send(runner.get_status())
+            case ShedTasks(chain_key, count) if self._is_saturated:
+                calls = Counter(
+                    {
+                        runner: int(runner.movable_calls)
+                        for runner, _ in self._runners.values()
+                        if runner.task.chain == chain_key
+                    }
+                )
+                for runner, _ in (+calls).most_common(count):
+                    runner.stop()
 
     def _start_task(self, task: Task) -> None:
         if (endpoints := self._list_endpoints().get(task.chain)) is None:

@@ -59,6 +59,8 @@ class TaskRunner:
         self._fetcher: RangeFetcher | None = None
         self._next_block = task.first_block
         self._spools: list[Spool] = []
+        self._is_stopped = False
+        self._fetch_timeout: asyncio.Timeout | None = None
 
     @property
     def has_started(self) -> bool:
@@ -67,7 +69,14 @@ class TaskRunner:
 
     @property
     def is_fetching(self) -> bool:
-        return self._next_block <= self.task.last_block
+        return self._next_block <= self.task.last_block and not self._is_stopped
+
+    @property
+    def movable_calls(self) -> float:
+        """The calls that `stop` would give back, less those that it would waste."""
+        if self._fetcher is None or not self.is_fetching or self.task.replaces or self.task.ungated_mask:
+            return 0
+        return self._fetcher.remaining_calls - 2 * self._fetcher.hint.calls_per_task
 
     async def run(self) -> None:
         try:
@@ -86,6 +95,12 @@ class TaskRunner:
         if upper_half is not None:
             self.task = msgspec.structs.replace(self.task, last_block=upper_half[0] - 1)
         return upper_half is not None
+
+    def stop(self) -> None:
+        """Save the blocks fetched so far, and finish. The leader schedules the others again."""
+        self._is_stopped = True
+        if self._fetch_timeout is not None:
+            self._fetch_timeout.reschedule(0)
 
     def get_status(self) -> TaskStatus:
         task, fetcher = self.task, self._fetcher
@@ -135,7 +150,16 @@ class TaskRunner:
 
     async def _fetch_ranges(self, fetcher: RangeFetcher) -> AsyncGenerator[FetchedRange, None]:
         async with contextlib.aclosing(aiter(fetcher)) as ranges:
-            async for fetched in ranges:
+            while self.is_fetching:
+                try:
+                    async with asyncio.timeout(None) as self._fetch_timeout:
+                        fetched = await anext(ranges)
+                except TimeoutError:
+                    if self._is_stopped:
+                        return
+                    raise
+                finally:
+                    self._fetch_timeout = None
                 self._next_block = fetched.last_block + 1
                 self._resources.link.send_later(self.get_status())
                 yield fetched
