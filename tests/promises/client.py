@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import re
 import sys
 import tempfile
@@ -53,6 +54,8 @@ class RecordingClient:
         self.api_urls = api_urls
         self.recent_items = {"events": deque(maxlen=500), "children": deque(maxlen=100)}
         """A sample of what was received, from which readers take filter values."""
+        self.answered_interfaces = set()
+        self.sessions = itertools.count(1)
         self.initial_config = None
         self.statuses = {}
         self.watermark_hashes = set()
@@ -78,6 +81,8 @@ class RecordingClient:
     def _record(self, exchange):
         exchange.received = time.time()
         self._history.append(exchange)
+        if exchange.is_answered:
+            self.answered_interfaces.add(exchange.interface)
         return exchange
 
     async def _send(self, exchange, method, url, **options):

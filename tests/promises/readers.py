@@ -1,7 +1,6 @@
 """The workload: clients of every interface. Sessions move between servers from page to page."""
 
 import asyncio
-import itertools
 import time
 
 from tests.promises.client import EXPORT_PARAMETERS
@@ -26,7 +25,6 @@ class Readers:
         self._client = client
         self._chain = chain
         self._pause_seconds = pause_seconds
-        self._sessions = itertools.count(1)
 
     def list_probes(self):
         """Clients that stay on their server and never wait, so that their record shows its outages."""
@@ -129,7 +127,7 @@ class Readers:
                 generator, filters and item, self._chain.head_block if is_selective else 300
             )
             request |= {"order": generator.choice(["asc", "desc"]), "limit": generator.choice([7, 60, 400])}
-            session = next(self._sessions)
+            session = next(self._client.sessions)
             for _ in range(MAX_PAGE_COUNT):
                 request = request | {"timeout": generator.choice([0, 0, 0.5])}
                 page = await self._client.get_page(
@@ -149,7 +147,7 @@ class Readers:
                 "limit": 500,
             }
             request["from_block"] = max(self._get_watermark() - generator.randint(0, 200), 0)
-            session = next(self._sessions)
+            session = next(self._client.sessions)
             for _ in range(200):
                 page = await self._client.get_page(
                     "poller", "events", self._draw_server(generator), request, session
@@ -168,7 +166,7 @@ class Readers:
             request["from_block"] = max(self._get_watermark() - generator.randint(0, 300), 0)
             if generator.random() < 0.2:
                 request["to_block"] = "finalized"
-            session, last_event_id = next(self._sessions), None
+            session, last_event_id = next(self._client.sessions), None
             for _ in range(10):
                 deadline = time.time() + generator.uniform(0.5, 12)
                 last_event_id = await self._client.read_stream(

@@ -199,6 +199,30 @@ async def resume_deposed_leader(scenario):
     await scenario.wait_for_head()
 
 
+async def poll_across_reorg(scenario):
+    """Hold a cursor at the head through a reorg, which the readers do only by chance."""
+    client, request = scenario.recorder.client, {"to_block": "watermark", "limit": 10_000}
+    session = next(client.sessions)
+
+    async def get_page(request):
+        async with asyncio.timeout(START_TIMEOUT_SECONDS):
+            while (page := await client.get_page("poller", "events", 0, request, session)).status in (0, 503):
+                await asyncio.sleep(0.1)
+        return page
+
+    await scenario.wait_for_head()
+    page = await get_page(request | {"from_block": scenario.chain.head_block - 20})
+    await scenario.chain.apply_action("deep")
+    await scenario.wait_for_head()
+    await get_page(request | {"cursor": page.response["poll_cursor"]})
+
+
+async def wait_for_answers(scenario, interfaces):
+    async with asyncio.timeout(START_TIMEOUT_SECONDS):
+        while not interfaces <= scenario.recorder.client.answered_interfaces:
+            await asyncio.sleep(0.1)
+
+
 async def add_sources(scenario):
     """Hold one request of the added sources' backfill, and kill the leader during a reorg meanwhile."""
     await scenario.wait_for_head()

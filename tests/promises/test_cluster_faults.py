@@ -13,6 +13,10 @@ from tests.promises.recorder import Workload
 # One cluster at a time, so that a machine with two cores can run them.
 pytestmark = pytest.mark.xdist_group("promises")
 
+HTTP_INTERFACES = {
+    *("status", "events", "children", "stream", "rpc"),
+    *("ndjson", "arrow", "raw arrow", "sql", "sql aggregate"),
+}
 HELD_DISCOVERY = {
     "chain.pinned_creation_block": 12_000,
     "provider.stalls": [
@@ -46,9 +50,11 @@ async def test_promises_hold_under_faults(directory):
         ]:
             await scenario.run_with_reorg(scenario.inject_fault(*fault), reorg_kind)
             await scenario.wait_for_head()
+        await scenarios.poll_across_reorg(scenario)
+        await scenarios.wait_for_answers(scenario, HTTP_INTERFACES)
     report = check_history(directory)
     assert not report.violations, report.format()
-    assert report.answer_counts.keys() >= {"status", "events", "children", "ndjson", "stream", "rpc", "sql"}
+    assert report.answer_counts.keys() >= HTTP_INTERFACES
     assert report.refusal_counts.keys() >= {"incomplete_range", "stale_head", "reorg"}
 
 
