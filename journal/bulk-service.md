@@ -79,7 +79,7 @@ I expected `sendfile` to win, since it copies nothing. It lost, presumably to al
 
 | Change, each by itself | ns per event |
 |---|---|
-| One Arrow message per HTTP chunk | Client: 550 to 340 |
+| One Arrow message per HTTP chunk | Client: no gain above the noise |
 | Frame the chunks without aiohttp's copy | Event loop: 407 to 319 |
 | Receive into NumPy's buffers in place of Arrow's | API process: 805 to 735 |
 | A read-ahead of 8 in place of 32; not kept | Wall time: 616 to 729 |
