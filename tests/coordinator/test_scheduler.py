@@ -67,14 +67,14 @@ def test_discovery_that_was_leased_before_a_range_cap_was_known_is_replaced_by_o
 
 
 @pytest.mark.parametrize(
-    ("has_rate_limit", "remaining_calls", "is_split"),
+    ("is_rate_limited", "remaining_calls", "is_split"),
     [(False, 100, False), (False, 500, True), (True, 500, False), (True, 5_000, True)],
 )
-def test_a_task_that_proves_too_long_is_split_once_per_report(has_rate_limit, remaining_calls, is_split):
+def test_a_task_that_proves_too_long_is_split_once_per_report(is_rate_limited, remaining_calls, is_split):
     _, scheduler = create_scheduler()
     task = scheduler.lease_task(ProviderLimits(range_cap=4), 1 << 30)
     scheduler.update_task(TaskStatus(task.id, task.first_block + 1, task.last_block, remaining_calls))
-    scheduler.has_rate_limit = has_rate_limit
+    scheduler.is_rate_limited = is_rate_limited
 
     assert scheduler.choose_oversized_tasks() == [task.id] * is_split
     assert scheduler.choose_oversized_tasks() == []

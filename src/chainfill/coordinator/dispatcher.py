@@ -298,35 +298,34 @@ class Dispatcher:
         ):
             return False
         idle, scheduler = self._idle[chain.key], chain.scheduler
-        scheduler.has_rate_limit = self._permits.has_rate_limit(chain.name)
+        # Pacing counts too, since the first refusal can take many seconds to come.
+        is_paced = self._permits.is_backfill_paced(chain.name)
+        scheduler.is_rate_limited = is_paced or self._permits.has_rate_limit(chain.name)
         for task_id in scheduler.find_costly_discovery(self._permits.get_range_cap(chain.name)):
             self._cancel_task(task_id)
         finished_count = self._finished_counts.pop(chain.key, 0)
         if considers_merges and (session := idle.peek()) and (task := chain.lease_merge()):
             self._assign_task(session, chain, task)
-        # While the rate is still being learned, a limit may turn up under which the long tasks are right.
-        is_learning_rate = not scheduler.has_rate_limit and self._permits.is_backfill_paced(chain.name)
-        if not is_learning_rate:
-            self._request_splits(scheduler.choose_oversized_tasks())
+        self._request_splits(scheduler.choose_oversized_tasks())
         waiting_count = self._permits.get_waiting_count(chain.name)
         if waiting_count >= max(MAX_WAITING_PERMITS, len(scheduler.leases) // 50) and scheduler.leases:
             return True
         # Growth by a quarter per tick finds the concurrency that fills the rate without far exceeding it.
         growth = max(2, len(scheduler.leases) // 4) if waiting_count == 0 else 1 + len(scheduler.leases) // 50
         is_growth_due = waiting_count == 0 and now - self._growth_times[chain.key] >= GROWTH_INTERVAL_SECONDS
-        if scheduler.has_rate_limit and scheduler.leases and not is_growth_due:
+        if scheduler.is_rate_limited and scheduler.leases and not is_growth_due:
             growth = 0
         for _ in range(min(finished_count + growth, MAX_TASKS_PER_TICK)):
             if (session := idle.peek()) is None:
                 return False
             task = chain.lease_task(WAITING_BYTES_PER_WORKER * len(self._sessions))
             if task is None:
-                if is_growth_due and not is_learning_rate and self._permits.has_spare_rate(chain.name):
+                if is_growth_due and self._permits.has_spare_rate(chain.name):
                     self._growth_times[chain.key] = now
                     has_empty_worker = not any(session.fetching_tasks.values())
                     self._request_splits(scheduler.choose_splits(len(idle), has_empty_worker))
                 return False
-            if scheduler.has_rate_limit:
+            if scheduler.is_rate_limited:
                 self._growth_times[chain.key], is_growth_due = now, False
             self._assign_task(session, chain, task)
         return True

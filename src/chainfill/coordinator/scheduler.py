@@ -30,10 +30,8 @@ RATE_LIMITED_TASK_SCALE = 12
 MAX_UNGATED_TASK_CALLS = 720
 """Bounds the logs of one task that wait for the frontier."""
 MAX_TASK_OVERSIZE = 2.5
-SPAN_GROWTH = 4
+SPAN_GROWTH = 16
 """A task spans at most this many times the longest earlier one, since density and caps can surprise."""
-DISCOVERY_SPAN_GROWTH = 16
-"""Discovery finds few logs, so most of its calls confirm the empty ends of its tasks."""
 MAX_DISCOVERY_SHARE = 0.08
 """Discovery is a separate pass where it adds at most this share to the calls."""
 MIN_SPLIT_CALLS = 4
@@ -95,7 +93,7 @@ class Scheduler:
         """Discovery alone once missed a child here, so the block is scanned for both."""
         self.waiting_bytes = 0
         self.call_count = 0
-        self.has_rate_limit = False
+        self.is_rate_limited = False
         self._split_count = 0
         self._has_seen_range_cap = False
         self._state = state
@@ -228,7 +226,7 @@ class Scheduler:
         ]
         call_count = self.call_count + sum(lease.status.remaining_calls for lease in self.leases.values())
         allowance = FREE_SPLIT_COUNT + int(call_count / CALLS_PER_SPLIT) - self._split_count
-        if self.has_rate_limit:
+        if self.is_rate_limited:
             # A few streams fill a rate, so each split shows its effect before the next.
             allowance = min(allowance, 1 + len(self.leases) // 4)
         chosen = nlargest(
@@ -316,8 +314,7 @@ class Scheduler:
         return running_count < 1 << measurements.finished_count
 
     def _choose_end(self, measurements: _Measurements, definition: ChainDefinition, first_block: int) -> int:
-        growth = DISCOVERY_SPAN_GROWTH if measurements is self._discovery else SPAN_GROWTH
-        span = max(definition.chunk_size, growth * measurements.longest_span)
+        span = max(definition.chunk_size, SPAN_GROWTH * measurements.longest_span)
         nearest = measurements.find_nearest(first_block)
         if nearest is not None and nearest.calls_per_block > 0:
             span = min(span, max(1, int(self._get_task_calls(nearest) / nearest.calls_per_block)))
@@ -395,7 +392,7 @@ class Scheduler:
 
     def _get_min_split_calls(self, status: TaskStatus) -> float:
         """Each filter starts anew after a split, and a task with more filters makes more calls at once."""
-        return max(MIN_SPLIT_CALLS, status.calls_per_task**2 / 3 if self.has_rate_limit else 0)
+        return max(MIN_SPLIT_CALLS, status.calls_per_task**2 / 3 if self.is_rate_limited else 0)
 
     def _is_oversized(self, lease: Lease) -> bool:
         max_calls = MAX_TASK_OVERSIZE * self._get_task_calls(lease.status)
@@ -405,7 +402,7 @@ class Scheduler:
 
     def _get_task_calls(self, nearest: TaskStatus | None) -> float:
         call_count = max(TASK_CALLS, TASK_OVERHEAD_RATIO * nearest.calls_per_task if nearest else 0)
-        return call_count * (RATE_LIMITED_TASK_SCALE if self.has_rate_limit else 1)
+        return call_count * (RATE_LIMITED_TASK_SCALE if self.is_rate_limited else 1)
 
 
 def _start_splits(leases: list[Lease]) -> list[str]:

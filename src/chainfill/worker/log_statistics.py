@@ -15,6 +15,7 @@ from chainfill.rpc.log_filter import LogFilter
 from chainfill.worker.demands import Demand
 from chainfill.worker.density_forecast import MIN_DENSITY, ForecastErrors
 from chainfill.worker.plans import Group
+from chainfill.worker.range_sizer import INITIAL_BLOCK_COUNT
 
 MEASUREMENT_LIFETIME = 1_000
 """Ranges after which a plan that was found worse counts as unmeasured, so that it is tried again."""
@@ -100,6 +101,9 @@ class LogMeter:
         """Measure all kept logs of a range."""
         statistics = self.statistics
         statistics.range_count += 1
+        if not statistics.densities and len(logs) < SAMPLE_ROW_COUNT:
+            # A range ends at its last log, however many empty blocks the response had after it.
+            block_count = max(block_count, INITIAL_BLOCK_COUNT)
         stride = len(logs) // SAMPLE_ROW_COUNT + 1
         masks = logs.source_mask[::stride]
         # The range between the responses of two filters may be far shorter than the one before.
