@@ -86,3 +86,15 @@ def test_a_task_with_many_filters_is_split_only_for_a_worker_without_tasks(has_e
     task = scheduler.lease_task(ProviderLimits(range_cap=4), 1 << 30)
     scheduler.update_task(TaskStatus(task.id, task.first_block + 1, task.last_block, 500, calls_per_task=33))
     assert scheduler.choose_splits(1, has_empty_worker) == [task.id] * has_empty_worker
+
+
+def test_a_long_task_is_a_backlog_only_under_a_rate_limit():
+    _, scheduler = create_scheduler()
+    task = Task("all", "test", DEFINITION.version, 0, 0, 1000, 0b111, 0b110)
+    assert scheduler.adopt_task(task)
+    scheduler.update_task(TaskStatus(task.id, 1, task.last_block, remaining_calls=500))
+    assert not scheduler.has_backlog(DEFINITION)
+    scheduler.is_rate_limited = True
+    assert scheduler.has_backlog(DEFINITION)
+    scheduler.update_task(TaskStatus(task.id, 990, task.last_block, remaining_calls=5))
+    assert not scheduler.has_backlog(DEFINITION)

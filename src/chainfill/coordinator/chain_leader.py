@@ -186,7 +186,7 @@ class ChainLeader:
         )
 
     def _has_backlog(self) -> bool:
-        return self.state.definition is None or self.scheduler.has_unleased_blocks(self.state.definition)
+        return self.state.definition is None or self.scheduler.has_backlog(self.state.definition)
 
     def _decide_maintenance(self) -> list[Mutation]:
         state = self.state

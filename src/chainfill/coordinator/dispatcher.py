@@ -333,7 +333,7 @@ class Dispatcher:
     def _rebalance_tasks(self, chain: ChainLeader) -> None:
         """Near the end, a worker can hold many tasks that are each too short to split."""
         scheduler = chain.scheduler
-        if scheduler.has_rate_limit or any(map(scheduler.has_unleased_blocks, chain.state.definitions)):
+        if scheduler.is_rate_limited or any(map(scheduler.has_unleased_blocks, chain.state.definitions)):
             return
         counts = Counter(
             self._owners[task_id] for task_id, lease in scheduler.leases.items() if lease.is_fetching

@@ -72,7 +72,7 @@ class HeadDriver:
         self._children = children
         self._blobs = blobs
         self._permits = permits
-        self._has_unleased_blocks = has_backlog
+        self._has_scheduler_backlog = has_backlog
         self._client = ChainClient(chain, transport, permits)
         self._follower = HeadFollower(self._state, len(chain.endpoints))
         self._lock = asyncio.Lock()
@@ -103,7 +103,7 @@ class HeadDriver:
     def _has_backlog(self) -> bool:
         """Nobody can read the head while lower blocks are missing, so it gets only calls that are spare."""
         definition, base_block = self._state.definition, self._state.base_block
-        if self._has_unleased_blocks():
+        if self._has_scheduler_backlog():
             return True
         name = self._chain.definition.name
         is_paced = self._permits.is_backfill_paced(name) or self._permits.get_waiting_count(name)

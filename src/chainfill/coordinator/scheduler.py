@@ -110,6 +110,17 @@ class Scheduler:
         timelines = self._list_timelines(definition, *RecordKind)
         return find_lowest_unclaimed(timelines) <= self._get_last_block(definition)
 
+    def has_backlog(self, definition: ChainDefinition) -> bool:
+        """Whether the backfill is so far from its end that calls for the head would be wasted."""
+        return self.has_unleased_blocks(definition) or (
+            self.is_rate_limited
+            and any(
+                lease.status.remaining_calls > TASK_CALLS
+                for lease in self.leases.values()
+                if lease.definition.version == definition.version and not lease.task.replaces
+            )
+        )
+
     def is_busy(self, record: Record) -> bool:
         return record.id in self._replaced_ids or record.id in self.repair_ids
 
