@@ -42,8 +42,5 @@ With 2 million children, adding all in batches of 1,000 takes 0.33 s, and a roll
 
 The target of 40 ns for both is missed. A 7 MB body passes through the caches between two calls, so the table
 and even the interpreter start cold. In one run, before huge pages, the lookup took 41 ns, the event table 17
-and the NumPy calls around them 20. Selecting copies about 300 bytes per log again. Untried: filtering inside
-the parser's output copy, which would save that second copy, but fetching checks a response against all its
-logs first.
-
-The kernels for matching and selecting compile in 2 s, and load from the cache in 30 ms.
+and the NumPy calls around them 20. Selecting copies about 300 bytes per log again. A backfill now saves
+that copy by dropping the rows inside the merge of its filters (worker-cpu.md).

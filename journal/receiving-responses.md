@@ -41,11 +41,12 @@ Three copies within the cache remain: uvloop's, aiohttp's and the join with the 
 `recv_into` would save them, about 4% by the profile. It was not built.
 
 A body reserves the expected size of its columns before it is read, so those that are admitted can finish, and TCP holds back the
-others. Of those that outgrow the budget, one at a time goes on. A request that hangs before its body holds nothing.
+others. Beyond the budget, one body per URL goes on: with one for the whole process, a slow endpoint blocked the rest.
+A request that hangs before its body holds nothing.
 
 ## gzip
 
-gzip costs the worker 400 to 650 ns per log and the simulator 900 to 1,100, and saves 630 of 750 bytes.
+gzip costs the worker 420 to 670 ns per log and the simulator 900 to 1,100, and saves 630 of 750 bytes.
 
 The first rule (ff515e6) stayed plain if any response had arrived at 100 MB/s. It was reasoned, not measured, and one response
 alone on a 1 Gbit/s link exceeds that. A link's speed is also the wrong question, since the workers share it.

@@ -24,5 +24,5 @@ Garage's CPU time depends on the size too ([garage-settings.md](garage-settings.
 ## Decision
 
 458,752 rows. A crash then costs under 2 s of one worker and about 110 calls, once. A limit of 65,536 would save five sixths of that,
-and cost 3% more disk for good and about 20% more of Garage's CPU time. A higher limit only loses more. Behind a slow provider the
+and cost 3% more disk for good and an estimated 15% more of Garage's CPU time. A higher limit only loses more. Behind a slow provider the
 limit of 10 s on a segment's age bounds the loss.

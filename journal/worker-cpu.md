@@ -64,7 +64,7 @@ medians of 60 calls.
 | `match_topics` with 4 topics, ns per log: prefetching | 11-15 | 11-12 |
 | `match_topics`: a kernel, not `numpy.isin` | 9-10 | 11-12 |
 
-So the last four gain next to nothing, and the fall from 110 to 66 ns that they were credited with belongs mostly to the check of
+So the last four gain next to nothing, and the fall from 110 to 66 ns that they were credited with probably belongs to the check of
 discovery. In a fixed order, whichever variant ran first lost by 20%, since it fetched the input into the L3 cache for the others.
 
 Later changes, in the whole worker:

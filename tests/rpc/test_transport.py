@@ -173,6 +173,29 @@ async def test_neither_a_slow_body_nor_waiting_for_the_budget_times_out(monkeypa
     assert [len(response.replies[0].envelope["result"]) for response in responses] == [2_000_000] * 3
 
 
+async def test_stalled_bodies_of_one_endpoint_do_not_block_another(monkeypatch):
+    monkeypatch.setattr(transport_module, "BODY_IDLE_TIMEOUT", 600)
+    monkeypatch.setattr(transport_module, "RECEIVE_BUDGET_BYTES", 500_000)
+    body, stalled = build_body(2_000_000), asyncio.Barrier(4)
+
+    async def respond(request):
+        response = web.StreamResponse(headers={"Content-Length": str(len(body))})
+        await response.prepare(request)
+        if request.path == "/stalled":
+            await response.write(body[:100])
+            await stalled.wait()
+            await asyncio.Future()
+        await response.write(body)
+        return response
+
+    async with RawTestServer(respond) as server, RpcTransport() as transport:
+        for _ in range(3):
+            transport.start_background_task(transport.post(str(server.make_url("/stalled")), b"{}", 30))
+        await stalled.wait()
+        response = await asyncio.wait_for(transport.post(str(server.make_url("/")), b"{}", 30), 30)
+    assert len(response.replies[0].envelope["result"]) == 2_000_000
+
+
 async def test_preflight_needs_one_reachable_endpoint_on_the_right_chain():
     with socket.socket() as unused:
         unused.bind(("127.0.0.1", 0))

@@ -57,6 +57,8 @@ class _Link:
     """What the responses of one URL have shown."""
 
     encodings: EncodingChooser = field(default_factory=EncodingChooser)
+    overcommit_lock: asyncio.Lock = field(default_factory=asyncio.Lock)
+    """Its holder may exceed the receive budget, so that slow bodies of one URL cannot block another."""
     body_size: int = 0
     """A decaying maximum, which stands in for the size of a body that does not announce it."""
 
@@ -70,10 +72,15 @@ class _Reservation:
         self._byte_count = 0
         self._is_overcommitted = False
 
-    async def acquire(self, byte_count: int) -> None:
-        """Only a body that holds nothing may wait, or bodies could wait for each other."""
-        await self._budget.acquire(byte_count)
-        self._byte_count = byte_count
+    async def extend(self, byte_count: int) -> None:
+        """Raise the share to `byte_count`, or wait for the turn to exceed the budget."""
+        if self.try_extend(byte_count):
+            return
+        await self._overcommit_lock.acquire()
+        if self.try_extend(byte_count):
+            self._overcommit_lock.release()
+        else:
+            self._is_overcommitted = True
 
     def try_extend(self, byte_count: int) -> bool:
         """Raise the share to `byte_count`."""
@@ -82,9 +89,6 @@ class _Reservation:
         if is_acquired := self._budget.try_acquire(byte_count - self._byte_count):
             self._byte_count = byte_count
         return is_acquired
-
-    async def acquire_overcommit_lock(self) -> None:
-        self._is_overcommitted = await self._overcommit_lock.acquire()
 
     def close(self) -> None:
         self._budget.release(self._byte_count)
@@ -159,7 +163,6 @@ class RpcTransport:
         self.fetcher_count = 0
         self._max_response_bytes = max_response_bytes
         self._receive_budget = Budget(RECEIVE_BUDGET_BYTES)
-        self._overcommit_lock = asyncio.Lock()
         self._links: defaultdict[str, _Link] = defaultdict(_Link)
         self._background_tasks: set[asyncio.Task[None]] = set()
 
@@ -208,7 +211,7 @@ class RpcTransport:
             raise TransportError(Failure(Outcome.UNAVAILABLE, f"connection failed: {cause}")) from None
 
     async def _receive_body(self, response: aiohttp.ClientResponse, link: _Link) -> Response:
-        """TCP holds back bodies that wait for the budget. Of those that outgrow it, one at a time goes on."""
+        """Once the budget is spent, one body per URL goes on. TCP holds back the others."""
         body, loop = _Body(response, link, self._max_response_bytes), asyncio.get_running_loop()
 
         def consume_chunk(chunk: bytes) -> bool:
@@ -219,14 +222,11 @@ class RpcTransport:
                 idle_timer.reschedule(deadline)
             return response.content.is_eof() or reservation.try_extend(body.parser.nbytes)
 
-        with closing(_Reservation(self._receive_budget, self._overcommit_lock)) as reservation:
-            if not response.content.is_eof():
-                await reservation.acquire(body.parser.nbytes + CHUNK_RESERVE_BYTES)
-            while True:
+        with closing(_Reservation(self._receive_budget, link.overcommit_lock)) as reservation:
+            while not response.content.at_eof():
+                if not response.content.is_eof():
+                    await reservation.extend(body.parser.nbytes + CHUNK_RESERVE_BYTES)
                 async with asyncio.timeout(BODY_IDLE_TIMEOUT) as idle_timer:
                     await read_chunks(response, consume_chunk)
-                if response.content.at_eof():
-                    break
-                await reservation.acquire_overcommit_lock()
         self._heap.record_parsed_bytes(body.parser.size)
         return body.finish()
