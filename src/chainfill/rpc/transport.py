@@ -168,7 +168,9 @@ class RpcTransport:
 
     @property
     def lacks_memory(self) -> bool:
-        return self.merge_budget.has_waiters or self._receive_budget.has_waiters
+        return self.merge_budget.has_waiters or any(
+            link.overcommit_lock.locked() for link in self._links.values()
+        )
 
     async def __aenter__(self) -> Self:
         self._heap = Heap()
