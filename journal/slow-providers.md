@@ -37,6 +37,12 @@ committed before its own poll started, so the 5 s bound needs no new argument.
   is waiting for. For the same reason the latency excludes the wait for a permit, which it did not at first.
 - **A longer validity than 4 s.** The last second is for sending the response.
 
+## What we had wrong
+
+A step first took the newest result of the `finalized` tag. After seconds of prefetching, that could belong to a branch that had
+replaced the poll's, and a finalized block above the tip has no stored hash to contradict it. Found by review, not by a test.
+A live poll now takes only a result from before its start, and none above its head.
+
 ## Without `blockHash` filters
 
 Header, logs by number, header again is unsound for an empty answer: an A-B-A reorg or a split batch defeats it. So an empty

@@ -181,3 +181,13 @@ def test_slow_steps_still_catch_up_with_a_fast_chain(poller):
         poller.poll(0, blocks, seconds=8)
         poller.follower.record_step(8, has_failed=False)
     assert poller.is_on(blocks)
+
+
+def test_finalized_block_above_an_outdated_head_finalizes_nothing(poller):
+    poller.world.commit(
+        [ProposeDefinition(replace(DEFINITION, version="tag", finality_depth=None)), ActivateDefinition()]
+    )
+    old, finalized_block = poller.world.chain.blocks, poller.state.finalized_block
+    poller.finalized_header = poller.fork(old, 2, 4)[-1].header
+    assert poller.poll(0, old)
+    assert poller.state.finalized_block == finalized_block

@@ -162,6 +162,8 @@ class HeadFollower:
                 yield Commit([*(yield from self._jump_to_finalized(finalized)), report])
             return
 
+        if finalized is not None and finalized.number > head.number:
+            finalized = None  # The head is the older of the two, and may be on an abandoned branch.
         height = min(head.number, tip.number)
         stored_hash = state.get_block_hash(height)
         if stored_hash is None:

@@ -132,9 +132,8 @@ class HeadDriver:
         return IDLE_POLL_SECONDS if is_urgent else BACKFILL_POLL_SECONDS
 
     def _get_rate(self, endpoint_index: int) -> float:
-        return self._permits.describe_endpoints(self._chain.definition.name)[
-            endpoint_index
-        ].requests_per_second
+        endpoints = self._permits.describe_endpoints(self._chain.definition.name)
+        return endpoints[endpoint_index].requests_per_second
 
     async def _start_polls(self, group: asyncio.TaskGroup, endpoint_index: int) -> None:
         schedule = self._schedules[endpoint_index]
@@ -182,15 +181,25 @@ class HeadDriver:
             await self._committer.commit(self._repeat_head_report)
         sequence, epoch = self._state.sequence, self._state.branch_epoch
         schedule.sequence = sequence
+        # A check that ends later may show the finality of a branch that has replaced this poll's.
+        check = self._finality_checks.get(endpoint_index)
         head = await self._fetch_head(endpoint_index)
         if finality_task is not None:
             await finality_task
+            check = self._finality_checks.get(endpoint_index)
+        finality = check[1] if check is not None and check[0] == epoch else None
         # After its own rollback, a poll goes on to index the branch that it has seen.
-        while await self._run_step(endpoint_index, head, start_time, sequence, epoch):
-            epoch += 1
+        while await self._run_step(endpoint_index, head, start_time, sequence, epoch, finality):
+            epoch, finality = epoch + 1, None
 
     async def _run_step(
-        self, endpoint_index: int, head: BlockHeader | None, start_time: float, sequence: int, epoch: int
+        self,
+        endpoint_index: int,
+        head: BlockHeader | None,
+        start_time: float,
+        sequence: int,
+        epoch: int,
+        finality: FinalityCheck | None,
     ) -> bool:
         """Return whether the step has rolled the chain back."""
         schedule = self._schedules[endpoint_index]
@@ -201,8 +210,10 @@ class HeadDriver:
             # A later poll that is ready too may have seen a later branch.
             if start_time < schedule.ready_time or epoch != self._state.branch_epoch:
                 return False
-            finality_epoch, finality = self._finality_checks.pop(endpoint_index, (epoch, None))
-            finality = finality if finality_epoch == epoch else None
+            if self._finality_checks.get(endpoint_index) == (epoch, finality):
+                del self._finality_checks[endpoint_index]
+            elif finality is not None and finality.header is None:
+                finality = None  # A failed check must count only once.
             observation = Observation(
                 endpoint_index, head, sequence, epoch, time.monotonic(), time.time(), finality
             )
