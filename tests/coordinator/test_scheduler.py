@@ -88,13 +88,14 @@ def test_a_task_with_many_filters_is_split_only_for_a_worker_without_tasks(has_e
     assert scheduler.choose_splits(1, has_empty_worker) == [task.id] * has_empty_worker
 
 
-def test_a_long_task_is_a_backlog_only_under_a_rate_limit():
+@pytest.mark.parametrize(
+    ("is_rate_limited", "remaining_calls", "has_backlog"),
+    [(False, 500, True), (False, 80, False), (True, 80, True), (True, 5, False)],
+)
+def test_the_backlog_ends_shortly_before_the_last_task(is_rate_limited, remaining_calls, has_backlog):
     _, scheduler = create_scheduler()
     task = Task("all", "test", DEFINITION.version, 0, 0, 1000, 0b111, 0b110)
     assert scheduler.adopt_task(task)
-    scheduler.update_task(TaskStatus(task.id, 1, task.last_block, remaining_calls=500))
-    assert not scheduler.has_backlog(DEFINITION)
-    scheduler.is_rate_limited = True
-    assert scheduler.has_backlog(DEFINITION)
-    scheduler.update_task(TaskStatus(task.id, 990, task.last_block, remaining_calls=5))
-    assert not scheduler.has_backlog(DEFINITION)
+    scheduler.is_rate_limited = is_rate_limited
+    scheduler.update_task(TaskStatus(task.id, 1, task.last_block, remaining_calls, calls_per_task=6))
+    assert scheduler.has_backlog(DEFINITION) == has_backlog

@@ -2,7 +2,8 @@
 
 Rules:
 
-- Tasks go out lowest block first, sized from the call density measured nearby.
+- Tasks go out lowest block first, sized from the call density measured nearby. One that proves far
+  longer is split.
 - Discovery is a pass of its own where that is nearly free. Under a block range cap that would make it
   cost as much as the data, one task scans for both, and only its commit waits for the frontier.
 - Leases only prevent duplicate work. `commit_rules` keeps the records right without them.
@@ -23,8 +24,8 @@ from chainfill.metadata.records import Record, RecordKind
 from chainfill.protocol import Task, TaskStatus
 
 TASK_CALLS = 48
-"""A task's last response is partly empty and its last block needs a header: about 4% at this size."""
 TASK_OVERHEAD_RATIO = 16
+"""Calls per filter of a task, since the first and the last response of each filter are partly empty."""
 RATE_LIMITED_TASK_SCALE = 12
 """Under a rate limit calls are scarcer than workers, so tasks are this much longer."""
 MAX_UNGATED_TASK_CALLS = 720
@@ -112,13 +113,11 @@ class Scheduler:
 
     def has_backlog(self, definition: ChainDefinition) -> bool:
         """Whether the backfill is so far from its end that calls for the head would be wasted."""
-        return self.has_unleased_blocks(definition) or (
-            self.is_rate_limited
-            and any(
-                lease.status.remaining_calls > TASK_CALLS
-                for lease in self.leases.values()
-                if lease.definition.version == definition.version and not lease.task.replaces
-            )
+        return self.has_unleased_blocks(definition) or any(
+            lease.status.remaining_calls
+            > (TASK_CALLS if self.is_rate_limited else self._get_task_calls(lease.status))
+            for lease in self.leases.values()
+            if lease.definition.version == definition.version and not lease.task.replaces
         )
 
     def is_busy(self, record: Record) -> bool:
