@@ -182,11 +182,9 @@ async def measure_refetch(directory: Path, seed: int, kind: str, target: str) ->
             await scenario.inject_fault(kind, None, indexes, FAULT_SECONDS)
         await scenario.wait_for_head()
         after = await control.get("/served", to_block=last_block)
-        refetches = [
-            (min(block - first, last - block), event_count)
-            for first, last in saved_ranges
-            for block, event_count in (await find_served_blocks(control, first, last)).items()
-        ]
+        refetches = {
+            saved_range: await find_served_blocks(control, *saved_range) for saved_range in saved_ranges
+        }
         total_count, *saved_counts = [
             (await control.get("/truth", from_block=first, to_block=last))["event_count"]
             for first, last in [(0, last_block), *saved_ranges]
@@ -197,7 +195,7 @@ async def measure_refetch(directory: Path, seed: int, kind: str, target: str) ->
         f"{before_count - saved_count:,} in flight; "
         f"{before_count + count_distinct_events(after) - total_count:,} fetched again; "
         f"{before['events_served_again'] + after['events_served_again']:,} repeated apart from the fault; "
-        f"saved blocks fetched again, as (distance to the edge, events): {sorted(refetches)}"
+        f"events fetched again by saved range and block: {refetches}"
     )
 
 
