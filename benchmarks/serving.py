@@ -193,6 +193,7 @@ class Benchmark:
             )
         print_lookups(results)
         reorg_times = [reorg["time"] - start_time for reorg in self._chain.list_reorgs()]
+        print(f"  reorgs at seconds {[round(value, 1) for value in reorg_times if 0 <= value < seconds]}")
         steady = [r.latency for r in results if not any(0 <= r.start_seconds - t < 1 for t in reorg_times)]
         print(f"  {'no reorg':<12}{len(steady):>8}  {format_latencies(steady)}  (none in the second before)")
         slow_counts = Counter(int(item.start_seconds) for item in results if item.latency > TARGET_SECONDS)

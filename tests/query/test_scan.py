@@ -317,6 +317,24 @@ async def test_scan_uses_the_runs_that_were_built_after_its_start(chain, entries
     assert chain.objects.read_count == 0
 
 
+async def test_scan_shares_the_downloads_of_the_merge(chain, entries, monkeypatch):
+    get_range, keys, has_all_requests = chain.objects.get_range, [], asyncio.Event()
+
+    async def get_range_slowly(key, start, stop):
+        keys.append(key)
+        if len(keys) == 10:
+            has_all_requests.set()
+        await has_all_requests.wait()
+        return await get_range(key, start, stop)
+
+    monkeypatch.setattr(chain.objects, "get_range", get_range_slowly)
+    merge = asyncio.create_task(chain.merge_indexes())
+    await has_all_requests.wait()
+    await assert_finds_transaction(chain, entries, entries[0].log.transaction_hash)
+    await merge
+    assert len(keys) == 11  # Each index once, then a row group with its dictionary.
+
+
 async def test_last_full_page_has_no_resume(chain, entries):
     pages = await chain.read_pages(build_event_filter(DEFINITION), ScanRange(300, 300), 2500)
     assert list(map(len, pages)) == [2500, 2500]

@@ -4,7 +4,7 @@ from collections import deque
 from collections.abc import Iterator, Sequence
 from itertools import islice
 
-from chainfill.metadata.records import Record
+from chainfill.metadata.records import ObjectBlob, Record
 from chainfill.query.catalog import find_overlap
 from chainfill.query.merged_index import MergedIndex
 from chainfill.query.spans import MAX_UNMERGED_SEGMENTS, Candidate, MergedSpan, Span, get_logs
@@ -80,10 +80,20 @@ class CandidateStream:
         if not self._clauses:
             segment = await self._reader.open_segment(get_logs(record))
             return b"\1" * segment.footer.row_group_count
-        # A scan of many segments is slower than the merge, which therefore overtakes it.
-        if is_segment(record.logs) and (location := self._index.locations.get(record.logs.checksum)):
+        if (
+            is_segment(record.logs)
+            and (marks := await self._probe_merged_index(record, record.logs)) is not None
+        ):
+            return bytes(marks)
+        return bytes(mark_row_groups(*await self._reader.read_postings(get_logs(record)), self._clauses))
+
+    async def _probe_merged_index(self, record: Record, blob: ObjectBlob) -> bytearray | None:
+        """Use what the merge has done since the scan began. It has far more reads in flight than a scan."""
+        index = None if blob.checksum in self._index.locations else await self._index.wait_for_index(blob)
+        if location := self._index.locations.get(blob.checksum):
             span = MergedSpan(record.first_block)
             span.append(record, location)
-            if (marks := await span.probe(self._reader, self._clauses)) is not None:
-                return bytes(marks)
-        return bytes(mark_row_groups(*await self._reader.read_postings(get_logs(record)), self._clauses))
+            return await span.probe(self._reader, self._clauses)
+        return (
+            mark_row_groups(index.decode_postings(), index.row_group_count, self._clauses) if index else None
+        )

@@ -54,7 +54,6 @@ RUN_SIZE_RATIO = 8
 RETRY_SECONDS = 10.0
 MIN_LOGGED_BACKLOG = 100
 
-Downloads = dict[ObjectBlob, asyncio.Task[SegmentIndex | None]]
 SnapshotGetter = Callable[[], Snapshot]
 
 
@@ -118,6 +117,8 @@ class MergedIndex:
         self._runs: dict[str, Run] = {}
         self._unmerged_since: float | None = None
         self._retry_times: dict[int, float] = {}
+        self._downloads: dict[ObjectBlob, asyncio.Task[SegmentIndex | None]] = {}
+        self._writes: dict[asyncio.Task[None], list[ObjectBlob]] = {}
         self._is_full = False
         self._next_log_time = 0.0
         self._idle_version: object = None
@@ -146,6 +147,16 @@ class MergedIndex:
                 for run in sorted(runs.values(), key=lambda run: len(run.segments))
                 for segment, first_group in zip(run.segments, run.first_groups, strict=True)
             }
+
+    async def wait_for_index(self, blob: ObjectBlob) -> SegmentIndex | None:
+        """Return the index if this process is downloading it. If it is writing its run, wait for that."""
+        if download := self._downloads.get(blob):
+            await asyncio.wait([download])
+            return None if download.cancelled() else download.result()
+        if writes := [task for task, batch in self._writes.items() if blob in batch]:
+            await asyncio.wait(writes)
+            self.refresh()
+        return None
 
     async def update(
         self, get_snapshot: SnapshotGetter, max_unmerged_seconds: float = MAX_UNMERGED_SECONDS
@@ -198,12 +209,11 @@ class MergedIndex:
         if not find_full_batch(queue) and now - (self._unmerged_since or now) < max_unmerged_seconds:
             return False
         self._unmerged_since, locations = None, self.locations
-        downloads: Downloads = {}
-        writes: dict[asyncio.Task[None], list[ObjectBlob]] = {}
+        downloads, writes = self._downloads, self._writes
         try:
             while True:
-                self._start_downloads(queue, downloads, set(chain(*writes.values())))
-                self._start_writes(downloads, writes)
+                self._start_downloads(queue)
+                self._start_writes()
                 if not downloads and not writes:
                     return self.locations is not locations
                 await asyncio.wait([*downloads.values(), *writes], timeout=POLL_INTERVAL_SECONDS / 2)
@@ -218,6 +228,8 @@ class MergedIndex:
         finally:
             for pending in (*downloads.values(), *writes):
                 pending.cancel()
+            downloads.clear()
+            writes.clear()
 
     def _list_unmerged_segments(self, snapshot: Snapshot) -> list[ObjectBlob]:
         now = time.monotonic()
@@ -228,11 +240,10 @@ class MergedIndex:
             if blob.checksum not in self.locations and blob.checksum not in self._retry_times
         ]
 
-    def _start_downloads(
-        self, queue: Sequence[ObjectBlob], downloads: Downloads, written: set[ObjectBlob]
-    ) -> None:
+    def _start_downloads(self, queue: Sequence[ObjectBlob]) -> None:
         if not queue:
             return
+        downloads, written = self._downloads, set(chain(*self._writes.values()))
         size = sum(blob.size for blob in downloads)
         room = RUN_SIZE_RATIO * self._measure_room(MAX_CACHE_SHARE) - sum(blob.size for blob in written)
         for blob in queue:
@@ -245,7 +256,8 @@ class MergedIndex:
             logger.warning("the cache is too small for the merged index, so lookups will be slower")
             self._is_full = True
 
-    def _start_writes(self, downloads: Downloads, writes: dict[asyncio.Task[None], list[ObjectBlob]]) -> None:
+    def _start_writes(self) -> None:
+        downloads, writes = self._downloads, self._writes
         while downloads and len(writes) < CONCURRENT_RUNS:
             finished = [blob for blob, task in downloads.items() if task.done()]
             batch = find_full_batch(finished) or (finished if len(finished) == len(downloads) else [])
