@@ -132,7 +132,7 @@ class Deployment:
     async def __aexit__(self, *_):
         await self._stack.aclose()
 
-    async def start_server(self, config=None, bind_host="127.0.0.1"):
+    async def start_server(self, config=None, bind_host="127.0.0.1", api_process_count=1):
         self._server_count += 1
         # A bound socket that does not listen reserves the port, and the server can share it.
         reservation = self._stack.enter_context(socket.socket())
@@ -149,6 +149,7 @@ class Deployment:
             scratch_directory=self.directory / f"scratch{self._server_count}",
             bind_host=bind_host,
             port=reservation.getsockname()[1],
+            api_process_count=api_process_count,
         )
         settings.scratch_directory.mkdir()
         task = asyncio.create_task(run_api(settings, config or build_config()))

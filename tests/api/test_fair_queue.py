@@ -2,6 +2,7 @@ import asyncio
 
 import pytest
 
+from chainfill.api import context
 from chainfill.api.fair_queue import MAX_QUEUE_LENGTH, MIN_SHED_LENGTH, STARTS_PER_ITERATION, FairQueue
 from chainfill.query.refusals import UnavailableError
 
@@ -88,3 +89,16 @@ async def test_starts_per_iteration_stay_bounded_while_the_timer_fires():
     for task in tasks:
         task.cancel()
     assert max(counts) == STARTS_PER_ITERATION
+
+
+@pytest.mark.parametrize(
+    ("process_count", "queue_length", "expected_count"), [(2, 0, 1), (1, 0, 0), (2, 1, 0)]
+)
+async def test_busy_process_closes_one_connection_per_interval_if_it_has_peers(
+    deployment, monkeypatch, process_count, queue_length, expected_count
+):
+    server = await deployment.start_server(api_process_count=process_count)
+    monkeypatch.setattr(context, "MIN_REBALANCED_QUEUE_LENGTH", queue_length)
+    monkeypatch.setattr(context, "REBALANCE_INTERVAL_SECONDS", 3600)
+    responses = [await server.request("/healthz") for _ in range(3)]
+    assert [response.headers.get("Connection") for response in responses].count("close") == expected_count
