@@ -99,3 +99,14 @@ def test_the_backlog_ends_shortly_before_the_last_task(is_rate_limited, remainin
     scheduler.is_rate_limited = is_rate_limited
     scheduler.update_task(TaskStatus(task.id, 1, task.last_block, remaining_calls, calls_per_task=6))
     assert scheduler.has_backlog(DEFINITION) == has_backlog
+
+
+def test_discovery_under_a_range_cap_does_not_wait_for_a_higher_discovery_task():
+    _, scheduler = create_scheduler()
+    assert scheduler.adopt_task(Task("discovery", "test", DEFINITION.version, 0, 900, 1000, 0, 0b110))
+    scan = scheduler.lease_task(ProviderLimits(range_cap=4), 1 << 30)
+    scheduler.update_task(TaskStatus(scan.id, 1, scan.last_block, calls_per_block=10, hint=b""))
+
+    task = scheduler.lease_task(ProviderLimits(range_cap=4), 1 << 30)
+
+    assert task is not None and (task.first_block, task.event_mask) == (scan.last_block + 1, 0)

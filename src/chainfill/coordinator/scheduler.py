@@ -238,7 +238,7 @@ class Scheduler:
         allowance = FREE_SPLIT_COUNT + int(call_count / CALLS_PER_SPLIT) - self._split_count
         if self.is_rate_limited:
             # A few streams fill a rate, so each split shows its effect before the next.
-            allowance = min(allowance, 1 + len(self.leases) // 4)
+            allowance = min(max(1, allowance), 1 + len(self.leases) // 4)
         chosen = nlargest(
             min(idle_slot_count, allowance), candidates, key=lambda lease: lease.status.remaining_calls
         )
@@ -271,7 +271,9 @@ class Scheduler:
                 return data
             timelines = self._list_timelines(definition, *RecordKind)
             return find_gap(timelines, first_block, self._choose_end(self._data, definition, first_block))
-        if (data is not None and limits.range_cap is not None) or not self._can_start(self._discovery):
+        # Under a range cap the cost of discovery is known, so it runs whenever data tasks wait for it.
+        is_discovery_due = self._can_start(self._discovery) if limits.range_cap is None else data is None
+        if not is_discovery_due:
             return data
         end = self._choose_end(self._discovery, definition, first_block)
         if first_block < self.suspect_block:
