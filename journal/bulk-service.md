@@ -84,6 +84,10 @@ I expected `sendfile` to win, since it copies nothing. It lost, presumably to al
 | Receive into NumPy's buffers in place of Arrow's | API process: 805 to 735 |
 | A read-ahead of 8 in place of 32; not kept | Wall time: 616 to 729 |
 
+The second and third change, with an earlier start of the readers, were then timed on an idle machine, in three alternating
+deployments of 10 million events. Exports of 4 to 6 million events as Arrow went from 2.5-2.8 to 2.6-3.2 million a second.
+Those of 1 to 2 million ran at 2.0-2.8 million, since reaching full speed takes about 0.1 s.
+
 ## Effect on lookups
 
 At 4,000 lookups a second, with the top 10 pools running without pause on the same 32 cores, p50 rose from 4.0 to 6.0 ms. p99
