@@ -233,7 +233,8 @@ def select_rows(
 def encode_clauses(clauses: Sequence[Clause]) -> bytes:
     """Return the clauses as `select_rows` takes them."""
     parts: list[bytes | bytearray] = []
-    for clause in clauses:
+    # A test of the data walks every word of a row, so it gets only the rows that the other clauses leave.
+    for clause in sorted(clauses, key=lambda clause: clause.column_mask >> layout.PACKED_DATA):
         page_flags = bytearray(layout.PAGE_COUNT)
         for number in map(get_page_number, clause.keys.tolist()):
             page_flags[number] = 1
