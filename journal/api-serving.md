@@ -45,11 +45,10 @@ page of 100, with 20% uniformly cold keys. A reorg falls in each run, and a seco
 HTTP and the snapshot layer cost 0.4 ms, of which aiohttp is 0.16. The rest is the scan, at about 14 row groups per
 lookup: poll 0.6 ms, hash 0.6, latest 1.4, wallet 3.1, history 4.2. A sampling profile put 11% in `os.open`, which
 suggested a cache of descriptors. A deterministic profile put it at 2%, so it was not built. No function is above 6%.
-A real gain needs fewer row groups per sparse key, which is a matter of the segment's order.
 
 ## At 200 million events
 
-docs/performance.md has the final table. A lookup's CPU rose from 2.3 to 3.1-3.5 ms, since a sparse key's rows share
+A lookup's CPU rose from 2.3 to 3.1-3.5 ms, since a sparse key's rows share
 fewer row groups: a wallet reads 21 and a history page 33. A sampling profile gave 43% to row groups (13 points of it
 in `pread`), 12% to the index, 10% to the exact filter, 7% to rendering and about 12% to aiohttp.
 
@@ -62,7 +61,41 @@ in `pread`), 12% to the index, 10% to the exact filter, 7% to rendering and abou
 
 None is a gain beyond the noise, and they were not timed singly. The first is kept because it reads fewer bytes (1.9 MB
 per wallet against 2.4). Mapping the segments was rejected: bytes could change between their checksum and their use.
-The target needs smaller row groups, or a second copy of the rows ordered by address.
+
+## The roofline, and a scan in one kernel
+
+The mean lookup of the mix needs 13 row groups and 30 dictionary pages. Measured costs on a busy machine:
+
+| Work | Cost | Per lookup |
+|---|---|---|
+| A `pread` at a random offset of the page cache | 5 µs, plus 0.16 µs per KB | 0.3 ms for 43 random reads and 0.55 MB |
+| XXH3 of bytes that were just read | 0.013 µs per KB | 0.01 ms |
+| Selecting and decoding | 10 µs per row group | 0.13 ms |
+| HTTP, the snapshot and rendering: a poll, with only polls running | 0.4 ms | 0.4 ms |
+
+That is about 0.85 ms, against 3.1 to 3.5. The rest was Python with cold CPU caches: the mix cost 3.0 ms where the mean of
+its kinds, each run alone, was 2.3. A lookup copied 1.6 MB through a 1 MB cache and made 2,000 Python calls.
+
+| Change | One saturated process, busy machine | 15 processes at 5,000 a second, idle machine: CPU, p99 |
+|---|---|---|
+| Before | 3.0 ms, 1.6 MB | 3.1-3.5 ms, 509 ms, 13% refused |
+| Words whose page is missing are deferred, so that pages are read together (commit c7b3487) | 2.75 ms, 1.4 MB | 2.7-2.8 ms, 219 and 983 ms |
+| One kernel call per segment, which calls `pread` and XXH3 itself, stops at the page's limit, and reads only the chunks of its rows. An argument filter also tests the event there (commit 7b0e06c; not timed apart) | 1.6-2.2 ms, 0.6 MB | 2.2-2.3 ms, 52 and 67 ms |
+| Less background work, and rebalanced connections (commit a103093; not timed apart) | | 1.8-2.0 ms, 22, 35 and 1,123 ms |
+
+- Deferring was a wrong guess. I had priced a Python call at its cost in a hot loop, and so expected a native loop to save
+  45 µs. The kernel made deferring needless, and it was removed.
+- The kernel calls the `XXH3_64bits` that the `xxhash` wheel exports. Its Linux wheels of 3.5 and 4.1 do, on x86-64 and ARM.
+- Row groups of 1,024 rows would halve the core, but cost 1.6 bytes per event and an estimated 4% of the backfill's CPU.
+- For a minute after a backfill, workers merge small segments. Each new one made all 15 processes list the cache and
+  drop their cached probes. Reads also set each file's time every 10 s, which only an eviction needs.
+- SO_REUSEPORT left the processes at 0.44 to 0.89 cores in the first seconds. With a busy process closing one connection
+  per 50 ms, it was 0.59 to 0.72.
+- Every lookup of `latest` waits from a rollback until the new branch is committed. That took 150 ms, and 45 to 80 ms once
+  the follower reused its poll. Answering from the abandoned branch meanwhile was rejected, although it is within the 5 s bound.
+  The run with 1,123 ms waited 1.2 s there, which fits a call in the provider's 1% tail of 1 s.
+- What is left is flat: the scan kernel 19%, aiohttp about 17%, the exact filter 7%, index probes 7%, rendering 6%, building
+  the filter 5%, admission 4% and opening files 3%. About 1,200 Python calls remain. 1 ms would need most of a request in kernels.
 
 ## The cache
 
@@ -70,9 +103,13 @@ The 4 GiB default held a third of 200 million events. It is now half of the free
 would be wrong, since the store grows on the same disk afterwards. The nodes of a local cluster share one cache: three
 would need 38 GB beside 35 GB of replicas.
 
-Segments are now downloaded ahead of the lookups, but only once the chain is live, so the backfill does not pay. 12.8 GB
-were cached within 8-10 s. That shortens the cold period and does not remove it: 80% of 5,000 lookups a second were
-refused in its first 6 s. The old version was not run at that size (48% of 1,200 a second at 20 million events).
+Segments were first downloaded ahead of the lookups only once the chain was live, so that the backfill did not pay. 12.8 GB
+took 8-10 s, and 80% of 5,000 lookups a second were refused in the first 6 s. Now a worker copies each segment into a cache
+that an API server shares, and other servers download 32 MB/s during the backfill. With that, 1.5% were refused, and none once
+lookups were cheaper. A backfill of 101 million events took 49, 58 and 52 s without the copies, and 52 and 52 s with them.
+
+The filler's test failed now and then with a cache of 12 objects, and was given 14. The cause was in the cache: a write was
+counted twice if another thread's sweep measured it first. That is fixed, and the test has 12 again.
 
 ## Exports
 
