@@ -81,3 +81,53 @@ and read the status of 8,000 cached footers.
 `benchmarks/coordinator.py`: etcd's gateway sends all calls over one HTTP/2 connection, and beyond about 250 open watches per member
 no call is served. The 300 workers held 600. Workers now hold none in a large cluster, and the benchmark with 1,000 passes. In the next
 full-scale run, 90 more API processes started with no such stop.
+(The client has since moved to gRPC, which has no such limit: see
+[metadata-store-and-election.md](metadata-store-and-election.md).)
+
+## The ceiling at 30 million events a second
+
+Ingest per machine fell from 1.0 million events a second with 5 machines to 0.6 with 47, with 44% of the cores idle. We had blamed
+the synced writes of blocks, but the disks were busy only 20% of the time. Garage's metrics, compared node by node, showed three nodes
+with 11,400 table updates and 1,000 flushes a second, against 2,500 and 310 on the others. They hold the bucket's object counter, which
+every node updates after every change of an object. By Garage's source, a database transaction blocks the Tokio thread that runs it. So
+46 writers kept all 8 threads of those nodes waiting for LMDB's lock, and blocks sent to them filled every gateway's buffer.
+
+Steady rates, between 15% and 85% of the events. One run each, of 1 billion events on 47 machines or 121 million on 5. Rows of one
+group ran on the same machines.
+
+| Group | Change | Million events a second, 47 machines | 5 machines |
+|---|---|---|---|
+| A | None | 28.1 | 5.1 |
+| A | **128 Tokio threads** (64 on 5 machines) | 43.5 | 5.0 |
+| A | 2 Tokio threads | | 3.9 |
+| A | `metadata_fsync = false`, only as a bound, since it loses data | 46.8 | 5.6 |
+| B, 2 billion events | None | 36.0 | |
+| B | `block_ram_buffer_max` of 256 MiB, to let slow nodes lag | 24 to 36, with upload timeouts | |
+| C | None | 39.4 | |
+| C | Workers at niceness 10, so that Garage goes first on a slow machine | 37.7 | |
+| C | An RPC timeout of 3 s, not 10, to free the buffer sooner | 35.3 | |
+
+Garage now gets three threads for each peer. Spreading the objects over many buckets would also spread the counter. It was not built: it
+can gain at most the 8% up to the bound, and the counter's updates would no longer be batched.
+
+Groups B and C are slower than A because their three API servers keep up with the indexes. Garage moves a whole block for each of those
+reads, which we estimate at a fifth more traffic. What remains is that every node holds an equal share, so the slowest machine sets the
+pace: a group in which the host took a third of one machine's CPU time reached 28.9.
+
+A quarter of Garage's CPU time on these machines is the kernel's zeroing of fresh page cache, by `perf`. That cost is particular to
+virtual machines whose memory is backed on demand, so we left it.
+
+## The tail and the first lookup
+
+| Symptom | Cause | Fix | Gain |
+|---|---|---|---|
+| 11 to 13 s to the first commit, even with 5 machines | The test machines had bytecode caching turned off | None in the product | The first commit with 47 machines at 9 to 17 s |
+| The first lookup came 26 s after the watermark, at half scale | An index read waits 0.5 to 0.8 s behind the writes, so 48 in flight merged 60 of 170 segments a second | See [indexes.md](indexes.md) | 0.6 s |
+| The last 1% took 14 s in one run and over 30 s in another, with one or two workers busy on a few machines | A worker that waited for memory looked idle and took up to 32 tasks, each too short to split | Waiting for memory counts as busy. At the end, a saturated worker stops half of its tasks early if other workers are empty | 2.0 s, for both together |
+
+## Adding storage under load
+
+Ten Garage nodes joined 17 at the peak of a backfill. Uploads fell by half for about 10 s when they connected, and nearly stopped for
+about 20 s at the new layout, with every Garage process using one core. By its source, Garage checks the layout after each
+acknowledgement from each node, with about 15 maximum-flow computations under a lock that every request needs. We found no setting that
+avoids it.
