@@ -93,6 +93,8 @@ async def test_existing_etcd_with_a_login_and_existing_bucket(testbed):
     assert_indexes_chain(node.start(), simulator.chain)
     async with create_metadata_store(dataclasses.replace(node.stores.metadata, key_prefix="")) as store:
         assert await store.get("indexer/format_version") is not None
+        store._client._tokens[url] = "expired.1"
+        assert await store.transact({}, {"after expiry": b"1"})
     await assert_watch_delivers_changes(node.stores.metadata)
     async with create_metadata_store(dataclasses.replace(node.stores.metadata, password="wrong")) as store:
         with pytest.raises(MetadataUnavailableError, match="authentication failed"):
