@@ -23,13 +23,15 @@ SHARE_DRIFT = 0.1
 """The variance that a filter's share gains with each response, relative to that of a measurement."""
 MIN_MEASURED_LOG_COUNT = 100
 MAX_RELATIVE_GAP = 20
+"""In mean distances between the logs of a response."""
 SMOOTHING_LOG_COUNT = 25
-REFUSAL_COST = 1.7
+REFUSAL_COST = 2.0
 """In calls. Without a usable hint, the response after a refusal is partial too."""
 MIN_DENSITY = 1e-9
 
 _MARGINS = np.geomspace(0.015, 0.8, 48)
 _FILLS = np.exp(-_MARGINS)
+"""The shares of the result cap that a request may aim for."""
 
 
 class ForecastErrors(Struct):

@@ -25,6 +25,7 @@ CONCURRENT_FILTER_SHARE = 0.25
 RESULT_CAP_MARGIN = 1.25
 """Responses may exceed the largest one so far by this factor, so that a higher cap is found."""
 DENSITY_MARGIN = 3
+"""Where responses are not expected to fill, this many times the expected logs are reserved."""
 MAX_RANGE_LOGS = 48_000
 """A range ends with the block in which it reaches this many logs."""
 

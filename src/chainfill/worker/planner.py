@@ -29,7 +29,9 @@ PARTIAL_RESPONSE_CALLS = 0.5
 SIBLING_FILTER_CALLS = 0.9
 """Each further filter starts with a guessed share and ends with a partial response."""
 SHARE_ERROR = 0.05
+"""Of a filter's share of the logs, which was measured on earlier blocks."""
 MAX_FIRST_PLAN_COST = 3.0
+"""Relative to the cheapest plan."""
 
 
 class FetchHint(Struct):
@@ -161,10 +163,8 @@ class Planner:
     def _estimate_call_ratio(self, filter_count: float) -> float:
         """Of `filter_count` equal filters, each extrapolates over `1 / filter_count` of its range."""
         sibling_ratio = estimate_call_ratio(self.statistics.errors.from_siblings)
-        return (
-            sibling_ratio
-            + (estimate_call_ratio(self.statistics.errors.extrapolated) - sibling_ratio) / filter_count
-        )
+        extrapolation_ratio = estimate_call_ratio(self.statistics.errors.extrapolated)
+        return sibling_ratio + (extrapolation_ratio - sibling_ratio) / filter_count
 
     def _add_siblings(self, plan: Plan, limits: EndpointLimits) -> Iterator[Plan]:
         """Yield `plan` with one of its groups divided into more filters, as far as memory allows."""

@@ -42,7 +42,7 @@ class RangeSizer:
             max_block_count = forecast.estimate_block_count(first_block, max_log_count)
             block_count = max(block_count, min(limits.uncapped_range, max_block_count or 0))
         # A range that repeats a known block needs a second one to make progress.
-        block_count = INITIAL_BLOCK_COUNT if block_count is None else max(2, round(block_count))
+        block_count = INITIAL_BLOCK_COUNT if block_count is None else max(2.0, block_count)
         return max(1, int(min(block_count, self._block_limit, limits.max_range or math.inf)))
 
     def is_range_capped(self, limits: EndpointLimits) -> bool:
