@@ -43,6 +43,9 @@ A step first took the newest result of the `finalized` tag. After seconds of pre
 replaced the poll's, and a finalized block above the tip has no stored hash to contradict it. Found by review, not by a test.
 A live poll now takes only a result from before its start, and none above its head.
 
+One cached header of an abandoned block made a poll request its whole branch again: 230 headers for a catch-up of 95 blocks
+with two reorgs. It now starts with the 8 below the broken link.
+
 ## Without `blockHash` filters
 
 Header, logs by number, header again is unsound for an empty answer: an A-B-A reorg or a split batch defeats it. So an empty

@@ -16,6 +16,8 @@ from chainfill.rpc.client import BlockHeader, ChainClient
 from chainfill.rpc.log_filter import build_head_filter
 
 MAX_HEADER_COUNT = 128
+REFETCH_DEPTHS = (1, 8, 8, MAX_HEADER_COUNT)
+"""Cached headers that each round requests again, from the broken link down. Most reorgs are shallow."""
 MAX_LOG_BLOCK_COUNT = 64
 """With more blocks to go, the follower's timed steps bound the memory of their logs."""
 
@@ -56,14 +58,12 @@ class HeadPrefetcher:
 
     async def fetch_branch(self, head: BlockHeader, endpoint_index: int) -> list[BlockHeader]:
         """Return `head` after its ancestors above the tip, as far down as the endpoint serves them."""
-        for is_retry in (False, True):
+        for depth in REFETCH_DEPTHS:
             missing = range(self._state.blocks[-1].number + 1, self._list_branch(head)[0].number)
             if not missing:
                 break
             # A header that an earlier poll has seen is probably on this branch too.
-            known = (
-                set() if is_retry else {header.number for header in self._headers.values()} - {missing[-1]}
-            )
+            known = {header.number for header in self._headers.values()}.difference(missing[-depth:])
             keys = [(endpoint_index, number) for number in missing if number not in known]
             if numbers := [key[1] for key in keys if key not in self._header_tasks]:
                 task = self._start_task(self._run_header_task(numbers, endpoint_index))
