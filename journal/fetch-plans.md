@@ -8,8 +8,9 @@ for the fetcher alone, seed 1, single runs.
 
 Each source is scanned or listed. Sources are ordered by decoys per address, and every prefix of that order is costed from the
 measured densities and the learned caps. An unmeasured source counts as free of decoys, so a scan is tried exactly when it could
-win, and its first response measures it. That measurement expires after 400 ranges. At equal calls a list wins, since it moves
-fewer bytes. A task changes plan when that saves 5% of its remaining calls.
+win, and its first response measures it. That measurement expires after 1,000 ranges. At equal calls a list wins, since it moves
+fewer bytes. A task changes plan when that saves 2% of its remaining calls. The first version, with tasks of 48 calls
+or 16 for each list, gave:
 
 | Chain | Floor | Calls | Ratio |
 |---|---|---|---|
@@ -19,16 +20,30 @@ fewer bytes. A task changes plan when that saves 5% of its remaining calls.
 | The same where scans are refused | 516 | 823 | 1.59 |
 | 180,000 children, 25 million events, 80% decoys | 2,520 | 3,349 | 1.33 |
 
-With 80% decoys a scan alone cannot get below 5. The rows with 180,000 children miss the target of 1.25: at 5 million events
+With 80% decoys a scan alone cannot get below 5. The rows with 180,000 children missed the target of 1.25: at 5 million events
 each list has only 15 full responses in the whole chain, and every task pays about 1.2 calls per list for its first guess and its
-last, partial response.
+last, partial response. provider-floor.md has the later figures.
+
+A task now fetches its first range with as few filters as cost at most three times the best plan, usually one scan (245051d). That
+response gives the density here, and each list's share of the logs. Before it, 8 of 28 lists were refused at one task's start, and
+another task started 15 filters only to replace them. With 180,000 children it lowered refusals at the starts from 0.5% of the floor
+to 0.2%. But that pair of runs ended at 1.126 with it and 1.116 without, since they split their tasks differently: no net gain has
+been shown.
 
 ## Memory
 
 Sorted output needs one response of every list at once: about 110 MB for 33 lists. Windows in which each list fits one response
 were rejected, since each window pays the partial responses again. Lists run as independent streams instead, and a task reserves
-their logs from a budget of 320,000 per process. So a worker runs one such task at a time, with 33 requests in flight. Beyond
-32 lists the responses shrink to fit, and the planner counts that cost.
+their logs from a budget of 320,000 per process. So a worker runs one such task at a time, with up to a quarter of its lists in
+flight. Beyond 33 lists the responses shrink to fit, and the planner counts that cost.
+
+At first only plans of three or more filters reserved, before their first response, from the hint's density and the default caps.
+Now every task reserves what exceeds 11,000 logs, after its first response, and the reservation limits its responses. Filters that
+only improve the forecast are taken from free memory, up to an equal share. A task that stalls for 15 s while another waits drops
+what it has fetched ahead, so that one chain's dead provider does not keep the memory from the others.
+
+The price is calls where the cap is high and the provider slow. With a cap of 50,000, 600 ms of latency and no rate limit, one
+worker runs 32 tasks with responses of 21,000 logs, and makes 3 times the floor's calls.
 
 ## What failed
 
@@ -37,3 +52,6 @@ their logs from a budget of 320,000 per process. So a worker runs one such task 
 - A task restarted its plan to enlarge its reservation, which threw away a response of every list.
 - Two lists of equal size and range looked like the same query to the pool. When one was refused and the other accepted, a size
   error was taken for a transient one. Queries now carry a checksum of their filter.
+- A worker reported no capacity while a task waited for memory, so that splits would go elsewhere. One stalled task could then have
+  kept all chains off that worker, so it was removed again (245051d). The scheduler now splits a task with over 16 filters only for
+  a worker without tasks.

@@ -1,39 +1,80 @@
 # Filling responses
 
 Under a result cap the floor assumes full responses. A range that is too wide costs a refused call, and one that is too narrow
-a part of one. Figures are calls over the floor for the fetcher alone, seed 1, single runs.
+a part of one. With a log-normal forecast error of deviation s, the best aim gives 1.09 calls per full response at s = 0.03, 1.24
+at 0.1 and about 1.5 at 0.3. No tuning of the aim gets below that, so every gain here is a better forecast.
 
-| Profile | Last response's density, fill by AIMD | With a pilot filter |
-|---|---|---|
-| `dense` | 1.44 | 1.18 |
-| `decoys` | 1.35 | 1.23 |
-| `sparse` (floor 100, of which about 35 calls are start-up) | 1.75 | 1.53 |
-| `range-cap` (the range binds, so no pilot is chosen) | 1.04 | 1.04 |
+Unless stated, figures are calls over the floor from an offline replay, seed 1: the forecast classes answer from the block numbers
+of the simulator's logs, in tasks of 500 calls, with valid hints. The chains are those of docs/performance.md. *Bursty* is the dense
+chain with each pool's logs thinned by random bursts of its own, which the simulator lacks and real pools have. No real chain's
+densities were available. Differences under 0.005 are noise.
 
-The second column also has two smaller changes that were not measured apart: the fill is computed from the measured error, and
-the density comes from the second half of a response. Stricter trust rules and a deeper history probe later added a
-fixed 20 calls or so, which took `sparse` to 1.79.
+## First design: the last response
 
-## Why the last response is not enough
+The wrong guess was that density varies slowly. Adjacent responses differed by up to a factor of 2.
 
-The wrong guess was that density varies slowly. Adjacent responses differed by up to a factor of 2. With a log-normal error of
-deviation s, the best fill is where one more percent of logs adds one more percent of refusals. That gives 1.09 calls per full
-response at s = 0.03, 1.24 at 0.1 and about 1.5 at 0.3. No tuning of the fill gets below that.
+| One filter | Dense | Decoys | Sparse |
+|---|---|---|---|
+| Aim for 80% of the cap | 1.300 | 1.258 | 1.258 |
+| Aim for 90% | 1.284 | 1.171 | 1.168 |
+| Aim by the measured error | 1.257 | 1.157 | 1.161 |
+| The same, with the density of the response's second half | 1.296 | 1.160 | 1.147 |
 
-## The pilot
+The last two changes were made together with the pilot, and separated only later. The second half loses where a response has few
+blocks.
 
-The filter is split in two: about a tenth of the logs, by topics or by addresses, and the rest. The small part covers ten times
-the blocks per call, so it runs ahead, and its log positions say how dense the next range of the large part is. Its logs were
-needed anyway. The error falls to the pilot's counting noise, about 0.05, and the large part comes back 90% full with 2 to 3%
-refused. The planner measures both errors and uses the pilot only where it wins, so a smooth chain does not pay for it.
+## Second design: a pilot
 
-It costs CPU, since two sorted streams must be merged: about 15% of the fetcher's time with a full sort, before
-`LogBatch.merge`.
+A filter with a tenth of the logs covers ten times the blocks per call, so it ran ahead and its counts sized the ranges of the rest.
+For the fetcher alone against the simulator, `dense` went from 1.44 to 1.18 and `decoys` from 1.35 to 1.23. But the error could not
+fall below the pilot's counting noise, about 0.05, and the pilot's own responses were 82% full. Commit 56b2f11 removes it.
 
-## Tried or considered
+## Now: siblings
 
-- Tasks of 200 calls instead of 48, end to end on `full` at scale 0.01: 2,498 `eth_getLogs` calls against 2,516. Splits
-  probably hid the gain: see provider-floor.md.
-- Always overshooting and following the provider's hint gives full responses at 2 calls each.
-- Four equal filters, staggered, should give about 1.09 by the formula above. They did not: see provider-floor.md, which also
-  has the forecast that replaced the pilot for several address lists.
+The logs are divided among up to six filters. The one that is furthest behind asks next, and all others' responses are pooled into
+one density profile. A Kalman filter tracks each filter's share. The aim depends on how much of the range the profile covers.
+
+| Filters | Dense | Decoys | Sparse | Bursty |
+|---|---|---|---|---|
+| 1 | 1.282 | 1.118 | 1.149 | 1.248 |
+| 2 topic sets | 1.150 | 1.107 | 1.103 | 1.169 |
+| 3 | 1.115 | 1.100 | 1.096 | 1.193 |
+| 4 | 1.103 | 1.089 | 1.101 | 1.209 |
+| **6** | 1.083 | 1.077 | 1.097 | 1.206 |
+| 8 | 1.087 | 1.082 | 1.145 | 1.201 |
+| 6 address lists | 1.114 | 1.092 | 1.128 | 1.291 |
+| 6 topic sets, 2 requests at a time | 1.088 | 1.101 | 1.104 | 1.227 |
+| 6 topic sets, 4 requests at a time | 1.155 | 1.157 | 1.165 | 1.285 |
+| 6 topic sets, tasks of 48 calls | 1.158 | 1.163 | 1.178 | 1.277 |
+| 6 topic sets, tasks of 1,500 calls | 1.080 | 1.070 | 1.092 | 1.200 |
+
+Most of the decoy chain needs two address lists, so it has siblings in the first row too. The 33 lists of 180,000 children give
+1.089, or 1.400 in tasks of 48 calls.
+
+- Topics divide better than addresses, since a pool's burst shows in all topic sets but only in one list.
+- On the bursty chain two sets are best, probably because `Sync` and `Swap` then count nearly the same operations. The planner
+  still takes six: it has one error for all numbers of filters.
+- End to end without a rate limit (`full` at scale 0.01, two seeds), at most 1, 2 and 6 filters gave 1.36-1.40, 1.23-1.25 and
+  1.18-1.19. The workers' CPU time was the same within 1 s of 33 to 38. Their peak memory rose from 284-293 MiB to 341-397.
+
+What remains is mostly counting noise. Two counts of 10,000 logs differ by 1.4%, which alone costs about 4.5%. The filters with
+the most logs come back 94% full, and the one that runs furthest ahead 89%.
+
+A refusal is charged as 2 calls. On the dense chain, charges of 1, 1.5 and 2 gave 1.080, 1.083 and 1.085 with hints, and 1.088,
+1.087 and 1.087 without, while refusals fell from 1.7-2.2% to 0.9-1.0%.
+
+## What failed
+
+| Tried | Result on dense, decoys, sparse |
+|---|---|
+| Extrapolating the trend, at 40% of its slope | +0.005, +0.002, 0 |
+| Separate errors for each filter | +0.002, +0.008, +0.003 |
+| A variance term from the dispersion of the blocks | -0.002, +0.002, +0.002 |
+| A bonus for asking beyond the profile | 0, -0.005, +0.007 |
+| Topic sets with shares in the ratio 1 : 2 : ... : 6 | +0.004, +0.008, 0. Exactly equal shares do advance in step (1.23 against 1.09 on a synthetic chain), but real topics are unequal anyway |
+| Balancing 8 address lists by their hottest addresses | 1.108, 1.079, 1.115, no better than topics |
+| Always overshooting and following the hint | 2 calls a response; not built |
+
+A filter that had been empty for a while kept a share near zero. Its first logs then read as a vast burst, and its siblings asked
+for 4 blocks instead of 200: 1.62 on a synthetic chain, against 1.24 now. A response with under 100 logs no longer changes the share,
+and the filter's next one counts only after its share has been measured again.
