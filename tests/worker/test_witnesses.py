@@ -66,3 +66,18 @@ async def test_a_node_that_starts_syncing_again_is_waited_for(other_count):
             await asyncio.sleep(0.01)
         provider.head_block = 2 * HEAD_BLOCK
         assert await task == provider.list_keys(20_000, 39_999)
+
+
+async def test_a_few_witness_logs_do_not_prove_the_blocks_after_them():
+    provider = FakeProvider([1, 25_090], 2 * HEAD_BLOCK)
+    provider.max_range = MAX_RANGE
+    provider.other_blocks = list(range(0, HEAD_BLOCK, 15))
+    async with open_client(provider) as (client, permits):
+        assert await fetch_keys(client, 0, 19_999) == provider.list_keys(0, 19_999)
+        provider.head_block = 25_089
+        task = asyncio.create_task(fetch_keys(client, 20_000, 25_999))
+        while permits.describe_endpoints("test")[0].limits.lowest_head > 30_000:
+            assert not task.done()
+            await asyncio.sleep(0.01)
+        provider.head_block = 2 * HEAD_BLOCK
+        assert await task == provider.list_keys(20_000, 25_999)

@@ -325,6 +325,7 @@ class FilterStream:
             has_header=header is not None and header.failure is None and not lacks_header,
             is_fallback=is_fallback,
             lacks_header=lacks_header,
+            has_only_witnesses=not len(own_logs),
         )
         exchange.report.has_stray_logs |= len(requested) < len(result.logs)
         start_block, vote_count = self._proof.next_block, self._proof.vote_count

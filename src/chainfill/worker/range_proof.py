@@ -49,6 +49,8 @@ class Answer(NamedTuple):
     """No other healthy endpoint was left to ask."""
     lacks_header: bool = False
     """The same batch showed that a backend does not have the last block."""
+    has_only_witnesses: bool = False
+    """All of `logs` are from other contracts or events, which were added to the filter."""
 
 
 class Refutation(NamedTuple):
@@ -271,7 +273,7 @@ def _build_claims(answer: Answer, limits: EndpointLimits) -> list[_Claim]:
 def _is_tail_credible(answer: Answer, limits: EndpointLimits) -> bool:
     """Under a range cap, a sparse response that ends where its density suggests is not asked again."""
     log_count, last_log_block = len(answer.logs), int(answer.logs.block_number[-1])
-    if limits.truncation_count is not None:
+    if limits.truncation_count is not None or answer.has_only_witnesses:
         return False
     if limits.max_range is None or log_count >= SPARSE_LOG_COUNT or is_near_head(answer.last_block, limits):
         return False
