@@ -16,6 +16,9 @@ from chainfill.rpc.log_scan import UNFILTERED
 from chainfill.rpc.permits import Outcome
 from chainfill.rpc.validation import drop_stray_logs, is_possibly_truncated
 
+MIN_REFUSAL_COUNT = 3
+"""A transient error looks like the refusal of an unknown hash, so one probe proves no support."""
+
 _UNKNOWN_HASH = bytes(range(32))
 _PARAMETER_REFUSALS = (Outcome.UNKNOWN_ERROR, Outcome.UNSUPPORTED_METHOD, Outcome.RANGE_TOO_WIDE)
 
@@ -23,9 +26,7 @@ _PARAMETER_REFUSALS = (Outcome.UNKNOWN_ERROR, Outcome.UNSUPPORTED_METHOD, Outcom
 async def check_block_hash_support(client: EndpointClient) -> None:
     """An endpoint that does not refuse an unknown hash ties no answer to a hash."""
     if client.supports_block_hash is None:
-        call = LogFilter(None, pack_addresses([bytes(20)])).build_block_call(_UNKNOWN_HASH)
-        [result] = await client.call([call], _is_refusal)
-        client.supports_block_hash = result.logs is None
+        client.supports_block_hash = await _probe_unknown_hash(client)
 
 
 async def query_block(client: EndpointClient, header: BlockHeader, log_filter: LogFilter) -> CallResult:
@@ -33,6 +34,9 @@ async def query_block(client: EndpointClient, header: BlockHeader, log_filter: L
     if client.supports_block_hash is not False:
         [result] = await client.call([log_filter.build_block_call(header.hash)])
         is_ignored = result.logs and header.number not in result.logs.block_number
+        is_empty = result.logs is not None and not len(result.logs)
+        if is_empty and client.hash_refusal_count < MIN_REFUSAL_COUNT and may_have_logs(header, log_filter):
+            is_ignored = not await _probe_unknown_hash(client)
         if not is_ignored and (result.failure is None or result.failure.outcome not in _PARAMETER_REFUSALS):
             return result
     [result] = await client.call([log_filter.build_range_call(header.number, header.number)])
@@ -49,6 +53,14 @@ def may_have_logs(header: BlockHeader, log_filter: LogFilter) -> bool:
     if header.logs_bloom is None:
         return header.has_transactions
     return log_filter.may_match_bloom(header.logs_bloom)
+
+
+async def _probe_unknown_hash(client: EndpointClient) -> bool:
+    """Return whether the call failed."""
+    call = LogFilter(None, pack_addresses([bytes(20)])).build_block_call(_UNKNOWN_HASH)
+    [result] = await client.call([call], _is_refusal)
+    client.hash_refusal_count = client.hash_refusal_count + 1 if result.logs is None else 0
+    return result.logs is None
 
 
 def _is_refusal(result: CallResult) -> bool:
