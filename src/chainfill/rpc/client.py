@@ -5,7 +5,7 @@ import logging
 from collections.abc import Awaitable, Sequence
 from typing import Any, Literal
 
-from chainfill.config.model import ChainConfig
+from chainfill.config.model import ChainConfig, Source
 from chainfill.logs import LogBatch
 from chainfill.rpc.block_logs import fetch_block_logs
 from chainfill.rpc.endpoint_client import EndpointClient
@@ -38,11 +38,19 @@ MAX_HEADER_TIMEOUT = 60.0
 class ChainClient:
     """A method with `endpoint_index` has head priority and raises `RpcError`. The others never give up."""
 
-    def __init__(self, chain: ChainConfig, transport: RpcTransport, permits: PermitSource) -> None:
+    def __init__(
+        self,
+        chain: ChainConfig,
+        transport: RpcTransport,
+        permits: PermitSource,
+        probed_sources: Sequence[Source] = (),
+    ) -> None:
+        """A history probe checks `probed_sources`, or else those of `chain`, for all tasks of the chain."""
         self.chain = chain
         self.transport = transport
         self.limits: dict[int, EndpointLimits] = {}
         """By endpoint index, as of its last backfill permit."""
+        self._probed_sources = probed_sources or chain.definition.sources
         self._permits = permits
         self._head_clients = [
             self.select_endpoint(index, HEAD_PRIORITY) for index in range(len(chain.endpoints))
@@ -132,7 +140,7 @@ class ChainClient:
             if head is None:
                 raise client.build_error("it has no latest block")
             if not permit.checks_head_only:
-                sources = self.chain.definition.sources
+                sources = self._probed_sources
                 report.history_start = await find_history_start(client, sources, start_block, head.number)
                 if report.history_start != permit.limits.history_start:
                     logger.warning(

@@ -53,8 +53,9 @@ class TaskRunner:
         self._resources = resources
         self._definition = view.definitions[task.definition_version]
         self._matcher = view.children.create_matcher(self._definition)
+        sources = [source for definition in view.definitions.values() for source in definition.sources]
         self._client = ChainClient(
-            ChainConfig(self._definition, endpoints), resources.transport, resources.link
+            ChainConfig(self._definition, endpoints), resources.transport, resources.link, sources
         )
         self._fetcher: RangeFetcher | None = None
         self._next_block = task.first_block
