@@ -45,7 +45,17 @@ calculation: an endpoint that answers `[]` once in 200 passes 128 tests half of 
 200, and a 10% sample sees a tenth of those losses. Holding commits or refetching after a contradiction does not help with a
 contradiction that never comes. Skipping headers far below the head fails when a node starts to sync again.
 
-No run of these lost a log:
+Three fresh seeds, before and after everything here:
+
+| | Active chain | Chain with almost no logs |
+|---|---|---|
+| Before | 2.11, 2.23, 2.22 | 2.04, 2.23, 2.18 |
+| After | 1.18, 1.16, 1.21 | 1.74, 1.85, 1.82 |
+| With the fix below (f9ffd43) | 1.18, 1.17, 1.35 | 1.75, 1.86, 1.81 |
+
+**Witnesses lost logs at first.** A response with fewer than 8 logs has its tail accepted without a header. Witnesses brought ranges
+under that rule that had been empty, and so had needed one. A node whose head fell into such a tail lost the logs after it. A
+review found it; a response with only witnesses no longer qualifies. The runs below, from before the fix, had lost no log:
 
 | Test | Runs |
 |---|---|

@@ -42,6 +42,10 @@ That proof needs two guards, each with a test:
 - History that is pruned below the deployment can still empty a range that starts there. So the widest accepted query must show
   the lowest log.
 
+A review found a third gap (2ec6109). The probe's result serves all tasks of a chain, but it took the contracts of the one task
+that ran it. A contract added by a pending definition, deployed earlier and pruned, was activated with no events. The probe now takes
+the sources of every definition.
+
 ## Rejected
 
 - **Receipts without logs as proof of retention.** On a rollup every block has a transaction, so one call would do. But a

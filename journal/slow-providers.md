@@ -52,4 +52,6 @@ Header, logs by number, header again is unsound for an empty answer: an A-B-A re
 answer needs a header that rules the logs out, an unfiltered log with the header's hash, or every transaction's receipt.
 
 An endpoint that *ignored* the filter gave wrong answers before: its logs of the latest block were dropped as stray, and the block
-counted as empty. One query for an unknown hash, which must fail, now tells such endpoints apart.
+counted as empty. A query for an unknown hash, which must fail, now tells such endpoints apart. One was not enough, as a review showed: a
+transient error passed for the refusal, and an overlapping poll could reset the finding. It is now repeated at empty answers
+until it has failed three times in a row (d6527cd).
