@@ -6,6 +6,28 @@ recovery and anvil. Earlier commits were not tested.
 
 ## Figures
 
+Alternating runs against 9af8b96, on the machine and with the command given below. Each pair shared a fresh seed, every digest was
+exact, and both checkouts had their bytecode compiled. During the first pair the virtual CPUs waited 37 and 50 s for the host's, and
+at most 2 s in the others.
+
+| | `run`, baseline | `run`, 9af8b96 | `cluster`, baseline | `cluster`, 9af8b96 |
+|---|---|---|---|---|
+| Wall time, s | 17.5, 17.0, 19.1 | 15.9, 14.4, 14.0 | 51.0, 37.7, 46.2 | 23.2, 22.3, 22.0 |
+| Thousand events per CPU-second | 461, 468, 384 | 568, 546, 575 | 150, 187, 152 | 308, 314, 318 |
+| Workers, CPU s | 81, 80, 97 | 66, 69, 65 | 112, 90, 121 | 67, 67, 67 |
+| Garage, CPU s | | | 109, 94, 102 | 49, 48, 46 |
+| etcd, CPU s | | | 23, 14, 20 | 4.5, 4.3, 4.2 |
+| Calls over the floor | 1.26, 1.25, 1.25 | 1.23, 1.20, 1.23 | 1.59, 1.54, 1.66 | 1.23, 1.21, 1.21 |
+| Peak MiB of a worker | 369, 330, 327 | 407, 387, 395 | 762, 698, 713 | 440, 414, 415 |
+| Bytes per event | 58.2, 58.3, 55.8 | 57.3, 57.0, 54.9 | 77.2, 78.3, 78.6 | 58.2, 58.0, 55.4 |
+| First commit, s | 3.07, 2.46, 2.55 | 3.48, 1.95, 2.05 | 7.76, 3.98, 5.47 | 4.08, 3.82, 3.88 |
+| Last 1% of the events, % of the time | 6.0, 4.8, 1.3 | 2.7, 1.1, 0.8 | 9.8, 7.6, 6.0 | 0.5, 2.0, 0.6 |
+
+The workers take no less CPU time than at 420a3c5, although dropping decoys inside the merge came in between. So did more filters
+per task, which save calls and cost merging, forecasts and memory. The two commits were not timed on one machine.
+
+## Earlier figures
+
 Alternating runs against 87c95be on an otherwise idle AMD EPYC virtual machine with 32 cores, in the order run. Each had
 a fresh seed, 40.3 to 40.8 million events and an exact digest. Each commit ran its own benchmark and simulator.
 
@@ -31,4 +53,4 @@ The same comparison against 550d28d, on a shared machine of that type at a load 
 | Thousand events per CPU-second | 404, 404, 412 | 475, 471, 507 | 127, 120, 126 | 246, 245, 247 |
 | First commit, s | 2.77, 3.17, 2.87 | 3.27, 2.98, 3.18 | 4.97, 5.34, 4.89 | 5.58, 5.61, 5.10 |
 
-On both machines the median first commit of `run` is later than the baseline's. The cause was not profiled.
+On both machines the median first commit of `run` is later than the baseline's. See [process-start-up.md](process-start-up.md).
