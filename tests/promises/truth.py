@@ -124,15 +124,25 @@ class BlockTree:
     def __init__(self, truth):
         self._branches = truth.branches
         self.blocks_by_hash = truth.blocks_by_hash
-        self.get_block = functools.cache(self._get_block)
+        self._get_lineage = functools.cache(self._build_lineage)
         self.list_blocks = functools.cache(self._list_blocks)
         self.count_events = functools.cache(self._count_events)
         self._get_index = functools.cache(self._build_index)
 
-    def _get_block(self, branch, number):
-        while number <= self._branches[branch].fork_block and branch:
+    def _build_lineage(self, branch):
+        """The first block of each branch that has a part in the chain of `branch`, and those branches."""
+        first_blocks, branches = [], []
+        while branch is not None:
+            first_block = self._branches[branch].fork_block + 1 if branch else -math.inf
+            if not first_blocks or first_block < first_blocks[-1]:
+                first_blocks.append(first_block)
+                branches.append(branch)
             branch = self._branches[branch].parent
-        return Block(branch, number)
+        return first_blocks[::-1], branches[::-1]
+
+    def get_block(self, branch, number):
+        first_blocks, branches = self._get_lineage(branch)
+        return Block(branches[bisect.bisect_right(first_blocks, number) - 1], number)
 
     def _list_blocks(self, number):
         """Every block that ever had this number."""
