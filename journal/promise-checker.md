@@ -62,3 +62,15 @@ neighboring requests. Bisecting the simulator's counters by block (seed 103, fou
 - 30 events in the chain's first 31 blocks, after each change of leader, which probes where the endpoint's history begins.
 
 Nothing else inside a saved range was requested. A run without a fault repeated 28,948 of its 600,000 events.
+
+At commit 2ec6109 the edge blocks no longer appeared, and the probe took 5 events. One run also repeated 23 single
+events in the last 700 saved blocks. Their density suggests creation events that a discovery request took as witnesses,
+but the counters are by block, so that was not confirmed.
+
+## A long run without a verdict
+
+Three deployments on separate machines recorded for 25 minutes each at commit 2ec6109. The check of a 3-minute rehearsal
+had taken 19 s. These had not finished after 4 minutes, when the machines were released with the histories on them.
+The likely cause is the lookup of a block on a branch, which walked every ancestor branch and cached each pair. It now
+bisects, which is 4 times as fast at 600 branches and caches one list a branch; it has not been timed on a history of that
+length. Copy the history off the machine, or read the verdict, before releasing it.
