@@ -1,14 +1,19 @@
 """Real Garage nodes under their supervisors."""
 
 import asyncio
+import contextlib
+import os
 import random
 import signal
 
 import obstore
+import psutil
 import pytest
 from obstore.store import S3Store
 
-from tests.cluster.nodes import NodeCluster
+from chainfill.testbed.processes import is_running
+from chainfill.testbed.waiting import wait_until
+from tests.cluster.nodes import START_TIMEOUT, NodeCluster
 from tests.harness.waiting import wait_until_async
 
 OBJECTS = {f"chain/{index}": random.Random(index).randbytes(100_000) for index in range(40)}
@@ -117,3 +122,20 @@ async def test_added_node_takes_a_share_without_restarts(cluster):
     await wait_until_async(has_share, "blocks on the added node", timeout=120)
     await assert_serves_objects(added)
     assert [node.list_processes() for node in cluster.peers] == processes
+
+
+def test_hanging_admin_command_does_not_outlive_a_killed_supervisor(testbed):
+    """Garage's command line never exits if its server dies during a call."""
+    node = NodeCluster(testbed, peer_count=1, roles="metadata,storage").peers[0].start()
+
+    def suspend_command():
+        for process in node.process.list_processes():
+            with contextlib.suppress(psutil.NoSuchProcess):
+                if "json-api" in process.cmdline():
+                    process.suspend()
+                    return process if is_running(process) else None
+        return None
+
+    command = wait_until(suspend_command, "an admin command", START_TIMEOUT, interval=0.001)
+    os.kill(node.process.pid, signal.SIGKILL)
+    wait_until(lambda: not is_running(command), "the exit of the admin command")

@@ -5,13 +5,15 @@ The HTTP form of that API stays off. It would be one more port, and it runs Argo
 
 import asyncio
 import contextlib
+import os
 import subprocess
+from functools import partial
 from pathlib import Path
 from typing import Any
 
 import msgspec
 
-from chainfill.cluster.processes import get_server_environment
+from chainfill.cluster.processes import exit_with_parent, get_server_environment
 from chainfill.errors import ChainfillError
 
 CALL_TIMEOUT_SECONDS = 10.0
@@ -34,6 +36,8 @@ class GarageAdmin:
             stdout=subprocess.PIPE,
             stderr=subprocess.PIPE,
             env=get_server_environment({"TOKIO_WORKER_THREADS": "1", "RUST_LOG": "off"}),
+            # The command never exits if its server dies during the call.
+            preexec_fn=partial(exit_with_parent, os.getpid()),
         )
         try:
             async with asyncio.timeout(CALL_TIMEOUT_SECONDS):
