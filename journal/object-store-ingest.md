@@ -124,6 +124,7 @@ virtual machines whose memory is backed on demand, so we left it.
 | 11 to 13 s to the first commit, even with 5 machines | The test machines had bytecode caching turned off | None in the product | The first commit with 47 machines at 9 to 17 s |
 | The first lookup came 26 s after the watermark, at half scale | An index read waits 0.5 to 0.8 s behind the writes, so 48 in flight merged 60 of 170 segments a second | See [indexes.md](indexes.md) | 0.6 s |
 | The last 1% took 14 s in one run and over 30 s in another, with one or two workers busy on a few machines | A worker that waited for memory looked idle and took up to 32 tasks, each too short to split | Waiting for memory counts as busy. At the end, a saturated worker stops half of its tasks early if other workers are empty | 2.0 s, for both together |
+| With a storage machine cut off, the first lookup came 28 s after the watermark | Probably index reads that wait 10 s for the lost replica | A lookup shares the merge's downloads | None: 31 s in the next run. Reading indexes from two replicas at once has not been tried |
 
 ## Adding storage under load
 
