@@ -74,3 +74,6 @@ had taken 19 s. These had not finished after 4 minutes, when the machines were r
 The likely cause is the lookup of a block on a branch, which walked every ancestor branch and cached each pair. It now
 bisects, which is 4 times as fast at 600 branches and caches one list a branch; it has not been timed on a history of that
 length. Copy the history off the machine, or read the verdict, before releasing it.
+
+The repeat used five short runs in parallel, and each check took 10 to 20 s. It reported three statuses with a null
+`event_count`. The check was left as it is.
