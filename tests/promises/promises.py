@@ -1,4 +1,4 @@
-"""What the brief, the interface and docs/ promise to a client. Each violation names one of these."""
+"""What the README and docs/ promise to a client. Each violation names one of these."""
 
 from dataclasses import dataclass
 from enum import Enum
