@@ -58,5 +58,12 @@ What went wrong on the way:
   of another, which is the stored part. Separate filters gave 166,975.
 - Two filters then made a topic scan look cheaper, and the first step rose from 24,156 to 38,432. A part whose
   addresses fit in one list is now never scanned beside a stored one.
-- Dividing a source of 40,000 addresses takes 0.15 s of CPU with 2 parts. At the limit of 64 it took 7.5 s, and takes 2.5 s
-  now that subset tests build no sets. That can cost one election per change.
+- Dividing 40,000 addresses at the limit of 64 parts took 7.5 s, and 2.5 s once subset tests built no sets. The fold runs
+  on the leader's event loop, so that could cost an election. Each part above the limit repeated all set operations.
+  They are now cached for one division, and stored regions are merged before they are subtracted. The chosen parts are the same.
+
+| Worst division of 40,000 addresses, CPU seconds, one run on a busy machine | Before | After |
+|---|---:|---:|
+| One large part and 66 additions of one address | 0.20 | 0.22 |
+| 66 additions of 600 addresses | 0.57 | 0.17 |
+| 32 sources that all grow at once | 1.72 | 0.23 |

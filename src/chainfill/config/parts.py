@@ -28,7 +28,7 @@ def divide_sources(
     previous: Sequence[ChainDefinition],
 ) -> tuple[ChainDefinition, list[MatchRule]]:
     """Return `definition` with its parts, and their match rules."""
-    stored = _StoredParts(stored_row_counts, previous)
+    stored = _StoredParts(definition, stored_row_counts, previous)
     while len((division := _Division(definition, stored)).indexes) > MAX_SOURCES_PER_CHAIN:
         # The smallest stored part is fetched again, together with the new logs of its source.
         reused = [rule for rule in stored.rules if rule in division.indexes]
@@ -37,7 +37,19 @@ def divide_sources(
 
 
 class _StoredParts:
-    def __init__(self, row_counts: Mapping[MatchRule, int], previous: Sequence[ChainDefinition]) -> None:
+    """Caches all operations on address sets, since each part above the limit costs another `_Division`."""
+
+    def __init__(
+        self,
+        definition: ChainDefinition,
+        row_counts: Mapping[MatchRule, int],
+        previous: Sequence[ChainDefinition],
+    ) -> None:
+        @cache
+        def build_whole_rule(source_index: int, factories: tuple[RuleKey, ...]) -> MatchRule:
+            source = definition.sources[source_index]
+            return build_match_rule(source, factories, definition.chain_id, definition.block_timestamps)
+
         @cache
         def count_rows(rule: MatchRule) -> int:
             """Include the children's rows, which are of no use without their factory's part."""
@@ -46,7 +58,11 @@ class _StoredParts:
 
         digests = {rule: rule.contract_digest for rule in row_counts}
         rules = dict(sorted((rule.fingerprint, rule) for rule in row_counts))
+        self.build_whole_rule = build_whole_rule
+        self.build_missing_parts = cache(_build_missing_parts)
         self._count_rows = count_rows
+        self._is_subset = cache(_is_subset)
+        self._are_disjoint = cache(_are_disjoint)
         self.rules = sorted(rules.values(), key=count_rows, reverse=True)
         self._previous_choices = [
             {rules.get(part.fingerprint) for part in definition.list_parts(source)}
@@ -56,17 +72,25 @@ class _StoredParts:
 
     def choose_parts(self, whole: MatchRule, is_factory: bool) -> list[MatchRule]:
         """Return disjoint subsets of `whole` that hold many rows."""
-        subsets = [rule for rule in self.rules if _is_subset(rule, whole)]
-        choices = (
-            _drop_overlapping_parts(sorted(subsets, key=preferred.__contains__, reverse=True))
+        subsets = [rule for rule in self.rules if self._is_subset(rule, whole)]
+        orders = dict.fromkeys(
+            tuple(sorted(subsets, key=preferred.__contains__, reverse=True))
             for preferred in [*self._previous_choices, set()]
         )
+        choices = map(self._drop_overlapping_parts, orders)
         chosen = max(choices, key=lambda rules: sum(map(self._count_rows, rules)))
         if is_factory:
             # A factory that lost an event is fetched again in the same parts, which keeps its children.
             narrowed = (replace(rule, events=rule.events & whole.events) for rule in self.rules)
-            chosen += [rule for rule in narrowed if rule.events and _is_subset(rule, whole)]
-        return _drop_overlapping_parts(chosen)
+            chosen += [rule for rule in narrowed if rule.events and self._is_subset(rule, whole)]
+        return self._drop_overlapping_parts(chosen)
+
+    def _drop_overlapping_parts(self, rules: Sequence[MatchRule]) -> list[MatchRule]:
+        kept: list[MatchRule] = []
+        for rule in rules:
+            if all(self._are_disjoint(rule, other) for other in kept):
+                kept.append(rule)
+        return kept
 
 
 class _Division:
@@ -78,10 +102,12 @@ class _Division:
         parent_indexes = {rule.parent_index for source in definition.sources for rule in source.factories}
         for index, source in sorted(enumerate(definition.sources), key=lambda item: item[1].depth):
             factories = self._expand_factories(source)
-            whole = build_match_rule(source, factories, definition.chain_id, definition.block_timestamps)
+            whole = stored.build_whole_rule(index, tuple(factories))
             reused = stored.choose_parts(whole, index in parent_indexes)
-            start_blocks = {key: parent.start_block for key, (parent, _) in factories.items()}
-            self._source_parts[index] = reused + _build_missing_parts(whole, reused, start_blocks)
+            start_blocks = tuple((key, parent.start_block) for key, (parent, _) in factories.items())
+            self._source_parts[index] = reused + stored.build_missing_parts(
+                whole, tuple(reused), start_blocks
+            )
             for rule in self._source_parts[index]:
                 parent_depths = (self._depths[factories[key][0]] for key in rule.factories)
                 self._depths[rule] = max(parent_depths, default=-1) + 1
@@ -151,21 +177,14 @@ def _is_subset(rule: MatchRule, whole: MatchRule) -> bool:
 
 
 def _are_disjoint(left: MatchRule, right: MatchRule) -> bool:
-    return not _get_address_region(left).overlaps(_get_address_region(right)) and not _get_child_region(
-        left
-    ).overlaps(_get_child_region(right))
-
-
-def _drop_overlapping_parts(rules: Sequence[MatchRule]) -> list[MatchRule]:
-    kept: list[MatchRule] = []
-    for rule in rules:
-        if all(_are_disjoint(rule, other) for other in kept):
-            kept.append(rule)
-    return kept
+    return not (
+        _get_address_region(left).overlaps(_get_address_region(right))
+        or _get_child_region(left).overlaps(_get_child_region(right))
+    )
 
 
 def _build_missing_parts(
-    whole: MatchRule, reused: Sequence[MatchRule], parent_start_blocks: Mapping[RuleKey, int]
+    whole: MatchRule, reused: Sequence[MatchRule], parent_start_blocks: Sequence[tuple[RuleKey, int]]
 ) -> list[MatchRule]:
     if not reused:
         return [whole]
@@ -186,7 +205,7 @@ def _build_missing_parts(
             addresses=frozenset(),
             factories=region.contracts,
             events=region.events,
-            start_block=min(parent_start_blocks[key] for key in region.contracts),
+            start_block=min(block for key, block in parent_start_blocks if key in region.contracts),
         )
         for region in subtract_regions(_get_child_region(whole), map(_get_child_region, reused))
     ]

@@ -36,12 +36,17 @@ class Region(NamedTuple, Generic[Contract]):
 def subtract_regions(region: Region[Contract], removed: Iterable[Region[Contract]]) -> list[Region[Contract]]:
     """Return the difference as disjoint regions, none of them empty."""
     remainder = [] if region.is_empty else [region]
-    for other in removed:
+    for other in _merge_regions(removed):
         remainder = [piece for item in remainder for piece in _subtract_region(item, other)]
-    contracts: dict[tuple[frozenset[EventKey], int, int], frozenset[Contract]] = {}
-    for item in remainder:
-        contracts[item[1:]] = item.contracts.union(contracts.get(item[1:], ()))
-    return [Region(value, *key) for key, value in contracts.items()]
+    return _merge_regions(remainder)
+
+
+def _merge_regions(regions: Iterable[Region[Contract]]) -> list[Region[Contract]]:
+    """Join the regions that differ only in `contracts`."""
+    contracts: dict[tuple[frozenset[EventKey], int, int], set[Contract]] = {}
+    for item in regions:
+        contracts.setdefault(item[1:], set()).update(item.contracts)
+    return [Region(frozenset(value), *key) for key, value in contracts.items()]
 
 
 def _subtract_region(region: Region[Contract], removed: Region[Contract]) -> list[Region[Contract]]:
