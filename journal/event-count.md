@@ -24,3 +24,20 @@ visits each record.
 
 Not built: the workers could mark copies as they write, but two parts that were never in one definition would still need
 this path.
+
+## Who counts
+
+**What we had wrong:** that each API process could count on demand, and answer null meanwhile. The promise checker found
+three such statuses in a row. Each had run into the 2 s timeout of its count, after a config change and under faults. A config change
+is not even needed: a rollback below finality can leave the watermark inside a record.
+
+| Option | Verdict |
+|---|---|
+| Refuse the status until the count is there | An operator loses the status just when the object store is down. |
+| Commit the count with every entry that moves the watermark | A rollback would wait for the object store. |
+| A correction for each record | Each merge needs a new one, and the count is unknown until then. |
+| The leader commits the duplicates by block range, and the status's watermark is the last block that can be counted | Chosen. |
+
+Duplicates by block range survive merges, and those of unfinalized blocks are kept by block, so an ordinary reorg reads nothing.
+A pending config is activated only once it is counted. Rows are read once for the cluster instead of once for each node, and a chain
+whose layers don't overlap commits nothing. Queries don't wait for a count.

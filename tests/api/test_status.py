@@ -1,5 +1,15 @@
+import shutil
+
+from chainfill.config import parse_config
+from chainfill.coordinator.event_counter import EventCounter
+from chainfill.metadata.active_config import apply_config
 from chainfill.metadata.commit_log import CommitLog
+from chainfill.metadata.records import ActivateDefinition
 from chainfill.metadata.store import MetadataUnavailableError
+from chainfill.query.child_index import ChildIndex
+from chainfill.segments import BlobStore, ObjectStore
+from tests.api.deployment import SECRET
+from tests.api.scripted_leader import CONFIG_TEXT, TOKEN
 
 
 async def test_cut_off_process_never_reports_a_lower_watermark_than_its_node_has(
@@ -27,3 +37,27 @@ async def test_cut_off_process_never_reports_a_lower_watermark_than_its_node_has
 
     assert (await server.get_error("", 503))["code"] == "unavailable"
     assert (await other_process.get(""))["watermark"] == 115
+
+
+async def test_new_server_has_the_event_count_without_the_object_store(deployment, server, leader, tmp_path):
+    config = parse_config(CONFIG_TEXT.replace("chain_id = 77", "chain_id = 77\nend_block = 33"), tmp_path)
+    await leader.propose_config(config)
+    blobs = BlobStore(ObjectStore.open(deployment.objects), tmp_path / "counter-cache", 1 << 26)
+    snapshot = leader.state.get_snapshot(leader.state.pending_query_definition)
+    counted = await EventCounter(blobs, ChildIndex(blobs), snapshot).count_events(0)
+    await leader.commit(counted, ActivateDefinition())
+    shutil.rmtree(deployment.objects.path)
+
+    status = await (await deployment.start_server(config)).get("")
+
+    assert (status["watermark"], status["event_count"]) == (33, len(leader.list_events(last_block=33)))
+
+
+async def test_saved_event_count_stays_until_the_leader_loads_a_new_config(deployment, server, tmp_path):
+    previous = await server.get("")
+    config = parse_config(CONFIG_TEXT.replace("addresses = [", f'addresses = ["0x{TOKEN.hex()}", '), tmp_path)
+
+    await apply_config(deployment.store, SECRET, config)
+
+    status = await server.wait_for_status(pending_config_version=config.chains["test"].definition.version)
+    assert status["saved_event_count"] == previous["saved_event_count"] > 0

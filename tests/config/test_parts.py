@@ -15,7 +15,6 @@ from chainfill.metadata.chain_state import ChainState
 from chainfill.metadata.records import ActivateDefinition, AddRecord, ProposeDefinition, RecordKind, Rollback
 from chainfill.query.child_index import ChildIndex
 from chainfill.query.children import ChildLister, build_child_filter
-from chainfill.query.event_counter import EventCounter
 from chainfill.query.filters import build_event_filter
 from chainfill.query.positions import ScanRange
 from tests.logs.builders import Log, build_batch
@@ -98,7 +97,6 @@ class IndexedChain(StoredChain):
         super().__init__(directory, definition, LAST_BLOCK)
         self.logs = logs
         self.served_children = ChildIndex(self.blobs)
-        self.counter = EventCounter(self.blobs, self.served_children, directory / "counts")
 
     async def apply_definition(self, definition):
         """Fetch what `definition` lacks, and return the log indexes of the events that were fetched."""
@@ -128,11 +126,6 @@ class IndexedChain(StoredChain):
     async def read_events(self, **filters):
         logs = await self.read_logs(build_event_filter(self.definition, **filters), ALL_BLOCKS)
         return list(zip(logs.log_index.tolist(), logs.source_mask.tolist(), strict=True))
-
-    async def count_events(self):
-        if self.counter.get_count(self.snapshot) is None:
-            await self.counter.load_counts(self.snapshot)
-        return self.counter.get_count(self.snapshot).event_count
 
     async def read_answers(self):
         page = await ChildLister(self.scanner).read_page(
@@ -213,14 +206,14 @@ async def test_removing_an_event_of_a_divided_factory_keeps_its_children(tmp_pat
     assert fetched == dict(await chain.read_events(sources=["Factory"])).keys()
 
 
-async def test_counting_reads_only_shared_logs_and_only_once_for_each_node(tmp_path):
+async def test_counting_reads_only_shared_logs_and_only_once(tmp_path):
     source = {"events": ["Ping()"], "addresses": CONTRACTS[:9], "start_block": 0}
     sources = {"First": source}
     chain = IndexedChain(tmp_path, build_definition(sources), generate_logs(Random(1)))
     await chain.apply_definition(chain.definition)
 
     async def count_reads():
-        chain.counter = EventCounter(chain.blobs, chain.served_children, tmp_path / "counts")
+        chain.state = ChainState.decode_checkpoint(chain.state.sequence, chain.state.encode_checkpoint())
         with patch.object(chain.blobs, "read_logs", wraps=chain.blobs.read_logs) as read_logs:
             event_count = await chain.count_events()
         assert event_count == len(await chain.read_events())

@@ -31,7 +31,7 @@ def test_counts_with_overlapping_sources_and_a_lowered_end_block(testbed):
             lambda status: (
                 status["config_version"] != previous_version
                 and status["watermark"] == watermark
-                and None not in (status["event_count"], status["watermark_hash"])
+                and status["watermark_hash"] is not None
             ),
             "the new config's status",
             timeout=30,

@@ -5,6 +5,7 @@ from dataclasses import replace
 from pathlib import Path
 
 from chainfill.config import parse_config
+from chainfill.coordinator.event_counter import EventCounter
 from chainfill.logs import LogBatch
 from chainfill.metadata.chain_state import ChainState
 from chainfill.metadata.records import (
@@ -17,6 +18,7 @@ from chainfill.metadata.records import (
     RowCount,
     SetBase,
 )
+from chainfill.query.child_index import ChildIndex
 from chainfill.query.scan import Scanner
 from chainfill.segments import BlobStore, ObjectStore
 from chainfill.segments.directory_store import DirectoryStore
@@ -68,6 +70,14 @@ class StoredChain:
 
     def commit(self, *mutations):
         self.state.apply(self.state.sequence + 1, mutations)
+
+    async def count_events(self):
+        """Commit the counts that a leader would, and return the number of events through the watermark."""
+        watermark = self.snapshot.watermark or -1
+        while (count := self.state.get_event_count(self.definition)).last_block != watermark:
+            counter = EventCounter(self.blobs, ChildIndex(self.blobs), self.snapshot)
+            self.commit(await counter.count_events(count.last_block + 1))
+        return count.event_count
 
     async def add_record(self, logs, first_block, last_block, source_indexes=None, form="segment", **fields):
         """Bit i of the stored rows is the source `source_indexes[i]`, or a void bit if that is None."""

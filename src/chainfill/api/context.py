@@ -18,14 +18,12 @@ from chainfill.api.replica_probe import ReplicaProbe
 from chainfill.api.request_metrics import RequestMetrics
 from chainfill.config.model import ApiConfig, ChainDefinition
 from chainfill.metadata.replica import ChainReplica
-from chainfill.metadata.snapshot import Snapshot
 from chainfill.metadata.store import MetadataStore
 from chainfill.query.bulk.launcher import BulkLauncher, count_readers
 from chainfill.query.bulk.parallel_scan import ReaderClient
 from chainfill.query.cache_filler import maintain_cache
 from chainfill.query.child_index import ChildIndex
 from chainfill.query.children import ChildLister
-from chainfill.query.event_counter import EventCount, EventCounter
 from chainfill.query.refusals import UnavailableError, UnknownChainError
 from chainfill.query.scan import Scanner
 from chainfill.query.snapshots import ChainReader
@@ -37,17 +35,11 @@ MIN_REBALANCED_QUEUE_LENGTH = 6
 REBALANCE_INTERVAL_SECONDS = 0.05
 HEAD_POLL_INTERVAL_SECONDS = 1.0
 CHILD_COUNT_TIMEOUT_SECONDS = 2.0
-EVENT_COUNT_TIMEOUT_SECONDS = 2.0
 
 
 class Chain:
     def __init__(
-        self,
-        definition: ChainDefinition,
-        store: MetadataStore,
-        blobs: BlobStore,
-        scanner: Scanner,
-        shared_directory: Path,
+        self, definition: ChainDefinition, store: MetadataStore, blobs: BlobStore, scanner: Scanner
     ) -> None:
         self.name = definition.name
         self.reader = ChainReader(ChainReplica(store, definition.key), definition)
@@ -57,8 +49,6 @@ class Chain:
         self._scanner = scanner
         self._renderers: dict[str, EventRenderer] = {}
         self._child_load: asyncio.Task[int | None] | None = None
-        self._event_counter = EventCounter(blobs, self.children, shared_directory / "counts" / definition.key)
-        self._event_count_load: asyncio.Task[bool] | None = None
 
     async def run(self, process_count: int) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -100,27 +90,6 @@ class Chain:
         task = self._child_load
         await asyncio.wait([task], timeout=CHILD_COUNT_TIMEOUT_SECONDS)
         return task.result() if task.done() else None
-
-    async def _load_event_counts(self, snapshot: Snapshot) -> bool:
-        with contextlib.suppress(UnavailableError):
-            async with self.reader.guard_reads():
-                await self._event_counter.load_counts(snapshot)
-            return True
-        return False
-
-    async def count_events(self) -> EventCount | None:
-        """Count under the snapshot that is active on return. None while records are still being read."""
-        deadline = time.monotonic() + EVENT_COUNT_TIMEOUT_SECONDS
-        while (snapshot := self.reader.get_active_snapshot()) is not None:
-            if (count := self._event_counter.get_count(snapshot)) is not None:
-                return count
-            if self._event_count_load is None or self._event_count_load.done():
-                self._event_count_load = asyncio.create_task(self._load_event_counts(snapshot))
-            task = self._event_count_load
-            await asyncio.wait([task], timeout=deadline - time.monotonic())
-            if not task.done() or not task.result():
-                return None
-        return EventCount(0, 0)
 
 
 class Context:

@@ -26,7 +26,7 @@ class ChainStatus(Struct):
     watermark_hash: str | None
     finalized_block: int | None
     branch_epoch: int
-    event_count: int | None
+    event_count: int
     child_count: int | None
     replication_factor: int
     start_block: int

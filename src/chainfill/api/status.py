@@ -13,10 +13,10 @@ from chainfill.api.reported_sequences import ReportedSequences
 from chainfill.config.model import MAX_BLOCK, ChainDefinition, FactoryRule, Source
 from chainfill.metadata.chain_state import ChainState
 from chainfill.metadata.coverage import BlockSet
+from chainfill.metadata.event_count import EventCount
 from chainfill.metadata.progress import ChainProgress
 from chainfill.metadata.records import REORG_REASON, RecordKind
 from chainfill.metadata.store import MetadataUnavailableError
-from chainfill.query.event_counter import EventCount
 from chainfill.query.refusals import UnavailableError
 from chainfill.query.sql.tables import EventTable, list_tables
 
@@ -91,24 +91,26 @@ def _get_saved_fraction(state: ChainState, definition: ChainDefinition) -> float
 async def describe_chain(context: Context, chain: Chain) -> models.ChainStatus:
     progress = await _get_chain_progress(context, chain)
     async with report_current_state(context, chain):
-        return _build_chain_status(
-            context, chain, progress, await chain.count_children(), await chain.count_events()
-        )
+        return _build_chain_status(context, chain, progress, await chain.count_children())
 
 
 def _build_chain_status(
-    context: Context,
-    chain: Chain,
-    progress: ChainProgress | None,
-    child_count: int | None,
-    count: EventCount | None,
+    context: Context, chain: Chain, progress: ChainProgress | None, child_count: int | None
 ) -> models.ChainStatus:
     reader = chain.reader
     state, snapshot = reader.replica.state, reader.get_active_snapshot()
     newest = _get_newest_definition(chain)
+    # Only the commit log knows which stored parts a definition reuses.
+    stored = state.query_definitions[-1] if snapshot else newest
     active_version = snapshot.definition.version if snapshot else None
-    duplicate_count = count.duplicate_count if count and newest.version == active_version else 0
+    count = state.get_event_count(snapshot.definition) if snapshot else EventCount()
+    stored_count = count if stored.version == active_version else state.get_event_count(stored)
+    watermark = count.last_block if count.last_block >= 0 else None
+    watermark_hash = None if watermark is None else state.get_watermark_hash(watermark)
+    finalized_block = state.finalized_block
     indexing_state, stall_reason = reader.get_indexing_state()
+    if snapshot and watermark != snapshot.watermark and indexing_state != "stalled":
+        indexing_state = "backfilling"
     return models.ChainStatus(
         chain=chain.name,
         chain_id=newest.chain_id,
@@ -116,17 +118,19 @@ def _build_chain_status(
         stall_reason=stall_reason,
         head_block=state.head_report.head_block if state.head_report else None,
         discovery_frontier=snapshot.discovery_frontier if snapshot else None,
-        watermark=snapshot.watermark if snapshot else None,
-        watermark_hash=f"0x{snapshot.watermark_hash.hex()}" if snapshot and snapshot.watermark_hash else None,
-        finalized_block=snapshot.finalized_block if snapshot else None,
+        watermark=watermark,
+        watermark_hash=f"0x{watermark_hash.hex()}" if watermark_hash else None,
+        finalized_block=None
+        if watermark is None or finalized_block is None
+        else min(watermark, finalized_block),
         branch_epoch=state.branch_epoch,
-        event_count=count.event_count if count else None,
+        event_count=count.event_count,
         child_count=child_count,
         replication_factor=context.settings.replication_factor,
         start_block=min(source.start_block for source in newest.sources),
         end_block=newest.end_block,
-        saved_event_count=state.get_snapshot(newest).saved_event_count - duplicate_count,
-        saved_fraction=_get_saved_fraction(state, newest),
+        saved_event_count=state.get_snapshot(stored).saved_event_count - stored_count.duplicate_count,
+        saved_fraction=_get_saved_fraction(state, stored),
         events_per_second=progress.events_per_second if progress else None,
         estimated_seconds_left=progress.estimated_seconds_left if progress else None,
         config_version=active_version,

@@ -11,6 +11,7 @@ import msgspec
 from chainfill.config.model import ChainConfig
 from chainfill.coordinator.committer import Committer
 from chainfill.coordinator.compaction import plan_merge
+from chainfill.coordinator.count_driver import CountDriver
 from chainfill.coordinator.garbage import GarbageCollector
 from chainfill.coordinator.head_driver import HeadDriver
 from chainfill.coordinator.scheduler import ProviderLimits, Scheduler
@@ -77,6 +78,7 @@ class ChainLeader:
         self._head = HeadDriver(
             chain, replica, self.committer, children, blobs, transport, permits, self._has_backlog
         )
+        self._count_driver = CountDriver(replica, self.committer, children, blobs)
         self._collector = GarbageCollector(chain.definition.key, self.state, self.committer, objects)
         self._late_child: LateChild | None = None
         self._repairs: dict[RepairRequest, set[str]] = {}
@@ -92,6 +94,7 @@ class ChainLeader:
         async with asyncio.TaskGroup() as group:
             group.create_task(self.committer.run())
             group.create_task(self._head.run())
+            group.create_task(self._count_driver.run())
             group.create_task(self._collector.run())
             while True:
                 await self.committer.commit(self._decide_maintenance)
@@ -200,22 +203,10 @@ class ChainLeader:
                 f" {late_child.block_number}; the blocks from there on are fetched again"
             )
             return [Rollback(late_child.block_number - 1, None, reason, time.time())]
-        if self._can_activate():
-            return [ActivateDefinition()]
         stall_reason = (
             self._permits.get_stall_reason(self.name) or self._head.get_stall_reason() or self.worker_error
         )
         return [SetStallReason(stall_reason)] if stall_reason != state.stall_reason else []
-
-    def _can_activate(self) -> bool:
-        """The switch must not lower the watermark, except to a new `end_block`."""
-        active, pending = self.state.definition, self.state.pending_definition
-        if active is None or pending is None:
-            return False
-        required, reached = self.state.get_watermark(active), self.state.get_watermark(pending)
-        return required is None or (
-            reached is not None and (reached >= required or reached == pending.end_block)
-        )
 
     def _transfer_repairs(self, merged_ids: tuple[str, ...], record_id: str) -> None:
         """A merge that was under way when a repair began has copied the rows that need it."""

@@ -15,7 +15,7 @@ Rules:
 
 from bisect import bisect_left
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from operator import attrgetter
 
 import msgspec
@@ -25,11 +25,13 @@ from chainfill.config.fingerprints import MatchRule
 from chainfill.config.model import MAX_BLOCK, ChainDefinition
 from chainfill.config.parts import divide_sources
 from chainfill.metadata.coverage import Coverage
+from chainfill.metadata.event_count import EventCount, EventTally, derive_event_count, revise_tally
 from chainfill.metadata.records import (
     ActivateDefinition,
     AddRecord,
     AppendBlocks,
     BlockId,
+    CountEvents,
     InlineBlob,
     Mutation,
     ProposeDefinition,
@@ -70,6 +72,7 @@ class _Checkpoint(Struct):
     unverified_records: dict[str, int]
     end_block: BlockId | None = None
     match_rules: dict[str, MatchRule] = field(default_factory=dict)
+    event_tallies: dict[str, EventTally] = field(default_factory=dict)
 
 
 class ChainState:
@@ -81,6 +84,8 @@ class ChainState:
         """Backfills beside the active definition and then replaces it."""
         self.match_rules: dict[str, MatchRule] = {}
         """By fingerprint, for the parts in use and for earlier ones that still have records."""
+        self.event_tallies: dict[str, EventTally] = {}
+        """By the version of a query definition."""
         self.blocks: list[BlockId] = []
         self.base_block: int | None = None
         self.finalized_block: int | None = None
@@ -187,14 +192,26 @@ class ChainState:
             )
         return self._snapshots[definition.cache_key]
 
-    def apply(self, sequence: int, mutations: Iterable[Mutation]) -> None:
+    def get_event_count(self, definition: ChainDefinition) -> EventCount:
+        return derive_event_count(self.get_snapshot(definition), self._get_tally(definition.version))
+
+    def _get_tally(self, version: str) -> EventTally:
+        return self.event_tallies.get(version, EventTally())
+
+    def apply(self, sequence: int, mutations: Sequence[Mutation]) -> None:
         if sequence != self.sequence + 1:
             raise ValueError(f"expected log entry {self.sequence + 1}, found {sequence}")
         self.sequence = sequence
+        removes_records = any(isinstance(mutation, RemoveRecords | Rollback) for mutation in mutations)
+        previous_snapshots = list(map(self.get_snapshot, self.query_definitions)) if removes_records else []
         for mutation in mutations:
             self._apply_mutation(mutation)
             if not isinstance(mutation, ReportHead):
                 self._snapshots.clear()
+        for before in previous_snapshots:
+            version, after = before.definition.version, self.get_snapshot(before.definition)
+            self.event_tallies[version] = revise_tally(self._get_tally(version), before, after, mutations)
+        self.event_tallies = {item.version: self._get_tally(item.version) for item in self.query_definitions}
 
     def _apply_mutation(self, mutation: Mutation) -> None:
         match mutation:
@@ -228,6 +245,8 @@ class ChainState:
                 self._propose_definition(definition)
             case ActivateDefinition():
                 self.query_definition, self.pending_query_definition = self.pending_query_definition, None
+            case CountEvents(version):
+                self.event_tallies[version] = self._get_tally(version).extend(mutation)
             case SetStallReason(reason):
                 self.stall_reason = reason
             case RaiseObjectGeneration():

@@ -77,7 +77,7 @@ class Snapshot:
         return find_ancestor(self.rollbacks, epoch)
 
     def count_events(self, parts: Iterable[Source], last_block: int = MAX_BLOCK) -> int:
-        """Count the rows of `parts`, in the records that end at or below `last_block`."""
+        """Count the rows of `parts`, in the `row_counts` entries that end at or below `last_block`."""
         selected = {part.fingerprint for part in parts}
         total = 0
         for key, layer in self.layers.items():
@@ -86,7 +86,11 @@ class Snapshot:
                 mask = sum(1 << index for index, source in enumerate(sources) if source in selected)
                 total += sum(count for bits, count in self.row_counts[key].items() if bits & mask)
                 for record in slice_layer(layer, last_block + 1, MAX_BLOCK):
-                    total -= sum(entry.count for entry in record.row_counts if entry.source_mask & mask)
+                    total -= sum(
+                        entry.count
+                        for entry in record.row_counts
+                        if entry.source_mask & mask and entry.last_block > last_block
+                    )
         return total
 
     @cached_property
