@@ -33,6 +33,7 @@ ENTRIES = [
         {"status": "1", "result": json.dumps(ENTRIES)},
         {"status": "1", "result": [{"ABI": json.dumps(ENTRIES)}]},
         ["function fill()", SIGNATURE],
+        ["constructor(address owner)", "error Failed()", SIGNATURE.removeprefix("event ")],
     ],
 )
 def test_every_file_shape_gives_the_same_event(tmp_path, document, encoding):
@@ -50,6 +51,8 @@ def test_every_file_shape_gives_the_same_event(tmp_path, document, encoding):
         ('{"bytecode": "0x"}', "expected an ABI array"),
         ('[{"type": "event", "name": "E", "inputs": [{"type": "uint9"}]}]', r"entry 0 \(event 'E'\).*uint9"),
         ('[{"type": "event", "name": "E"}]', "inputs"),
+        ('["evnt E()"]', "entry 0: expected '.', found 'E'"),
+        ('[{"type": "Event", "name": "E", "inputs": []}]', 'unknown entry type "Event"'),
         pytest.param("[" * 100_000, "nested too deeply", id="deep"),
     ],
 )

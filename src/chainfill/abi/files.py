@@ -1,6 +1,7 @@
 """Reads the events of ABI files: bare arrays, compiler artifacts and Etherscan replies."""
 
 import json
+import re
 from collections.abc import Iterable
 from pathlib import Path
 from typing import Any
@@ -15,6 +16,8 @@ MAX_ABI_FILE_SIZE = 64 << 20
 
 _WRAPPER_KEYS = ("abi", "ABI", "result", "output")
 """Where the array is in an artifact, an Etherscan source record, an API reply and solc metadata."""
+_OTHER_ENTRY_TYPE = re.compile(r"\s*(function|constructor|error|fallback|receive|struct)\b")
+"""Only these entries are skipped, so that a misspelled event is an error."""
 
 
 class _Input(msgspec.Struct):
@@ -82,7 +85,7 @@ def _parse_entries(entries: list[Any]) -> Iterable[Event]:
         try:
             if isinstance(entry, str):
                 # The human-readable ABI of ethers and viem.
-                if entry.split()[:1] == ["event"]:
+                if not _OTHER_ENTRY_TYPE.match(entry):
                     yield parse_signature(entry)
             elif not isinstance(entry, dict):
                 raise AbiError(f"expected an object, found {json.dumps(entry)[:50]}")
@@ -90,6 +93,8 @@ def _parse_entries(entries: list[Any]) -> Iterable[Event]:
                 declared = msgspec.convert(entry, _EventEntry)
                 parameters = [item.to_parameter() for item in declared.inputs]
                 yield build_event(declared.name, parameters, bool(declared.anonymous))
+            elif not _OTHER_ENTRY_TYPE.match(str(entry.get("type", "function"))):
+                raise AbiError(f"unknown entry type {json.dumps(entry['type'])[:50]}")
         except (AbiError, msgspec.ValidationError) as error:
             name = f" (event {entry['name']!r})" if isinstance(entry, dict) and "name" in entry else ""
             raise AbiError(f"entry {index}{name}: {error}") from None
