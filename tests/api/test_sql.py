@@ -253,3 +253,8 @@ async def test_table_of_a_pending_source_is_refused_while_the_others_answer(depl
     server = await deployment.start_server(config)
     assert await fetch_rows(server, "SELECT sum(amount) FROM Pool_Swap") == [[sum_amounts(leader)]]
     assert (await fetch_error(server, "FROM Token_Transfer", 503, timeout=0))["code"] == "incomplete_range"
+
+
+async def test_unknown_table_error_refers_to_the_list_of_tables(server):
+    message = (await fetch_error(server, "SELECT * FROM swap"))["message"]
+    assert "swap does not exist" in message and message.endswith("SHOW TABLES lists them.")

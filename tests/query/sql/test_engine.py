@@ -8,6 +8,7 @@ import duckdb
 import pytest
 from msgspec.structs import replace as replace_struct
 
+from chainfill.abi import parse_signature
 from chainfill.config import ApiConfig
 from chainfill.query.bulk import partitions
 from chainfill.query.sql import scan
@@ -131,6 +132,12 @@ def test_repeated_names_are_numbered():
     first, second, _ = list_tables(parse_definition(SOURCES))
     assert (first.name, second.name) == ("my_pool_Swap", "my_pool_Swap_2")
     assert second.argument_names == {"address_2": "address", "Address_3": "Address"}
+
+
+def test_numbered_name_does_not_displace_a_declared_one():
+    event = parse_signature("Moved(address address, address address_2)")
+    table = EventTable("chain", "table", "source", (event,), event)
+    assert table.argument_names == {"address_3": "address", "address_2": "address_2"}
 
 
 def test_duckdb_reads_every_type_as_eth_abi_decodes_it():

@@ -1,12 +1,14 @@
-"""Keeps arithmetic on 256-bit integers exact.
+"""Keeps integer arithmetic and constants exact.
 
 DuckDB adds, subtracts, compares and sums BIGNUM values exactly. Wherever one meets a DOUBLE or a function
 with no BIGNUM form, it is converted to DOUBLE without notice. The bound plan shows those conversions. Only
 floating-point functions keep them. `abs` and constants such as 1e18 are rewritten, and the rest is refused.
+A time constant is rewritten in UTC, because DuckDB's cast to TIMESTAMP drops its offset.
 """
 
 import re
 from collections.abc import Callable, Iterator
+from datetime import UTC, datetime
 from fractions import Fraction
 from typing import Any
 
@@ -27,12 +29,13 @@ _EXACT_FORMS = {
     **dict.fromkeys(["round", "floor", "ceil", "ceiling", "trunc"], "the value itself"),
 }
 _FRACTION_TYPES = frozenset({"DOUBLE", "FLOAT", "DECIMAL"})
+_WIDE_INTEGER_TYPES = frozenset({"BIGINT", "UBIGINT", "HUGEINT", "UHUGEINT"})
 _MISSING_CASTS = {("BIGNUM", "DECIMAL"), ("BIGNUM", "FLOAT"), ("BIGNUM", "BOOLEAN"), ("DECIMAL", "BIGNUM")}
 """DuckDB does not implement them, so TRY_CAST would return null for every value."""
 _BIGNUM_CONSTANT = re.compile(
     rb"(?i)\d{39,}(?![\w.])|\d+\s*::\s*bignum\b|cast\s*\(\s*-?\d+\s+as\s+bignum\s*\)"
 )
-_EXPONENT_CONSTANT = re.compile(r"\d{1,80}(\.\d{1,80})?[eE]\+?\d{1,2}")
+_DOUBLE_CONSTANT = re.compile(r"\d{1,80}(\.\d{1,80})?[eE]\+?\d{1,2}|\d{1,80}(_\d{1,80}){1,40}")
 _WRITTEN_CAST = re.compile(r"(?is)(::|(try_)?cast\b).*\b(double|precision|float8)\W*")
 
 
@@ -44,7 +47,9 @@ def make_exact(query: str, get_plan: Callable[[str], Any]) -> str:
         if (rewritten := _rewrite_plan(get_plan(masked), query)) is None:
             return query
         query = rewritten
-    raise InvalidRequestError("The query would round BIGNUM values. Use bignum_abs and integer constants.")
+    raise InvalidRequestError(
+        "The query cannot be made exact. Use bignum_abs, integer constants and times in UTC."
+    )
 
 
 def _rewrite_plan(plan: Any, query: str) -> str | None:
@@ -66,6 +71,8 @@ def _rewrite_node(node: Node, query: str) -> str | None:
     operands, name = _list_operands(node), _get_function_name(node)
     if _is_cast(node):
         return _rewrite_cast(node, query)
+    if _compares_wide_integer(node, operands, query) and (rewritten := _rewrite_constant(operands, query)):
+        return rewritten
     if _FLOATING_POINT_FUNCTION.fullmatch(name) or not any(_is_rounding(item, query) for item in operands):
         return None
     if name not in _EXACT_FORMS and (rewritten := _rewrite_constant(operands, query)):
@@ -88,6 +95,8 @@ def _rewrite_cast(cast: Node, query: str) -> str | None:
         raise InvalidRequestError(
             f"There is no cast from {source_type} to {target_type}. Cast to VARCHAR first."
         )
+    if (source_type, target_type) == ("VARCHAR", "TIMESTAMP"):
+        return _rewrite_time(cast["children"][0], query)
     if (source_type, target_type) != ("DOUBLE", "BIGNUM"):
         return None
     if _get_function_name(cast["children"][0]) in ("**", "^", "pow", "power"):
@@ -97,11 +106,23 @@ def _rewrite_cast(cast: Node, query: str) -> str | None:
     return _rewrite_constant(cast["children"], query)
 
 
+def _rewrite_time(operand: Node, query: str) -> str | None:
+    """Spell a time constant in UTC if it has another offset."""
+    try:
+        text = operand["value"]["value"]
+        if not (time := datetime.fromisoformat(text)).utcoffset():
+            return None
+        replacement = f"'{time.astimezone(UTC)}'".encode()
+    except (KeyError, ValueError, OverflowError):
+        return None
+    return replace_tokens(query, re.compile(re.escape(f"'{text}'".encode())), lambda _: replacement)
+
+
 def _rewrite_constant(operands: list[Node], query: str) -> str | None:
     """Spell a constant such as 1e18 as an integer."""
     for constant in _list_constants(operands):
         source = get_source(constant, query).lstrip("- ")
-        if _EXPONENT_CONSTANT.fullmatch(source) and (value := Fraction(source)).denominator == 1:
+        if _DOUBLE_CONSTANT.fullmatch(source) and (value := Fraction(source)).denominator == 1:
             start = constant["query_location"] + constant["query_location_length"] - len(source)
             return _replace_constant(query, start, source, value.numerator)
     return None
@@ -151,6 +172,14 @@ def _is_rounding(operand: Node, query: str) -> bool:
         [item.get("id") for item in walk_nodes(_get_type(node))] for node in (operand["children"][0], operand)
     )
     return after.count("BIGNUM") < before.count("BIGNUM") and after.count("DOUBLE") > before.count("DOUBLE")
+
+
+def _compares_wide_integer(node: Node, operands: list[Node], query: str) -> bool:
+    """A DOUBLE has 53 bits, so 64-bit and 128-bit integers round too."""
+    return str(node.get("type")).startswith("COMPARE_") and any(
+        _is_implicit_cast(operand, query) and _get_type(operand["children"][0])["id"] in _WIDE_INTEGER_TYPES
+        for operand in operands
+    )
 
 
 def _is_fraction(operand: Node, query: str) -> bool:

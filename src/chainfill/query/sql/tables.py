@@ -1,7 +1,7 @@
 """One typed table per source and event: its name, its columns, and its rows from a batch of logs."""
 
 import re
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Collection, Sequence
 from dataclasses import dataclass
 from functools import cached_property
 
@@ -81,20 +81,21 @@ def quote_identifier(name: str) -> str:
 
 def list_tables(definition: ChainDefinition) -> list[EventTable]:
     entries = [(source, event) for source in definition.sources for event in source.events]
-    names = _make_unique(re.sub(r"\W", "_", f"{source.name}_{event.name}") for source, event in entries)
+    names = _make_unique([re.sub(r"\W", "_", f"{source.name}_{event.name}") for source, event in entries])
     return [
         EventTable(definition.name, name, source.name, source.events, event)
         for name, (source, event) in zip(names, entries, strict=True)
     ]
 
 
-def _make_unique(names: Iterable[str], reserved_names: Collection[str] = ()) -> list[str]:
+def _make_unique(names: Sequence[str], reserved_names: Collection[str] = ()) -> list[str]:
     """Append _2, _3 and so on to repeated names. SQL ignores letter case."""
+    declared_names = {name.lower() for name in names}
     used_names = set(reserved_names)
     unique_names = []
     for name in names:
         candidate, number = name, 2
-        while candidate.lower() in used_names:
+        while candidate.lower() in used_names or (candidate != name and candidate.lower() in declared_names):
             candidate, number = f"{name}_{number}", number + 1
         used_names.add(candidate.lower())
         unique_names.append(candidate)

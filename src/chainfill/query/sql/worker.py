@@ -87,10 +87,18 @@ def _run_query(request: messages.QueryRequest, engine: QueryEngine, group: ScanG
         return messages.QueryFailure(messages.MEMORY_LIMIT_MESSAGE)
     except duckdb.Error as error:
         if group.failure is None:
-            return messages.QueryFailure(str(error).partition("\n\nAt:")[0])
+            return messages.QueryFailure(_format_error(error))
         chain_name, cause = group.failure
         if isinstance(cause, ObjectStoreError):
             logger.warning("A SQL query failed: %s", cause)
             is_damaged = isinstance(cause, MissingObjectError | CorruptObjectError)
             return messages.StoreFailure(chain_name, cause.key, is_damaged)
         return messages.QueryFailure(str(cause), is_temporary=isinstance(cause, UnavailableError))
+
+
+def _format_error(error: duckdb.Error) -> str:
+    message = str(error).partition("\n\nAt:")[0]
+    if message.startswith("Catalog Error: Table with name"):
+        # The database has only the tables that the query names, so DuckDB would suggest its own.
+        return f"{message.splitlines()[0]} A table is named SOURCE_EVENT, and SHOW TABLES lists them."
+    return message
