@@ -119,3 +119,21 @@ async def test_cors_follows_keys_and_config(deployment):
     async with keyed.request("events", "OPTIONS", headers={"Origin": origin}) as response:
         assert response.status == 204
         assert "Authorization" in response.headers["Access-Control-Allow-Headers"]
+
+
+async def test_waiting_requests_are_limited_for_each_client(server, leader, monkeypatch):
+    monkeypatch.setattr("chainfill.api.access.MAX_OPEN_REQUESTS_PER_CLIENT", 2)
+    subscriber = await server.subscribe()
+
+    async def get_status_code():
+        async with server.request("events", to_block=111, timeout=300) as response:
+            return response.status
+
+    requests = [asyncio.create_task(get_status_code()) for _ in range(3)]
+    await asyncio.wait(requests, timeout=30, return_when=asyncio.FIRST_COMPLETED)
+    await server.get("events", headers=build_headers(SECRET))
+    await leader.mine_blocks(1)
+
+    assert sorted(await asyncio.gather(*requests)) == [200, 200, 503]
+    assert await get_status_code() == 200
+    await subscriber.read_until("heartbeat", to_block=111)

@@ -15,6 +15,7 @@ from urllib.parse import urlsplit
 
 from aiohttp import web
 
+from chainfill.api.fair_queue import decrement_count
 from chainfill.api.keys import REFRESH_INTERVAL_SECONDS, REVISION_KEY, ApiKey, hash_token, list_keys
 from chainfill.api.responses import RateLimitedError, UnauthorizedError
 from chainfill.config.model import ApiConfig
@@ -26,6 +27,8 @@ BURST_SECONDS = 2.0
 """An idle key may spend this many seconds of its quota at once."""
 QUOTA_SLOT_COUNT = 1 << 17
 MAX_STREAMS_PER_PROCESS = 20_000
+MAX_OPEN_REQUESTS_PER_CLIENT = 1024
+"""On one process, without streams. A request that waits for its range takes CPU time at every commit."""
 
 
 @dataclass(frozen=True)
@@ -88,6 +91,7 @@ class AccessControl:
         self._keys: dict[bytes, ApiKey] = {}
         self._revision: bytes | None = None
         self._stream_counts: Counter[str] = Counter()
+        self._request_counts: Counter[str] = Counter()
         self.stream_count = 0
 
     @property
@@ -158,6 +162,17 @@ class AccessControl:
             yield
         finally:
             self.stream_count -= 1
-            self._stream_counts[client.name] -= 1
-            if not self._stream_counts[client.name]:
-                del self._stream_counts[client.name]
+            decrement_count(self._stream_counts, client.name)
+
+    @contextlib.contextmanager
+    def open_request(self, client: Client) -> Iterator[None]:
+        name = client.name
+        if self._request_counts[name] - self._stream_counts[name] >= MAX_OPEN_REQUESTS_PER_CLIENT:
+            raise UnavailableError(
+                f"The client has its maximum of {MAX_OPEN_REQUESTS_PER_CLIENT} open requests."
+            )
+        self._request_counts[name] += 1
+        try:
+            yield
+        finally:
+            decrement_count(self._request_counts, name)

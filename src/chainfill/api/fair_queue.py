@@ -17,6 +17,13 @@ MAX_QUEUE_LENGTH = 512
 OVERLOAD_MESSAGE = "The server is overloaded."
 
 
+def decrement_count(counts: Counter[str], client: str) -> None:
+    """Remove a count that reaches zero, so that `counts` does not grow with the number of past clients."""
+    counts[client] -= 1
+    if not counts[client]:
+        del counts[client]
+
+
 class FairQueue:
     def __init__(self, capacity: int, client_capacity: int, target_delay: float, max_delay: float) -> None:
         """A long queue refuses what has waited `target_delay` seconds, and any queue after `max_delay`."""
@@ -59,9 +66,7 @@ class FairQueue:
 
     def _release(self, client: str) -> None:
         self.running_count -= 1
-        self._running_counts[client] -= 1
-        if not self._running_counts[client]:
-            del self._running_counts[client]
+        decrement_count(self._running_counts, client)
         if self._queues:
             self._schedule_dispatch()
 

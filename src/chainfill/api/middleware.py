@@ -31,12 +31,14 @@ async def _run_handler(request: web.Request, handler: Handler, route: str) -> tu
     try:
         if request.method == hdrs.METH_OPTIONS:
             return web.Response(status=web.HTTPNoContent.status_code, headers=PREFLIGHT_HEADERS), "ok"
-        if route not in OPEN_ROUTES:
-            request[CLIENT] = client = access.authenticate(request)
-            access.charge(client)
-            if route in LOOKUP_ROUTES:
-                request.app[CONTEXT].lookup_queue.check_backlog(client.name)
-        return await handler(request), "ok"
+        if route in OPEN_ROUTES:
+            return await handler(request), "ok"
+        request[CLIENT] = client = access.authenticate(request)
+        access.charge(client)
+        if route in LOOKUP_ROUTES:
+            request.app[CONTEXT].lookup_queue.check_backlog(client.name)
+        with access.open_request(client):
+            return await handler(request), "ok"
     except (InvalidFilterError, ArgumentError) as error:
         return create_refusal_response(InvalidRequestError(str(error))), InvalidRequestError.code
     except RefusalError as error:
