@@ -29,7 +29,9 @@ from chainfill.metadata.chain_state import ChainState
 from chainfill.metadata.records import AddRecord, BlockId, Record, RecordKind, RowCount, SetBase
 from chainfill.metadata.snapshot import Snapshot
 from chainfill.query.filters import build_event_filter
-from chainfill.query.scan import Scanner, ScanRange, warm_up
+from chainfill.query.positions import ScanRange
+from chainfill.query.scan import Scanner
+from chainfill.query.warm_up import warm_up
 from chainfill.segments import BlobStore, ObjectStore, SegmentWriter
 from chainfill.settings import DirectoryLocation, ObjectStoreLocation
 

@@ -32,14 +32,17 @@ def test_json_and_arrow_carry_every_raw_field():
     logs = [replace(generate_log(random), source_mask=2) for _ in range(300)]
     logs += [encode_log(PING, [1], block_number=100), encode_log(PING, [1], block_number=101)]
     batch = build_batch(logs)
-    items = map(json.loads, RENDERER.render_json(batch, 100, b"\n", include_raw=True).splitlines())
+    items = map(json.loads, RENDERER.render_json(batch, 100, b"\n").splitlines())
     rows = RENDERER.to_arrow(batch, 100).to_pylist()
     for log, item, row in zip(logs, items, rows, strict=True):
         for name in ("block_number", "transaction_index", "log_index"):
             assert item[name] == row[name] == getattr(log, name)
-        for name in ("block_hash", "transaction_hash", "address", "data"):
+        for name in ("block_hash", "transaction_hash", "address"):
             assert bytes.fromhex(item[name][2:]) == row[name] == getattr(log, name)
-        assert [bytes.fromhex(topic[2:]) for topic in item["topics"]] == row["topics"] == list(log.topics)
+        assert (row["topics"], row["data"]) == (list(log.topics), log.data)
+        if item["args"] is None:
+            assert [bytes.fromhex(topic[2:]) for topic in item["topics"]] == list(log.topics)
+            assert bytes.fromhex(item["data"][2:]) == log.data
         assert item["block_timestamp"] == row["block_timestamp"] == (log.block_timestamp or None)
         assert item["finalized"] == row["finalized"] == (log.block_number <= 100)
         assert item.get("decode_error") == row["decode_error"]

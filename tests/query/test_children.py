@@ -10,7 +10,7 @@ from chainfill.metadata.records import InlineBlob, RecordKind
 from chainfill.query.child_index import ChildIndex
 from chainfill.query.children import ChildLister, build_child_filter
 from chainfill.query.filters import InvalidFilterError
-from chainfill.query.scan import ScanRange
+from chainfill.query.positions import ScanRange
 from tests.logs.builders import Log, build_batch, stack_bytes
 from tests.query.stored_chain import StoredChain, encode_word, format_hex, parse_definition
 

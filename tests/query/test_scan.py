@@ -13,7 +13,8 @@ from chainfill.logs import LogBatch
 from chainfill.metadata.records import RecordKind, RemoveRecords
 from chainfill.query import layer_scan, merged_index, scan, spans
 from chainfill.query.filters import InvalidFilterError, build_event_filter
-from chainfill.query.scan import Scanner, ScanRange
+from chainfill.query.positions import ScanRange
+from chainfill.query.scan import Scanner
 from chainfill.segments import BlobStore, CorruptObjectError, MissingObjectError
 from chainfill.segments.reader import SegmentReader
 from tests.logs.builders import Log, build_batch

@@ -64,7 +64,6 @@ class JsonWriter:
         label_indexes: Integers,
         finalized_block: int,
         separator: bytes,
-        include_raw: bool,
     ) -> memoryview:
         """`tokens` and `label_indexes` have one row per row of `logs`."""
         size = len(logs) * (self._max_row_size + len(separator)) + 2 * len(logs.data)
@@ -80,7 +79,6 @@ class JsonWriter:
             label_indexes,
             int(finalized_block),
             pad_text(separator),
-            bool(include_raw),
         )
         return output[:size].data
 
@@ -145,7 +143,6 @@ def _write_events(
     label_indexes: Integers,
     finalized_block: int,
     separator: Bytes,
-    include_raw: bool,
 ) -> int:
     fragments = (get_address(fragment_arrays[0]), get_address(fragment_arrays[1]))
     steps, keys = program[0], get_address(program[1])
@@ -178,7 +175,7 @@ def _write_events(
             output = write_arguments(output, steps, keys, token_steps, words, first, stop, data)
         else:
             output = _write_fragment(output, fragments, _FIRST_ERROR + statuses[row])
-        if include_raw or statuses[row] >= LOSSY:
+        if statuses[row] >= LOSSY:
             output = _write_fragment(output, fragments, _TOPICS)
             for topic in range(topic_counts[row]):
                 output = _write_fragment(output, fragments, _NEXT_TOPIC if topic else _QUOTE)

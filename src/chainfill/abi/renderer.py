@@ -53,21 +53,14 @@ class EventRenderer:
         members = [f'"source":{json.dumps(source)},"event":{json.dumps(event)}' for source, event in labels]
         self._writer = JsonWriter(self._program, members)
 
-    def render_json(
-        self, logs: LogBatch, finalized_block: int, separator: bytes, include_raw: bool = False
-    ) -> bytes:
-        """Return one JSON object per log, each followed by `separator`.
+    def render_json(self, logs: LogBatch, finalized_block: int, separator: bytes) -> bytes:
+        """Return one JSON object per log, each followed by `separator`."""
+        return bytes(self.render_json_view(logs, finalized_block, separator))
 
-        `include_raw` adds `topics` and `data` to all. Without it they are added where `args` loses bytes.
-        """
-        return bytes(self.render_json_view(logs, finalized_block, separator, include_raw))
-
-    def render_json_view(
-        self, logs: LogBatch, finalized_block: int, separator: bytes, include_raw: bool = False
-    ) -> memoryview:
+    def render_json_view(self, logs: LogBatch, finalized_block: int, separator: bytes) -> memoryview:
         """Like `render_json`, without the copy that takes half of its time on a large batch."""
         tokens, labels = self._decode_logs(self._program, logs)
-        return self._writer.write_events(logs, tokens, labels, finalized_block, separator, include_raw)
+        return self._writer.write_events(logs, tokens, labels, finalized_block, separator)
 
     def to_arrow(self, logs: LogBatch, finalized_block: int, include_args: bool = True) -> pa.RecordBatch:
         """Return a batch of `arrow_schema`. Without `include_args`, `args` and `decode_error` are null."""

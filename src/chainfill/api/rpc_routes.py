@@ -1,19 +1,17 @@
 """`eth_getLogs`, `eth_blockNumber` and `eth_chainId` over JSON-RPC."""
 
 import dataclasses
-from collections.abc import Iterable
-from itertools import pairwise
-from typing import Annotated, Any, Literal
+from typing import Any, Literal
 
 import msgspec
-import numpy as np
 from aiohttp import web
-from msgspec import UNSET, Meta, Struct, UnsetType
+from msgspec import UNSET, Struct, UnsetType
 
 from chainfill.api.access import Client
 from chainfill.api.context import CLIENT, CONTEXT, Chain, Context
 from chainfill.api.responses import RateLimitedError, create_json_response, encode_in_slices
 from chainfill.api.rpc_coverage import RpcFilter, check_coverage
+from chainfill.api.rpc_objects import FilterObject, decode_alternatives, format_logs
 from chainfill.logs import LogBatch
 from chainfill.metadata.snapshot import Snapshot
 from chainfill.query.filters import EventFilter, build_event_filter
@@ -35,10 +33,6 @@ METHOD_NOT_FOUND = -32601
 INVALID_PARAMS = -32602
 RESOURCE_UNAVAILABLE = -32002
 LIMIT_EXCEEDED = -32005
-
-_Address = Annotated[str, Meta(pattern=r"^0x[0-9a-fA-F]{40}\Z")]
-_Hash = Annotated[str, Meta(pattern=r"^0x[0-9a-fA-F]{64}\Z")]
-_Block = Annotated[str, Meta(pattern=r"^(0x[0-9a-fA-F]{1,15}|earliest|latest|finalized)\Z")]
 
 routes = web.RouteTableDef()
 
@@ -67,59 +61,6 @@ class _Call(Struct):
     method: str
     params: list[Any] | dict[str, Any] | None = None
     id: int | float | str | UnsetType | None = UNSET
-
-
-class _FilterObject(Struct, rename="camel", forbid_unknown_fields=True):
-    from_block: _Block | None = None
-    to_block: _Block | None = None
-    block_hash: _Hash | None = None
-    address: _Address | Annotated[list[_Address], Meta(max_length=10_000)] | None = None
-    topics: (
-        Annotated[
-            list[_Hash | Annotated[list[_Hash | None], Meta(max_length=1000)] | None], Meta(max_length=4)
-        ]
-        | None
-    ) = None
-
-
-class _Log(Struct, rename="camel", gc=False):
-    address: str
-    topics: list[str]
-    data: str
-    block_number: str
-    block_hash: str
-    transaction_hash: str
-    transaction_index: str
-    log_index: str
-    block_timestamp: str | UnsetType
-    removed: bool = False
-
-
-def _decode_alternatives(value: str | list[str] | list[str | None] | None) -> list[bytes]:
-    texts = value if isinstance(value, list) else [value]
-    return [] if None in texts else [bytes.fromhex(text[2:]) for text in texts if text is not None]
-
-
-def _format_logs(logs: LogBatch) -> list[_Log]:
-    def format_column(column: np.ndarray[Any, Any]) -> list[str]:
-        text, width = column.tobytes().hex(), 2 * column.shape[-1]
-        return [f"0x{text[start : start + width]}" for start in range(0, len(text), width)]
-
-    topics, data, offsets = format_column(logs.topics), logs.data.tobytes(), logs.data_offsets.tolist()
-    columns: dict[str, Iterable[Any]] = {
-        "address": format_column(logs.address),
-        "topics": [topics[4 * row : 4 * row + count] for row, count in enumerate(logs.topic_count.tolist())],
-        "data": [f"0x{data[start:stop].hex()}" for start, stop in pairwise(offsets)],
-        "block_number": map(hex, logs.block_number.tolist()),
-        "block_hash": format_column(logs.block_hash),
-        "transaction_hash": format_column(logs.transaction_hash),
-        "transaction_index": map(hex, logs.transaction_index.tolist()),
-        "log_index": map(hex, logs.log_index.tolist()),
-        "block_timestamp": [
-            hex(timestamp) if timestamp else UNSET for timestamp in logs.block_timestamp.tolist()
-        ],
-    }
-    return list(map(_Log, *(columns[name] for name in _Log.__struct_fields__ if name in columns)))
 
 
 class _Batch:
@@ -175,7 +116,7 @@ class _Batch:
 
     async def _get_logs(self, index: int, params: object) -> msgspec.Raw:
         try:
-            (fields,) = msgspec.convert(params, tuple[_FilterObject])
+            (fields,) = msgspec.convert(params, tuple[FilterObject])
         except msgspec.ValidationError as error:
             raise InvalidRequestError(f"Invalid filter: {error}") from None
         if self._log_count > MAX_BATCH_RESULTS:
@@ -193,7 +134,7 @@ class _Batch:
             number = 0 if fields.to_block == "earliest" else int(fields.to_block, 16)
             request = dataclasses.replace(request, to_block=number)
         log_filter = RpcFilter(
-            _decode_alternatives(fields.address), [_decode_alternatives(item) for item in fields.topics or ()]
+            decode_alternatives(fields.address), [decode_alternatives(item) for item in fields.topics or ()]
         )
         addresses = [f"0x{address.hex()}" for address in log_filter.addresses]
         selection = Selection(
@@ -216,7 +157,7 @@ class _Batch:
                 logs = await self._scan_logs(snapshot, event_filter, ScanRange(first_block, last_block))
                 self._log_count += len(logs)
                 self._pinned_ranges[index] = pinned
-                return await encode_in_slices(len(logs), lambda *rows: _format_logs(logs.slice(*rows)))
+                return await encode_in_slices(len(logs), lambda *rows: format_logs(logs.slice(*rows)))
 
         return await reader.read(request, selection, read_logs)
 

@@ -17,9 +17,10 @@ from chainfill.api.responses import abort_connection, join_json_array, write_wit
 from chainfill.config.model import ChainDefinition
 from chainfill.metadata.snapshot import Snapshot
 from chainfill.query.cursors import Cursor, decode_cursor, encode_cursor
-from chainfill.query.filters import EventFilter, InvalidFilterError, filter_logs
+from chainfill.query.filters import EventFilter, InvalidFilterError
 from chainfill.query.positions import AFTER_LAST, Position, ScanRange, get_block_end
 from chainfill.query.refusals import InvalidRequestError, RefusalError
+from chainfill.query.row_filter import filter_logs
 from chainfill.query.selection import Selection
 from chainfill.query.snapshots import ChainReader, PinnedRange, RangeRequest
 

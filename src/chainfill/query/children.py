@@ -32,11 +32,11 @@ from chainfill.query.filters import (
     build_event_tests,
     find_sources,
     list_argument_values,
-    match_logs,
     parse_hex_values,
 )
 from chainfill.query.positions import Position, ScanRange, get_block_end, get_block_start, get_position
 from chainfill.query.refusals import UnavailableError
+from chainfill.query.row_filter import match_logs
 from chainfill.query.scan import Scanner
 
 MAX_SCANS_PER_PAGE = 4

@@ -15,9 +15,10 @@ from chainfill.logs import LogBatch
 from chainfill.metadata.records import Record
 from chainfill.query.candidates import CandidateStream
 from chainfill.query.catalog import LayerCatalog, find_overlap
-from chainfill.query.filters import EventFilter, build_timestamp_error, filter_logs
+from chainfill.query.filters import EventFilter
 from chainfill.query.merged_index import MergedIndex
 from chainfill.query.positions import Position, ScanRange, count_rows_through, get_block_end, get_block_start
+from chainfill.query.row_filter import build_timestamp_error, filter_logs
 from chainfill.query.spans import Candidate, get_logs
 from chainfill.segments.blob_store import gather_or_cancel
 from chainfill.segments.decoder import RowDecoder

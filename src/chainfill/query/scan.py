@@ -24,12 +24,9 @@ from chainfill.query.layer_scan import NO_LOGS, READ_COST, LayerScan, SourceMap
 from chainfill.query.merged_index import POLL_INTERVAL_SECONDS, MergedIndex
 from chainfill.query.positions import Position, ScanRange, get_position, reverse_logs
 from chainfill.query.spans import InlineSpan
-from chainfill.query.warm_up import warm_up
 from chainfill.segments import BlobStore, layout
 from chainfill.segments.keys import Clause
 from chainfill.segments.reader import SegmentReader
-
-__all__ = ["Page", "Position", "ScanRange", "Scanner", "warm_up"]
 
 logger = logging.getLogger(__name__)
 
