@@ -109,10 +109,10 @@ def test_decoder_reads_nothing_outside_the_data():
         renderer = EventRenderer([("Source", [event])])
         for _ in range(10):
             batch = build_batch([replace(valid, data=corrupt_data(random, valid.data))])
-            expected = renderer.render_json(batch, 0, b"", True)
+            expected = renderer.render_json(batch, 0, b"")
             for data in (accessible[: len(batch.data)], accessible[size - len(batch.data) :]):
                 data[:] = batch.data
-                assert renderer.render_json(replace(batch, data=data), 0, b"", True) == expected
+                assert renderer.render_json(replace(batch, data=data), 0, b"") == expected
 
 
 def test_invalid_utf8_is_replaced_as_python_does_and_the_raw_log_is_added():

@@ -12,8 +12,8 @@ from chainfill.query.layer_scan import (
     MAX_BATCH_DATA_BYTES,
     MAX_PREFETCHED_ROW_GROUPS,
     ROW_GROUPS_PER_CALL,
-    SourceMap,
 )
+from chainfill.query.source_map import SourceMap
 from chainfill.query.spans import get_logs
 from chainfill.segments.decoder import RowDecoder
 from chainfill.segments.keys import Clause

@@ -20,9 +20,10 @@ from chainfill.metadata.snapshot import LayerKey, Snapshot
 from chainfill.query.block_reads import read_blocks
 from chainfill.query.catalog import LayerCatalog, find_overlap
 from chainfill.query.filters import ALL_SOURCES, EventFilter
-from chainfill.query.layer_scan import NO_LOGS, READ_COST, LayerScan, SourceMap
+from chainfill.query.layer_scan import NO_LOGS, READ_COST, LayerScan
 from chainfill.query.merged_index import POLL_INTERVAL_SECONDS, MergedIndex
 from chainfill.query.positions import Position, ScanRange, get_position, reverse_logs
+from chainfill.query.source_map import SourceMap
 from chainfill.query.spans import InlineSpan
 from chainfill.segments import BlobStore, layout
 from chainfill.segments.keys import Clause

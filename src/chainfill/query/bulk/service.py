@@ -39,7 +39,10 @@ def _load_code() -> None:
 
 def run_service() -> None:
     """Serve until standard input closes, which happens when the API process that started it ends."""
-    settings, config, listeners = pickle.load(sys.stdin.buffer)
+    try:
+        settings, config, listeners = pickle.load(sys.stdin.buffer)
+    except EOFError:
+        return  # The API process ended before it sent them.
     _load_code()
     dispatcher = Dispatcher()
     dispatcher.add_pool(
