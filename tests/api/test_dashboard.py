@@ -1,5 +1,6 @@
 """The dashboard in a real browser."""
 
+import os
 import shutil
 
 import pytest
@@ -11,13 +12,16 @@ from tests.api.scripted_leader import POOL_NAME
 
 BROWSER_PATH = next(filter(None, map(shutil.which, ["chromium", "chromium-browser", "google-chrome"])), None)
 
-pytestmark = pytest.mark.skipif(BROWSER_PATH is None, reason="Chromium is not on PATH")
+pytestmark = pytest.mark.skipif(
+    BROWSER_PATH is None and not os.environ.get("CI"), reason="Chromium is not on PATH"
+)
 expect.set_options(timeout=30_000)
 
 
 @pytest.fixture
 async def page():
     """Fails the test on a script error or a request to another host."""
+    assert BROWSER_PATH, "CI is set, and Chromium is not on PATH"
     async with async_playwright() as playwright:
         browser = await playwright.chromium.launch(executable_path=BROWSER_PATH)
         page = await browser.new_page()
@@ -48,6 +52,9 @@ async def test_dashboard_follows_a_backfill_and_shows_text_as_text(deployment, l
     await expect(page.locator(".figures")).to_contain_text("ETA2 min")
     await expect(page.locator(".endpoints")).to_contain_text("<b>HTTP 502</b>")
     await expect(page.locator("#cluster")).to_contain_text("node0: 2 workers")
+    await expect(page.locator(".endpoints")).to_contain_text("2,000 blocks")
+    await page.get_by_text("Sources", exact=True).click()
+    await expect(page.locator(".sources tbody tr").first).to_contain_text("29")
 
     await leader.commit(records.SetStallReason("<i>pruned</i>"))
     await expect(page.locator(".chain .alert")).to_have_text("<i>pruned</i>")
@@ -61,6 +68,13 @@ async def test_dashboard_follows_a_backfill_and_shows_text_as_text(deployment, l
     await run_query(page, "children", "source=Pool")
     await expect(page.locator("#query-result tbody tr")).to_have_count(3)
     await expect(page.locator("#query-result")).to_contain_text(POOL_NAME)
+    await run_query(page, "children", "source=Pool&limit=2")
+    await page.get_by_role("button", name="Next page").click()
+    await expect(page.locator("#query-summary")).to_contain_text("1 row through")
+    await expect(page.get_by_role("button", name="Next page")).to_be_hidden()
+    await page.locator("#query-result tbody tr").click()
+    await expect(page.locator("#query-detail")).to_contain_text('"transaction_hash": "0x')
+    await expect(page.locator("main :is(img, b, i, u)")).to_have_count(0)
     await run_query(page, "events", "source=<u>x</u>")
     await expect(page.locator("#query-summary")).to_contain_text("unknown source '<u>x</u>'")
     await expect(page.locator("main :is(img, b, i, u)")).to_have_count(0)

@@ -1,6 +1,19 @@
-import { createElement, createTable, formatCount, updateChildren } from "./common.js";
+import { createElement, createTable, fetchJson, formatCount, getChainPath, updateChildren } from "./common.js";
 
 const LISTED_REORG_COUNT = 4;
+const LIMIT_UNITS = { max_range: "blocks", max_results: "logs", max_addresses: "addresses", max_batch_size: "calls a batch" };
+const ENDPOINT_COUNTS = {
+  "Budget/s": "requests_per_second",
+  Calls: "call_count",
+  Refused: "refused_count",
+  Errors: "error_count",
+  Omissions: "omission_count",
+};
+
+/** Only a `fraction` of 1 gives 100%. */
+function formatPercent(fraction) {
+  return `${(fraction < 1 ? Math.min(99.9, 100 * fraction) : 100).toFixed(1)}%`;
+}
 
 function formatDuration(seconds) {
   if (seconds === null) return "–";
@@ -40,7 +53,7 @@ function drawChunkMap(card, status, activity) {
   };
   const markers = Object.entries({ frontier: status.discovery_frontier, watermark: status.watermark });
   const map = card.querySelector(".map");
-  map.ariaLabel = `${(100 * status.saved_fraction).toFixed(1)}% of the blocks are saved`;
+  map.ariaLabel = `${formatPercent(status.saved_fraction)} of the blocks are saved`;
   updateChildren(map, [
     ...activity.in_flight_ranges.map(([first, last]) => createSpan("in-flight", first, last)),
     ...activity.saved_ranges.map(([first, last]) => createSpan("saved", first, last)),
@@ -53,25 +66,53 @@ function drawChunkMap(card, status, activity) {
   endLabel.textContent = `${lastBlock === status.end_block ? "end" : "head"} ${formatCount(lastBlock)}`;
 }
 
+function formatLimits(limits) {
+  const texts = Object.entries(LIMIT_UNITS)
+    .filter(([name]) => limits[name])
+    .map(([name, unit]) => `${formatCount(limits[name])} ${unit}`);
+  if (limits.history_start) texts.push(`history from block ${formatCount(limits.history_start)}`);
+  return texts.join("; ") || "–";
+}
+
 function createEndpointTable(endpoints) {
-  const headings = ["Endpoint", "Health", "Budget/s", "Calls", "Refused", "Errors", "Max range", "Max results", "Max addresses"];
   const rows = endpoints.map((endpoint) => [
     endpoint.label,
-    endpoint.is_healthy ? "healthy" : createElement("td", endpoint.last_error ?? "unhealthy", "failed"),
-    ...[endpoint.requests_per_second, endpoint.call_count, endpoint.refused_count, endpoint.error_count].map(formatCount),
-    ...["max_range", "max_results", "max_addresses"].map((name) => formatCount(endpoint.limits[name])),
+    endpoint.is_healthy ? "healthy" : createElement("td", endpoint.last_error ?? "unhealthy", "failed wrapped"),
+    ...Object.values(ENDPOINT_COUNTS).map((name) => formatCount(endpoint[name])),
+    createElement("td", formatLimits(endpoint.limits), "wrapped"),
   ]);
+  const headings = ["Endpoint", "Health", ...Object.keys(ENDPOINT_COUNTS), "Learned limits"];
   return createTable(headings, rows, "No leader has reported on them.");
+}
+
+function formatTime(unixTime) {
+  const time = new Date(unixTime * 1000);
+  const isToday = time.toDateString() === new Date().toDateString();
+  return time.toLocaleString("en-GB", { dateStyle: isToday ? undefined : "medium", timeStyle: "medium" });
 }
 
 function createReorgTable(rollbacks) {
   const rows = rollbacks.slice(0, LISTED_REORG_COUNT).map((rollback) => [
-    new Date(rollback.unix_time * 1000).toLocaleTimeString("en-GB"),
+    formatTime(rollback.unix_time),
     formatCount(rollback.ancestor_block),
     formatCount(rollback.depth),
-    rollback.reason,
+    createElement("td", rollback.reason, "wrapped"),
   ]);
   return createTable(["Time", "Ancestor", "Depth", "Reason"], rows, "None.");
+}
+
+/** The response lists every declared address, so it is requested only while the table is open. */
+export async function refreshSources(card, chain) {
+  if (!card.querySelector("details").open) return;
+  const { sources } = await fetchJson(getChainPath(chain, "sources"));
+  const rows = sources.map((source) => [
+    source.name + (source.pending ? " (new config)" : ""),
+    ...[source.start_block, source.watermark, source.saved_event_count].map(formatCount),
+    source.factories.map((factory) => `${factory.source}.${factory.event}`).join(", ") || "–",
+    createElement("td", source.events.map((event) => event.name).join(", "), "wrapped"),
+  ]);
+  const headings = ["Source", "Start", "Watermark", "Saved events", "Created by", "Events"];
+  updateChildren(card.querySelector(".sources"), [createTable(headings, rows, "None.")]);
 }
 
 export function createChainCard() {
@@ -80,7 +121,8 @@ export function createChainCard() {
 
 export function updateChainCard(card, status, activity) {
   card.querySelector("h2").textContent = status.chain;
-  const percent = status.state === "backfilling" ? ` ${(100 * status.saved_fraction).toFixed(1)}%` : "";
+  const isIncomplete = status.state === "backfilling" || (status.state === "stalled" && status.saved_fraction < 1);
+  const percent = isIncomplete ? ` ${formatPercent(status.saved_fraction)}` : "";
   Object.assign(card.querySelector(".state"), { textContent: status.state + percent, className: `state ${status.state}` });
   const isChanging = status.config_version && status.pending_config_version;
   card.querySelector(".identity").textContent =

@@ -28,6 +28,10 @@ export function formatCount(value) {
   return value === null || value === undefined ? "–" : Math.round(value).toLocaleString("en-US");
 }
 
+export function formatQuantity(count, noun) {
+  return `${formatCount(count)} ${noun}${count === 1 ? "" : "s"}`;
+}
+
 export class ApiError extends Error {
   constructor({ code, message }) {
     super(message);

@@ -1,18 +1,26 @@
-import { createChainCard, updateChainCard } from "./chain_card.js";
-import { ApiError, createElement, fetchJson, getChainPath, updateChildren } from "./common.js";
+import { createChainCard, refreshSources, updateChainCard } from "./chain_card.js";
+import { ApiError, createElement, fetchJson, formatQuantity, getChainPath, updateChildren } from "./common.js";
 import { showQueryBox } from "./query_box.js";
 
 const REFRESH_INTERVAL_MS = 1000;
+const MAX_LISTED_NODE_COUNT = 5;
 
 const connection = document.getElementById("connection");
 const keyForm = document.getElementById("key-form");
 const cards = new Map();
 
+function createWorkerItems(nodes) {
+  const texts = nodes.map(([node, count]) => `${node}: ${formatQuantity(count, "worker")}`);
+  if (nodes.length === 0) return [createElement("li", "no workers", "failed")];
+  if (nodes.length <= MAX_LISTED_NODE_COUNT) return texts.map((text) => createElement("li", text));
+  const workerCount = nodes.reduce((sum, [, count]) => sum + count, 0);
+  const item = createElement("li", `${formatCount(workerCount)} workers on ${nodes.length} nodes`);
+  return [Object.assign(item, { title: texts.join("\n") })];
+}
+
 function showCluster({ leader, worker_counts: workerCounts, replicas }) {
   const items = [createElement("li", leader ? `leader ${leader}` : "no leader", leader ? "" : "failed")];
-  for (const [node, count] of Object.entries(workerCounts).sort()) {
-    items.push(createElement("li", `${node}: ${count} worker${count === 1 ? "" : "s"}`));
-  }
+  if (leader) items.push(...createWorkerItems(Object.entries(workerCounts).sort()));
   for (const [role, members] of Map.groupBy(replicas, (replica) => replica.role)) {
     const failed = members.filter((member) => !member.healthy).map((member) => member.address);
     const text = `${role} ${members.length - failed.length}/${members.length}`;
@@ -33,6 +41,7 @@ async function refreshPage() {
   chains.forEach((status, index) => updateChainCard(cards.get(status.chain), status, activities[index]));
   showCluster(cluster);
   showQueryBox(names);
+  await Promise.all(names.map((name) => refreshSources(cards.get(name), name)));
 }
 
 function showFailure(error) {

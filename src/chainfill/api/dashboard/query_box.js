@@ -1,4 +1,4 @@
-import { createTable, fetchJson, formatCount, getChainPath } from "./common.js";
+import { createTable, fetchJson, formatCount, formatQuantity, getChainPath } from "./common.js";
 
 const DEFAULT_PARAMETERS = "to_block=watermark&order=desc&limit=10";
 const COLUMNS = {
@@ -6,8 +6,11 @@ const COLUMNS = {
   children: ["creation_block", "finalized", "source", "address", "parent", "args"],
 };
 const TIMEOUT_SECONDS = 120;
+// A larger table blocks the page for seconds.
+const MAX_SHOWN_ROW_COUNT = 1000;
 
-const [kind, chain, text, summary, result] = ["kind", "chain", "text", "summary", "result"].map((name) =>
+const ELEMENT_NAMES = ["kind", "chain", "text", "next", "summary", "result", "detail"];
+const [kind, chain, text, nextButton, summary, result, detail] = ELEMENT_NAMES.map((name) =>
   document.getElementById(`query-${name}`),
 );
 let runCount = 0;
@@ -16,32 +19,53 @@ function formatCell(value) {
   return typeof value === "string" ? value : JSON.stringify(value);
 }
 
-async function fetchRows() {
-  const resource = kind.value;
-  if (resource === "sql") {
-    const body = { query: text.value, to_block: "watermark" };
-    const { columns, rows } = await fetchJson("v1/sql", { body, timeoutSeconds: TIMEOUT_SECONDS });
-    return { headings: columns.map((column) => column.name), rows, note: "through the watermark" };
-  }
-  const path = `${getChainPath(chain.value, resource)}?${new URLSearchParams(text.value.trim())}`;
-  const page = await fetchJson(path, { timeoutSeconds: TIMEOUT_SECONDS });
+async function fetchSqlRows(query) {
+  const body = { query, to_block: "watermark" };
+  const { columns, rows } = await fetchJson("v1/sql", { body, timeoutSeconds: TIMEOUT_SECONDS });
+  const headings = columns.map((column) => column.name);
+  const getItem = (rowIndex) => Object.fromEntries(headings.map((name, index) => [name, rows[rowIndex][index]]));
+  return { headings, rows, getItem, range: "through the watermark" };
+}
+
+async function fetchPageRows(chainName, resource, query, cursor) {
+  const parameters = new URLSearchParams(query.trim());
+  if (cursor) parameters.set("cursor", cursor);
+  const page = await fetchJson(`${getChainPath(chainName, resource)}?${parameters}`, { timeoutSeconds: TIMEOUT_SECONDS });
   return {
     headings: COLUMNS[resource],
     rows: page[resource].map((item) => COLUMNS[resource].map((name) => item[name])),
-    note: `through block ${formatCount(page.to_block)}${page.next_cursor ? ", first page" : ""}`,
+    getItem: (rowIndex) => page[resource][rowIndex],
+    range: `through block ${formatCount(page.to_block)}`,
+    fetchNextRows: page.next_cursor && (() => fetchPageRows(chainName, resource, query, page.next_cursor)),
   };
 }
 
-async function runQuery() {
+function showRows({ headings, rows, getItem, range, fetchNextRows }, milliseconds) {
+  const shownRows = rows.slice(0, MAX_SHOWN_ROW_COUNT);
+  summary.textContent =
+    `${formatQuantity(rows.length, "row")} ${range}, ${formatCount(milliseconds)} ms.` +
+    (shownRows.length < rows.length ? ` The first ${formatCount(shownRows.length)} are shown.` : "") +
+    (rows.length ? " Click a row for all its fields." : "");
+  result.replaceChildren(createTable(headings, shownRows.map((row) => row.map(formatCell)), ""));
+  result.querySelectorAll("tbody tr").forEach((row, index) => {
+    row.onclick = () => Object.assign(detail, { textContent: JSON.stringify(getItem(index), null, 2), hidden: false });
+  });
+  Object.assign(nextButton, { hidden: !fetchNextRows, onclick: () => runQuery(fetchNextRows) });
+}
+
+function fetchFirstRows() {
+  return kind.value === "sql" ? fetchSqlRows(text.value) : fetchPageRows(chain.value, kind.value, text.value);
+}
+
+async function runQuery(fetchRows = fetchFirstRows) {
   const runNumber = ++runCount;
   const startTime = performance.now();
   Object.assign(summary, { textContent: "Running…", className: "muted" });
   result.replaceChildren();
+  nextButton.hidden = detail.hidden = true;
   try {
-    const { headings, rows, note } = await fetchRows();
-    if (runNumber !== runCount) return;
-    summary.textContent = `${formatCount(rows.length)} rows ${note}, ${formatCount(performance.now() - startTime)} ms`;
-    result.replaceChildren(createTable(headings, rows.map((row) => row.map(formatCell)), ""));
+    const response = await fetchRows();
+    if (runNumber === runCount) showRows(response, performance.now() - startTime);
   } catch (error) {
     if (runNumber === runCount) Object.assign(summary, { textContent: error.message, className: "alert" });
   }
