@@ -78,10 +78,11 @@ def create_sources():
     }
 
 
-def change_source(random, sources, events, is_addition):
+def change_source(random, sources, events, is_addition, other_offset):
     name = random.choice(list(sources))
     source = sources[name]
-    choices = {"events": NAMED_EVENTS} if name == "Any" else {"events": events, "addresses": CONTRACTS[:6]}
+    addresses = CONTRACTS[other_offset if name == "Other" else 0 :][:6]
+    choices = {"events": NAMED_EVENTS} if name == "Any" else {"events": events, "addresses": addresses}
     choices |= {"factories": RULES[name]} if name in RULES else {"start_block": []}
     key = random.choice(list(choices))
     if key == "start_block":
@@ -141,9 +142,11 @@ class IndexedChain(StoredChain):
         }
 
 
-@pytest.mark.parametrize("seed", range(6))
-async def test_changes_give_exact_answers_and_additions_fetch_only_new_matches(tmp_path, seed):
+@pytest.mark.parametrize(("seed", "other_offset"), [(seed, 0 if seed < 6 else 10) for seed in range(9)])
+async def test_changes_give_exact_answers_and_additions_fetch_only_new_matches(tmp_path, seed, other_offset):
+    """With an `other_offset` of 10, the source `Other` shares no address with another."""
     random, sources = Random(seed), create_sources()
+    sources["Other"]["addresses"] = CONTRACTS[other_offset:][:2]
     logs = generate_logs(random)
     chain = IndexedChain(tmp_path / "changed", build_definition(sources), logs)
     await chain.apply_definition(chain.definition)
@@ -152,7 +155,7 @@ async def test_changes_give_exact_answers_and_additions_fetch_only_new_matches(t
         only_adds = step < 8
         events = NAMED_EVENTS if only_adds else [*NAMED_EVENTS, ANONYMOUS_EVENT]
         for _ in range(random.randint(1, 3)):
-            change_source(random, sources, events, only_adds or random.random() < 0.5)
+            change_source(random, sources, events, only_adds or random.random() < 0.5, other_offset)
         if not only_adds and random.random() < 0.3:
             chain.commit(Rollback(random.randrange(LAST_BLOCK), None, "repair", 0.0))
         definition = build_definition(sources)
@@ -169,6 +172,10 @@ async def test_changes_give_exact_answers_and_additions_fetch_only_new_matches(t
             # Only a fetch can tell that a new factory rule announces a contract that is already indexed.
             child_events = {index for name in RULES for index, _ in answers[name]}
             assert len(fetched - child_events) <= len(new_matches)
+            # A source may give up its own part for a larger, overlapping part of another source.
+            shared_addresses = set(sources["Factory"]["addresses"]) & set(sources["Other"]["addresses"])
+            for index in fetched - child_events - new_matches:
+                assert shared_addresses and index in dict(answers["Factory"] + answers["Other"])
 
 
 @pytest.mark.parametrize(
