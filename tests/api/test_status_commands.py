@@ -21,9 +21,21 @@ async def test_status_prints_a_backfill_and_names_each_failure(deployment, leade
     lines = capsys.readouterr().out.splitlines()
     assert lines[0] == "test: backfilling 49.5%, 1,234 events/s, ETA 0:02:05"
     assert lines[1].split() == ["watermark", "49"]
-    for url, expected_text in [(server.url, "HTTP 401"), ("localhost:8080", "http://")]:
+    address = server.url.removeprefix("http://")
+    overflowing_port = int(address.partition(":")[2]) + 65536
+    invalid_urls = [
+        address,
+        f"http://[{address}",
+        f"http://a:b@{address}",
+        f"http://127.0.0.1:{overflowing_port}",
+    ]
+    for url, api_key, expected_text in [
+        (server.url, None, "HTTP 401"),
+        (server.url, f"{token[:8]}…", "--api-key has a character"),
+        *((url, token, "--url must be http://") for url in invalid_urls),
+    ]:
         with pytest.raises(ApiRequestError, match=expected_text):
-            await asyncio.to_thread(show_status, url)
+            await asyncio.to_thread(show_status, url, api_key)
 
 
 @pytest.mark.parametrize("is_terminal", [False, True])

@@ -5,6 +5,7 @@ import sys
 import pytest
 
 from chainfill.config import ConfigError, load_config
+from chainfill.config.changes import describe_changes
 
 FACTORY_ADDRESS = "0x33128a8fC17869897dcE68Ed026d694621f6FDfD"
 CHAIN = """
@@ -168,6 +169,7 @@ def test_api_table_is_private_by_default(load):
             "cycle",
         ),
         ('abi = "', 'chains.base.start_block = 1001\nabi = "', "above the start_block of its factories"),
+        ("= 8453", "=\u00a08453", r"line 3, column 11\); found U\+00A0 NO-BREAK SPACE"),
         ("sources.Pool", 'sources."My Pool"', "the name 'My Pool'"),
         ("[sources.Pool]", CHAIN.replace("base", "idle") + "[sources.Pool]", "chains.idle: no source"),
         pytest.param(POOL, "".join(POOL.replace("Pool", f"P{i}") for i in range(64)), "limit is 64", id="65"),
@@ -188,6 +190,20 @@ def test_config_that_the_metadata_store_cannot_hold_is_refused(load):
     assert len(load(list_addresses(45_000)).chains["base"].definition.sources[0].addresses) == 45_000
     with pytest.raises(ConfigError, match=r"46,000 addresses .* the limit is 1,000,000"):
         load(list_addresses(46_000))
+
+
+def test_changes_name_each_chain_source_and_key_but_no_url(load):
+    old_chains = load(CONFIG).chains
+    text = CONFIG.replace('"Swap", ', "").replace('URL}"]', 'URL}2"]\nend_block = 5000') + VAULT
+    assert list(describe_changes(old_chains, load(text).chains)) == [
+        "base: source Pool changed",
+        "base: source Vault added",
+        "base: end_block changed",
+        "base: rpc_urls changed",
+    ]
+    renamed_chains = load(CONFIG.replace("base", "main")).chains
+    assert list(describe_changes(old_chains, renamed_chains)) == ["base: chain removed", "main: chain added"]
+    assert list(describe_changes(old_chains, old_chains)) == []
 
 
 def test_import_loads_no_heavy_library():

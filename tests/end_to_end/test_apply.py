@@ -4,9 +4,11 @@ import re
 import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from itertools import pairwise
 
 import pytest
 
+from chainfill.testbed.http import HttpError
 from chainfill.testbed.processes import CHAINFILL_COMMAND
 from chainfill.testbed.timeline import strip_finalized_label
 from chainfill.testbed.waiting import wait_until
@@ -63,6 +65,9 @@ def test_adding_a_factory_keeps_other_sources_through_a_crash_and_a_reorg(testbe
             wait_until(
                 lambda: chain.get("counters")["stalled_requests"], "the new source's fetch", timeout=60
             )
+            indexer.wait_for_status(lambda status: status["pending_config_version"], "the pending config")
+            with pytest.raises(HttpError, match="incomplete_range"):
+                indexer.api.get("events", source="LendingPool", to_block=finalized_block, timeout=0)
             indexer.signal_processes("coordinator")
             indexer.signal_processes("worker")
             chain.run_action("reorg", depth=10)
@@ -78,6 +83,13 @@ def test_adding_a_factory_keeps_other_sources_through_a_crash_and_a_reorg(testbe
     counts = chain.get("truth", to_block=finalized_block)["source_counts"]
     served_count = chain.get("served", to_block=finalized_block)["events_served"]
     assert counts["LendingPool"] <= served_count < min(counts["V2Pair"], counts["V3Pool"])
+    # The simulator counts by block, so no log may be served from a block without an event of the new sources.
+    new_events = chain.list_events(source=["LendingProvider", "LendingPool"], to_block=finalized_block)
+    # A new leader probes the first blocks for pruned history, so the gaps start at the first event.
+    bounds = [*sorted({event["block_number"] for event in new_events}), finalized_block + 1]
+    gaps = [{"from_block": low + 1, "to_block": high - 1} for low, high in pairwise(bounds) if high > low + 1]
+    assert any(chain.get("truth", **gap)["event_count"] for gap in gaps)
+    assert [gap for gap in gaps if chain.get("served", **gap)["events_served"]] == []
 
 
 def test_renaming_removing_and_restoring_sources_fetch_nothing(testbed):
@@ -93,7 +105,8 @@ def test_renaming_removing_and_restoring_sources_fetch_nothing(testbed):
     [event] = indexer.api.get("events", source="Pair", event="Sync", limit=1, timeout=10)["events"]
     assert set(event["args"]) == {"balance0", "reserve1"}
 
-    apply_config(testbed, indexer, remove_tables(config, "sources.V2Pair"), "--wait")
+    output = apply_config(testbed, indexer, remove_tables(config, "sources.V2Pair"), "--wait")
+    assert output.startswith("sim: source Pair removed.") and output.endswith("is active.\n")
     expected_count = status["event_count"] - chain.get("truth")["source_counts"]["V2Pair"]
     indexer.wait_for_status(lambda status: status["event_count"] == expected_count, "the smaller count")
 

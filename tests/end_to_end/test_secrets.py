@@ -14,7 +14,15 @@ SECRETS = {
     "QUERY_KEY": "s3cretQueryKey",
 }
 MARKER = b"s3cret"
-PUBLIC_PATHS = ("/v1/chains", "/v1/chains/sim", "/v1/chains/sim/sources", "/metrics", "/")
+PUBLIC_PATHS = (
+    "/v1/chains",
+    "/v1/chains/sim",
+    "/v1/chains/sim/sources",
+    "/v1/chains/sim/activity",
+    "/v1/cluster",
+    "/metrics",
+    "/",
+)
 
 
 def add_secrets(simulator):

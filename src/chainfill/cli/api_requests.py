@@ -1,6 +1,7 @@
 """Blocking requests to an API server."""
 
 import json
+import re
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -9,6 +10,7 @@ from http import HTTPStatus
 from http.client import HTTPException, HTTPResponse
 from typing import Annotated, Any
 from urllib.error import HTTPError, URLError
+from urllib.parse import urlsplit
 from urllib.request import OpenerDirector, ProxyHandler, Request, build_opener
 
 import typer
@@ -31,6 +33,16 @@ class ApiRequestError(ChainfillError):
 @cache
 def _get_opener() -> OpenerDirector:
     return build_opener(ProxyHandler({}))
+
+
+def _check_url(api_url: str) -> None:
+    try:
+        parts = urlsplit(api_url)
+        is_valid = re.fullmatch(r"https?://[!-~]+", api_url) and parts.port != 0 and "@" not in parts.netloc
+    except ValueError:
+        is_valid = False
+    if not is_valid:
+        raise ApiRequestError("--url must be http://HOST[:PORT] or https://HOST[:PORT], without a login.")
 
 
 def _send_within_quota(request: Request, timeout: float) -> HTTPResponse:
@@ -56,11 +68,12 @@ def open_response(
     timeout: float = SILENCE_TIMEOUT_SECONDS,
 ) -> Iterator[HTTPResponse]:
     """Send a GET, or a POST of `body`. A refusal or a lost connection raises `ApiRequestError`."""
-    if not api_url.startswith(("http://", "https://")):
-        raise ApiRequestError(f"--url must start with http:// or https://, not {api_url!r}.")
+    _check_url(api_url)
     request = Request(api_url.rstrip("/") + path, None if body is None else json.dumps(body).encode())
     request.add_header("Content-Type", "application/json")
     if api_key:
+        if not re.fullmatch(r"[!-~]*", api_key.strip()):
+            raise ApiRequestError("--api-key has a character that no key has. Copy the key again.")
         request.add_unredirected_header("Authorization", f"Bearer {api_key.strip()}")
     try:
         with _send_within_quota(request, timeout) as response:

@@ -6,32 +6,36 @@ from typing import Annotated
 import typer
 
 from chainfill.cli.run import DEFAULT_DATA_DIRECTORY, DataDirectoryOption
+from chainfill.cli.store_access import run_on_store
 from chainfill.errors import ChainfillError
 
-BackupArgument = Annotated[Path, typer.Argument(metavar="FILE", help="The backup file.")]
+BackupArgument = Annotated[Path, typer.Argument(metavar="FILE", dir_okay=False, help="The backup file.")]
 
 
 def back_up_metadata(
     path: BackupArgument, data_directory: DataDirectoryOption = DEFAULT_DATA_DIRECTORY
 ) -> None:
     """Save the metadata of a running deployment to a file. Segments stay in the object store."""
-    import asyncio
-
-    from chainfill.cluster.data_directory import read_store_locations
     from chainfill.files import write_file
-    from chainfill.metadata.backup import Backup, create_backup
-    from chainfill.metadata.connect import open_metadata_store
+    from chainfill.metadata.backup import create_backup
 
-    async def read_store() -> Backup:
-        async with await open_metadata_store(read_store_locations(data_directory).metadata) as store:
-            return await create_backup(store)
-
-    backup = asyncio.run(read_store())
+    backup = run_on_store(data_directory, create_backup)
     try:
+        if path.exists() and not _is_replaceable(path):
+            raise ChainfillError(f"{path} exists and is not a backup of this version. Choose another FILE.")
         write_file(path, backup.encode())
     except OSError as error:
         raise ChainfillError(f"Cannot write {path}: {error}") from error
     print(f"Saved {len(backup.items):,} metadata items to {path}.")
+
+
+def _is_replaceable(path: Path) -> bool:
+    from chainfill.metadata.backup import Backup, BackupError
+
+    try:
+        return path.is_file() and (path.stat().st_size == 0 or bool(Backup.decode(path.read_bytes())))
+    except BackupError:
+        return False
 
 
 def restore_metadata(
@@ -40,7 +44,11 @@ def restore_metadata(
     """Load a backup into an empty metadata store. Start `cluster` or `node` with --stores-only first."""
     import asyncio
 
-    from chainfill.cluster.data_directory import read_store_locations
+    from chainfill.cluster.data_directory import (
+        OBJECTS_DIRECTORY,
+        get_embedded_locations,
+        read_store_locations,
+    )
     from chainfill.metadata.backup import Backup, BackupError, restore_backup
     from chainfill.metadata.connect import create_metadata_store
 
@@ -49,8 +57,13 @@ def restore_metadata(
     except (OSError, BackupError) as error:
         raise BackupError(f"Cannot read {path}: {error}") from error
 
+    # On a new machine, the data directory of `chainfill run` holds only the copy of its segments.
+    locations = get_embedded_locations(data_directory)
+    if not (data_directory / OBJECTS_DIRECTORY).is_dir():
+        locations = read_store_locations(data_directory)
+
     async def write_store() -> None:
-        async with create_metadata_store(read_store_locations(data_directory).metadata) as store:
+        async with create_metadata_store(locations.metadata) as store:
             await restore_backup(store, backup)
 
     asyncio.run(write_store())

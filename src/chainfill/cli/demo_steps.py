@@ -18,6 +18,7 @@ from urllib.parse import urlencode
 from rich.console import Console
 
 from chainfill.cli.progress import show_progress
+from chainfill.cli.run import DEFAULT_PORT
 from chainfill.testbed.api_client import ApiClient
 from chainfill.testbed.indexer import Indexer
 from chainfill.testbed.ports import is_range_free
@@ -25,7 +26,6 @@ from chainfill.testbed.simulator import Simulator, SimulatorClient
 from chainfill.testbed.timeline import ChainTimeline
 from chainfill.testbed.verification import GroundTruthMismatchError, split_blocks, verify_ranges
 
-DEFAULT_PORT = 8080
 REORG_DEPTH = 64
 KERNEL_MODULES = ("chainfill.worker.service", "chainfill.api.server")
 
@@ -112,6 +112,7 @@ def _show_backfill(indexer: Indexer, chain: SimulatorClient) -> None:
     indexer.start()
     role_counts = Counter(process["role"] for process in indexer.list_processes())
     console.print("Processes: " + ", ".join(f"{count} {role}" for role, count in role_counts.items()))
+    console.print(f"Dashboard: {indexer.api.url}/")
 
     async def follow_progress() -> None:
         progress = asyncio.create_task(show_progress(indexer.api.url))

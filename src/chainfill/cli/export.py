@@ -10,7 +10,13 @@ from typing import Annotated, Any
 
 import typer
 
-from chainfill.cli.api_requests import DEFAULT_API_URL, ApiKeyOption, ApiUrlOption
+from chainfill.cli.api_requests import (
+    DEFAULT_API_URL,
+    ApiKeyOption,
+    ApiUrlOption,
+    open_response,
+    request_json,
+)
 from chainfill.cli.sql import ToBlockOption
 from chainfill.errors import ChainfillError
 
@@ -42,8 +48,6 @@ def export_events(
     from tempfile import TemporaryDirectory
     from urllib.parse import quote, urlencode
 
-    from chainfill.cli.api_requests import open_response, request_json
-
     file_format = file_format or _infer_format(output)
     if output.exists() and not (overwrite and output.is_file()):
         raise ChainfillError(f"{output} exists. Choose another name, or pass --overwrite to replace a file.")
@@ -60,6 +64,7 @@ def export_events(
             path = Path(directory) / "events"
             with open_response(url, api_key, target) as response, path.open("wb") as file:
                 last_block = int(response.headers["Chainfill-To-Block"])
+                config_version = response.headers["Chainfill-Config-Version"]
                 if from_block > last_block:
                     raise ChainfillError(f"--from-block {from_block} is above {to_block} block {last_block}.")
                 # A read raises unless the final chunk arrives, which states that the range is complete.
@@ -68,7 +73,8 @@ def export_events(
             byte_count = path.replace(output).stat().st_size
     except OSError as error:
         raise ChainfillError(f"Cannot write {output}: {error.strerror or error}") from None
-    print(f"Wrote {chain} through block {last_block} to {output}, {byte_count:,} bytes", file=sys.stderr)
+    scope = f"{chain} through block {last_block} under config version {config_version}"
+    print(f"Wrote {scope} to {output}, {byte_count:,} bytes", file=sys.stderr)
 
 
 def _infer_format(output: Path) -> FileFormat:

@@ -3,6 +3,7 @@
 import os
 import re
 import sys
+from http import HTTPStatus
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any
 
@@ -43,6 +44,7 @@ def write_config(
 
     if output.exists():
         raise ChainfillError(f"{output} exists. Choose another file with --output.")
+    abi = abi.expanduser()  # No shell expands the answer to a prompt.
     (endpoint,) = build_endpoints(rpc_url, "--rpc-url")
     address_bytes = parse_address(address, "--address")
     source = name or _derive_name(abi)
@@ -52,6 +54,8 @@ def write_config(
     creations, child_abi = _choose_creations(find_creation_candidates(events), factories, child_abi)
     chain_id, has_code = asyncio.run(_inspect_chain(endpoint, address_bytes))
     child_source = "Child" if child_abi is None else _derive_name(child_abi)
+    if child_source == source:
+        child_source += "Child"
     text = ConfigTemplate(
         chain=chain or CHAIN_NAMES.get(chain_id, f"chain_{chain_id}"),
         chain_id=chain_id,
@@ -61,7 +65,7 @@ def write_config(
         address=address.strip(),
         start_block=start_block,
         creations=creations,
-        child_source=f"{child_source}Child" if child_source == source else child_source,
+        child_source=child_source,
         child_abi_path=None if child_abi is None else _get_relative_path(child_abi, output),
     ).format_toml()
     try:
@@ -76,7 +80,9 @@ def write_config(
     print(f"Wrote {output}: {len(events)} event{'s' * (len(events) != 1)} of {source} on chain {chain_id}.")
     if not has_code:
         print(f"Warning: {address.strip()} has no code on chain {chain_id}. Check the address and the URL.")
-    if creations and child_abi is None:
+    if creations and child_abi is not None:
+        print(f"{child_source} indexes the contracts from {', '.join(map(str, creations))}.")
+    elif creations:
         print(
             f"This looks like a factory: {', '.join(map(str, creations))}. To index the contracts that it "
             f"creates, pass --child-abi FILE or uncomment the end of {output}."
@@ -142,10 +148,11 @@ async def _call_method(endpoint: "Endpoint", method: str, parameters: list[str])
         for attempt in range(RPC_ATTEMPTS):
             await asyncio.sleep(attempt / 2)
             try:
-                async with session.post(endpoint.url, json=body, raise_for_status=True) as response:
-                    return (await response.json(content_type=None))["result"]
-            except aiohttp.ClientResponseError as error:
-                cause = f"HTTP {error.status}"
+                # The indexer follows no redirect, so a URL that needs one would not give a working config.
+                async with session.post(endpoint.url, json=body, allow_redirects=False) as response:
+                    if response.status == HTTPStatus.OK:
+                        return (await response.json(content_type=None))["result"]
+                    cause = f"HTTP {response.status}"
             except (aiohttp.ClientError, TimeoutError) as error:
                 cause = f"no connection or no reply ({type(error).__name__})"
             except (ValueError, LookupError, TypeError):

@@ -1,34 +1,14 @@
 """`chainfill keys`."""
 
-from collections.abc import Awaitable, Callable
 from datetime import UTC, datetime
-from pathlib import Path
-from typing import TYPE_CHECKING, Annotated, TypeVar
+from typing import Annotated
 
 import typer
 
-from chainfill.cli.run import DEFAULT_DATA_DIRECTORY
-
-if TYPE_CHECKING:
-    from chainfill.metadata.store import MetadataStore
-
-ResultT = TypeVar("ResultT")
-DataDirectoryOption = Annotated[Path, typer.Option("--data-dir", help="Data directory of any node.")]
+from chainfill.cli.run import DEFAULT_DATA_DIRECTORY, DataDirectoryOption
+from chainfill.cli.store_access import run_on_store
 
 app = typer.Typer(help="Create, list and revoke API keys.", no_args_is_help=True)
-
-
-def _run_on_store(data_directory: Path, action: Callable[["MetadataStore"], Awaitable[ResultT]]) -> ResultT:
-    import asyncio
-
-    from chainfill.cluster.data_directory import read_store_locations
-    from chainfill.metadata.connect import open_metadata_store
-
-    async def run_action() -> ResultT:
-        async with await open_metadata_store(read_store_locations(data_directory).metadata) as store:
-            return await action(store)
-
-    return asyncio.run(run_action())
 
 
 def _wait_for_servers() -> None:
@@ -50,7 +30,7 @@ def create_key(
     """Create a key and print it. It is stored hashed and cannot be shown again."""
     from chainfill.api import keys
 
-    token = _run_on_store(data_directory, lambda store: keys.create_key(store, name, rate, streams))
+    token = run_on_store(data_directory, lambda store: keys.create_key(store, name, rate, streams))
     _wait_for_servers()
     print(token)
 
@@ -64,7 +44,7 @@ def list_keys(data_directory: DataDirectoryOption = DEFAULT_DATA_DIRECTORY) -> N
     from chainfill.api import keys
 
     table = Table("Name", "Requests/s", "Streams", "Created (UTC)", "State", box=None)
-    for key in _run_on_store(data_directory, keys.list_keys):
+    for key in run_on_store(data_directory, keys.list_keys):
         created = f"{datetime.fromtimestamp(key.creation_time, UTC):%Y-%m-%d %H:%M}"
         state = "revoked" if key.revoked else "active"
         table.add_row(key.name, f"{key.requests_per_second:g}", str(key.max_streams), created, state)
@@ -77,6 +57,6 @@ def revoke_key(name: str, data_directory: DataDirectoryOption = DEFAULT_DATA_DIR
     """Revoke a key and close its streams."""
     from chainfill.api import keys
 
-    _run_on_store(data_directory, lambda store: keys.revoke_key(store, name))
+    run_on_store(data_directory, lambda store: keys.revoke_key(store, name))
     _wait_for_servers()
     print(f"Revoked the key {name!r}.")

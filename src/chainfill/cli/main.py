@@ -6,8 +6,9 @@ from typing import Annotated
 
 import typer
 
-from chainfill.cli import backup, demo, export, init, keys, operations, run, simulate, sql, status, verify
+from chainfill.cli import apply, backup, demo, export, init, keys, repair, run, sql, status, verify
 from chainfill.errors import ChainfillError
+from chainfill.simulator.command import simulate
 
 # Typer's own tracebacks can print local variables, which hold RPC URLs with API keys.
 app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
@@ -36,13 +37,13 @@ app.command("init")(init.write_config)
 app.command("run")(run.run_embedded)
 app.command("cluster")(run.run_cluster)
 app.command("node")(run.run_node)
-app.command("simulate")(simulate.simulate)
+app.command("simulate")(simulate)
 app.command("status")(status.show_status)
 app.command("sql")(sql.run_sql)
 app.command("export")(export.export_events)
-app.command("apply")(operations.apply_config_file)
+app.command("apply")(apply.apply_config_file)
 app.command("verify")(verify.verify_events)
-app.command("repair")(operations.repair_range)
+app.command("repair")(repair.repair_range)
 app.add_typer(keys.app, name="keys")
 app.command("backup")(backup.back_up_metadata)
 app.command("restore")(backup.restore_metadata)

@@ -6,7 +6,7 @@ from typing import Annotated, Any
 
 import typer
 
-from chainfill.cli.api_requests import DEFAULT_API_URL, ApiKeyOption, ApiUrlOption
+from chainfill.cli.api_requests import DEFAULT_API_URL, ApiKeyOption, ApiUrlOption, request_json
 
 ToBlockOption = Annotated[
     str,
@@ -22,8 +22,6 @@ def run_sql(
     as_json: Annotated[bool, typer.Option("--json", help="Print the API's JSON.")] = False,
 ) -> None:
     """Run a read-only SQL query and print the result as a table. Start with SHOW TABLES."""
-    from chainfill.cli.api_requests import request_json
-
     body = {
         "query": sys.stdin.read().removeprefix("\ufeff") if query == "-" else query,
         "to_block": int(to_block) if to_block.isdecimal() else to_block,

@@ -18,7 +18,7 @@ from chainfill.cli.api_requests import open_response, request_json
 from chainfill.config import load_config
 from chainfill.config.endpoints import build_endpoints
 from chainfill.config.model import ChainConfig, ChainDefinition, Config
-from chainfill.errors import ChainfillError
+from chainfill.errors import ChainfillError, get_first_error
 from chainfill.logs import LogBatch
 from chainfill.matching import ChildSet, Matcher
 from chainfill.rpc.client import ChainClient, RpcTransport
@@ -28,8 +28,8 @@ from chainfill.rpc.preflight import check_endpoints
 from chainfill.worker.verification import BlockRange, VerificationReport, Verifier
 
 CHILDREN_PAGE_SIZE = 10_000
-POLL_INTERVAL = 0.5
-STALL_TIMEOUT = 15.0
+POLL_INTERVAL_SECONDS = 0.5
+STALL_TIMEOUT_SECONDS = 15.0
 
 
 class StoredChain:
@@ -121,15 +121,15 @@ async def compare_ranges(
             task = asyncio.create_task(compare(ranges))
             stalled_seconds = 0.0
             try:
-                while not (await asyncio.wait([task], timeout=POLL_INTERVAL))[0]:
+                while not (await asyncio.wait([task], timeout=POLL_INTERVAL_SECONDS))[0]:
                     progress.update(bar, completed=verifier.report.block_count)
                     reason = permits.get_stall_reason(name)
-                    stalled_seconds = stalled_seconds + POLL_INTERVAL if reason else 0.0
-                    if stalled_seconds > STALL_TIMEOUT:
+                    stalled_seconds = stalled_seconds + POLL_INTERVAL_SECONDS if reason else 0.0
+                    if stalled_seconds > STALL_TIMEOUT_SECONDS:
                         raise RpcError(f"Cannot read the reference: {reason}")
                 await task
             except ExceptionGroup as errors:
-                raise errors.exceptions[0] from None
+                raise get_first_error(errors) from None
             finally:
                 task.cancel()
                 await asyncio.wait([task])

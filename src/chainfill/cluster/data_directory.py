@@ -21,6 +21,7 @@ LOCK_FILE = "lock"
 IDENTITY_FILE = "identity.json"
 SECRET_FILE = "secret"
 STORES_FILE = "stores.json"
+OBJECTS_DIRECTORY = "objects"
 
 
 class DataDirectoryError(ChainfillError):
@@ -100,7 +101,7 @@ def read_store_locations(data_directory: Path) -> StoreLocations:
 def get_embedded_locations(directory: Path) -> StoreLocations:
     return StoreLocations(
         SqliteLocation(directory / "metadata" / "metadata.sqlite"),
-        DirectoryLocation(directory / "objects"),
+        DirectoryLocation(directory / OBJECTS_DIRECTORY),
         1,
     )
 

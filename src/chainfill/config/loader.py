@@ -2,6 +2,7 @@
 
 import re
 import tomllib
+import unicodedata
 from pathlib import Path
 
 import msgspec
@@ -41,7 +42,7 @@ def parse_config(text: str, base_directory: Path) -> Config:
     try:
         root = convert_table(tomllib.loads(text), RootTable, "")
     except (ValueError, RecursionError) as error:
-        raise ConfigError(f"invalid TOML: {error}") from None
+        raise ConfigError(f"invalid TOML: {error}{_describe_character(text, str(error))}") from None
     for name in root.chains:
         check_name(name, "chains")
     if len({name.lower() for name in root.chains}) < len(root.chains):
@@ -58,6 +59,15 @@ def parse_config(text: str, base_directory: Path) -> Config:
     }
     _check_size(chains)
     return Config(chains, convert_table(root.api, ApiConfig, "api"))
+
+
+def _describe_character(text: str, message: str) -> str:
+    """Name a non-ASCII character at the position in `message`, since it looks like a space or a quote."""
+    if position := re.search(r"line (\d+), column (\d+)\)$", message):
+        character = text.split("\n")[int(position[1]) - 1][int(position[2]) - 1 :][:1]
+        if not character.isascii():
+            return f"; found U+{ord(character):04X} {unicodedata.name(character, '')}"
+    return ""
 
 
 def _check_size(chains: dict[str, ChainConfig]) -> None:

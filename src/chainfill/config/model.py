@@ -1,4 +1,4 @@
-"""The validated config. `ChainDefinition` is stored; endpoints hold secrets and never are."""
+"""The validated config. `ChainDefinition` is stored; endpoints hold secrets and are stored encrypted."""
 
 from dataclasses import dataclass, field
 from typing import Annotated

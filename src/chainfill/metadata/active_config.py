@@ -8,15 +8,19 @@ may hold API keys, so the record is encrypted with the cluster secret.
 import asyncio
 import contextlib
 import dataclasses
+import logging
 
 import msgspec
 from Crypto.Cipher import AES
 from msgspec import Struct
 
+from chainfill.config.changes import describe_changes
 from chainfill.config.model import ChainConfig, Config
 from chainfill.key_derivation import derive_key
 from chainfill.metadata.store import MetadataStore, MetadataUnavailableError
 from chainfill.settings import ProcessSettings
+
+logger = logging.getLogger(__name__)
 
 CONFIG_KEY = "config/active"
 NODE_KEY_PREFIX = "config/nodes/"
@@ -90,6 +94,14 @@ class ActiveConfig:
             }
             self.config = dataclasses.replace(self._file_config, chains=chains)
         return self.config != previous
+
+    def warn_if_file_is_overridden(self) -> None:
+        if changes := "; ".join(describe_changes(self._file_config.chains, self.config.chains)):
+            logger.warning(
+                "The stored config is in use, and differs from this node's file (%s). "
+                "`chainfill apply FILE` replaces it.",
+                changes,
+            )
 
     async def wait_for_change(self) -> Config:
         while True:

@@ -12,7 +12,7 @@ RESTORING = b"restoring"
 
 
 class FormatVersionError(ChainfillError):
-    """The store was written in a format that this version of chainfill cannot read."""
+    """The store has no format version, or one that this version of chainfill cannot read."""
 
 
 def create_metadata_store(location: MetadataLocation) -> MetadataStore:
@@ -20,12 +20,16 @@ def create_metadata_store(location: MetadataLocation) -> MetadataStore:
     return SqliteStore(location.path) if isinstance(location, SqliteLocation) else EtcdStore(location)
 
 
-async def open_metadata_store(location: MetadataLocation) -> MetadataStore:
-    """Connect and check the format version, which a new store is given here."""
+async def open_metadata_store(location: MetadataLocation, must_exist: bool = False) -> MetadataStore:
+    """Connect and check the format version. An empty store is given one, or with `must_exist` is refused."""
     store = create_metadata_store(location)
     expected = str(FORMAT_VERSION).encode()
     try:
         while (found := await store.get(FORMAT_VERSION_KEY)) is None:
+            if must_exist:
+                raise FormatVersionError(
+                    "The metadata store is empty. Start chainfill first, or run `chainfill restore`."
+                )
             await store.transact({FORMAT_VERSION_KEY: None}, {FORMAT_VERSION_KEY: expected})
         if found == RESTORING:
             raise FormatVersionError(

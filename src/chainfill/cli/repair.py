@@ -1,0 +1,61 @@
+"""`chainfill repair`."""
+
+from functools import partial
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from chainfill.cli.run import DEFAULT_DATA_DIRECTORY, DataDirectoryOption
+from chainfill.cli.store_access import run_on_store, wait_for_state
+from chainfill.errors import ChainfillError
+
+if TYPE_CHECKING:
+    from chainfill.metadata.chain_state import ChainState
+    from chainfill.metadata.store import MetadataStore
+
+
+def repair_range(
+    chain: Annotated[str, typer.Argument(help="Name of the chain.")],
+    from_block: Annotated[int, typer.Option(min=0, max=2**62, help="First block.")],
+    to_block: Annotated[int, typer.Option(min=0, max=2**62, help="Last block.")],
+    data_directory: DataDirectoryOption = DEFAULT_DATA_DIRECTORY,
+) -> None:
+    """Fetch a block range again and replace it, with all that depends on children found in it."""
+    from chainfill.cluster.data_directory import read_process_token
+
+    if from_block > to_block:
+        raise ChainfillError(f"--from-block {from_block} is above --to-block {to_block}")
+    token = read_process_token(data_directory)
+    run_on_store(data_directory, lambda store: _repair_range(store, token, chain, from_block, to_block))
+    print(f"{chain}: blocks {from_block:,} to {to_block:,} were fetched again.")
+
+
+async def _repair_range(
+    store: "MetadataStore", token: str, chain_name: str, first_block: int, last_block: int
+) -> None:
+    import asyncio
+
+    from chainfill.metadata.active_config import read_chains
+    from chainfill.metadata.repair_requests import RepairRequest, submit_repair_request
+    from chainfill.metadata.replica import ChainReplica
+
+    chains = await read_chains(store, token)
+    if chain_name not in chains:
+        raise ChainfillError(f"Unknown chain {chain_name!r}. The chains are: {', '.join(chains)}")
+    replica = ChainReplica(store, chains[chain_name].definition.key)
+    await replica.synchronize()
+    definition = replica.state.definition
+    watermark = None if definition is None else replica.state.get_watermark(definition)
+    if definition is None or watermark is None or last_block > watermark:
+        raise ChainfillError(f"--to-block {last_block} is above the watermark {watermark} of {chain_name}")
+    request = RepairRequest(definition.key, first_block=first_block, last_block=last_block)
+    await submit_repair_request(store, request)
+    while await store.get(request.key) is not None:
+        await wait_for_state(replica, partial(_is_after, replica.state.sequence))
+        await asyncio.sleep(0.2)
+    # A child found in the range lowers the watermark until its events are fetched.
+    await wait_for_state(replica, lambda state: (state.get_watermark(definition) or 0) >= watermark)
+
+
+def _is_after(sequence: int, state: "ChainState") -> bool:
+    return state.sequence > sequence

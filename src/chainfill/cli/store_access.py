@@ -1,0 +1,51 @@
+"""How commands with `--data-dir` reach a deployment: through its metadata store."""
+
+from collections.abc import Awaitable, Callable
+from pathlib import Path
+from typing import TYPE_CHECKING, TypeVar
+
+from chainfill.errors import ChainfillError
+
+if TYPE_CHECKING:
+    from chainfill.metadata.chain_state import ChainState
+    from chainfill.metadata.replica import ChainReplica
+    from chainfill.metadata.store import MetadataStore
+
+ResultT = TypeVar("ResultT")
+
+LEADER_TIMEOUT_SECONDS = 30.0
+
+
+def run_on_store(data_directory: Path, action: Callable[["MetadataStore"], Awaitable[ResultT]]) -> ResultT:
+    import asyncio
+
+    from chainfill.cluster.data_directory import read_store_locations
+    from chainfill.metadata.connect import open_metadata_store
+
+    async def run_action() -> ResultT:
+        location = read_store_locations(data_directory).metadata
+        async with await open_metadata_store(location, must_exist=True) as store:
+            return await action(store)
+
+    return asyncio.run(run_action())
+
+
+async def wait_for_state(replica: "ChainReplica", predicate: Callable[["ChainState"], bool]) -> None:
+    """Wait for `predicate`, unless the leader commits nothing for `LEADER_TIMEOUT_SECONDS`."""
+    import time
+
+    sequence, commit_time = -1, 0.0
+    while True:
+        await replica.synchronize()
+        state = replica.state
+        if predicate(state):
+            return
+        if state.sequence != sequence:
+            sequence, commit_time = state.sequence, time.monotonic()
+        elif time.monotonic() - commit_time > LEADER_TIMEOUT_SECONDS:
+            cause = state.stall_reason or "no leader is running"
+            raise ChainfillError(
+                f"No progress for {LEADER_TIMEOUT_SECONDS:g} seconds: {cause}. "
+                "The request is saved, and is carried out when the deployment can go on."
+            )
+        await replica.log.wait_for_entries(state.sequence, 0.5)

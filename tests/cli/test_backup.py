@@ -1,0 +1,52 @@
+"""`chainfill backup` and `chainfill restore` for `chainfill run`."""
+
+import shutil
+
+import pytest
+
+from chainfill.cli.backup import back_up_metadata, restore_metadata
+from chainfill.errors import ChainfillError
+from tests.harness.ground_truth import assert_matches_ground_truth
+
+
+@pytest.fixture(scope="module")
+def simulator(module_testbed):
+    return module_testbed.start_simulator("small", scale=0.1)
+
+
+def test_backup_and_segments_suffice_on_a_new_machine(testbed, simulator):
+    lost_indexer = testbed.start_indexer(simulator.config_path)
+    last_block = lost_indexer.wait_for_head()["finalized_block"]
+    path = testbed.directory / "metadata.backup"
+    back_up_metadata(path, lost_indexer.data_directory)
+    lost_indexer.kill()
+    indexer = testbed.create_indexer(simulator.config_path, name="new")
+    shutil.copytree(lost_indexer.data_directory / "objects", indexer.data_directory / "objects")
+    shutil.rmtree(lost_indexer.data_directory)
+
+    restore_metadata(path, indexer.data_directory)
+
+    simulator.chain.post("counters/reset")
+    assert_matches_ground_truth(indexer.start(), simulator.chain)
+    assert simulator.chain.get("served", to_block=last_block)["events_served"] == 0
+
+
+def test_backup_replaces_only_a_backup_and_never_with_an_empty_store(testbed, simulator):
+    indexer = testbed.start_indexer(simulator.config_path)
+    indexer.wait_for_head()
+    indexer.stop()
+    config_path = testbed.write_config("[chains]")
+    with pytest.raises(ChainfillError, match="is not a backup"):
+        back_up_metadata(config_path, indexer.data_directory)
+    assert config_path.read_text() == "[chains]"
+
+    path = testbed.directory / "metadata.backup"
+    path.touch()
+    for _ in range(2):
+        back_up_metadata(path, indexer.data_directory)
+    content = path.read_bytes()
+    shutil.rmtree(indexer.data_directory / "metadata")
+    with pytest.raises(ChainfillError, match="metadata store is empty"):
+        back_up_metadata(path, indexer.data_directory)
+    assert path.read_bytes() == content
+    restore_metadata(path, indexer.data_directory)
