@@ -2,6 +2,7 @@ import json
 import os
 import subprocess
 import sys
+import tracemalloc
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from random import Random
@@ -184,10 +185,17 @@ def test_every_chunk_size_gives_the_same_replies(template):
 
 def test_parsed_logs_do_not_keep_their_text():
     body = encode_reply([format_log(LOG)] * 20_000)
-    parser = ResponseParser(len(body))
-    for start in range(0, len(body), 100_000):
-        parser.add_chunk(body[start : start + 100_000])
-    assert parser.nbytes < len(body)
+    parse_response(b"[]")  # Loading the kernel allocates too.
+    tracemalloc.start()
+    try:
+        parser = ResponseParser(len(body))
+        for start in range(0, len(body), 100_000):
+            parser.add_chunk(body[start : start + 100_000])
+        traced_bytes, _ = tracemalloc.get_traced_memory()
+    finally:
+        tracemalloc.stop()
+    assert traced_bytes < len(body)
+    assert parser.nbytes == pytest.approx(traced_bytes, rel=0.1)
     assert parser.finish()[0].logs == build_batch([LOG] * 20_000)
 
 

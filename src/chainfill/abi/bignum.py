@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 from chainfill.abi.decoder import Bytes, Integers
 from chainfill.abi.text import read_magnitude
 from chainfill.abi.types import WORD_SIZE
-from chainfill.logs.intrinsics import nonallocating_kernel
+from chainfill.jit import nonallocating_kernel
 from chainfill.logs.memory import count_leading_zeros, get_address, store64, swap_bytes
 
 BIGNUM = pa.opaque(pa.binary(), "bignum", "DuckDB")

@@ -14,8 +14,8 @@ from chainfill.abi.model import Event, Parameter
 from chainfill.abi.program import compile_events
 from chainfill.abi.text import MAX_WORD_TEXT_SIZE, OUTPUT_SLACK, write_hex, write_value
 from chainfill.abi.types import WORD_SIZE, get_integer_format, is_hashed, split_array
+from chainfill.jit import nonallocating_kernel
 from chainfill.logs import LogBatch
-from chainfill.logs.intrinsics import nonallocating_kernel
 from chainfill.logs.memory import get_address
 
 _ERROR_TEXTS = pa.array([ERROR_MESSAGES.get(status) for status in range(max(ERROR_MESSAGES) + 1)])

@@ -13,8 +13,8 @@ from numpy.typing import NDArray
 from chainfill.abi import program as layout
 from chainfill.abi.program import Program
 from chainfill.abi.types import MAX_TYPE_DEPTH, WORD_SIZE
+from chainfill.jit import inline_subroutine, nonallocating_kernel, subroutine
 from chainfill.logs import MAX_TOPIC_COUNT, LogBatch
-from chainfill.logs.intrinsics import inline_subroutine, nonallocating_kernel, subroutine
 from chainfill.logs.memory import (
     Address,
     copy_bytes,

@@ -16,8 +16,8 @@ from chainfill.abi.text import (
     write_text,
 )
 from chainfill.abi.types import WORD_SIZE
+from chainfill.jit import nonallocating_kernel, subroutine
 from chainfill.logs import LogBatch
-from chainfill.logs.intrinsics import nonallocating_kernel, subroutine
 from chainfill.logs.memory import Address, get_address, load64
 
 _FIXED_FRAGMENTS = {

@@ -9,7 +9,7 @@ import numpy as np
 from chainfill.abi import program as layout
 from chainfill.abi.decoder import Integers, measure_character
 from chainfill.abi.types import WORD_SIZE
-from chainfill.logs.intrinsics import inline_subroutine, subroutine
+from chainfill.jit import inline_subroutine, subroutine
 from chainfill.logs.memory import (
     Address,
     copy_bytes,

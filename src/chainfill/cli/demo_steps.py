@@ -27,7 +27,6 @@ from chainfill.testbed.timeline import ChainTimeline
 from chainfill.testbed.verification import GroundTruthMismatchError, split_blocks, verify_ranges
 
 REORG_DEPTH = 64
-KERNEL_MODULES = ("chainfill.worker.service", "chainfill.api.server")
 
 console = Console(highlight=False, markup=False, soft_wrap=True)
 
@@ -89,17 +88,15 @@ def run_steps(
 
 @contextlib.contextmanager
 def _compile_kernels() -> Iterator[None]:
-    """The cluster compiles one role at a time, and its backfill would be over before an API could show it."""
-    commands = ([sys.executable, "-P", "-c", f"import {name}; {name}.warm_up()"] for name in KERNEL_MODULES)
+    """Compile the indexer's kernels while the simulator compiles its own."""
     # An error recurs in the cluster, which reports it.
-    processes = [subprocess.Popen(command, stderr=subprocess.DEVNULL) for command in commands]
+    command = [sys.executable, "-P", "-m", "chainfill.cluster.kernel_loading"]
+    process = subprocess.Popen(command, stderr=subprocess.DEVNULL)
     try:
         yield
-        for process in processes:
-            process.wait()
+        process.wait()
     finally:
-        for process in processes:
-            process.kill()
+        process.kill()
 
 
 def _print_heading(text: str) -> None:

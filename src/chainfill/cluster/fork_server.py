@@ -13,7 +13,6 @@ import os
 import pickle
 import signal
 import sys
-import threading
 from collections.abc import Callable, Coroutine
 from multiprocessing.connection import Connection, wait
 from multiprocessing.process import BaseProcess
@@ -44,7 +43,6 @@ logger = logging.getLogger("chainfill.cluster.fork_server")
 EntryPoint = Callable[[ProcessSettings, Config], Coroutine[Any, Any, None]]
 
 OPTIONAL_CHECK_TIMEOUT_SECONDS = 1.0
-COMPILATION_NOTICE_SECONDS = 4.0
 
 
 class _ForkServer:
@@ -59,7 +57,7 @@ class _ForkServer:
         """Handle requests and report exits until the supervisor closes the connection."""
         # These load while the stores start. The API loads on request, so that indexing starts sooner.
         for role in self._options.roles & {Role.COORDINATOR, Role.WORKER}:
-            self._entry_points[role] = _load_role(role)
+            self._load_role(role)
         try:
             while True:
                 # A grandchild can hold a sentinel open, so the timeout bounds the delay of a report.
@@ -74,9 +72,17 @@ class _ForkServer:
             for child in self._children.values():
                 child.kill()
 
+    def _load_role(self, role: Role) -> None:
+        # Deferred: a config error is reported without importing Numba.
+        from chainfill.cluster.kernel_loading import load_kernels
+
+        self._entry_points[role] = _import_entry_point(role)
+        load_kernels(role, self._options.roles)
+        gc.freeze()
+
     def _start_child(self, request: StartProcess) -> ProcessStarted | ProcessNotStarted:
         if request.role not in self._entry_points:
-            self._entry_points[request.role] = _load_role(request.role)
+            self._load_role(request.role)
         child = multiprocessing.get_context("fork").Process(
             target=self._run_child, args=(request, os.getpid())
         )
@@ -137,30 +143,18 @@ async def _check_endpoints(config: Config, is_required: bool) -> None:
         logger.warning("%s", error)
 
 
-def _load_role(role: Role) -> EntryPoint:
-    """Import the modules of `role` and load its kernels."""
-    notice = threading.Timer(
-        COMPILATION_NOTICE_SECONDS, logger.info, ["Compiling kernels; later starts load them from a cache"]
-    )
-    notice.start()
-    try:
-        if role == Role.API:
-            from chainfill.api import server
+def _import_entry_point(role: Role) -> EntryPoint:
+    if role == Role.API:
+        from chainfill.api.server import run_api
 
-            server.warm_up()
-            return server.run_api
-        from chainfill.worker.service import run_worker, warm_up
+        return run_api
+    if role == Role.WORKER:
+        from chainfill.worker.service import run_worker
 
-        warm_up()
-        if role == Role.WORKER:
-            return run_worker
-        from chainfill.coordinator.service import run_coordinator
+        return run_worker
+    from chainfill.coordinator.service import run_coordinator
 
-        return run_coordinator
-    finally:
-        notice.cancel()
-        notice.join()
-        gc.freeze()
+    return run_coordinator
 
 
 def main(descriptor: int) -> None:

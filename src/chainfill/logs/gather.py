@@ -8,8 +8,8 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from chainfill.jit import inline_subroutine, nonallocating_kernel, subroutine
 from chainfill.logs.batch import ROW_COLUMNS, ROW_SIZES
-from chainfill.logs.intrinsics import inline_subroutine, nonallocating_kernel, subroutine
 from chainfill.logs.memory import copy_bytes, get_address, load8, load32, load64, prefetch, store64
 
 TABLE_WIDTH = len(ROW_SIZES) + 3

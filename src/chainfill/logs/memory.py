@@ -6,16 +6,12 @@ follows offsets in untrusted text, has checked counterparts in `rpc.log_parser_v
 """
 
 from collections.abc import Callable
-from typing import Any, TypeVar, cast
+from typing import Any, cast
 
 from llvmlite import ir
 from numba import types
 from numba.core import cgutils
-from numba.extending import intrinsic, register_jitable
-
-from chainfill.logs.intrinsics import emit_prefetch
-
-Function = TypeVar("Function", bound=Callable[..., Any])
+from numba.extending import intrinsic
 
 Address = int
 
@@ -24,11 +20,6 @@ WORD_SIZE = 32
 _INT64 = ir.IntType(64)
 _BYTE = ir.IntType(8)
 _WORD = ir.VectorType(_BYTE, WORD_SIZE)
-
-
-def subroutine(function: Function) -> Function:
-    """Make `function` callable from kernels. Unlike a kernel, it is not compiled per constant argument."""
-    return cast(Function, register_jitable(error_model="numpy")(function))
 
 
 def _define_intrinsic(arity: int, generate: Callable[..., Any]) -> Callable[..., int]:
@@ -108,6 +99,24 @@ def _type_get_address(_: Any, array: Any) -> Any:
     return (types.int64(array), generate) if array.layout == "C" else None
 
 
+def emit_prefetch(builder: Any, address: Any) -> Any:
+    function_type = ir.FunctionType(ir.VoidType(), [cgutils.voidptr_t, *[cgutils.int32_t] * 3])
+    function = cgutils.get_or_insert_function(builder.module, function_type, "llvm.prefetch.p0")
+    options = map(cgutils.int32_t, (0, 3, 1))  # For reading, into all cache levels, as data.
+    builder.call(function, [builder.inttoptr(address, cgutils.voidptr_t), *options])
+    return address
+
+
+def _type_prefetch_row(_: Any, array: Any, row: Any) -> Any:
+    def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        fields = context.make_array(array)(context, builder, arguments[0])
+        offset = builder.mul(arguments[1], builder.extract_value(fields.strides, 0))
+        emit_prefetch(builder, builder.add(builder.ptrtoint(fields.data, offset.type), offset))
+        return context.get_dummy_value()
+
+    return types.none(array, types.int64), generate
+
+
 load8, load16, load32, load64 = map(_define_load, (8, 16, 32, 64))
 """(address) -> value, zero-extended."""
 store8, store16, store32, store64 = map(_define_store, (8, 16, 32, 64))
@@ -117,6 +126,8 @@ copy_bytes = _define_intrinsic(3, _generate_copy)
 fill_bytes = _define_intrinsic(3, _generate_fill)
 """(target, byte, size) -> target + size."""
 prefetch = _define_intrinsic(1, emit_prefetch)
+prefetch_row: Callable[[Any, int], None] = intrinsic(_type_prefetch_row)
+"""(array, row): start loading the beginning of `array[row]` into the cache. Safe for any `row`."""
 find_nonzero_bytes = _define_byte_search(0)
 """(address) -> a mask in which bit i is set if byte i of the 32-byte word is not 0x00."""
 find_non_ff_bytes = _define_byte_search(-1)

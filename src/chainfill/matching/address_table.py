@@ -14,7 +14,8 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from chainfill.logs.intrinsics import inline_subroutine, nonallocating_kernel, prefetch_row
+from chainfill.jit import inline_subroutine, nonallocating_kernel
+from chainfill.logs.memory import prefetch_row
 
 ABSENT = -1
 _WORD_COUNT = 5

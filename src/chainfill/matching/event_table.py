@@ -7,8 +7,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from chainfill.config.model import Source
+from chainfill.jit import nonallocating_kernel
 from chainfill.logs import MAX_TOPIC_COUNT
-from chainfill.logs.intrinsics import nonallocating_kernel, prefetch_row
+from chainfill.logs.memory import prefetch_row
 
 _WORD_COUNT = 4
 _PREFETCH_ROWS = 24

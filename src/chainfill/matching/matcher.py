@@ -17,8 +17,8 @@ from numpy.typing import NDArray
 from chainfill import abi
 from chainfill.abi.model import Event
 from chainfill.config.model import MAX_BLOCK, ChainDefinition, Source
+from chainfill.jit import nonallocating_kernel
 from chainfill.logs import MAX_TOPIC_COUNT, LogBatch
-from chainfill.logs.intrinsics import nonallocating_kernel
 from chainfill.matching.address_table import (
     ABSENT,
     AddressTable,

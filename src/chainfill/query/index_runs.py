@@ -21,8 +21,8 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from chainfill.jit import kernel
-from chainfill.logs.memory import get_address, prefetch, subroutine
+from chainfill.jit import kernel, subroutine
+from chainfill.logs.memory import get_address, prefetch
 from chainfill.segments.file_reads import read_range
 from chainfill.segments.layout import compute_checksum, scratch
 from chainfill.segments.segment_index import GROUP_BITS, GROUP_MASK, Postings, SegmentIndex

@@ -2,18 +2,24 @@
 
 import io
 import tempfile
+from collections.abc import Callable
 from pathlib import Path
 
 import numpy as np
 
+from chainfill import abi
+from chainfill.config.model import ChainDefinition, FactoryRule, Source
 from chainfill.logs import LogBatch
 from chainfill.logs.batch import ROW_COLUMNS
+from chainfill.matching import ChildSet, Matcher
 from chainfill.query.index_runs import Run, RunLocation, RunProber, write_merged_run, write_run
 from chainfill.segments import SegmentWriter
 from chainfill.segments.keys import Clause
-from chainfill.segments.layout import Footer
 from chainfill.segments.segment_index import SegmentIndex, mark_row_groups
-from chainfill.segments.whole_segment import decode_segment, slice_parts
+from chainfill.segments.whole_segment import decode_segment
+
+Steps = tuple[Callable[[], None], ...]
+"""Functions that call different kernels, so that they can compile in parallel. The slowest come first."""
 
 
 def build_zero_log() -> LogBatch:
@@ -21,15 +27,18 @@ def build_zero_log() -> LogBatch:
     return LogBatch(**columns, data_offsets=np.zeros(2, np.int64), data=np.zeros(0, np.uint8))  # type: ignore[arg-type]
 
 
-def warm_up() -> None:
-    writer = SegmentWriter()
-    writer.append(build_zero_log())
-    segment = writer.finish()
-    (logs,) = decode_segment("warm-up", segment.data, segment.footer_size)
-    LogBatch.concatenate([logs, logs]).sort_unique()
-    footer = Footer("warm-up", segment.data[-segment.footer_size :])
-    index = SegmentIndex(slice_parts(segment.data, [footer.index])[0], 1, footer.key_count)
+def _decode_rows() -> None:
+    segment = SegmentWriter().finish()
+    list(decode_segment("warm-up", segment.data, segment.footer_size))
+
+
+def _render_events() -> None:
+    abi.EventRenderer([]).render_json(LogBatch.empty(), -1, b",")
+
+
+def _probe_indexes() -> None:
     clause = Clause.from_source_mask(1)
+    index = SegmentIndex.encode([clause.keys])
     mark_row_groups(index.decode_postings(), 1, [clause])
     with tempfile.NamedTemporaryFile() as file:
         write_run(file.file, {0: index})
@@ -37,3 +46,28 @@ def warm_up() -> None:
         run = Run(Path(file.name))
         RunProber([RunLocation(run, 0, 1)]).mark_row_groups(clause.keys, bytearray(1))
         write_merged_run(io.BytesIO(), [run], [0])
+
+
+def merge_logs() -> None:
+    LogBatch.from_bytes(LogBatch.concatenate([build_zero_log()] * 2).sort_unique().to_bytes())
+
+
+def match_logs() -> None:
+    event = abi.parse_signature("event Created(address indexed child) anonymous")
+    factory = Source("factory", "factory", (event,), (bytes(20),), False, 0, (), 0)
+    child = Source("child", "child", (event,), (), False, 0, (FactoryRule(0, event, (0,)),), 1)
+    logs, child_set = build_zero_log(), ChildSet()
+    logs.topic_count[0] = logs.block_number[0] = 1
+    child_set.add(logs.address, logs.block_number)
+    matcher = Matcher(ChainDefinition("warm-up", 1, "", (factory, child)), {child.fingerprint: child_set})
+    matcher.match(logs, 0b11)
+    child_set.truncate(0)
+    matcher.find_children(logs, 0b10)
+
+
+WARM_UP_STEPS: Steps = (_decode_rows, _render_events, _probe_indexes, merge_logs, match_logs)
+
+
+def warm_up() -> None:
+    for step in WARM_UP_STEPS:
+        step()

@@ -8,7 +8,7 @@ no valid token, so a failure passes unchanged through every later call and ends 
 import numpy as np
 from numpy.typing import NDArray
 
-from chainfill.logs.intrinsics import inline_subroutine, prevent_inlining, subroutine
+from chainfill.jit import inline_subroutine, prevent_inlining, subroutine
 from chainfill.rpc.log_parser_vectors import (
     Span,
     count_plain_bytes,

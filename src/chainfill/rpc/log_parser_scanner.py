@@ -10,14 +10,8 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from chainfill.jit import inline_subroutine, kernel_part, nonallocating_kernel, prevent_inlining, subroutine
 from chainfill.logs import MAX_TOPIC_COUNT
-from chainfill.logs.intrinsics import (
-    inline_subroutine,
-    kernel_part,
-    nonallocating_kernel,
-    prevent_inlining,
-    subroutine,
-)
 from chainfill.rpc import log_parser_json as json
 from chainfill.rpc.log_parser_json import (
     encode_failure,

@@ -13,7 +13,7 @@ from numba import types
 from numba.core import cgutils
 from numba.extending import intrinsic
 
-from chainfill.logs.intrinsics import emit_prefetch
+from chainfill.logs.memory import emit_prefetch
 
 VECTOR_SIZE = 32
 

@@ -1,14 +1,7 @@
 """Subroutines that locate values in an encoded row group. `group` and `directory` are addresses."""
 
-from chainfill.logs.memory import (
-    count_set_bits,
-    get_bit_length,
-    load8,
-    load32,
-    load64,
-    store64,
-    subroutine,
-)
+from chainfill.jit import subroutine
+from chainfill.logs.memory import count_set_bits, get_bit_length, load8, load32, load64, store64
 from chainfill.segments import layout
 from chainfill.segments.encodings import read_deltas
 from chainfill.segments.layout import DIRECTORY_ENTRY_SIZE

@@ -1,5 +1,6 @@
 """Subroutines that decode the listed rows of one column. `rows` ascends or descends, and is not empty."""
 
+from chainfill.jit import subroutine
 from chainfill.logs import MAX_TOPIC_COUNT
 from chainfill.logs.memory import (
     WORD_SIZE,
@@ -11,7 +12,6 @@ from chainfill.logs.memory import (
     store8,
     store32,
     store64,
-    subroutine,
 )
 from chainfill.segments import layout
 from chainfill.segments.column_access import get_bit, get_code_width, get_field, get_value_index, index_bitmap

@@ -15,10 +15,10 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from chainfill.jit import kernel
+from chainfill.jit import kernel, subroutine
 from chainfill.logs import MAX_TOPIC_COUNT, LogBatch
 from chainfill.logs.batch import ROW_COLUMNS, ROW_SIZES
-from chainfill.logs.memory import WORD_SIZE, fill_bytes, get_address, load32, load64, store64, subroutine
+from chainfill.logs.memory import WORD_SIZE, fill_bytes, get_address, load32, load64, store64
 from chainfill.segments import layout, page_reader, row_groups
 from chainfill.segments.column_access import get_field, get_value_index, index_bitmap, locate_data
 from chainfill.segments.column_decoder import read_data, read_masks, read_plain_column, read_words

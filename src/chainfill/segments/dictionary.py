@@ -7,17 +7,8 @@ reference is 3 bytes: the page number, then the offset of the packed word in tha
 import numpy as np
 from numpy.typing import NDArray
 
-from chainfill.jit import kernel
-from chainfill.logs.memory import (
-    WORD_SIZE,
-    compare_words,
-    copy_bytes,
-    get_address,
-    load32,
-    prefetch,
-    store32,
-    subroutine,
-)
+from chainfill.jit import kernel, subroutine
+from chainfill.logs.memory import WORD_SIZE, compare_words, copy_bytes, get_address, load32, prefetch, store32
 from chainfill.segments.keys import ADDRESS_SIZE, get_page_number, hash_bytes, hash_value
 from chainfill.segments.layout import PAGE_COUNT, scratch
 from chainfill.segments.words import pack_word

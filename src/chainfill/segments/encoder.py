@@ -8,7 +8,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from chainfill.jit import kernel
+from chainfill.jit import kernel, subroutine
 from chainfill.logs import MAX_TOPIC_COUNT, LogBatch
 from chainfill.logs.memory import (
     WORD_SIZE,
@@ -25,7 +25,6 @@ from chainfill.logs.memory import (
     store16,
     store32,
     store64,
-    subroutine,
 )
 from chainfill.segments import layout, parquet
 from chainfill.segments.dictionary import DictionaryBuilder, find_references

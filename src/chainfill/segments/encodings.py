@@ -5,6 +5,7 @@ return the address after their output and may overwrite the 8 bytes that follow 
 8 bytes past their input.
 """
 
+from chainfill.jit import subroutine
 from chainfill.logs.memory import (
     copy_bytes,
     fill_bytes,
@@ -14,7 +15,6 @@ from chainfill.logs.memory import (
     shift_right,
     store8,
     store64,
-    subroutine,
 )
 
 DELTA_BLOCK_LENGTH = 128

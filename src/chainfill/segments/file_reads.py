@@ -7,7 +7,7 @@ from importlib import import_module
 from llvmlite import binding
 from numba import types
 
-from chainfill.logs.memory import subroutine
+from chainfill.jit import subroutine
 
 # The extension module of `xxhash` exports xxHash's C API. On x86, a variant picks the widest vectors.
 _library = ctypes.CDLL(import_module("xxhash._xxhash").__file__)

@@ -6,16 +6,8 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from chainfill.jit import kernel
-from chainfill.logs.memory import (
-    WORD_SIZE,
-    get_address,
-    load32,
-    load64,
-    multiply_wrapping,
-    shift_right,
-    subroutine,
-)
+from chainfill.jit import kernel, subroutine
+from chainfill.logs.memory import WORD_SIZE, get_address, load32, load64, multiply_wrapping, shift_right
 from chainfill.segments.layout import SOURCE_MASK
 
 ADDRESS_SIZE = 20

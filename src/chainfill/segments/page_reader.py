@@ -3,7 +3,8 @@
 `pages` is the address of the reader's state: the int64s below, and a buffer.
 """
 
-from chainfill.logs.memory import WORD_SIZE, fill_bytes, load8, load16, load32, load64, store64, subroutine
+from chainfill.jit import subroutine
+from chainfill.logs.memory import WORD_SIZE, fill_bytes, load8, load16, load32, load64, store64
 from chainfill.segments.file_reads import hash_range, read_range
 from chainfill.segments.layout import PAGE_COUNT, PAGE_ENTRY, PART_ENTRY
 from chainfill.segments.words import unpack_word

@@ -12,8 +12,8 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from chainfill.jit import kernel
-from chainfill.logs.memory import get_address, store8, store16, store32, subroutine
+from chainfill.jit import kernel, subroutine
+from chainfill.logs.memory import get_address, store8, store16, store32
 from chainfill.segments.encodings import write_varint
 from chainfill.segments.layout import MAX_ROW_GROUP_ROWS, SEGMENT_FORMAT_VERSION, scratch
 from chainfill.segments.words import REFERENCE_SIZE

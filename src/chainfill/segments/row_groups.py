@@ -3,7 +3,8 @@
 `group` is the address of a buffer in which each part lies at its offset in the row group.
 """
 
-from chainfill.logs.memory import count_trailing_zeros, get_bit_length, load32, load64, store64, subroutine
+from chainfill.jit import subroutine
+from chainfill.logs.memory import count_trailing_zeros, get_bit_length, load32, load64, store64
 from chainfill.segments import layout
 from chainfill.segments.file_reads import hash_range, read_range
 from chainfill.segments.layout import CHUNK_COUNT

@@ -3,6 +3,7 @@
 import struct
 from collections.abc import Sequence
 
+from chainfill.jit import subroutine
 from chainfill.logs.memory import (
     WORD_SIZE,
     count_trailing_zeros,
@@ -13,7 +14,6 @@ from chainfill.logs.memory import (
     load64,
     store8,
     store64,
-    subroutine,
 )
 from chainfill.segments import layout
 from chainfill.segments.column_access import (

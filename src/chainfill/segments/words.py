@@ -11,6 +11,7 @@
 avoids a mispredicted branch, so they read and overwrite up to 32 bytes past their input and output.
 """
 
+from chainfill.jit import subroutine
 from chainfill.logs.memory import (
     WORD_SIZE,
     copy_bytes,
@@ -21,7 +22,6 @@ from chainfill.logs.memory import (
     get_bit_length,
     load8,
     store8,
-    subroutine,
 )
 
 LEADING_ZEROS = 0x80

@@ -40,9 +40,6 @@ from chainfill.worker.leader_link import LeaderLink
 from chainfill.worker.sinks import SinkPool
 from chainfill.worker.spool import SpoolSpace
 from chainfill.worker.task_runner import TaskRunner, WorkerResources
-from chainfill.worker.warm_up import warm_up
-
-__all__ = ["run_worker", "warm_up"]
 
 TICK_SECONDS = 0.25
 MIN_CAPACITY = 3

@@ -1,0 +1,83 @@
+"""Kernels: functions that are compiled on first use, are cached on disk and release the GIL."""
+
+import contextlib
+import fcntl
+import os
+from collections.abc import Callable, Iterator
+from typing import Any, TypeVar, cast
+
+from numba.core import event
+from numba.core.caching import FunctionCache, IndexDataCacheFile
+from numba.core.registry import CPUDispatcher
+from numba.core.runtime import rtsys
+
+from chainfill.jit.source_hash import hash_sources
+
+Function = TypeVar("Function", bound=Callable[..., Any])
+
+# Without the Numba runtime a function cannot allocate, and using an array costs no atomic reference count.
+NONALLOCATING_OPTIONS = {"nopython": True, "error_model": "numpy", "no_cfunc_wrapper": True, "_nrt": False}
+
+
+class CacheMissError(Exception):
+    """A kernel is not in the cache, and `forbid_compilation` is active."""
+
+
+class _KernelCache(FunctionCache):  # type: ignore[misc]
+    """Numba checks only the kernel's own file, but subroutines and constants of others are compiled in."""
+
+    def __init__(self, function: Callable[..., Any]) -> None:
+        super().__init__(function)
+        self.lock_path = os.path.join(self.cache_path, f"{self._impl.filename_base}.lock")
+        self._cache_file = IndexDataCacheFile(
+            self.cache_path, self._impl.filename_base, hash_sources(function.__code__.co_filename)
+        )
+
+    def load_overload(self, signature: Any, target_context: Any) -> Any:
+        """Numba would first import its whole compiler, but machine code needs only the runtime."""
+        rtsys.initialize(target_context)
+        return self._load_overload(signature, target_context)
+
+
+class _Kernel(CPUDispatcher):  # type: ignore[misc]
+    def __init__(self, function: Callable[..., Any], allocates: bool) -> None:
+        super().__init__(function, targetoptions=NONALLOCATING_OPTIONS | {"nogil": True, "_nrt": allocates})
+        self._cache = _KernelCache(function)
+
+    def compile(self, signature: Any) -> Any:
+        """Lock the kernel, so that one process compiles it and the others load the result.
+
+        Two unlocked processes could also save different signatures under the same file name.
+        """
+        os.makedirs(self._cache.cache_path, exist_ok=True)
+        descriptor = os.open(self._cache.lock_path, os.O_RDWR | os.O_CREAT, 0o666)
+        try:
+            # Unlike `flock`, this lock does not pass to a process that another thread forks meanwhile.
+            fcntl.lockf(descriptor, fcntl.LOCK_EX)
+            return super().compile(signature)
+        finally:
+            os.close(descriptor)
+
+
+class _CompilationGuard(event.Listener):  # type: ignore[misc]
+    def on_start(self, compilation: Any) -> None:
+        raise CacheMissError(compilation.data["dispatcher"].__qualname__)
+
+    def on_end(self, compilation: Any) -> None:
+        pass
+
+
+def kernel(function: Function) -> Function:
+    return cast(Function, _Kernel(function, allocates=True))
+
+
+def nonallocating_kernel(function: Function) -> Function:
+    """Like `kernel`, for a `function` that creates no arrays."""
+    return cast(Function, _Kernel(function, allocates=False))
+
+
+@contextlib.contextmanager
+def forbid_compilation() -> Iterator[None]:
+    """Make the call of a kernel that is not in the cache raise `CacheMissError`."""
+    with event.install_listener("numba:compile", _CompilationGuard()):
+        yield
