@@ -166,6 +166,15 @@ async def test_too_many_results_suggest_a_range_that_fits(server, monkeypatch):
     assert len((await get_logs(server, **SWAP_FILTER, toBlock="0xe"))["result"]) == 4
 
 
+async def test_too_much_data_suggests_a_range_that_fits(server, monkeypatch):
+    monkeypatch.setattr(rpc_routes, "MAX_DATA_BYTES", 4 * 32)
+    error = (await get_logs(server, **SWAP_FILTER))["error"]
+    assert (error["code"], error["message"][-11:]) == (-32005, "[0xa, 0xe].")
+    call = {"jsonrpc": "2.0", "id": 1, "method": "eth_getLogs", "params": [{**SWAP_FILTER, "toBlock": "0xe"}]}
+    first, second = await server.get("rpc", method="POST", body=[call, call])
+    assert (len(first["result"]), second["error"]["code"]) == (4, -32005)
+
+
 async def test_malformed_calls(server):
     call = {"jsonrpc": "2.0", "id": 1, "method": "eth_getLogs"}
     batch = [

@@ -25,6 +25,8 @@ MAX_BATCH_SIZE = 100
 MAX_CONTAINERS = 20 * MAX_BATCH_SIZE
 """Bounds the nesting, and so the depth of the JSON parser's stack."""
 MAX_BATCH_RESULTS = 5 * MAX_RESULTS
+MAX_DATA_BYTES = 64 << 20
+"""Of the logs of one call. A batch that has returned as much refuses its remaining calls."""
 
 # JSON-RPC 2.0 and EIP-1474
 PARSE_ERROR = -32700
@@ -63,6 +65,14 @@ class _Call(Struct):
     id: int | float | str | UnsetType | None = UNSET
 
 
+def _create_limit_error(limit: str, first_block: int, last_block: int) -> TooManyResultsError:
+    """Clients parse this wording, which is Infura's, to narrow the range."""
+    hint = f" Try with this block range [{first_block:#x}, {last_block:#x}]."
+    return TooManyResultsError(
+        f"query returned more than {limit}.{hint if last_block >= first_block else ''}"
+    )
+
+
 class _Batch:
     """The calls of one HTTP request."""
 
@@ -70,7 +80,7 @@ class _Batch:
         self._context = context
         self._chain = chain
         self._client = client
-        self._log_count = 0
+        self._log_count = self._data_size = 0
         self._pinned_ranges: dict[int, PinnedRange] = {}
 
     def _resolve_block(self, block: str | None, pinned: PinnedRange) -> int:
@@ -98,18 +108,21 @@ class _Batch:
         self, snapshot: Snapshot, event_filter: EventFilter, scan_range: ScanRange
     ) -> LogBatch:
         batches: list[LogBatch] = []
-        row_count = 0
+        row_count = data_size = 0
         while True:
             logs, resume = await self._context.scanner.read_page(
                 snapshot, event_filter, scan_range, MAX_RESULTS + 1 - row_count
             )
             batches.append(logs)
             row_count += len(logs)
+            if data_size + len(logs.data) > MAX_DATA_BYTES:
+                row = int(logs.data_offsets.searchsorted(MAX_DATA_BYTES - data_size, "right")) - 1
+                limit = f"{row_count - len(logs) + row} results ({MAX_DATA_BYTES >> 20} MiB of data)"
+                raise _create_limit_error(limit, scan_range.first_block, int(logs.block_number[row]) - 1)
             if row_count > MAX_RESULTS:
-                # Clients parse this wording, which is Infura's, to narrow the range.
-                first, last = scan_range.first_block, int(logs.block_number[-1]) - 1
-                hint = f"Try with this block range [{first:#x}, {last:#x}]." if last >= first else ""
-                raise TooManyResultsError(f"query returned more than {MAX_RESULTS} results. {hint}".strip())
+                limit = f"{MAX_RESULTS} results"
+                raise _create_limit_error(limit, scan_range.first_block, int(logs.block_number[-1]) - 1)
+            data_size += len(logs.data)
             if resume is None:
                 return LogBatch.concatenate(batches)
             scan_range = scan_range._replace(after=resume)
@@ -121,6 +134,8 @@ class _Batch:
             raise InvalidRequestError(f"Invalid filter: {error}") from None
         if self._log_count > MAX_BATCH_RESULTS:
             raise TooManyResultsError(f"The batch returned more than {MAX_BATCH_RESULTS} results.")
+        if self._data_size >= MAX_DATA_BYTES:
+            raise TooManyResultsError(f"The batch returned {MAX_DATA_BYTES >> 20} MiB of data.")
         reader = self._chain.reader
         request = RangeRequest()
         if (block_hash := fields.block_hash) is not None:
@@ -156,6 +171,7 @@ class _Batch:
                 event_filter = selection.get_filter(snapshot.definition)
                 logs = await self._scan_logs(snapshot, event_filter, ScanRange(first_block, last_block))
                 self._log_count += len(logs)
+                self._data_size += len(logs.data)
                 self._pinned_ranges[index] = pinned
                 return await encode_in_slices(len(logs), lambda *rows: format_logs(logs.slice(*rows)))
 

@@ -14,7 +14,8 @@ from numpy.typing import NDArray
 from chainfill.metadata.records import Blob, Record
 from chainfill.query.index_runs import MAX_ROW_GROUPS, CorruptRunError, RunLocation, RunProber
 from chainfill.segments.keys import Clause
-from chainfill.segments.reader import LruCache, SegmentReader
+from chainfill.segments.lru_cache import LruCache
+from chainfill.segments.reader import SegmentReader
 from chainfill.segments.segment_index import Postings, mark_row_groups
 
 MAX_UNMERGED_SEGMENTS = 16

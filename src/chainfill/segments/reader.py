@@ -1,48 +1,21 @@
 """Row groups and index keys of stored blobs, with memory caches of what is costly to derive."""
 
-from collections import OrderedDict
-from collections.abc import Hashable, Sequence
-from typing import Generic, TypeGuard, TypeVar
+from collections.abc import Sequence
+from typing import TypeGuard
 
 from chainfill.logs import LogBatch
 from chainfill.metadata.records import Blob, InlineBlob, ObjectBlob
 from chainfill.segments.blob_store import BlobStore, get_footer_part
 from chainfill.segments.layout import Footer, Part, RowGroup
+from chainfill.segments.lru_cache import LruCache
 from chainfill.segments.segment_index import Postings, SegmentIndex
 from chainfill.segments.whole_segment import slice_parts
 from chainfill.segments.writer import SegmentWriter
-
-Value = TypeVar("Value")
 
 FOOTER_CACHE_BYTES = 64 << 20
 KEY_CACHE_BYTES = 64 << 20
 CONVERTED_CACHE_BYTES = 64 << 20
 DICTIONARY_CACHE_BYTES = 64 << 20
-_ENTRY_OVERHEAD_BYTES = 512
-
-
-class LruCache(Generic[Value]):
-    def __init__(self, capacity: int) -> None:
-        self._capacity = capacity
-        self._size = 0
-        self._entries: OrderedDict[Hashable, tuple[Value, int]] = OrderedDict()
-
-    def get(self, key: Hashable) -> Value | None:
-        if (entry := self._entries.get(key)) is None:
-            return None
-        self._entries.move_to_end(key)
-        return entry[0]
-
-    def put(self, key: Hashable, value: Value, size: int) -> Value:
-        if key not in self._entries:
-            self._entries[key] = value, size + _ENTRY_OVERHEAD_BYTES
-            self._size += size + _ENTRY_OVERHEAD_BYTES
-        while self._size > self._capacity and len(self._entries) > 1:
-            self._size -= self._entries.popitem(last=False)[1][1]
-        return value
-
-    def remove(self, key: Hashable) -> None:
-        self._size -= self._entries.pop(key, (None, 0))[1]
 
 
 class Segment:
