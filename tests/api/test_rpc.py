@@ -193,3 +193,9 @@ async def test_malformed_calls(server):
         async with server.session.post(f"{server.chain_url}/rpc", data=data) as response:
             assert (await response.json())["error"]["code"] == code
     await server.get_error("rpc", 413, method="POST", body="x" * (1 << 20))
+
+
+async def test_web3_recognizes_the_server_as_a_node(server):
+    client = Web3(Web3.HTTPProvider(f"{server.chain_url}/rpc"))
+    assert await asyncio.to_thread(client.is_connected)
+    assert await asyncio.to_thread(lambda: client.net.version == str(client.eth.chain_id))

@@ -87,8 +87,9 @@ async def store_creations(chain, logs, announcements, source_index, record_block
         )
 
 
-@pytest.mark.parametrize("seed", range(3))
-async def test_pages_list_each_first_creation_once(tmp_path, seed):
+@pytest.mark.parametrize(("seed", "max_data_bytes"), [(0, 1 << 20), (1, 1 << 20), (2, 1 << 20), (3, 300)])
+async def test_pages_list_each_first_creation_once(tmp_path, monkeypatch, seed, max_data_bytes):
+    monkeypatch.setattr("chainfill.query.children.MAX_PAGE_DATA_BYTES", max_data_bytes)
     random = Random(seed)
     logs, announcements = generate_creations(random)
     chain = StoredChain(tmp_path, DEFINITION, 99)
@@ -124,6 +125,7 @@ async def test_pages_list_each_first_creation_once(tmp_path, seed):
                 scan_range = ScanRange(0, 99, descending, pages[-1].resume if pages else None)
                 pages.append(await lister.read_page(chain.snapshot, child_filter, scan_range, limit, index))
                 assert len(pages[-1].logs) <= limit
+                assert (pages[-1].logs.data_offsets[:-1] < max_data_bytes).all()
             children = [
                 (source, address.tobytes())
                 for page in pages

@@ -1,4 +1,4 @@
-"""`eth_getLogs`, `eth_blockNumber` and `eth_chainId` over JSON-RPC."""
+"""`eth_getLogs` over JSON-RPC, and the methods with which clients identify a node."""
 
 import dataclasses
 from typing import Any, Literal
@@ -46,7 +46,7 @@ class TooManyResultsError(InvalidRequestError):
 
 
 class UnknownMethodError(InvalidRequestError):
-    """The method is not one of the three that an index can answer."""
+    """The method is not one that an index can answer."""
 
     code = "unknown_method"
 
@@ -184,6 +184,10 @@ class _Batch:
         match call.method:
             case "eth_chainId":
                 return hex(reader.configured_definition.chain_id)
+            case "net_version":
+                return str(reader.configured_definition.chain_id)
+            case "web3_clientVersion":
+                return "chainfill"
             case "eth_blockNumber":
                 pinned = await reader.pin(RangeRequest(to_block="watermark"), Selection(lambda _: None))
                 return hex(pinned.last_block)
@@ -191,7 +195,7 @@ class _Batch:
                 return await self._get_logs(index, call.params)
         raise UnknownMethodError(
             f"The method {call.method} does not exist here. "
-            "The methods are eth_getLogs, eth_blockNumber and eth_chainId."
+            "The methods are eth_getLogs, eth_blockNumber, eth_chainId, net_version and web3_clientVersion."
         )
 
     async def run(self, items: list[Any]) -> list[dict[str, object]]:

@@ -40,6 +40,8 @@ from chainfill.query.row_filter import match_logs
 from chainfill.query.scan import Scanner
 
 MAX_SCANS_PER_PAGE = 4
+MAX_PAGE_DATA_BYTES = 4 << 20
+"""A page ends once its logs have this much data. A log that creates n children is in it n times."""
 _RANK_BITS = 24
 """An ordinal holds the child's source, then its rank among that source's children in the log."""
 
@@ -176,7 +178,7 @@ class ChildLister:
         if after is not None and after != get_block_exit(after.block_number):
             resume = get_block_entry(after.block_number)
         pages: list[tuple[LogBatch, NDArray[np.void]]] = []
-        missing_count = limit
+        missing_count, free_bytes = limit, MAX_PAGE_DATA_BYTES
         for _ in range(MAX_SCANS_PER_PAGE):
             candidates, resume = await self._scanner.read_page(
                 snapshot,
@@ -194,12 +196,15 @@ class ChildLister:
                 creations = _find_creations(logs, child_filter, matcher)[:: -1 if descending else 1]
                 if after is not None:
                     creations = creations[_count_creations_through(logs, creations, after, descending) :]
-                if len(creations) > missing_count:
-                    creations = creations[:missing_count]
+                data_stops = np.diff(logs.data_offsets)[creations["row"]].cumsum()
+                max_count = min(missing_count, int(data_stops.searchsorted(free_bytes)) + 1)
+                if len(creations) > max_count:
+                    creations = creations[:max_count]
                     resume = _get_creation_position(logs, creations[-1])
                 pages.append((logs.take(creations["row"]), creations))
                 missing_count -= len(creations)
-            if resume is None or missing_count == 0:
+                free_bytes -= len(pages[-1][0].data)
+            if resume is None or missing_count == 0 or free_bytes <= 0:
                 break
         creations = np.concatenate([np.empty(0, _CREATION), *(creations for _, creations in pages)])
         logs = LogBatch.concatenate([logs for logs, _ in pages])
