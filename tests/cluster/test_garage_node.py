@@ -4,13 +4,16 @@ import asyncio
 import contextlib
 import os
 import random
+import re
 import signal
 
 import obstore
 import psutil
 import pytest
+from obstore.exceptions import BaseError
 from obstore.store import S3Store
 
+from chainfill.cluster.topology import Service
 from chainfill.testbed.processes import is_running
 from chainfill.testbed.waiting import wait_until
 from tests.cluster.nodes import START_TIMEOUT, NodeCluster
@@ -106,6 +109,38 @@ async def test_writes_continue_past_a_paused_node(cluster):
     await asyncio.wait_for(put_objects(cluster.peers[1], OBJECTS), 30)
     cluster.peers[0].send_signal("storage", signal.SIGCONT)
     await wait_for_all_blocks(cluster.peers[0])
+
+
+async def test_paused_node_is_disconnected_and_later_reconnected(cluster):
+    paused_node, gateway_node, third_node = cluster.peers
+    await put_objects(gateway_node, OBJECTS)
+
+    def list_connections():
+        return {
+            connection.laddr
+            for connection in psutil.Process(gateway_node.get_pid("storage")).net_connections("tcp")
+            if connection.status == psutil.CONN_ESTABLISHED
+            and connection.raddr.port == paused_node.port + Service.GARAGE_RPC
+        }
+
+    connections = wait_until(list_connections, "an RPC connection", START_TIMEOUT)
+    paused_node.send_signal("storage", signal.SIGSTOP)
+    gateway_node.wait_for_log(f"Garage on {paused_node.name} does not answer")
+    if re.search("Operation not permitted|Function not implemented", gateway_node.read_log()):
+        pytest.skip("pidfd_getfd is not available")
+    # Garage by itself needs over 60 s.
+    wait_until(lambda: connections.isdisjoint(list_connections()), "the end of the RPC connection", 30)
+    await assert_serves_objects(gateway_node)
+
+    paused_node.send_signal("storage", signal.SIGCONT)
+    third_node.kill()
+
+    async def has_quorum():
+        with contextlib.suppress(BaseError):
+            await assert_serves_objects(gateway_node)
+            return True
+
+    await wait_until_async(has_quorum, "a quorum with the resumed node")
 
 
 async def test_added_node_takes_a_share_without_restarts(cluster):

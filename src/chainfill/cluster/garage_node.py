@@ -18,6 +18,7 @@ from obstore.store import S3Store
 from chainfill.cluster.certificates import derive_signing_key
 from chainfill.cluster.credentials import derive_s3_credentials
 from chainfill.cluster.garage_admin import GarageAdmin, GarageError
+from chainfill.cluster.garage_connections import GarageConnections
 from chainfill.cluster.peer_reports import PeerReports, describe_failures
 from chainfill.cluster.processes import MALLOC_ENVIRONMENT, Process, ProcessSpec, rotate_log, start_server
 from chainfill.cluster.topology import NodePlan, Peer, Role, Service
@@ -57,6 +58,7 @@ class GarageNode:
         self._metadata_directory = self._directory / "meta"
         self._log_path = plan.directory / "logs" / "garage.log"
         self._others = [peer for peer in plan.storage_peers if peer.name != plan.name]
+        self._rpc_timeout = get_replica_timeout(len(plan.storage_peers))
         self._is_layout_writer = plan.name == plan.storage_peers[0].name
         """Garage cannot merge two layouts with one version number, so only one node changes the layout."""
         self._unassigned_ids: set[str] = set()
@@ -64,11 +66,7 @@ class GarageNode:
         self._config_path = plan.runtime_directory / "garage.toml"
         locator = f"{self._node_id}@{plan.get_local_address(Service.GARAGE_RPC)}"
         self._admin = GarageAdmin(program, self._config_path, locator)
-        self._addresses = {
-            self._get_node_id(peer): peer.get_address(Service.GARAGE_RPC) for peer in self._others
-        }
-        """By node id: the storage peers, and the added nodes that have been seen."""
-        self._up_ids: set[str] = set()
+        self._connections: GarageConnections
         self._connected_ids: set[str] = set()
         """The nodes that are up and in the layout."""
         self._repair_ids: set[str] = set()
@@ -109,6 +107,8 @@ class GarageNode:
         command: list[str | Path] = [self._program, "--config", self._config_path, "server"]
         process = await start_server(command, environment, self._log_path, self._plan.runtime_directory)
         self._failed_start_count += 1
+        peers = {self._get_node_id(peer): peer for peer in self._others}
+        self._connections = GarageConnections(self._admin, process.pid, peers, self._rpc_timeout)
         return process
 
     async def _move_damaged_database(self) -> None:
@@ -137,8 +137,8 @@ class GarageNode:
                 "block_size": "4M",
                 "compression_level": "none",
                 # With the defaults, one paused node stops all writes for minutes.
-                "rpc_timeout_msec": int(1000 * get_replica_timeout(len(plan.storage_peers))),
-                "rpc_ping_timeout_msec": int(500 * get_replica_timeout(len(plan.storage_peers))),
+                "rpc_timeout_msec": int(1000 * self._rpc_timeout),
+                "rpc_ping_timeout_msec": int(500 * self._rpc_timeout),
                 # Backpressure: a longer queue of blocks would not drain within the RPC timeout.
                 "block_ram_buffer_max": "64MiB",
                 "rpc_bind_addr": plan.get_bind_address(Service.GARAGE_RPC),
@@ -177,9 +177,9 @@ class GarageNode:
         return await self._admin.call("GetBucketInfo", {"globalAlias": self._location.bucket})
 
     async def _monitor(self) -> None:
-        self._up_ids, self._connected_ids = set(), set()
+        self._connected_ids = set()
         async with asyncio.TaskGroup() as group:
-            group.create_task(self._reconnect_nodes())
+            group.create_task(self._connections.run())
             group.create_task(self._run_repairs())
             waiter = Waiter()
             while True:
@@ -198,33 +198,16 @@ class GarageNode:
                 rotate_log(self._log_path)
                 await asyncio.sleep(MAINTENANCE_INTERVAL_SECONDS)
 
-    async def _reconnect_nodes(self) -> None:
-        """Garage by itself retries a lost node only every 30 seconds."""
-
-        async def connect_node(node_id: str) -> None:
-            with contextlib.suppress(GarageError, OSError):
-                await self._admin.call("ConnectClusterNodes", [f"{node_id}@{self._addresses[node_id]}"])
-
-        attempts: dict[str, asyncio.Task[None]] = {}
-        waiter = Waiter()
-        async with asyncio.TaskGroup() as group:
-            while True:
-                await asyncio.sleep(min(0.2 + waiter.elapsed_seconds / 10, MAINTENANCE_INTERVAL_SECONDS))
-                for node_id in self._addresses.keys() - self._up_ids:
-                    if node_id not in attempts or attempts[node_id].done():
-                        attempts[node_id] = group.create_task(connect_node(node_id))
-
     async def _maintain(self) -> int:
         """Return the layout version."""
         status = await self._admin.call("GetClusterStatus")
         self._failed_start_count = 0
         await self._sync_small_files()
-        self._up_ids = {node["id"] for node in status["nodes"] if node["isUp"]}
-        connected = {node["id"]: node["addr"] for node in status["nodes"] if node["isUp"] and node["role"]}
-        self._addresses = {
-            node_id: address for node_id, address in connected.items() if address
-        } | self._addresses
-        self._schedule_repairs(set(connected))
+        up_nodes = [node for node in status["nodes"] if node["isUp"]]
+        self._connections.update(
+            {node["id"]: node["addr"] for node in up_nodes if node["id"] != self._node_id}
+        )
+        self._schedule_repairs({node["id"] for node in up_nodes if node["role"]})
         if self._is_layout_writer:
             await self._extend_layout(status["layoutVersion"], status["nodes"])
         return int(status["layoutVersion"])
