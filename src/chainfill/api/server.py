@@ -4,12 +4,9 @@ import asyncio
 import contextlib
 import gc
 import socket
-from collections import defaultdict
 
-import numpy as np
 from aiohttp import web
 
-from chainfill.abi import EventRenderer
 from chainfill.api import (
     dashboard_routes,
     event_routes,
@@ -27,11 +24,8 @@ from chainfill.api.request_metrics import PUBLISH_INTERVAL_SECONDS
 from chainfill.api.status import synchronize_chain
 from chainfill.config.model import Config
 from chainfill.errors import ChainfillError
-from chainfill.logs import LogBatch
-from chainfill.matching import ChildSet, Matcher
 from chainfill.metadata.active_config import ActiveConfig
 from chainfill.metadata.connect import open_metadata_store
-from chainfill.query.warm_up import build_zero_log
 from chainfill.query.warm_up import warm_up as warm_up_scans
 from chainfill.segments import BlobStore, ObjectStore
 from chainfill.segments.blob_store import choose_max_downloads
@@ -66,11 +60,6 @@ def create_application(context: Context) -> web.Application:
 def warm_up() -> None:
     """Compile or load the kernels before the first request, which would otherwise block the event loop."""
     warm_up_scans()
-    EventRenderer([]).render_json(LogBatch.empty(), -1, b",")
-    children, address = ChildSet(), np.zeros((1, 20), np.uint8)
-    children.add(address, np.ones(1, np.int64))
-    children.get_creation_blocks(address)
-    children.truncate(0)
     # Full collections would walk Numba's many long-lived objects and add to the slowest responses.
     gc.freeze()
     # At the default of 700, every queued request survives enough collections to cause a full one.
@@ -118,8 +107,6 @@ async def _start_listeners(runner: web.AppRunner, settings: ProcessSettings) -> 
 async def run_api(settings: ProcessSettings, config: Config) -> None:
     """Serve until cancelled."""
     warm_up()
-    for chain in config.chains.values():
-        Matcher(chain.definition, defaultdict(ChildSet)).match(build_zero_log(), 1)
     async with contextlib.AsyncExitStack() as stack:
         store = await open_metadata_store(settings.metadata)
         stack.push_async_callback(store.close)

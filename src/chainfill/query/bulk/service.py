@@ -29,9 +29,7 @@ def _load_code() -> None:
     event = parse_signature("Sample(uint256 number, string text)")
     table = EventTable("chain", "table", "source", (event,), event)
     TableDecoder(table, table.column_names, use_bignum=True).build_batch(LogBatch.empty(), -1)
-    renderer = EventRenderer([])
-    renderer.render_json(LogBatch.empty(), -1, b"\n")
-    renderer.to_arrow(LogBatch.empty(), -1)
+    EventRenderer([]).to_arrow(LogBatch.empty(), -1)
     with closing(QueryEngine(ApiConfig(), thread_count=1)) as engine:
         engine.run_query("SELECT 1", {})
     gc.freeze()
