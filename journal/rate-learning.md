@@ -39,3 +39,7 @@ the real pool granted 52, 557, 3,337 and 3,982 permits in its first four seconds
   and recovery took 48 seconds. Such a result now restarts slow start.
 - **Reacting to every refusal.** Random ones drove the rate to a fifth of the limit. Isolated refusals now raise a noise share, and
   a cumulative sum reacts only to the excess.
+- **Treating every stated delay as costly.** Infura states the fraction of a second until its bucket holds the call. That turned off
+  the quick retest of an imprecise estimate, so three refused batches at the start left the rate at 3 of 8 calls a second for 30 s.
+  A delay under 1 s now counts as none. In the model, the worst of 24 seeds rose from 0.74, 0.88 and 0.90 to 0.96, 0.98 and 0.99
+  at 4, 8 and 12 calls a second. Counting half of a refused batch as available added 0.005 at most, with more refusals, and is not used.

@@ -59,3 +59,18 @@ def test_recovers_from_batches_that_are_refused_although_the_bucket_is_not_empty
     assert (
         run_clients(limiter, provider, 30, start=seconds + 0.6, latency=0.02).accepted_count > 0.75 * 40 * 30
     )
+
+
+@pytest.mark.parametrize("rate", [4, 8, 12])
+def test_recovers_from_refused_batches_if_the_provider_states_a_short_delay(rate):
+    for seed in range(12):
+        result = run_clients(
+            RateLimiter(),
+            TokenBucket(rate),
+            SECONDS,
+            latency=0.02,
+            retry_after=0.15,
+            batch_seconds=3,
+            seed=seed,
+        )
+        assert result.accepted_count >= 0.95 * rate * SECONDS

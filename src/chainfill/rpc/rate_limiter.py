@@ -26,6 +26,8 @@ IDLE_MEMORY_SECONDS = 0.5
 MIN_PAUSE = 0.2
 MAX_PAUSE = 4.0
 MAX_RETRY_AFTER = 600.0
+MAX_CHEAP_RETRY_AFTER = 1.0
+"""A shorter delay is the time until the provider's bucket holds the refused calls, so it wastes no rate."""
 PERIOD_RANGE = 16
 PERIODS_PER_INTERVAL = 2
 MAX_PROGRESS = 6.0
@@ -180,7 +182,7 @@ class RateLimiter:
         longest = max(MAX_PERIOD, MIN_CALLS_PER_PERIOD / estimate, 10 * min(retry_after, 10))
         is_converging = previous is not None and 0.4 < estimate / previous < 2
         self._period = min(4 * self._period, longest) if is_converging else longest / PERIOD_RANGE
-        if not retry_after and self._noise_share < 2 * MIN_NOISE_SHARE:
+        if retry_after < MAX_CHEAP_RETRY_AFTER and self._noise_share < 2 * MIN_NOISE_SHARE:
             # A refusal costs little, so the imprecise estimate from a short interval is tested again soon.
             interval = max(grant.time - self._resume_time, MIN_PAUSE)
             self._period = min(self._period, PERIODS_PER_INTERVAL * interval)
