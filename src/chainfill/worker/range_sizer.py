@@ -13,9 +13,10 @@ TYPICAL_LOG_BYTES = 350.0
 MAX_GROWTH = 64
 WITNESS_LOG_COUNT = 12
 FAILURES_BEFORE_SHRINKING = 6
-MISSES_BEFORE_LOWERING_CAP = 3
+MIN_RESPONSES_PER_MISS = 8
+"""Refusals that state no limit, and follow each other sooner than this, are no forecast errors."""
 CAP_SHARE_DECREASE = 0.85
-CAP_SHARE_INCREASE = 1.01
+CAP_SHARE_INCREASE = 1.002
 
 
 class RangeSizer:
@@ -28,7 +29,7 @@ class RangeSizer:
         """Since the last answer, without those for the rate."""
         self._cap_share = 1.0
         """Below 1 where responses are refused under the endpoint's result cap: they hit a cap on bytes."""
-        self._miss_count = 0
+        self._responses_since_miss = math.inf
         self._block_limit = math.inf
         self._limit_growth = math.inf
         self._refusal_count = 0
@@ -60,7 +61,7 @@ class RangeSizer:
         if not has_progressed:
             return
         if self._refusal_count == 0:
-            self._miss_count = 0
+            self._responses_since_miss += 1
             self._cap_share = min(1.0, self._cap_share * CAP_SHARE_INCREASE)
         growth_limit = MAX_GROWTH * max(block_count, INITIAL_BLOCK_COUNT)
         self._block_limit = min(self._block_limit * self._limit_growth + 1, growth_limit)
@@ -102,9 +103,9 @@ class RangeSizer:
     def _shrink_after_refusal(self, failure: Failure, query: QueryShape) -> None:
         is_near_miss = self._refusal_count == 0 and self.forecast.has_measured
         if is_near_miss and failure.outcome is not Outcome.RANGE_TOO_WIDE and failure.stated_limit is None:
-            self._miss_count += 1
-            if self._miss_count >= MISSES_BEFORE_LOWERING_CAP:
+            if self._responses_since_miss < MIN_RESPONSES_PER_MISS:
                 self._cap_share *= CAP_SHARE_DECREASE
+            self._responses_since_miss = 0
         self._refusal_count += 1
         hint = failure.suggested_range
         # A hint may repeat the refused range, or break another cap, so one that has failed is the last.
