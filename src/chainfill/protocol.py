@@ -59,6 +59,8 @@ class TaskStatus(Struct, frozen=True, tag=0):
     calls_per_block: float = 0.0
     calls_per_task: float = 1.0
     hint: bytes | None = None
+    discovery_gain: float = 0.0
+    """Calls per block that are saved when the children are known in advance."""
 
 
 class LoadedChildren(Struct, frozen=True):

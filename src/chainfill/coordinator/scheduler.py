@@ -4,8 +4,8 @@ Rules:
 
 - Tasks go out lowest block first, sized from the call density measured nearby. One that proves far
   longer is split.
-- Discovery is a pass of its own where that is nearly free. Under a block range cap that would make it
-  cost as much as the data, one task scans for both, and only its commit waits for the frontier.
+- Discovery is a pass of its own where that is nearly free, or where address lists save more than it costs.
+  Elsewhere under a block range cap, one task scans for both, and only its commit waits for the frontier.
 - Leases only prevent duplicate work. `commit_rules` keeps the records right without them.
 """
 
@@ -302,7 +302,9 @@ class Scheduler:
         if range_cap is None:
             return False
         nearest = self._data.find_nearest(first_block)
-        return nearest is None or 1 / range_cap > MAX_DISCOVERY_SHARE * nearest.calls_per_block
+        if nearest is None:
+            return True
+        return 1 / range_cap > max(MAX_DISCOVERY_SHARE * nearest.calls_per_block, nearest.discovery_gain)
 
     def _is_window_full(self, first_block: int, max_waiting_bytes: int) -> bool:
         """The lowest range is always allowed, since it is the one that the others wait for."""

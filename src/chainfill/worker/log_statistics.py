@@ -65,13 +65,15 @@ class LogStatistics(Struct):
 class LogMeter:
     """Updates `statistics`, which start as those of another task."""
 
-    def __init__(self, demands: Sequence[Demand], statistics: LogStatistics) -> None:
+    def __init__(self, demands: Sequence[Demand], ungated_mask: int, statistics: LogStatistics) -> None:
         statistics = self.statistics = statistics.select_demands(demands)
         if statistics.range_count > MEASUREMENT_LIFETIME:
             statistics.decoy_ratios, statistics.range_count = {}, 0
             errors = statistics.errors
             errors.from_siblings = min(errors.from_siblings, errors.extrapolated / 2)
         self._demands = demands
+        self._ungated_demands = [demand for demand in demands if ungated_mask >> demand.source_index & 1]
+        """Their decoys pass for matches until the frontier arrives."""
         self._topics = {topic for demand in demands for topic in demand.topics or ()}
         self._decoy_densities: dict[bytes | None, float] = {}
         """By topic. None stands for any topic, which is what a demand with an anonymous event scans for."""
@@ -79,6 +81,11 @@ class LogMeter:
         """Those whose decoys were measured since the last range."""
         self._address_keys = np.empty(0, np.uint64)
         """Of the last range's logs."""
+
+    @property
+    def lacks_decoy_ratios(self) -> bool:
+        """Whether the densities include an unknown share of decoys."""
+        return any(demand.key not in self.statistics.decoy_ratios for demand in self._ungated_demands)
 
     def estimate_list_share(self, addresses: NDArray[np.uint8], list_count: int) -> tuple[float, float]:
         """Return the share of the logs that one of `list_count` lists gets, and its relative error."""
@@ -97,6 +104,17 @@ class LogMeter:
         for topic, count in [*counts.items(), (None, len(decoys))]:
             _update_average(self._decoy_densities, topic, count * stride / block_count, weight)
 
+    def record_ungated_decoys(self, logs: LogBatch, masks: NDArray[np.uint64]) -> None:
+        """Measure the `logs` of an earlier range. `masks` has their matches with complete child sets."""
+        statistics, old_share = self.statistics, self._estimate_match_share()
+        decoy_masks = logs.source_mask[masks == 0]
+        weight = (len(logs) + 1) / (len(logs) + SAMPLE_ROW_COUNT)
+        for demand in self._ungated_demands:
+            ratio = _count_rows(decoy_masks, demand) / (len(logs) - len(decoy_masks) + 1)
+            _update_average(statistics.decoy_ratios, demand.key, ratio, weight)
+        factor = self._estimate_match_share() / old_share
+        statistics.densities = {key: factor * density for key, density in statistics.densities.items()}
+
     def record_range(self, logs: LogBatch, block_count: int) -> None:
         """Measure all kept logs of a range."""
         statistics = self.statistics
@@ -110,16 +128,26 @@ class LogMeter:
         log_count = max(len(logs), statistics.total_density * block_count)
         weight = (log_count + 1) / (log_count + len(self._address_keys) + PRIOR_LOG_COUNT)
         self._address_keys = _get_address_keys(logs.address)
+        match_share = self._estimate_match_share()
         for demand in self._demands:
-            count = int(np.count_nonzero(masks & np.uint64(1 << demand.source_index)))
-            _update_average(statistics.densities, demand.key, (count * stride + 0.01) / block_count, weight)
-        for demand in self._scanned_demands:
+            density = match_share * (_count_rows(masks, demand) * stride + 0.01) / block_count
+            _update_average(statistics.densities, demand.key, density, weight)
+        for demand in self._scanned_demands.difference(self._ungated_demands):
             decoy_density = sum(self._decoy_densities.get(topic, 0.0) for topic in demand.topics or (None,))
             statistics.decoy_ratios[demand.key] = decoy_density / statistics.total_density
         self._scanned_demands.clear()
         if len(masks) >= SAMPLE_ROW_COUNT // 4:
             for topic, count in _count_topics(logs, self._topics, stride).items():
                 _update_average(statistics.topic_shares, topic, count / len(masks), weight / 2)
+
+    def _estimate_match_share(self) -> float:
+        """Estimate the share of the kept logs that will still match once the frontier arrives."""
+        ratios = self.statistics.decoy_ratios
+        return 1 / (1 + sum(ratios.get(demand.key, 0.0) for demand in self._ungated_demands))
+
+
+def _count_rows(masks: NDArray[np.uint64], demand: Demand) -> int:
+    return int(np.count_nonzero(masks & np.uint64(1 << demand.source_index)))
 
 
 def _count_topics(logs: LogBatch, topics: Iterable[bytes], stride: int = 1) -> dict[bytes, int]:

@@ -4,7 +4,7 @@ See journal/fetch-plans.md.
 """
 
 import math
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from functools import partial
 from typing import NamedTuple
 
@@ -17,7 +17,7 @@ from chainfill.matching import Matcher
 from chainfill.rpc.endpoint_caps import MAX_RESULTS
 from chainfill.rpc.log_filter import LogFilter
 from chainfill.rpc.permits import EndpointLimits
-from chainfill.worker.demands import build_demands
+from chainfill.worker.demands import Demand, build_demands
 from chainfill.worker.density_forecast import estimate_call_ratio
 from chainfill.worker.log_statistics import LogMeter, LogStatistics
 from chainfill.worker.merge_memory import MergeReservation, get_response_limit
@@ -32,6 +32,8 @@ SHARE_ERROR = 0.05
 """Of a filter's share of the logs, which was measured on earlier blocks."""
 MAX_FIRST_PLAN_COST = 3.0
 """Relative to the cheapest plan."""
+LONG_BLOCK_COUNT = 1 << 40
+"""Over this many blocks, the fixed costs of a plan vanish."""
 
 
 class FetchHint(Struct):
@@ -66,21 +68,18 @@ class Planner:
         self._source_mask = source_mask
         self._matcher = matcher
         self._ungated_mask = ungated_mask & source_mask
-        self._build_demands = partial(
-            build_demands, matcher, source_mask, ungated_mask, creation_only=creation_only
-        )
-        self._demands = self._build_demands(last_block)
-        self.meter = LogMeter(self._demands, statistics)
+        self._build_demands = partial(build_demands, matcher, source_mask, creation_only=creation_only)
+        self._demands = self._build_demands(ungated_mask, last_block)
+        self.meter = LogMeter(self._demands, 0 if creation_only else ungated_mask, statistics)
         self.statistics = self.meter.statistics
 
     def lower_last_block(self, last_block: int) -> None:
         """Leave the children that are created after `last_block` out of later plans."""
-        self._demands = self._build_demands(last_block)
+        self._demands = self._build_demands(self._ungated_mask, last_block)
 
     def build_hint(self, plan: Plan, limits: EndpointLimits) -> FetchHint:
-        block_count = 1 << 40
         return FetchHint(
-            calls_per_block=self.estimate_calls(plan, block_count, limits) / block_count,
+            calls_per_block=self.estimate_calls(plan, LONG_BLOCK_COUNT, limits) / LONG_BLOCK_COUNT,
             calls_per_task=float(max(1, plan.filter_count)),
             statistics=self.statistics.select_demands(self._demands),
             limits=EndpointLimits(
@@ -95,14 +94,14 @@ class Planner:
     def choose_first_plan(self, block_count: int, limits: EndpointLimits) -> Plan:
         """Start with few filters: one response measures what the hint knows only of other blocks."""
         estimate_calls = partial(self.estimate_calls, block_count=block_count, limits=limits)
-        plans = sorted(self._list_plans(limits), key=estimate_calls)
+        plans = sorted(self._list_plans(self._demands, limits), key=estimate_calls)
         max_calls = MAX_FIRST_PLAN_COST * estimate_calls(plans[0])
         candidates = (plan for plan in plans if estimate_calls(plan) <= max_calls)
         return min(candidates, key=lambda plan: plan.filter_count)
 
     def choose_plan(self, block_count: int, limits: EndpointLimits) -> Plan:
         estimate_calls = partial(self.estimate_calls, block_count=block_count, limits=limits)
-        plan = min(self._list_plans(limits), key=estimate_calls)
+        plan = min(self._list_plans(self._demands, limits), key=estimate_calls)
         return min([plan, *self._add_siblings(plan, limits)], key=estimate_calls)
 
     def estimate_calls(self, plan: Plan, block_count: int, limits: EndpointLimits) -> float:
@@ -122,6 +121,15 @@ class Planner:
                 group_calls += group.list_count * max(block_count * density / logs_per_call, range_calls)
             call_count += group_calls * (SCAN_PENALTY if group.is_scan else 1.0)
         return call_count
+
+    def estimate_discovery_gain(self, last_block: int, limits: EndpointLimits) -> float:
+        """Estimate the calls per block that address lists save, once the children are known in advance."""
+
+        def estimate_min_calls(ungated_mask: int) -> float:
+            plans = self._list_plans(self._build_demands(ungated_mask, last_block), limits)
+            return min(self.estimate_calls(plan, LONG_BLOCK_COUNT, limits) for plan in plans)
+
+        return (estimate_min_calls(self._source_mask) - estimate_min_calls(0)) / LONG_BLOCK_COUNT
 
     def build_filters(self, group: Group) -> list[PlannedFilter]:
         """Return the filters of `group`, smallest share first. No log satisfies two of them."""
@@ -151,9 +159,9 @@ class Planner:
             masks |= self._matcher.match_events(logs, self._ungated_mask)
         return masks
 
-    def _list_plans(self, limits: EndpointLimits) -> Iterator[Plan]:
-        optional = [demand for demand in self._demands if demand.address_count is not None]
-        required = [demand for demand in self._demands if demand.address_count is None]
+    def _list_plans(self, demands: Sequence[Demand], limits: EndpointLimits) -> Iterator[Plan]:
+        optional = [demand for demand in demands if demand.address_count is not None]
+        required = [demand for demand in demands if demand.address_count is None]
         optional.sort(
             key=lambda demand: self.statistics.decoy_ratios.get(demand.key, 0.0) / (demand.address_count or 1)
         )

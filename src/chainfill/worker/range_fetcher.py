@@ -6,6 +6,8 @@ from contextlib import aclosing
 from dataclasses import dataclass
 
 import msgspec
+import numpy as np
+from numpy.typing import NDArray
 
 from chainfill.logs import LogBatch
 from chainfill.matching import Matcher
@@ -32,6 +34,8 @@ REPLAN_GAIN = 0.98
 REPLAN_INTERVAL = 6
 """Plans are compared after each of the first ranges, and then once in this many."""
 MIN_SPLIT_CALLS_PER_FILTER = 6
+MAX_EXCESS_SCAN_CALLS = 16
+"""An ungated task ends early once a separate discovery pass would have saved this many calls."""
 STALL_TIMEOUT = 15.0
 """A task that stalls for this long drops the logs that it has fetched ahead, if others need the memory."""
 
@@ -48,7 +52,8 @@ class RangeFetcher:
     """Iterate it once, under `contextlib.aclosing`. It retries until cancelled.
 
     Rows carry their matches within `source_mask`. The children of the sources in `ungated_mask` are not
-    known yet, so all rows with their events match. `creation_only` fetches only creation events.
+    known yet, so all rows with their events match; where that costs more than a discovery pass, the fetcher
+    lowers `last_block`. `creation_only` fetches only creation events.
     Raises `AddressFilterRequiredError` if there are ungated sources and no endpoint serves a topic scan.
     """
 
@@ -66,9 +71,13 @@ class RangeFetcher:
         creation_only: bool = False,
     ) -> None:
         self.last_block = last_block
+        self.discovery_gain = 0.0
+        """Under a range cap, the calls per block that are saved when the children are known in advance."""
+        self._excess_scan_calls = 0.0
         self._client = client
         self._matcher = matcher
         self._ungated_mask = ungated_mask & source_mask
+        self._creation_only = creation_only
         self._next_block = first_block
         self._head_block = head_block
         hint = hint or FetchHint()
@@ -93,6 +102,18 @@ class RangeFetcher:
     @property
     def hint(self) -> FetchHint:
         return self._planner.build_hint(self._plan, self._get_limits())
+
+    @property
+    def has_measured(self) -> bool:
+        """Whether `hint` describes this task's blocks, and tells their matches from their decoys."""
+        return self._range_count > 0 and not self._planner.meter.lacks_decoy_ratios
+
+    def record_matches(self, logs: LogBatch, masks: NDArray[np.uint64]) -> None:
+        """`masks` has the matches of the `logs` of an ungated range, now that their children are known."""
+        had_measured = self.has_measured
+        self._planner.meter.record_ungated_decoys(logs, masks)
+        if not had_measured:
+            self._update_discovery_gain()
 
     def split(self) -> tuple[int, int] | None:
         """Give up the upper half of the unfetched blocks, if that is worth the extra calls.
@@ -152,11 +173,28 @@ class RangeFetcher:
         )
         try:
             while self._next_block <= self.last_block and self._plan is plan:
-                for last_block in runner.choose_range_ends(await runner.advance_filters(self._stall_timeout)):
+                complete_block = await runner.advance_filters(self._stall_timeout)
+                self._limit_excess_scan(complete_block)
+                for last_block in runner.choose_range_ends(complete_block):
                     yield await self._finish_range(*runner.merge_logs(last_block))
         finally:
             self._runner = None
             await runner.aclose()
+
+    def _limit_excess_scan(self, complete_block: int) -> None:
+        """End at `complete_block` if decoys have long cost more calls than a discovery pass would have."""
+        if not (self._ungated_mask and (max_range := self._get_limits().max_range)):
+            return
+        excess_per_block = self.discovery_gain - 1 / max_range
+        block_count = complete_block - self._next_block + 1
+        self._excess_scan_calls = max(0.0, self._excess_scan_calls + excess_per_block * block_count)
+        remaining_excess = excess_per_block * (self.last_block - complete_block)
+        if min(self._excess_scan_calls, remaining_excess) > MAX_EXCESS_SCAN_CALLS:
+            self.last_block = complete_block
+
+    def _update_discovery_gain(self) -> None:
+        if self.has_measured and not self._creation_only and (limits := self._get_limits()).max_range:
+            self.discovery_gain = self._planner.estimate_discovery_gain(self.last_block, limits)
 
     def _create_stream(self, group: Group, log_filter: LogFilter, sizer: RangeSizer) -> FilterStream:
         return FilterStream(
@@ -178,6 +216,7 @@ class RangeFetcher:
         self._range_count += 1
         if self._range_count < REPLAN_INTERVAL or self._range_count % REPLAN_INTERVAL == 0:
             self._review_plan()
+            self._update_discovery_gain()
         has_hash = len(logs) and logs.block_number[-1] == last_block
         return FetchedRange(
             logs, first_block, last_block, logs.block_hash[-1].tobytes() if has_hash else None

@@ -114,7 +114,8 @@ class TaskRunner:
                 waiting_bytes=sum(spool.nbytes for spool in self._spools),
                 calls_per_block=hint.calls_per_block,
                 calls_per_task=hint.calls_per_task,
-                hint=msgspec.msgpack.encode(hint),
+                hint=msgspec.msgpack.encode(hint) if fetcher.has_measured else None,
+                discovery_gain=fetcher.discovery_gain,
             )
         return status
 
@@ -162,6 +163,7 @@ class TaskRunner:
                 finally:
                     self._fetch_timeout = None
                 self._next_block = fetched.last_block + 1
+                self.task = msgspec.structs.replace(self.task, last_block=fetcher.last_block)
                 self._resources.link.send_later(self.get_status())
                 yield fetched
                 del fetched
@@ -191,10 +193,14 @@ class TaskRunner:
                     del fetched, rows
 
     def _select_events(self, logs: LogBatch) -> LogBatch:
-        task = self.task
-        if task.ungated_mask or task.child_mask:
-            return logs.select(self._matcher.match(logs, task.event_mask))
-        return logs  # The fetcher has filtered them with complete child sets.
+        task, fetcher = self.task, self._fetcher
+        if not (task.ungated_mask or task.child_mask):
+            return logs  # The fetcher has filtered them with complete child sets.
+        assert fetcher is not None
+        masks = self._matcher.match(logs, task.event_mask)
+        fetcher.record_matches(logs, masks)
+        self._resources.link.send_later(self.get_status())
+        return logs.select(masks)
 
     def _check_discovery(self, logs: LogBatch, child_source_mask: int) -> None:
         """Every child that these logs announce must be known, or discovery was given an incomplete answer."""
