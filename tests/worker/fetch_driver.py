@@ -10,6 +10,7 @@ from chainfill.matching import ChildSet, Matcher
 from chainfill.rpc.client import ChainClient, RpcTransport
 from chainfill.rpc.local_permits import LocalPermitSource
 from chainfill.simulator.digest import Digest, digest_logs
+from chainfill.worker.merge_memory import MergeBudget
 from chainfill.worker.range_fetcher import RangeFetcher
 
 CALLS_PER_TASK = 48
@@ -26,6 +27,7 @@ class FetchDriver:
         self.matcher = Matcher(chain.definition, load_child_sets(self.control, chain.definition))
         self.source_mask = (1 << len(chain.definition.sources)) - 1
         self.hint = None
+        self.merge_budget = MergeBudget()
 
     def create_fetcher(self, first_block, last_block, ungated_mask=0, **options):
         return RangeFetcher(
@@ -37,6 +39,7 @@ class FetchDriver:
             last_block,
             self.head_block,
             self.hint,
+            merge_budget=self.merge_budget,
             **options,
         )
 

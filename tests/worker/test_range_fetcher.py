@@ -6,12 +6,12 @@ from contextlib import aclosing
 import pytest
 
 from chainfill.logs import LogBatch
-from chainfill.rpc.budget import Budget
 from chainfill.rpc.errors import AddressFilterRequiredError
 from chainfill.rpc.log_filter import build_head_filter
 from chainfill.simulator.digest import Digest, digest_logs
 from chainfill.simulator.profiles import DIALECT_PROFILES, FAULT_PROFILES
 from chainfill.testbed.http import request_json
+from chainfill.worker.merge_memory import MergeBudget
 from tests.worker.fetch_driver import open_driver
 
 LARGE_BLOCK = 7_777
@@ -293,9 +293,9 @@ async def test_a_stalled_task_gives_its_memory_to_one_that_waits(provider, monke
     stall = {"first_block": 14_000, "last_block": 14_000, "seconds": 600}
     provider.configure(require_address=True, max_addresses=200, max_results=300, stalls=[stall])
     async with provider.open_driver() as driver:
-        budget = driver.client.transport.merge_budget = Budget(100)
+        budget = driver.merge_budget = MergeBudget(100)
         stalled = asyncio.create_task(driver.backfill(8_000, task_blocks=20_000))
-        while not (provider.control.get("counters")["stalled_requests"] and budget.used):
+        while not (provider.control.get("counters")["stalled_requests"] and budget.free_count < 100):
             assert not stalled.done()
             await asyncio.sleep(0.1)
 
@@ -304,4 +304,45 @@ async def test_a_stalled_task_gives_its_memory_to_one_that_waits(provider, monke
         assert not stalled.done()
         provider.control.post("provider", stalls=[])
         driver.check_digest(await stalled, 8_000)
-        assert budget.used == 0
+        assert budget.free_count == 100
+
+
+async def test_a_task_gives_its_memory_to_a_lower_one_although_it_advances(provider, monkeypatch):
+    monkeypatch.setattr("chainfill.worker.range_fetcher.STALL_TIMEOUT", 0.5)
+    monkeypatch.setattr("chainfill.worker.merge_memory.UNRESERVED_LOGS", 1_000)
+    provider.configure(require_address=True, max_addresses=200, max_results=300, empty_share=0.05)
+    async with provider.open_driver() as driver:
+        budget = driver.merge_budget = MergeBudget(100)
+        digest, lower, has_given_way = Digest(), None, False
+        higher = driver.create_fetcher(14_000, driver.finalized_block)
+        async for fetched in higher:
+            digest += digest_logs(fetched.logs)
+            if lower is None and budget.free_count == 0:
+                lower_fetcher = driver.create_fetcher(8_000, 13_999)
+                lower = asyncio.create_task(driver.digest_task(lower_fetcher, 8_000))
+                while not budget.has_waiters:
+                    assert not lower.done()
+                    await asyncio.sleep(0.1)
+                await asyncio.sleep(0.5)
+            has_given_way |= lower is not None and lower.done()
+
+        assert has_given_way
+        driver.check_digest(await lower + digest, 8_000)
+
+
+@pytest.mark.parametrize(("decoy_share", "ends_early"), [(0.8, True), (0, False)])
+async def test_an_ungated_scan_ends_where_decoys_cost_more_than_discovery(testbed, decoy_share, ends_early):
+    settings = {"chain.event_count": 40_000, "chain.decoy_share": decoy_share, "chain.density_ratio": 1}
+    settings |= {"provider.max_block_range": 500, "provider.max_results": 1_000}
+    async with open_driver(testbed.start_simulator("small,random-empty", settings)) as driver:
+        fetcher = driver.create_fetcher(0, driver.finalized_block, ungated_mask=driver.source_mask)
+        digest = Digest()
+        async for fetched in fetcher:
+            masks = driver.matcher.match(fetched.logs, driver.source_mask)
+            fetcher.record_matches(fetched.logs, masks)
+            digest += digest_logs(fetched.logs.select(masks))
+
+        assert fetched.last_block == fetcher.last_block
+        assert (fetcher.last_block < driver.finalized_block) == ends_early
+        assert (fetcher.discovery_gain > 1 / 500) == ends_early
+        driver.check_digest(digest, 0, fetcher.last_block)

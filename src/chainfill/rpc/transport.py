@@ -29,8 +29,6 @@ CHUNK_RESERVE_BYTES = 1 << 20
 """Covers the spare rows that the parser needs for one chunk."""
 READ_BUFFER_BYTES = 256 << 10
 """aiohttp pauses a socket when twice this much is unread."""
-MERGE_BUDGET_LOGS = 320_000
-"""Logs that the tasks of a process may hold while they merge the results of several filters."""
 INFLATE_STEP_BYTES = 256 << 10
 ERROR_PREFIX_BYTES = 4 * MAX_MESSAGE_LENGTH
 CONNECT_TIMEOUT = 5.0
@@ -159,8 +157,6 @@ class RpcTransport:
     """One per process. Use it as an async context manager."""
 
     def __init__(self, max_response_bytes: int = MAX_RESPONSE_BYTES) -> None:
-        self.merge_budget = Budget(MERGE_BUDGET_LOGS)
-        self.fetcher_count = 0
         self._max_response_bytes = max_response_bytes
         self._receive_budget = Budget(RECEIVE_BUDGET_BYTES)
         self._links: defaultdict[str, _Link] = defaultdict(_Link)
@@ -168,9 +164,7 @@ class RpcTransport:
 
     @property
     def lacks_memory(self) -> bool:
-        return self.merge_budget.has_waiters or any(
-            link.overcommit_lock.locked() for link in self._links.values()
-        )
+        return any(link.overcommit_lock.locked() for link in self._links.values())
 
     async def __aenter__(self) -> Self:
         self._heap = Heap()

@@ -31,7 +31,7 @@ MAX_RANGE_LOGS = 48_000
 
 
 class MemoryContentionError(Exception):
-    """The plan makes no progress while other tasks wait for the memory that it holds."""
+    """The plan holds memory that another task needs more."""
 
 
 @dataclass(eq=False)
@@ -81,7 +81,7 @@ class PlanRunner:
     async def advance_filters(self, stall_timeout: float) -> int:
         """Return the block through which all filters are complete, once it has risen or reached the end.
 
-        Raises `MemoryContentionError` only after `stall_timeout` seconds in which no filter advanced.
+        Raises `MemoryContentionError` once this task or a lower one has stalled for `stall_timeout` seconds.
         """
         start_block = self.get_complete_block()
         while (complete_block := self.get_complete_block()) == start_block < self._get_last_block():
@@ -90,7 +90,7 @@ class PlanRunner:
                 state.task = asyncio.create_task(self._fetch_filter(state))
             tasks = [state.task for state in self._filters if state.task]
             done, _ = await asyncio.wait(tasks, timeout=stall_timeout, return_when=asyncio.FIRST_COMPLETED)
-            if not done and self._reservation.is_contended:
+            if self._reservation.should_release(not done, stall_timeout):
                 raise MemoryContentionError
             for state in self._filters:
                 if state.task is not None and state.task.done():

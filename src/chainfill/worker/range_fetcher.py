@@ -18,7 +18,7 @@ from chainfill.rpc.log_filter import LogFilter
 from chainfill.rpc.permits import EndpointLimits
 from chainfill.rpc.stall_tracker import StallTracker
 from chainfill.worker.filter_stream import FilterRefusedError, FilterStream
-from chainfill.worker.merge_memory import MergeReservation
+from chainfill.worker.merge_memory import MergeBudget, MergeReservation
 from chainfill.worker.plan_runner import MemoryContentionError, PlanRunner
 from chainfill.worker.planner import FetchHint, Planner
 from chainfill.worker.plans import Group, Plan
@@ -37,7 +37,7 @@ MIN_SPLIT_CALLS_PER_FILTER = 6
 MAX_EXCESS_SCAN_CALLS = 16
 """An ungated task ends early once a separate discovery pass would have saved this many calls."""
 STALL_TIMEOUT = 15.0
-"""A task that stalls for this long drops the logs that it has fetched ahead, if others need the memory."""
+"""A task that holds up others for this long, by stalling or by preceding a lower one, frees its memory."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -53,7 +53,8 @@ class RangeFetcher:
 
     Rows carry their matches within `source_mask`. The children of the sources in `ungated_mask` are not
     known yet, so all rows with their events match; where that costs more than a discovery pass, the fetcher
-    lowers `last_block`. `creation_only` fetches only creation events.
+    lowers `last_block`. `creation_only` fetches only creation events. Fetchers that run at the same time
+    must share one `merge_budget`.
     Raises `AddressFilterRequiredError` if there are ungated sources and no endpoint serves a topic scan.
     """
 
@@ -69,6 +70,7 @@ class RangeFetcher:
         hint: FetchHint | None,
         *,
         creation_only: bool = False,
+        merge_budget: MergeBudget | None = None,
     ) -> None:
         self.last_block = last_block
         self.discovery_gain = 0.0
@@ -82,7 +84,9 @@ class RangeFetcher:
         self._head_block = head_block
         hint = hint or FetchHint()
         self._initial_limits = hint.limits
-        self._reservation = MergeReservation(client.transport)
+        self._reservation = MergeReservation(
+            merge_budget or MergeBudget(), matcher.definition.key, first_block
+        )
         self._planner = Planner(
             matcher, source_mask, ungated_mask, last_block, hint.statistics, creation_only, self._reservation
         )

@@ -115,7 +115,8 @@ class Worker:
     def _adjust_capacity(self, cpu_share: float) -> None:
         """Take more tasks while provider latency leaves the CPU idle; fewer tasks give larger segments."""
         runners = [runner for runner, _ in self._runners.values() if runner.is_fetching]
-        has_filled, lacks_memory = self._sinks.has_filled(), self._resources.transport.lacks_memory
+        has_filled = self._sinks.has_filled()
+        lacks_memory = self._resources.transport.lacks_memory or self._resources.merge_budget.has_waiters
         self._is_saturated = has_filled or lacks_memory or cpu_share >= IDLE_CPU_SHARE
         if has_filled:
             self._fill_time = time.monotonic()

@@ -7,7 +7,7 @@ child sets are not complete yet reads through a spool, so the fetch never waits 
 import asyncio
 import contextlib
 from collections.abc import AsyncGenerator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 
 import msgspec
@@ -25,6 +25,7 @@ from chainfill.segments import BlobStore
 from chainfill.segments.record_builder import RecordBuilder, list_fingerprints
 from chainfill.worker.chain_view import ChainView
 from chainfill.worker.leader_link import LeaderLink
+from chainfill.worker.merge_memory import MergeBudget
 from chainfill.worker.planner import FetchHint
 from chainfill.worker.range_fetcher import FetchedRange, RangeFetcher
 from chainfill.worker.sinks import RecordSink, SinkPool, SinkTarget
@@ -42,6 +43,7 @@ class WorkerResources:
     blobs: BlobStore
     sinks: SinkPool
     spool_space: SpoolSpace
+    merge_budget: MergeBudget = field(default_factory=MergeBudget)
 
 
 class TaskRunner:
@@ -136,6 +138,7 @@ class TaskRunner:
             task.head_block,
             None if task.hint is None else msgspec.msgpack.decode(task.hint, type=FetchHint),
             creation_only=not task.event_mask,
+            merge_budget=self._resources.merge_budget,
         )
         ranges = self._fetch_ranges(self._fetcher)
         for kind, mask in stages:

@@ -15,6 +15,7 @@ from chainfill.rpc.block_logs import fetch_receipt_logs
 from chainfill.rpc.client import BlockHeader, ChainClient
 from chainfill.rpc.errors import RpcError
 from chainfill.rpc.exchange import wait_before_retry
+from chainfill.worker.merge_memory import MergeBudget
 from chainfill.worker.planner import FetchHint
 from chainfill.worker.range_fetcher import FetchedRange, RangeFetcher
 
@@ -73,6 +74,7 @@ class Verifier:
         self._sources = matcher.definition.sources
         self._source_mask = (1 << len(self._sources)) - 1
         self._hint: FetchHint | None = None
+        self._merge_budget = MergeBudget()
 
     async def compare_with_logs(self, ranges: Sequence[BlockRange]) -> None:
         async def add_children(fetched: FetchedRange) -> None:
@@ -114,6 +116,7 @@ class Verifier:
             self._head_block,
             self._hint,
             creation_only=creation_only,
+            merge_budget=self._merge_budget,
         )
         async with aclosing(aiter(fetcher)) as fetched_ranges:
             async for fetched in fetched_ranges:
