@@ -24,6 +24,7 @@ groups:
         expr: >
           max by (chain) (chainfill_head_block - chainfill_watermark_block) > 100
           and on (chain) max by (chain) (deriv(chainfill_head_block[10m]) - deriv(chainfill_watermark_block[10m])) > 0
+          unless on (chain) chainfill_chain_state{state="complete"} == 1
         for: 10m
         labels: {severity: warning}
         annotations: {summary: "The head of {{ $labels.chain }} advances faster than its watermark."}

@@ -21,13 +21,19 @@ def run_on_store(data_directory: Path, action: Callable[["MetadataStore"], Await
 
     from chainfill.cluster.data_directory import read_store_locations
     from chainfill.metadata.connect import open_metadata_store
+    from chainfill.metadata.store import MetadataUnavailableError
 
     async def run_action() -> ResultT:
         location = read_store_locations(data_directory).metadata
         async with await open_metadata_store(location, must_exist=True) as store:
             return await action(store)
 
-    return asyncio.run(run_action())
+    try:
+        return asyncio.run(run_action())
+    except MetadataUnavailableError as error:
+        raise ChainfillError(
+            f"Cannot reach the metadata store of {data_directory}. Is the deployment running? {error}"
+        ) from error
 
 
 async def wait_for_state(replica: "ChainReplica", predicate: Callable[["ChainState"], bool]) -> None:

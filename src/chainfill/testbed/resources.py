@@ -34,7 +34,7 @@ class ResourceMonitor:
         self._peak_bytes: Counter[psutil.Process] = Counter()
         self._lock = threading.Lock()
         self._stopped = threading.Event()
-        self._thread = threading.Thread(target=self._run, daemon=True)
+        self._thread = threading.Thread(target=self._sample_until_stopped, daemon=True)
 
     def __enter__(self) -> Self:
         self._thread.start()
@@ -45,7 +45,7 @@ class ResourceMonitor:
         self._thread.join()
         self.sample()
 
-    def _run(self) -> None:
+    def _sample_until_stopped(self) -> None:
         while not self._stopped.wait(self._interval):
             self.sample()
 
