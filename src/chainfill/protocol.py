@@ -22,7 +22,12 @@ IDLE_SECONDS = 0.75
 MAX_HEARTBEATS_PER_SECOND = 400
 MIN_BATCH_SECONDS = 0.03
 MAX_BATCHES_PER_SECOND = 1000
+MIN_SPARE_LIFETIME_SECONDS = 1.0
+MAX_SPARE_REQUESTS_PER_SECOND = 200
 MAX_MESSAGE_BYTES = 256 << 20
+
+AwaitedBlocks = dict[str, list[tuple[RecordKind, int]]]
+"""By chain, the first missing block of each timeline. A record that starts there is saved early."""
 
 
 class Task(Struct, frozen=True):
@@ -61,6 +66,10 @@ class TaskStatus(Struct, frozen=True, tag=0):
     hint: bytes | None = None
     discovery_gain: float = 0.0
     """Calls per block that are saved when the children are known in advance."""
+
+    @property
+    def is_fetching(self) -> bool:
+        return self.next_block <= self.last_block
 
 
 class LoadedChildren(Struct, frozen=True):
@@ -157,8 +166,7 @@ class GrantPermit(Struct, frozen=True, tag=14):
 
 
 class LeaderHeartbeat(Struct, frozen=True, tag=15):
-    awaited_blocks: dict[str, list[tuple[RecordKind, int]]]
-    """By chain, the first missing block of each timeline. A record that starts there is saved early."""
+    awaited_blocks: AwaitedBlocks
     worker_count: int
 
 
@@ -169,6 +177,12 @@ class ShedTasks(Struct, frozen=True, tag=16):
     count: int
 
 
+class RevokeSpares(Struct, frozen=True, tag=17):
+    """The limits in the worker's spare permits are outdated."""
+
+    chain: str
+
+
 def get_leader_idle_seconds(worker_count: int) -> float:
     """Return the leader's `IDLE_SECONDS`. It grows with the cluster, and the workers' timeouts with it."""
     return IDLE_SECONDS + worker_count / MAX_HEARTBEATS_PER_SECOND
@@ -177,6 +191,11 @@ def get_leader_idle_seconds(worker_count: int) -> float:
 def get_batch_seconds(worker_count: int) -> float:
     """Return how long a worker holds back a message that is not urgent."""
     return min(max(MIN_BATCH_SECONDS, worker_count / MAX_BATCHES_PER_SECOND), IDLE_SECONDS)
+
+
+def get_spare_lifetime(worker_count: int) -> float:
+    """Return the seconds for which a worker may use spare permits, unless the leader revokes them."""
+    return max(MIN_SPARE_LIFETIME_SECONDS, worker_count / MAX_SPARE_REQUESTS_PER_SECOND)
 
 
 WorkerMessage = (
@@ -199,6 +218,7 @@ LeaderMessage = (
     | OfferResult
     | GrantPermit
     | ShedTasks
+    | RevokeSpares
 )
 
 WORKER_DECODER = msgspec.msgpack.Decoder(list[WorkerMessage])

@@ -21,3 +21,11 @@ def test_block_set_agrees_with_a_set_of_numbers():
         candidates = set(range(rng.randrange(80), 100))
         assert blocks.find_first_missing(min(candidates)) == min(candidates - expected)
         assert blocks.find_first_present(min(candidates)) == min(candidates & expected, default=MAX_BLOCK + 1)
+        gaps = blocks.list_gaps(min(candidates), max(candidates))
+        assert gaps == list(BlockSet((number, number) for number in candidates - expected))
+
+
+def test_block_set_merges_unordered_ranges_and_ignores_empty_ones():
+    blocks = BlockSet([(20, 30), (0, 4), (12, 11), (22, 25), (5, 9), (31, 30)])
+    assert list(blocks) == [(0, 9), (20, 30)]
+    assert blocks.list_gaps(15, 12) == blocks.list_gaps(25, 5) == []

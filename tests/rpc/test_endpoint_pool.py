@@ -156,7 +156,7 @@ def test_lost_reports_leak_nothing():
 
 def test_a_probe_whose_holder_died_is_handed_out_again():
     driver = Driver()
-    driver.pool.update_chains({"test": build_chain()})
+    driver.pool = EndpointPool({"test": build_chain()})
     assert driver.acquire().probe_from_block == 0
     assert driver.acquire().probe_from_block == 0
     assert driver.now >= PROBE_TIMEOUT

@@ -1,7 +1,7 @@
 import pytest
 
 from chainfill.rpc.permits import CallReport, EndpointLimits, Outcome, Permit, PermitRequest
-from chainfill.worker.spare_permits import LIFETIME_SECONDS, SparePermits, lowers_limits
+from chainfill.worker.spare_permits import SparePermits, lowers_limits
 
 
 def build_permit(*spare_ids):
@@ -33,8 +33,8 @@ def test_each_spare_is_used_or_refunded_once():
     spares = build_spares(1, 2, 3)
     used = spares.take(PermitRequest("a", 500), 0.1)
     assert spares.release(0.2) == []
-    assert spares.take(PermitRequest("a", 500), LIFETIME_SECONDS + 0.1) is None
-    refunds = spares.release(LIFETIME_SECONDS + 0.1)
+    assert spares.take(PermitRequest("a", 500), spares.lifetime_seconds + 0.1) is None
+    refunds = spares.release(spares.lifetime_seconds + 0.1)
     assert sorted([used.permit_id, *(report.permit_id for report in refunds)]) == [1, 2, 3]
     assert {(report.outcome, report.call_count) for report in refunds} == {(Outcome.CANCELLED, 0)}
 

@@ -10,14 +10,13 @@ from functools import partial
 from chainfill.coordinator.chain_leader import ChainLeader
 from chainfill.coordinator.scheduler import Lease
 from chainfill.coordinator.sessions import IdleQueue, WorkerSession
-from chainfill.metadata.records import RecordKind
 from chainfill.protocol import (
     AcquirePermit,
     AssignTask,
+    AwaitedBlocks,
     CancelPermit,
     CancelTask,
     Channel,
-    GrantPermit,
     Heartbeat,
     Hello,
     LateChild,
@@ -49,8 +48,12 @@ MIN_TICK_SECONDS = 0.02
 GROWTH_INTERVAL_SECONDS = 0.1
 """Between splits, and under a rate limit between additional tasks, so that each shows its effect first."""
 MAX_TASKS_PER_TICK = 200
+MAX_CHILD_RECORDS_PER_TICK = 10_000
+"""A worker's first task comes with all child records below it, and hundreds of workers can start at once."""
 FRAMES_PER_ITERATION = 32
-"""A leadership heartbeat takes several iterations of the event loop, so overload must not lengthen them."""
+"""A commit takes about ten iterations of the event loop, so overload must not lengthen them."""
+REVOCATION_INTERVAL_SECONDS = 1.0
+"""Each revocation of spare permits costs every worker a round trip."""
 MAX_WAITING_PERMITS = 3
 """With more requests than this in the permit queue, the rate is the limit and more tasks gain nothing."""
 WAITING_BYTES_PER_WORKER = 256 << 20
@@ -71,7 +74,10 @@ class Dispatcher:
         self._frame_slots = asyncio.Semaphore(FRAMES_PER_ITERATION)
         self._sent_update_counts: dict[str, int] = {}
         self._broadcast_update_counts: dict[str, int] = {}
+        self._revocations = dict.fromkeys(self._chains, (0, 0.0))
+        """The limits epoch and the time of each chain's last revocation of spare permits."""
         self._idle = {key: IdleQueue(key) for key in self._chains}
+        self._child_record_budget = 0
         self._finished_counts: Counter[str] = Counter()
         self._growth_times = dict.fromkeys(self._chains, 0.0)
         self._connections: dict[asyncio.Task[object], Channel[WorkerMessage]] = {}
@@ -95,8 +101,9 @@ class Dispatcher:
                     if now - heartbeat_time < 3 * HEARTBEAT_INTERVAL_SECONDS:
                         self._check_sessions(now)
                     heartbeat_time = now
-                    awaited = self._list_awaited_leases()
-                    self._send_heartbeats(awaited, now)
+                    blocks = {key: chain.list_awaited_blocks() for key, chain in self._chains.items()}
+                    awaited = self._list_awaited_leases(blocks)
+                    self._send_heartbeats(blocks, awaited, now)
                     self._move_unsaved_tasks(awaited, now)
                     for queue in self._idle.values():
                         queue.rebuild(self._sessions.values())
@@ -104,6 +111,8 @@ class Dispatcher:
                 is_throttled = False
                 is_adopting = now < min(self._adoption_time + ADOPTION_SECONDS, adoption_deadline)
                 for chain in self._chains.values():
+                    self._child_record_budget = MAX_CHILD_RECORDS_PER_TICK
+                    self._revoke_spares(chain, now)
                     self._update_workers(chain, is_heartbeat_due)
                     is_throttled |= is_adopting or self._assign_tasks(chain, now, is_heartbeat_due)
                     if is_heartbeat_due and not is_adopting:
@@ -123,7 +132,6 @@ class Dispatcher:
         connection = asyncio.current_task()
         assert connection is not None
         self._connections[connection] = channel
-        permit_tasks: dict[int, asyncio.Task[None]] = {}
         session = None
         try:
             while session is None or self._sessions.get(session.name) is session:
@@ -133,7 +141,7 @@ class Dispatcher:
                     if isinstance(message, Hello):
                         session = self._open_session(message, channel)
                     elif session is not None and self._sessions.get(session.name) is session:
-                        self._handle_message(session, message, permit_tasks)
+                        self._handle_message(session, message)
         except ConnectionError:
             pass
         finally:
@@ -143,8 +151,6 @@ class Dispatcher:
                     "Worker %s %s; releasing %d tasks", session.name, cause, len(session.task_chains)
                 )
             del self._connections[connection]
-            for permit_task in permit_tasks.values():
-                permit_task.cancel()
             if session is not None:
                 self._close_session(session)
 
@@ -155,7 +161,7 @@ class Dispatcher:
     def _open_session(self, hello: Hello, channel: Channel[WorkerMessage]) -> WorkerSession:
         if hello.name in self._sessions:
             self._close_session(self._sessions[hello.name])
-        session = self._sessions[hello.name] = WorkerSession(hello, channel)
+        session = self._sessions[hello.name] = WorkerSession(hello, channel, self._permits)
         channel.send(LeaderHeartbeat({}, len(self._sessions)))
         for task in hello.tasks:
             self._adoption_time = time.monotonic()
@@ -168,30 +174,26 @@ class Dispatcher:
 
     def _close_session(self, session: WorkerSession) -> None:
         session.capacity = 0
+        session.permits.close()
         for task_id in list(session.task_chains):
             self._release_task(task_id)
         if self._sessions.get(session.name) is session:
             del self._sessions[session.name]
 
-    def _handle_message(
-        self, session: WorkerSession, message: WorkerMessage, permit_tasks: dict[int, asyncio.Task[None]]
-    ) -> None:
+    def _handle_message(self, session: WorkerSession, message: WorkerMessage) -> None:
         match message:
-            case AcquirePermit(request_id, request) if request.chain in self._chains_by_name:
-                permit_tasks[request_id] = asyncio.create_task(
-                    self._grant_permit(session, message, permit_tasks)
-                )
-            case CancelPermit(request_id) if request_id in permit_tasks:
-                permit_tasks.pop(request_id).cancel()
-            case ReportCall(report) if report.chain in self._chains_by_name:
-                self._chains_by_name[report.chain].scheduler.call_count += report.call_count
-                self._permits.report(report)
-            case TaskStatus(task_id) if task_id in session.task_chains:
-                chain = self._chains[session.task_chains[task_id]]
-                chain.scheduler.update_task(message)
-                if not chain.scheduler.leases[task_id].is_fetching:
-                    self._free_slot(session, chain.key, task_id)
+            case ReportCall() if (chain := self._chains_by_name.get(message.report.chain)) is not None:
+                chain.scheduler.call_count += message.report.call_count
+                self._permits.report(message.report)
+            case TaskStatus() if (chain_key := session.task_chains.get(message.task_id)) is not None:
+                self._chains[chain_key].scheduler.update_task(message)
+                if not message.is_fetching:
+                    self._free_slot(session, chain_key, message.task_id)
                 self._has_changes.set()
+            case AcquirePermit() if message.request.chain in self._chains_by_name:
+                session.permits.enqueue_request(message)
+            case CancelPermit(request_id):
+                session.permits.cancel_request(request_id)
             case Heartbeat(capacity, error):
                 if capacity > session.capacity:
                     self._has_changes.set()
@@ -210,12 +212,13 @@ class Dispatcher:
             case LateChild() if message.chain in self._chains:
                 self._chains[message.chain].report_late_child(message)
 
-    async def _grant_permit(
-        self, session: WorkerSession, message: AcquirePermit, permit_tasks: dict[int, asyncio.Task[None]]
-    ) -> None:
-        permit = await self._permits.acquire(message.request)
-        permit_tasks.pop(message.request_id, None)
-        session.channel.send(GrantPermit(message.request_id, permit))
+    def _revoke_spares(self, chain: ChainLeader, now: float) -> None:
+        epoch = self._permits.get_limits_epoch(chain.name)
+        revoked_epoch, revocation_time = self._revocations[chain.key]
+        if epoch > revoked_epoch and now - revocation_time >= REVOCATION_INTERVAL_SECONDS:
+            self._revocations[chain.key] = (epoch, now)
+            for session in self._sessions.values():
+                session.permits.revoke_outdated_spares(chain.name, epoch)
 
     def _check_sessions(self, now: float) -> None:
         """Take tasks from workers that are silent, or can't save while others can."""
@@ -235,19 +238,16 @@ class Dispatcher:
             is_blocked = is_outage and failing and chain.scheduler.leases
             chain.worker_error = f"no worker can save segments: {failing[0].error}" if is_blocked else None
 
-    def _list_awaited_leases(self) -> list[tuple[Lease, int]]:
+    def _list_awaited_leases(self, blocks: AwaitedBlocks) -> list[tuple[Lease, int]]:
         """Return each lease with a block for which the watermark or a frontier waits, and that block."""
         return [
             (lease, block)
-            for chain in self._chains.values()
-            for kind, block in chain.list_awaited_blocks()
-            for lease in chain.scheduler.leases.values()
-            if lease.task.first_block <= block <= lease.task.last_block
-            and (lease.task.event_mask if kind is RecordKind.EVENTS else lease.task.child_mask)
+            for key, chain in self._chains.items()
+            for kind, block in blocks[key]
+            for lease in chain.scheduler.find_leases(kind, block)
         ]
 
-    def _send_heartbeats(self, awaited: list[tuple[Lease, int]], now: float) -> None:
-        blocks = {key: chain.list_awaited_blocks() for key, chain in self._chains.items()}
+    def _send_heartbeats(self, blocks: AwaitedBlocks, awaited: list[tuple[Lease, int]], now: float) -> None:
         heartbeat = LeaderHeartbeat(blocks, len(self._sessions))
         idle_seconds = get_leader_idle_seconds(len(self._sessions))
         owners = {self._owners[lease.task.id] for lease, _ in awaited}
@@ -259,15 +259,22 @@ class Dispatcher:
         self._save_times = {
             (lease.task.id, block): self._save_times.get((lease.task.id, block), now)
             for lease, block in awaited
-            if lease.status.next_block > block
-            and not lease.task.ungated_mask
-            and not self._chains[lease.task.chain].worker_error
+            if self._can_save_block(lease, block)
         }
         for task_id in {
             key[0] for key, start in self._save_times.items() if now - start > SAVE_TIMEOUT_SECONDS
         }:
             logger.warning("Worker %s does not save the lowest range; moving it", self._owners[task_id].name)
             self._cancel_task(task_id)
+
+    def _can_save_block(self, lease: Lease, block: int) -> bool:
+        """Tell whether `block` is fetched, and its record waits for nothing but the worker."""
+        chain = self._chains[lease.task.chain]
+        fetched_blocks = range(block, lease.status.next_block)
+        if not fetched_blocks or lease.task.ungated_mask or chain.worker_error:
+            return False
+        # A record needs the header of its last block.
+        return not self._owners[lease.task.id].permits.is_waiting(chain.name, fetched_blocks)
 
     def _update_workers(self, chain: ChainLeader, is_heartbeat_due: bool) -> None:
         """Cancel obsolete tasks, and send new children to the tasks that wait for them."""
@@ -328,6 +335,8 @@ class Dispatcher:
             if scheduler.is_rate_limited:
                 self._growth_times[chain.key], is_growth_due = now, False
             self._assign_task(session, chain, task)
+            if self._child_record_budget <= 0:
+                break
         return True
 
     def _rebalance_tasks(self, chain: ChainLeader) -> None:
@@ -336,7 +345,7 @@ class Dispatcher:
         if scheduler.is_rate_limited or any(map(scheduler.has_unleased_blocks, chain.state.definitions)):
             return
         counts = Counter(
-            self._owners[task_id] for task_id, lease in scheduler.leases.items() if lease.is_fetching
+            self._owners[task_id] for task_id, lease in scheduler.leases.items() if lease.status.is_fetching
         )
         empty_count = len(self._sessions) - len(counts)
         for session, task_count in counts.most_common():
@@ -357,7 +366,7 @@ class Dispatcher:
         self._owners[task.id] = session
         session.task_chains[task.id] = chain.key
         session.fetching_tasks[chain.key].add(task.id)
-        session.send_update(chain.key, chain.state, task.last_block)
+        self._child_record_budget -= session.send_update(chain.key, chain.state, task.last_block)
 
     def _cancel_task(self, task_id: str) -> None:
         self._owners[task_id].channel.send(CancelTask(task_id))

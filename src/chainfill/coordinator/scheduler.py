@@ -58,10 +58,6 @@ class Lease:
     status: TaskStatus
     is_splitting: bool = False
 
-    @property
-    def is_fetching(self) -> bool:
-        return self.status.next_block <= self.status.last_block
-
 
 class _Measurements:
     """What the tasks of one kind have reported."""
@@ -173,10 +169,8 @@ class Scheduler:
             lease.task = msgspec.structs.replace(lease.task, last_block=status.last_block)
         self.waiting_bytes += status.waiting_bytes - lease.status.waiting_bytes
         # A refused split is not requested again until the task has moved.
-        lease.is_splitting &= (status.next_block, status.last_block) == (
-            lease.status.next_block,
-            lease.status.last_block,
-        )
+        if status.next_block != lease.status.next_block or status.last_block != lease.status.last_block:
+            lease.is_splitting = False
         lease.status = status
         if status.hint is not None:
             self._get_measurements(lease.task.event_mask).add(status)
@@ -191,6 +185,18 @@ class Scheduler:
         self._release_blocks(lease, task.first_block)
         if is_finished and not task.replaces:
             self._get_measurements(task.event_mask).finished_count += 1
+
+    def find_leases(self, kind: RecordKind, block_number: int) -> list[Lease]:
+        """Return the leases that fill a gap of `kind` at `block_number`."""
+        if not self._leased.has_block(kind, block_number):
+            return []
+        return [
+            lease
+            for lease in self.leases.values()
+            if (task := lease.task).first_block <= block_number <= task.last_block
+            and (task.event_mask if kind is RecordKind.EVENTS else task.child_mask)
+            and not task.replaces
+        ]
 
     def find_obsolete_tasks(self) -> list[str]:
         """Return the tasks that a rollback or a config change has made useless."""
@@ -317,7 +323,7 @@ class Scheduler:
     def _can_start(self, measurements: _Measurements) -> bool:
         """Hold back until the first answers show the density and the caps."""
         # A task that has fetched its range may be waiting for the very gap that would be held back.
-        tasks = (lease.task for lease in self.leases.values() if lease.is_fetching)
+        tasks = (lease.task for lease in self.leases.values() if lease.status.is_fetching)
         if measurements is self._data:
             if measurements.find_nearest(0) is not None:
                 return True

@@ -13,10 +13,11 @@ from aiohttp import web
 from chainfill.config.model import ChainConfig, Config
 from chainfill.coordinator.chain_leader import ChainLeader
 from chainfill.coordinator.dispatcher import Dispatcher
+from chainfill.coordinator.election_thread import ElectionThread, start_election_thread
 from chainfill.errors import get_first_error
 from chainfill.metadata.active_config import ActiveConfig
 from chainfill.metadata.connect import open_metadata_store
-from chainfill.metadata.election import Leadership, NotLeaderError, acquire_leadership
+from chainfill.metadata.election import Leadership, NotLeaderError
 from chainfill.metadata.progress import PROGRESS_KEY, Progress
 from chainfill.metadata.repair_requests import delete_repair_request, list_repair_requests
 from chainfill.metadata.replica import ChainReplica
@@ -39,11 +40,17 @@ GC_THRESHOLD = 20_000
 
 class Coordinator:
     def __init__(
-        self, settings: ProcessSettings, active: ActiveConfig, store: MetadataStore, objects: ObjectStore
+        self,
+        settings: ProcessSettings,
+        active: ActiveConfig,
+        store: MetadataStore,
+        election: ElectionThread,
+        objects: ObjectStore,
     ) -> None:
         self._settings = settings
         self._active = active
         self._store = store
+        self._election = election
         self._objects = objects
         self._blobs = BlobStore(objects, settings.cache_directory, settings.cache_bytes)
         self._chains: dict[str, tuple[ChainReplica, ChildIndex]] = {}
@@ -66,7 +73,7 @@ class Coordinator:
                 except* (NotLeaderError, MetadataUnavailableError) as errors:
                     logger.warning("Term %d has ended: %s", leadership.term, get_first_error(errors))
                 finally:
-                    await leadership.resign()
+                    await self._election.resign_leadership(leadership)
         finally:
             await runner.cleanup()
 
@@ -93,7 +100,7 @@ class Coordinator:
     async def _stand_by(self, url: str) -> Leadership:
         async with asyncio.TaskGroup() as group:
             following = group.create_task(self._follow_chains())
-            leadership = await acquire_leadership(self._store, self._settings.node, url)
+            leadership = await self._election.acquire_leadership(self._settings.node, url)
             following.cancel()
         return leadership
 
@@ -119,7 +126,7 @@ class Coordinator:
         permits = LocalPermitSource(config.chains)
         try:
             async with RpcTransport() as transport, asyncio.TaskGroup() as group:
-                group.create_task(_maintain_leadership(leadership))
+                group.create_task(self._election.maintain_leadership(leadership))
                 group.create_task(self._end_term_on_config_change())
                 # The election has fenced the previous leader, so these reads see its last commits.
                 await asyncio.gather(
@@ -176,13 +183,11 @@ class Coordinator:
                 await delete_repair_request(self._store, request)
 
 
-async def _maintain_leadership(leadership: Leadership) -> None:
-    await leadership.maintain()
-    raise NotLeaderError("the leadership could not be renewed")
-
-
 async def run_coordinator(settings: ProcessSettings, config: Config) -> None:
     gc.set_threshold(GC_THRESHOLD)
-    async with await open_metadata_store(settings.metadata) as store:
-        objects = ObjectStore.open(settings.objects)
-        await Coordinator(settings, await ActiveConfig.open(store, settings, config), store, objects).run()
+    async with (
+        await open_metadata_store(settings.metadata) as store,
+        start_election_thread(settings.metadata) as election,
+    ):
+        active = await ActiveConfig.open(store, settings, config)
+        await Coordinator(settings, active, store, election, ObjectStore.open(settings.objects)).run()

@@ -7,10 +7,14 @@ from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 
+import msgspec
+
+from chainfill.coordinator.permit_server import PermitServer
 from chainfill.metadata.chain_state import ChainState
 from chainfill.metadata.records import Record, RecordKind
 from chainfill.metadata.snapshot import slice_layer
 from chainfill.protocol import ChainUpdate, Channel, Hello, WorkerMessage
+from chainfill.rpc.local_permits import LocalPermitSource
 
 
 @dataclass
@@ -24,10 +28,11 @@ class _KnownState:
 
 
 class WorkerSession:
-    def __init__(self, hello: Hello, channel: Channel[WorkerMessage]) -> None:
+    def __init__(self, hello: Hello, channel: Channel[WorkerMessage], permits: LocalPermitSource) -> None:
         self.name = hello.name
         self.node = hello.node
         self.channel = channel
+        self.permits = PermitServer(permits, channel.send)
         self.capacity = 0
         """Tasks per chain, so that a chain whose provider hangs can't occupy the others' slots."""
         self.error: str | None = None
@@ -47,8 +52,8 @@ class WorkerSession:
     def count_idle_slots(self, chain: str) -> int:
         return 0 if self.error else self.capacity - len(self.fetching_tasks[chain])
 
-    def send_update(self, chain: str, state: ChainState, last_block: int) -> None:
-        """Send what the worker lacks for a task that ends at `last_block`."""
+    def send_update(self, chain: str, state: ChainState, last_block: int) -> int:
+        """Send what the worker lacks for a task that ends at `last_block`. Return the number of records."""
         known = self._known[chain]
         ancestor = state.get_ancestor(known.branch_epoch)
         if ancestor is not None:
@@ -68,8 +73,10 @@ class WorkerSession:
         for (kind, sources), layer in state.layers.items():
             needed = [ranges[key] for key in sources if key in ranges] if kind is RecordKind.CHILDREN else []
             if needed:
-                records += slice_layer(
-                    layer, min(first for first, _ in needed), max(last for _, last in needed)
+                firsts, lasts = zip(*needed, strict=True)
+                records += (
+                    msgspec.structs.replace(record, logs=None, row_counts=())  # Only `children` is read.
+                    for record in slice_layer(layer, min(firsts), max(lasts))
                 )
         known.frontiers.update((key, last) for key, (_, last) in ranges.items())
         definitions = [
@@ -88,6 +95,7 @@ class WorkerSession:
             )
             known.branch_epoch, known.object_generation = state.branch_epoch, state.object_generation
             known.versions.update(definition.version for definition in definitions)
+        return len(records)
 
 
 class IdleQueue:

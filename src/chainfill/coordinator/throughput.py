@@ -12,6 +12,7 @@ import numpy as np
 
 from chainfill.config.model import MAX_BLOCK
 from chainfill.metadata.chain_state import ChainState
+from chainfill.metadata.coverage import BlockSet
 from chainfill.protocol import TaskStatus
 
 WINDOW_SECONDS = 10.0
@@ -46,10 +47,11 @@ def estimate_remaining_calls(state: ChainState, tasks: Iterable[tuple[int, TaskS
     if not measured or state.base_block is None:
         return 0.0
     definition = state.definitions[-1]
-    missing = state.coverage.find_missing_blocks(definition)
-    missing.remove(min(state.base_block, definition.end_block or MAX_BLOCK) + 1, MAX_BLOCK)
-    for next_block, _, first_block in measured:
-        missing.remove(first_block, next_block - 1)
-    first_blocks, last_blocks = np.array(list(missing), np.int64).reshape(-1, 2).T
+    last_block = min(state.base_block, definition.end_block or MAX_BLOCK)
+    fetched = state.coverage.find_missing_blocks(definition).list_gaps(0, last_block)
+    fetched += [(first_block, next_block - 1) for next_block, _, first_block in measured]
+    first_blocks, last_blocks = (
+        np.array(BlockSet(fetched).list_gaps(0, last_block), np.int64).reshape(-1, 2).T
+    )
     blocks, densities, _ = np.array(measured).T
     return float((last_blocks + 1 - first_blocks) @ np.interp(first_blocks, blocks, densities))

@@ -2,8 +2,7 @@
 
 from bisect import bisect_left, bisect_right
 from collections import defaultdict
-from collections.abc import Iterator
-from itertools import pairwise
+from collections.abc import Iterable, Iterator
 
 from chainfill.config.model import MAX_BLOCK, ChainDefinition, Source
 from chainfill.metadata.records import Record, RecordKind
@@ -12,9 +11,16 @@ from chainfill.metadata.records import Record, RecordKind
 class BlockSet:
     """Disjoint, non-adjacent inclusive ranges in ascending order."""
 
-    def __init__(self) -> None:
+    def __init__(self, ranges: Iterable[tuple[int, int]] = ()) -> None:
+        """`ranges` may be in any order, overlap or be empty."""
         self._firsts: list[int] = []
         self._lasts: list[int] = []
+        for first_block, last_block in sorted(ranges):
+            if self._lasts and first_block <= self._lasts[-1] + 1:
+                self._lasts[-1] = max(self._lasts[-1], last_block)
+            elif first_block <= last_block:
+                self._firsts.append(first_block)
+                self._lasts.append(last_block)
 
     def __iter__(self) -> Iterator[tuple[int, int]]:
         return zip(self._firsts, self._lasts, strict=True)
@@ -42,6 +48,16 @@ class BlockSet:
     def overlaps(self, first_block: int, last_block: int) -> bool:
         start, stop = self._find_overlap(first_block, last_block)
         return start < stop
+
+    def list_gaps(self, first_block: int, last_block: int) -> list[tuple[int, int]]:
+        """Return the ranges from `first_block` to `last_block` that are not in the set."""
+        start, stop = self._find_overlap(first_block, last_block)
+        bounds = zip(
+            [first_block - 1, *self._lasts[start:stop]],
+            [*self._firsts[start:stop], last_block + 1],
+            strict=True,
+        )
+        return [(lower + 1, upper - 1) for lower, upper in bounds if upper - lower > 1]
 
     def find_first_missing(self, first_block: int) -> int:
         """Return the lowest block at or above `first_block` that is not in the set."""
@@ -84,6 +100,13 @@ class Coverage:
         sets = self._get_record_sets(record)
         return any(blocks.overlaps(record.first_block, record.last_block) for blocks in sets)
 
+    def has_block(self, kind: RecordKind, block_number: int) -> bool:
+        """Tell whether `block_number` is covered for any source."""
+        return any(
+            key[0] is kind and blocks.overlaps(block_number, block_number)
+            for key, blocks in self._sets.items()
+        )
+
     def contains(self, record: Record) -> bool:
         sets = self._get_record_sets(record)
         return all(blocks.find_first_missing(record.first_block) > record.last_block for blocks in sets)
@@ -97,18 +120,11 @@ class Coverage:
 
     def find_missing_blocks(self, definition: ChainDefinition) -> BlockSet:
         """Return the blocks, future ones included, for which the events of any source are not saved."""
-        gaps = set()  # The sources share nearly all of them.
+        gaps: set[tuple[int, int]] = set()  # The sources share nearly all of them.
         for source in definition.sources:
-            runs = [(-1, -1), *self._sets[RecordKind.EVENTS, source.fingerprint], (MAX_BLOCK + 1, 0)]
-            gaps |= {
-                (max(lower[1] + 1, source.start_block), min(upper[0] - 1, source.end_block))
-                for lower, upper in pairwise(runs)
-            }
-        missing = BlockSet()
-        for first_block, last_block in sorted(gaps):
-            if first_block <= last_block:
-                missing.add(first_block, last_block)
-        return missing
+            blocks = self._sets[RecordKind.EVENTS, source.fingerprint]
+            gaps.update(blocks.list_gaps(source.start_block, source.end_block))
+        return BlockSet(gaps)
 
     def get_frontier(self, definition: ChainDefinition, source_mask: int) -> int:
         """Return the block through which the children of all sources in `source_mask` are known."""

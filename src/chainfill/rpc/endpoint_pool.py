@@ -26,6 +26,7 @@ from chainfill.rpc.permits import (
     Outcome,
     Permit,
     PermitRequest,
+    lowers_trust,
 )
 from chainfill.rpc.rate_limiter import Grant, RateLimiter
 
@@ -73,6 +74,7 @@ class _Chain:
     queues: dict[_QueueKey, list[tuple[int, int]]] = field(default_factory=dict)
     """Heaps of (priority, ticket). Cancelled tickets are dropped when they surface."""
     backfill_count: int = 0
+    limits_epoch: int = 0
     grant_time: float = -math.inf
     paced_time: float = -math.inf
     """The end of the last backfill grant that the rate held back."""
@@ -80,49 +82,42 @@ class _Chain:
     """By first block: the reason and when it was reported."""
 
 
+def _create_chain(name: str, config: ChainConfig, limiters: dict[str, RateLimiter]) -> _Chain:
+    """`limiters` is by account, and gains those that it lacks."""
+    states = []
+    for endpoint in config.endpoints:
+        account = f"account {endpoint.account}" if endpoint.account else f"{name} {endpoint.url}"
+        limiter = limiters.setdefault(account, RateLimiter(endpoint.max_requests_per_second))
+        limiter.limit_rate(endpoint.max_requests_per_second)
+        state = EndpointState(endpoint, limiter)
+        state.has_alternative = len(config.endpoints) > 1
+        states.append(state)
+    return _Chain(
+        config, states, min((source.start_block for source in config.definition.sources), default=0)
+    )
+
+
 class EndpointPool:
     def __init__(self, chains: Mapping[str, ChainConfig]) -> None:
-        self._chains: dict[str, _Chain] = {}
-        self._limiters: dict[str, RateLimiter] = {}
+        limiters: dict[str, RateLimiter] = {}
+        self._chains = {name: _create_chain(name, config, limiters) for name, config in chains.items()}
         self._leases: dict[int, _Lease] = {}
+        """By ticket, in the order of their grants."""
         self._requeue_time = -math.inf
         # A random start keeps reports about a former leader's permits from matching ours.
         self._tickets = itertools.count(1 + secrets.randbits(48))
-        self.update_chains(chains)
-
-    def update_chains(self, chains: Mapping[str, ChainConfig]) -> None:
-        """Keep what is known about unchanged endpoints. Requests of removed chains wait until cancelled."""
-        previous, self._chains = self._chains, {}
-        for name, config in chains.items():
-            chain = previous.get(name) or _Chain(config, [], 0)
-            is_same_chain = chain.config.definition.chain_id == config.definition.chain_id
-            known = {state.endpoint: state for state in chain.endpoints if is_same_chain}
-            chain.config = config
-            chain.start_block = min((source.start_block for source in config.definition.sources), default=0)
-            chain.endpoints = []
-            for endpoint in config.endpoints:
-                account = f"account {endpoint.account}" if endpoint.account else f"{name} {endpoint.url}"
-                limiter = self._limiters.setdefault(account, RateLimiter(endpoint.max_requests_per_second))
-                limiter.limit_rate(endpoint.max_requests_per_second)
-                state = known.get(endpoint) or EndpointState(endpoint, limiter)
-                state.has_alternative = len(config.endpoints) > 1
-                chain.endpoints.append(state)
-            self._chains[name] = chain
-        self._requeue_time = -math.inf
 
     def enqueue(self, request: PermitRequest, now: float) -> int:
         """Return the ticket, which becomes the `permit_id`."""
-        chain, ticket = self._chains.get(request.chain), next(self._tickets)
-        if chain is not None:
-            chain.requests[ticket] = (request, now)
-            chain.backfill_count += request.priority != HEAD_PRIORITY
-            self._push(chain, ticket, request)
+        chain, ticket = self._chains[request.chain], next(self._tickets)
+        chain.requests[ticket] = (request, now)
+        chain.backfill_count += request.priority != HEAD_PRIORITY
+        self._push(chain, ticket, request)
         return ticket
 
     def cancel(self, chain_name: str, ticket: int) -> None:
-        chain = self._chains.get(chain_name)
-        if chain is not None and ticket in chain.requests:
-            self._remove(chain, ticket)
+        """Withdraw a request that has not been granted."""
+        self._remove(self._chains[chain_name], ticket)
 
     def dispatch(self, now: float) -> tuple[list[Permit], float]:
         """Return the permits that are due, and the time of the next dispatch (infinite when idle)."""
@@ -154,7 +149,7 @@ class EndpointPool:
         if chain is None or not 0 <= report.endpoint_index < len(chain.endpoints):
             return
         state = chain.endpoints[report.endpoint_index]
-        was_healthy = state.is_healthy
+        was_healthy, history_start = state.is_healthy, state.history_start
         state.record_findings(report, now)
         if report.is_probe:
             self._finish_probe(chain, state, report, now)
@@ -163,8 +158,10 @@ class EndpointPool:
             state.in_flight_count -= 1
             state.limiter.adjust(report.call_count - lease.call_count)
             state.record_exchange(report, lease.grant, now)
-        if state.is_healthy != was_healthy:
+        if has_health_changed := state.is_healthy != was_healthy:
             self._requeue_time = now
+        if has_health_changed or state.history_start > history_start or lowers_trust(report):
+            chain.limits_epoch += 1
         if report.stalled_block is not None:
             chain.stalls.pop(report.stalled_block, None)
             if report.stall_reason is not None:
@@ -174,10 +171,14 @@ class EndpointPool:
         state = self._chains[chain_name].endpoints[endpoint_index]
         if state.exclusion_reason != reason:
             state.exclusion_reason = reason
+            self._chains[chain_name].limits_epoch += 1
             self._requeue_time = -math.inf
 
     def get_waiting_count(self, chain_name: str) -> int:
         return self._chains[chain_name].backfill_count
+
+    def get_limits_epoch(self, chain_name: str) -> int:
+        return self._chains[chain_name].limits_epoch
 
     def is_backfill_paced(self, chain_name: str, now: float) -> bool:
         return now < self._chains[chain_name].paced_time + PACING_MEMORY_SECONDS
@@ -276,9 +277,10 @@ class EndpointPool:
             chain.queues = {}
             for ticket, (request, _) in chain.requests.items():
                 self._push(chain, ticket, request)
-        for ticket in [
-            key for key, lease in self._leases.items() if now - lease.grant.time > PERMIT_LIFETIME
-        ]:
+        expired = itertools.takewhile(
+            lambda key: now - self._leases[key].grant.time > PERMIT_LIFETIME, self._leases
+        )
+        for ticket in list(expired):
             self._leases.pop(ticket).state.in_flight_count -= 1
 
     def _select_endpoints(self, chain: _Chain, request: PermitRequest) -> int:

@@ -2,7 +2,7 @@
 
 import asyncio
 import math
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 
 from chainfill.config.model import ChainConfig
 from chainfill.rpc.endpoint_pool import EndpointPool
@@ -18,34 +18,38 @@ class LocalPermitSource:
     def __init__(self, chains: Mapping[str, ChainConfig]) -> None:
         self._pool = EndpointPool(chains)
         self._loop = asyncio.get_running_loop()
-        self._waiters: dict[int, asyncio.Future[Permit]] = {}
-        self._unclaimed: dict[int, Permit] = {}
+        self._callbacks: dict[int, Callable[[Permit], None]] = {}
+        """By ticket."""
         self._dispatch_handle: asyncio.Handle | None = None
         self._is_dispatch_imminent = False
         self._is_closed = False
 
     async def acquire(self, request: PermitRequest) -> Permit:
-        ticket = self._pool.enqueue(request, self._loop.time())
-        future: asyncio.Future[Permit] = self._loop.create_future()
-        self._waiters[ticket] = future
-        self._request_dispatch()
+        granted: asyncio.Queue[Permit] = asyncio.Queue()
+        ticket = self.enqueue(request, granted.put_nowait)
         try:
-            return await future
+            return await granted.get()
         except asyncio.CancelledError:
-            self._pool.cancel(request.chain, ticket)
-            if (permit := self._unclaimed.get(ticket)) is not None:
-                self.report(build_release_report(request.chain, permit))
+            if granted.empty():
+                self.cancel(request.chain, ticket)
+            else:
+                self.report(build_release_report(request.chain, granted.get_nowait()))
             raise
-        finally:
-            del self._waiters[ticket]
-            self._unclaimed.pop(ticket, None)
+
+    def enqueue(self, request: PermitRequest, callback: Callable[[Permit], None]) -> int:
+        """Return a ticket. `callback` gets the permit in a later iteration of the event loop."""
+        ticket = self._pool.enqueue(request, self._loop.time())
+        self._callbacks[ticket] = callback
+        self._request_dispatch()
+        return ticket
+
+    def cancel(self, chain: str, ticket: int) -> None:
+        """Withdraw a request whose callback has not run."""
+        del self._callbacks[ticket]
+        self._pool.cancel(chain, ticket)
 
     def report(self, report: CallReport) -> None:
         self._pool.record_report(report, self._loop.time())
-        self._request_dispatch()
-
-    def update_chains(self, chains: Mapping[str, ChainConfig]) -> None:
-        self._pool.update_chains(chains)
         self._request_dispatch()
 
     def set_endpoint_excluded(self, chain: str, endpoint_index: int, reason: str | None) -> None:
@@ -56,6 +60,10 @@ class LocalPermitSource:
     def get_waiting_count(self, chain: str) -> int:
         """Count the backfill requests that wait for a permit."""
         return self._pool.get_waiting_count(chain)
+
+    def get_limits_epoch(self, chain: str) -> int:
+        """Return a number that rises whenever earlier permits may allow or trust more than later ones."""
+        return self._pool.get_limits_epoch(chain)
 
     def is_backfill_paced(self, chain: str) -> bool:
         """Whether the backfill uses the whole rate, so that any other call delays it."""
@@ -96,7 +104,7 @@ class LocalPermitSource:
 
     def _request_dispatch(self) -> None:
         """Dispatch once for all the requests and reports of this loop iteration."""
-        if self._waiters and not self._is_dispatch_imminent and not self._is_closed:
+        if self._callbacks and not self._is_dispatch_imminent and not self._is_closed:
             if self._dispatch_handle is not None:
                 self._dispatch_handle.cancel()
             self._dispatch_handle = self._loop.call_soon(self._dispatch)
@@ -107,10 +115,7 @@ class LocalPermitSource:
         now = self._loop.time()
         permits, next_time = self._pool.dispatch(now)
         for permit in permits:
-            self._unclaimed[permit.permit_id] = permit
-            future = self._waiters[permit.permit_id]
-            if not future.cancelled():
-                future.set_result(permit)
+            self._callbacks.pop(permit.permit_id)(permit)
         if next_time < math.inf:
             self._dispatch_handle = self._loop.call_later(
                 max(next_time - now, MIN_TIMER_DELAY), self._dispatch

@@ -166,6 +166,16 @@ class CallReport(Struct, omit_defaults=True):
     history_start: int | None = None
 
 
+def lowers_trust(report: CallReport) -> bool:
+    """Tell whether `report` shows that the endpoint's answers prove less than its permits may have said."""
+    return (
+        report.has_stray_logs
+        or report.omission_count > 0
+        or report.truncation_count is not None
+        or report.missing_block is not None
+    )
+
+
 def build_release_report(chain: str, permit: Permit) -> CallReport:
     """Build the report that returns a permit unused."""
     is_probe = permit.probe_from_block is not None

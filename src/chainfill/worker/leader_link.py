@@ -28,8 +28,10 @@ from chainfill.protocol import (
     Offer,
     OfferResult,
     ReportCall,
+    RevokeSpares,
     get_batch_seconds,
     get_leader_idle_seconds,
+    get_spare_lifetime,
 )
 from chainfill.rpc.permits import CallReport, Permit, PermitRequest
 from chainfill.worker.spare_permits import SparePermits, lowers_limits
@@ -66,7 +68,8 @@ class LeaderLink:
         self._handle_message = handle_message
         self._channel: Channel[LeaderMessage] | None = None
         self._requests: dict[int | str, tuple[Struct, asyncio.Future[Any]]] = {}
-        self._permit_times: dict[int, float] = {}
+        self._permit_requests: dict[int, tuple[PermitRequest, float]] = {}
+        """By `request_id`, with the start time."""
         self._request_ids = itertools.count()
         self._must_reconnect = False
         self._worker_count = 0
@@ -88,7 +91,10 @@ class LeaderLink:
     @property
     def is_waiting_for_permit(self) -> bool:
         """Whether a request has waited for longer than a round trip explains."""
-        return any(time.monotonic() - start > PERMIT_DELAY_SECONDS for start in self._permit_times.values())
+        now = time.monotonic()
+        return any(
+            now - start_time > PERMIT_DELAY_SECONDS for _, start_time in self._permit_requests.values()
+        )
 
     def send_later(self, message: Struct) -> None:
         if self._channel is not None:
@@ -102,15 +108,14 @@ class LeaderLink:
         if (spare := self._spares.take(request, time.monotonic())) is not None:
             return spare
         request_id = next(self._request_ids)
-        self._permit_times[request_id] = time.monotonic()
+        self._permit_requests[request_id] = (request, time.monotonic())
         try:
             permit: Permit = await self._request(request_id, AcquirePermit(request_id, request))
         except asyncio.CancelledError:
             self.send(CancelPermit(request_id))
             raise
         finally:
-            del self._permit_times[request_id]
-        self._spares.add(request, permit, time.monotonic())
+            del self._permit_requests[request_id]
         return permit
 
     def report(self, report: CallReport) -> None:
@@ -207,11 +212,14 @@ class LeaderLink:
                 for message in await channel.receive():
                     match message:
                         case GrantPermit(request_id, permit):
-                            self._resolve(request_id, permit)
+                            self._accept_permit(request_id, permit)
+                        case RevokeSpares(chain):
+                            self._release_spares(chain)
                         case OfferResult(record_id, refusal):
                             self._resolve(record_id, refusal)
                         case LeaderHeartbeat(worker_count=worker_count):
                             self._worker_count = worker_count
+                            self._spares.lifetime_seconds = get_spare_lifetime(worker_count)
                             self._handle_message(message)
                         case _:
                             self._handle_message(message)
@@ -221,6 +229,12 @@ class LeaderLink:
         while not self._must_reconnect and not self._is_silent(SILENCE_INTERVALS):
             await asyncio.sleep(WATCH_SECONDS)
             self._release_spares()
+
+    def _accept_permit(self, request_id: int, permit: Permit) -> None:
+        """The spares are stored before `acquire` resumes, since the same frame may revoke them."""
+        if request_id in self._permit_requests:
+            self._spares.add(self._permit_requests[request_id][0], permit, time.monotonic())
+            self._resolve(request_id, permit)
 
     def _resolve(self, key: int | str, result: object) -> None:
         if key in self._requests and not (future := self._requests[key][1]).done():

@@ -1,8 +1,8 @@
 """The worker process: takes leased tasks from the leader and runs several at once."""
 
 import asyncio
+import heapq
 import time
-from collections import Counter
 from functools import partial
 
 from chainfill.config.model import Config, Endpoint
@@ -160,15 +160,14 @@ class Worker:
                 runner.split()
                 self._link.send(runner.get_status())
             case ShedTasks(chain_key, count) if self._is_saturated:
-                calls = Counter(
-                    {
-                        runner: int(runner.movable_calls)
-                        for runner, _ in self._runners.values()
-                        if runner.task.chain == chain_key
-                    }
-                )
-                for runner, _ in (+calls).most_common(count):
-                    runner.stop()
+                self._shed_tasks(chain_key, count)
+
+    def _shed_tasks(self, chain_key: str, task_count: int) -> None:
+        """Stop the `task_count` tasks that give back the most calls."""
+        runners = (runner for runner, _ in self._runners.values() if runner.task.chain == chain_key)
+        for runner in heapq.nlargest(task_count, runners, key=lambda runner: runner.movable_calls):
+            if runner.movable_calls >= 1:
+                runner.stop()
 
     def _start_task(self, task: Task) -> None:
         if (endpoints := self._list_endpoints().get(task.chain)) is None:

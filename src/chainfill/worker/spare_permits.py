@@ -2,16 +2,22 @@
 
 from collections import defaultdict, deque
 
-from chainfill.rpc.permits import CallReport, Outcome, Permit, PermitRequest, build_release_report
-
-LIFETIME_SECONDS = 1.0
-"""Bounds the age of the endpoint's limits that a call goes by."""
+from chainfill.protocol import MIN_SPARE_LIFETIME_SECONDS
+from chainfill.rpc.permits import (
+    CallReport,
+    Outcome,
+    Permit,
+    PermitRequest,
+    build_release_report,
+    lowers_trust,
+)
 
 _Key = tuple[str, bool]
 
 
 class SparePermits:
     def __init__(self) -> None:
+        self.lifetime_seconds = MIN_SPARE_LIFETIME_SECONDS
         self._permits: defaultdict[_Key, deque[tuple[float, Permit]]] = defaultdict(deque)
         self._request_times: defaultdict[_Key, deque[float]] = defaultdict(deque)
         self._refilling_keys: set[_Key] = set()
@@ -22,10 +28,10 @@ class SparePermits:
             return None
         key = _get_key(request)
         permits, times = self._permits[key], self._request_times[key]
-        while times and now - times[0] > LIFETIME_SECONDS:
+        while times and now - times[0] > self.lifetime_seconds:
             times.popleft()
         times.append(now)
-        if permits and now - permits[-1][0] <= LIFETIME_SECONDS:
+        if permits and now - permits[-1][0] <= self.lifetime_seconds:
             return permits.pop()[1]
         # Requests that miss together must not each ask for the whole demand.
         request.spare_count = len(times) - 1 if key not in self._refilling_keys else 0
@@ -42,20 +48,14 @@ class SparePermits:
         """Drop the expired permits and those of `outdated_chain`, and return the reports that refund them."""
         reports = []
         for (chain, _), permits in self._permits.items():
-            while permits and (chain == outdated_chain or now - permits[0][0] > LIFETIME_SECONDS):
+            while permits and (chain == outdated_chain or now - permits[0][0] > self.lifetime_seconds):
                 reports.append(build_release_report(chain, permits.popleft()[1]))
         return reports
 
 
 def lowers_limits(report: CallReport) -> bool:
     """Tell whether permits from before `report` may allow or trust more than later ones would."""
-    return (
-        report.outcome is not Outcome.SUCCESS
-        or report.has_stray_logs
-        or report.omission_count > 0
-        or report.truncation_count is not None
-        or report.missing_block is not None
-    )
+    return report.outcome is not Outcome.SUCCESS or lowers_trust(report)
 
 
 def _get_key(request: PermitRequest) -> _Key:

@@ -1,0 +1,171 @@
+"""The dispatcher with a real scheduler and permit pool, and workers that the test scripts."""
+
+import asyncio
+import math
+from pathlib import Path
+from unittest.mock import AsyncMock, Mock
+
+import pytest
+
+from chainfill.config import parse_config
+from chainfill.coordinator import dispatcher as dispatcher_module
+from chainfill.coordinator.chain_leader import ChainLeader
+from chainfill.coordinator.dispatcher import Dispatcher
+from chainfill.metadata.chain_state import ChainState
+from chainfill.metadata.records import (
+    AddRecord,
+    BlockId,
+    InlineBlob,
+    ProposeDefinition,
+    Record,
+    RecordKind,
+    SetBase,
+    SetFinalized,
+)
+from chainfill.protocol import (
+    AcquirePermit,
+    CancelTask,
+    ChainUpdate,
+    GrantPermit,
+    Heartbeat,
+    Hello,
+    ReportCall,
+    RevokeSpares,
+    Task,
+    TaskStatus,
+)
+from chainfill.rpc import rate_limiter
+from chainfill.rpc.local_permits import LocalPermitSource
+from chainfill.rpc.permits import CallReport, Outcome, PermitRequest
+from chainfill.segments.record_builder import list_fingerprints
+from tests.coordinator.model import CONFIG, DEFINITION
+
+LAST_BLOCK = 999_999
+ALL_SOURCES, CHILD_SOURCES = 0b111, 0b110
+
+
+class ScriptedChannel:
+    """The leader's end of the connection to a worker that is never silent."""
+
+    receive_time = send_time = math.inf
+
+    def __init__(self):
+        self.frames = asyncio.Queue()
+        self.sent_messages = []
+        self.receive, self.send = self.frames.get, self.sent_messages.append
+
+    def list_messages(self, message_type):
+        return [message for message in self.sent_messages if isinstance(message, message_type)]
+
+    async def wait_for_message(self, message_type):
+        async with asyncio.timeout(30):
+            while not self.list_messages(message_type):
+                await asyncio.sleep(0.01)
+        return self.list_messages(message_type)[0]
+
+
+class Leader:
+    def __init__(self):
+        chains = parse_config(CONFIG, Path()).chains
+        self.state = ChainState()
+        self.state.apply(
+            1,
+            [
+                ProposeDefinition(DEFINITION),
+                SetBase(BlockId(LAST_BLOCK, bytes(32))),
+                SetFinalized(LAST_BLOCK),
+            ],
+        )
+        self.permits = LocalPermitSource(chains)
+        self.permits.report(CallReport("test", 0, is_probe=True, history_start=0))
+        replica = Mock(state=self.state, log=AsyncMock())
+        chain = ChainLeader(chains["test"], replica, *(Mock() for _ in range(5)), self.permits)
+        self._dispatcher = Dispatcher({"test": chain}, self.permits)
+        self.tasks = [asyncio.create_task(self._dispatcher.run())]
+
+    def connect_worker(self, *messages, running_tasks=()):
+        channel = ScriptedChannel()
+        channel.frames.put_nowait(
+            [Hello(f"worker{len(self.tasks)}", "node", list(running_tasks), {}), *messages]
+        )
+        self.tasks.append(asyncio.create_task(self._dispatcher.serve_worker(channel)))
+        return channel
+
+
+@pytest.fixture
+async def leader(monkeypatch):
+    monkeypatch.setattr(dispatcher_module, "SAVE_TIMEOUT_SECONDS", 0.1)
+    monkeypatch.setattr(rate_limiter, "INITIAL_RATE", 1000)
+    leader = Leader()
+    yield leader
+    for task in leader.tasks:
+        assert task.cancel()
+    await asyncio.wait(leader.tasks)
+    leader.permits.close()
+
+
+def build_record(kind, source_mask, **fields):
+    return Record(
+        "record", kind, 0, LAST_BLOCK, bytes(32), list_fingerprints(DEFINITION, source_mask), **fields
+    )
+
+
+def connect_fetching_worker(leader, event_mask, *messages, replaces=()):
+    """Its task has fetched blocks 0 to 499, for which the watermark waits."""
+    task = Task(str(event_mask), DEFINITION.key, DEFINITION.version, 0, 0, 999, event_mask, replaces=replaces)
+    return leader.connect_worker(TaskStatus(task.id, 500, 999), *messages, running_tasks=[task])
+
+
+async def test_unsaved_task_is_not_moved_while_its_header_waits_for_a_permit(leader):
+    permit = await leader.permits.acquire(PermitRequest("test", 0))
+    leader.permits.report(
+        CallReport("test", 0, permit.permit_id, Outcome.RATE_LIMITED, 1, refused_count=1, retry_after=300)
+    )
+    waiting = connect_fetching_worker(leader, 0b001, AcquirePermit(0, PermitRequest("test", 499)))
+    fetching_on = connect_fetching_worker(leader, 0b010, AcquirePermit(0, PermitRequest("test", 500)))
+
+    await fetching_on.wait_for_message(CancelTask)
+
+    assert waiting.list_messages(CancelTask | GrantPermit) == []
+
+
+async def test_repair_is_not_moved_for_the_gap_of_another_source(leader):
+    """A repair saves one record at its end, so under a low rate limit it would start again forever."""
+    record = build_record(RecordKind.EVENTS, 0b001)
+    leader.state.apply(2, [AddRecord(record)])
+    repairing = connect_fetching_worker(leader, 0b001, replaces=(record,))
+
+    await connect_fetching_worker(leader, 0b010).wait_for_message(CancelTask)
+
+    assert repairing.list_messages(CancelTask) == []
+
+
+async def test_omission_revokes_the_spare_permits_of_other_workers(leader):
+    holder = leader.connect_worker(AcquirePermit(0, PermitRequest("test", 0, spare_count=5)))
+    assert (await holder.wait_for_message(GrantPermit)).permit.spare_ids
+    assert holder.list_messages(RevokeSpares) == []
+
+    reporter = leader.connect_worker(ReportCall(CallReport("test", 0, omission_count=1)))
+
+    assert await holder.wait_for_message(RevokeSpares) == RevokeSpares("test")
+    assert reporter.list_messages(RevokeSpares) == []
+
+
+async def test_child_records_for_new_workers_are_spread_over_ticks(leader, monkeypatch):
+    monkeypatch.setattr(dispatcher_module, "MAX_CHILD_RECORDS_PER_TICK", 1)
+    record = build_record(
+        RecordKind.CHILDREN, CHILD_SOURCES, logs=InlineBlob(b"logs"), children=InlineBlob(b"children")
+    )
+    leader.state.apply(2, [AddRecord(record)])
+    channels = [leader.connect_worker(Heartbeat(1, None)) for _ in range(2)]
+
+    async with asyncio.timeout(30):
+        while not (
+            updates := [update for channel in channels for update in channel.list_messages(ChainUpdate)]
+        ):
+            await asyncio.sleep(0)
+
+    assert len(updates) == 1
+    for channel in channels:
+        [sent] = (await channel.wait_for_message(ChainUpdate)).child_records
+        assert (sent.logs, sent.children) == (None, record.children)
