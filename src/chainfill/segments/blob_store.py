@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import time
 from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Iterable, Sequence
 from contextlib import suppress
@@ -34,6 +35,12 @@ MISSES_BEFORE_FILL = 5
 CONCURRENT_FILLS = 4
 MAX_FILLED_CACHE_SHARE = 0.75
 """Beyond it, the store is probably larger than the cache, and whole objects would displace useful parts."""
+MIN_DENSE_SCAN_MISSES = 8
+"""A scan that misses this many parts at once will read most of the object, in several processes."""
+MIN_CACHED_OBJECTS = 32
+"""A smaller cache would evict an object before the scans have read it."""
+FILL_TIMEOUT_SECONDS = 10.0
+FILL_POLL_INTERVAL_SECONDS = 0.01
 
 
 async def gather_or_cancel(awaitables: Iterable[Awaitable[Result]]) -> list[Result]:
@@ -64,7 +71,10 @@ class BlobStore:
         cache_directory: Path,
         cache_bytes: int | None,
         max_downloads: int = CONCURRENT_DOWNLOADS,
+        serves_scans: bool = False,
     ) -> None:
+        """With `serves_scans`, a read of many parts waits for the whole object. See journal/cold-scans.md."""
+        self._serves_scans = serves_scans
         self.objects = objects
         self.cache = DiskCache(cache_directory, cache_bytes)
         self.max_downloads = max_downloads
@@ -155,7 +165,15 @@ class BlobStore:
 
     async def read_parts(self, blob: ObjectBlob, parts: Sequence[Part | RowGroup]) -> list[bytes]:
         """Return disjoint parts of one object. Those that are not cached are downloaded concurrently."""
-        results = {part: local[0] for part in parts if (local := self.read_local_parts(blob, [part]))}
+        results = self._find_local_parts(blob, parts)
+        is_dense_scan = self._serves_scans and len(parts) - len(results) >= MIN_DENSE_SCAN_MISSES
+        if (
+            is_dense_scan
+            and not self.objects.is_local
+            and MIN_CACHED_OBJECTS * blob.size <= self.cache.capacity
+        ):
+            await self._wait_for_fill(blob)
+            results = self._find_local_parts(blob, parts)
         requests: list[list[Part | RowGroup]] = []
         stop = -MAX_COALESCED_GAP - 1
         for part in sorted(part for part in parts if part not in results):
@@ -170,6 +188,20 @@ class BlobStore:
             for request, download in zip(requests, downloads, strict=True):
                 results.update(zip(request, download, strict=True))
         return [results[part] for part in parts]
+
+    def _find_local_parts(
+        self, blob: ObjectBlob, parts: Sequence[Part | RowGroup]
+    ) -> dict[Part | RowGroup, bytes]:
+        return {part: local[0] for part in parts if (local := self.read_local_parts(blob, [part]))}
+
+    async def _wait_for_fill(self, blob: ObjectBlob) -> None:
+        """Cache all of an object, or wait for the process that is doing so. The object may stay uncached."""
+        deadline = time.monotonic() + FILL_TIMEOUT_SECONDS
+        with suppress(CorruptObjectError, OSError):
+            while not self.cache.has_whole_object(blob) and time.monotonic() < deadline:
+                if await self.fill_cache(blob):
+                    return
+                await asyncio.sleep(FILL_POLL_INTERVAL_SECONDS)
 
     async def read_index(self, blob: ObjectBlob) -> SegmentIndex:
         """Download a segment's index and footer in one request. Only the footer is cached.
@@ -221,8 +253,8 @@ class BlobStore:
     def has_room_to_fill(self, size: int) -> bool:
         return self.cache.used_bytes + size <= self.cache.capacity * MAX_FILLED_CACHE_SHARE
 
-    async def fill_cache(self, blob: ObjectBlob) -> None:
-        """Cache all of an object, unless a process has done or is doing so.
+    async def fill_cache(self, blob: ObjectBlob) -> bool:
+        """Cache all of an object. Return False if a process has done or is doing so.
 
         It takes no download slot, since lookups that queue for one are served by its result.
         """
@@ -235,6 +267,7 @@ class BlobStore:
         with self.cache.claim_fill(blob) as is_claimed:
             if is_claimed:
                 await asyncio.to_thread(write_object, await self.objects.get_range(blob.key, 0, blob.size))
+        return is_claimed
 
     async def _download(
         self, blob: ObjectBlob, parts: Sequence[Part | RowGroup], is_cached: bool

@@ -87,7 +87,7 @@ async def _answer_request(connection: socket.socket, reader: PartitionReader) ->
 async def _answer_requests(settings: ProcessSettings, channel: WorkerChannel) -> None:
     objects = ObjectStore.open(settings.objects)
     reader = PartitionReader(
-        BlobStore(objects, settings.cache_directory, settings.cache_bytes, MAX_DOWNLOADS)
+        BlobStore(objects, settings.cache_directory, settings.cache_bytes, MAX_DOWNLOADS, serves_scans=True)
     )
     while True:
         # The event loop keeps running between requests, for the downloads that fill the cache.
