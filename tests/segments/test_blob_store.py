@@ -13,7 +13,6 @@ from chainfill.segments import BlobStore, CorruptObjectError, MissingObjectError
 from chainfill.segments.blob_store import get_footer_part
 from chainfill.segments.disk_cache import measure_directory
 from chainfill.segments.layout import Footer, Part
-from chainfill.segments.whole_segment import slice_parts
 from tests.logs.builders import build_batch
 from tests.segments.builders import encode_segment, generate_sorted_logs, list_row_groups
 
@@ -184,16 +183,15 @@ async def test_dense_scans_share_one_download(
     cached_blobs, prefix, logs, tmp_path, monkeypatch, row_group_count, cache_bytes, is_filled
 ):
     objects, segment = cached_blobs.objects, encode_segment(logs)
-    blob, groups = await cached_blobs.put_segment(prefix, segment), list_row_groups(segment)
+    blob, row_groups = await cached_blobs.put_segment(prefix, segment), list_row_groups(segment)
+    first, second = (BlobStore(objects, tmp_path, cache_bytes, serves_scans=True) for _ in range(2))
+    await first.read_part(blob, get_footer_part(blob))
     monkeypatch.setattr(objects, "get_range", get_range := AsyncMock(wraps=objects.get_range))
-    requests = groups[:row_group_count], groups[-row_group_count:]
     results = await asyncio.gather(
-        *(
-            BlobStore(objects, tmp_path, cache_bytes, serves_scans=True).read_parts(blob, parts)
-            for parts in requests
-        )
+        read_row_groups(first, blob, range(row_group_count)),
+        read_row_groups(second, blob, range(1, row_group_count + 1)),
     )
-    assert results == [slice_parts(segment.data, parts) for parts in requests]
+    assert results == [row_groups[:row_group_count], row_groups[1 : row_group_count + 1]]
     is_whole_object = [call.args == (prefix, 0, blob.size) for call in get_range.call_args_list]
     assert is_whole_object == ([True] if is_filled else [False, False])
 
@@ -201,10 +199,10 @@ async def test_dense_scans_share_one_download(
 async def test_scan_passes_a_paused_download(cached_blobs, prefix, logs, tmp_path, monkeypatch):
     monkeypatch.setattr(blob_store, "FILL_TIMEOUT_SECONDS", 0.1)
     segment = encode_segment(logs)
-    blob, groups = await cached_blobs.put_segment(prefix, segment), list_row_groups(segment)
+    blob, row_groups = await cached_blobs.put_segment(prefix, segment), list_row_groups(segment)
     blobs = BlobStore(cached_blobs.objects, tmp_path, 1 << 30, serves_scans=True)
     with blobs.cache.claim_fill(blob):
-        assert await blobs.read_parts(blob, groups) == slice_parts(segment.data, groups)
+        assert await read_row_groups(blobs, blob, range(len(row_groups))) == row_groups
 
 
 async def test_default_cache_leaves_as_much_free_as_it_uses(garage, prefix, tmp_path, monkeypatch):
