@@ -42,6 +42,8 @@ class FakeProvider:
         """State below this block is served as zeros. None refuses all state queries."""
         self.max_body_bytes = 1 << 20
         self.receipts_refusal = None
+        self.has_transaction_receipts = True
+        self.has_state_roots = False
         self.call_count = 0
 
     def list_keys(self, first_block, last_block):
@@ -76,6 +78,10 @@ class FakeProvider:
                 raise RefusalError(self.receipts_refusal)
             logs = self._list_logs(int(parameter, 16), int(parameter, 16))
             return [{"transactionHash": format_hash(0), "logs": logs}] if logs else []
+        if method == "eth_getTransactionReceipt":  # A block's only transaction has the block's hash.
+            if not self.has_transaction_receipts:
+                raise RefusalError("method not found")
+            return {"blockHash": parameter, "logs": self._list_logs(int(parameter, 16), int(parameter, 16))}
         if "blockHash" in parameter:
             number = int(parameter["blockHash"], 16)
             if number > head_block:
@@ -104,7 +110,8 @@ class FakeProvider:
             "parentHash": format_hash(max(0, number - 1)),
             "timestamp": hex(1_000 + number),
             "logsBloom": "0x" + ("00" if not has_logs else "ff" * 255 + "fe").ljust(512, "0"),
-            "transactions": [transaction if has_full_transactions else format_hash(0)] * has_logs,
+            "transactions": [transaction if has_full_transactions else format_hash(number)] * has_logs,
+            "stateRoot": format_hash(bisect_right(self.blocks, number) * self.has_state_roots),
         }
 
     def _list_logs(self, first_block, last_block, log_filter=None):

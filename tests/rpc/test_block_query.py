@@ -1,7 +1,8 @@
-"""An endpoint that ignores `blockHash` filters must stay recognized through transient failures."""
+"""Head blocks from backends that ignore `blockHash` filters or answer `[]`."""
 
 import asyncio
 
+import msgspec
 import pytest
 
 from chainfill.rpc.errors import RpcError
@@ -20,7 +21,7 @@ class HashIgnoringProvider(FakeProvider):
         self.errors = list(errors)
 
     def _get_result(self, method, parameter=None, option=None):
-        if method == "eth_getTransactionReceipt":
+        if method == "eth_getTransactionReceipt" and int(parameter, 16) == 60:
             return None
         if method == "eth_getLogs" and self.errors:
             raise RefusalError(self.errors.pop())
@@ -63,3 +64,31 @@ async def test_failure_of_one_poll_does_not_switch_an_overlapping_poll_to_hash_f
             await client.get_block_logs([last], LOG_FILTER, 0)
         has_failed.set()
         assert await overlapping_poll == provider.list_keys(50, 55)
+
+
+@pytest.mark.parametrize("share", [0.4, 1])
+@pytest.mark.parametrize(
+    "evidence", ["bloom", "block receipts", "transaction receipts", "transactions", "none"]
+)
+async def test_backends_that_start_to_ignore_block_hashes_lose_no_log(evidence, share):
+    provider = FakeProvider(range(1, 170), head_block=200)
+    if evidence != "block receipts":
+        provider.receipts_refusal = "method not found"
+    provider.has_transaction_receipts = evidence == "transaction receipts"
+    async with open_client(provider) as (client, _):
+        for header in await client.get_headers(range(1, 170), 0):
+            if header.number == 150:
+                provider.corrupt_block = lambda logs: [] if provider.random.random() < share else logs
+            if evidence != "bloom":
+                header = msgspec.structs.replace(header, logs_bloom=None, has_transactions=evidence != "none")
+            assert await fetch_keys(client, [header]) == provider.list_keys(header.number, header.number)
+
+
+async def test_block_whose_logs_are_not_indexed_yet_is_read_from_its_receipts():
+    provider = FakeProvider(range(1, 151), head_block=200)
+    async with open_client(provider) as (client, _):
+        *headers, last = await client.get_headers(range(1, 151), 0)
+        for header in headers:
+            await fetch_keys(client, [header])
+        provider.corrupt = provider.corrupt_block = lambda *_: []
+        assert await fetch_keys(client, [last]) == provider.list_keys(150, 150)

@@ -3,6 +3,7 @@
 import random
 
 import pytest
+from msgspec.structs import replace
 
 from chainfill.rpc.history_probe import find_history_start
 from tests.rpc.fake_provider import DEFINITION, FakeProvider, RefusalError, open_client
@@ -22,7 +23,7 @@ def create_provider(spacing, seed, first_block=0, max_range=None):
 async def probe_history(provider, start_block=0):
     async with open_client(provider) as (client, _):
         endpoint = client.select_endpoint(0, 0)
-        return await find_history_start(endpoint, DEFINITION.sources, start_block, HEAD_BLOCK)
+        return await find_history_start(endpoint, DEFINITION.sources, start_block, provider.head_block)
 
 
 def check_history_start(provider, history_start):
@@ -91,3 +92,42 @@ async def test_deployment_block_does_not_excuse_pruned_history_that_empties_late
     provider.pruned_before = provider.deployment_block = provider.blocks[100]
     provider.corrupt = lambda logs, first_block, _: logs if first_block >= provider.pruned_before else []
     check_history_start(provider, await probe_history(provider))
+
+
+@pytest.mark.parametrize("has_state_roots", [False, True])
+async def test_pruned_history_is_found_where_1_block_in_15000_has_a_log(has_state_roots):
+    provider = FakeProvider(range(1_000, 600_000, 15_000), 600_000)
+    provider.has_state_roots, provider.pruned_before = has_state_roots, 210_000
+    check_history_start(provider, await probe_history(provider))
+    assert provider.call_count < (200 if has_state_roots else 16_000)
+
+
+async def test_a_few_pruned_blocks_near_genesis_are_found():
+    provider = create_provider(40, seed=1)
+    provider.pruned_before = provider.blocks[3]
+    check_history_start(provider, await probe_history(provider))
+
+
+async def test_unchanged_state_roots_replace_the_headers_of_a_long_empty_history():
+    provider = create_provider(1_000, seed=1, first_block=HEAD_BLOCK // 2)
+    provider.has_state_roots = True
+    assert await probe_history(provider) == 0
+    assert provider.call_count < 80
+
+
+@pytest.mark.parametrize("change", ["none", "pruning", "sources"])
+async def test_next_leader_reads_the_headers_again_only_after_a_change(change):
+    provider = create_provider(40, seed=1, first_block=HEAD_BLOCK // 2)
+    async with open_client(provider) as (client, permits):
+        await client.get_finalized_header(HEAD_BLOCK)
+        saved_state = permits.export_state()
+    definition, provider.call_count = DEFINITION, 0
+    if change == "pruning":
+        provider.pruned_before = provider.blocks[1]
+    elif change == "sources":
+        definition = replace(DEFINITION, sources=(replace(DEFINITION.sources[0], fingerprint="1" * 16),))
+    async with open_client(provider, definition) as (client, permits):
+        permits.import_state(saved_state)
+        await client.get_finalized_header(HEAD_BLOCK)
+    assert (provider.call_count < 10) == (change == "none")
+    assert (client.limits[0].history_start > provider.blocks[0]) == (change == "pruning")

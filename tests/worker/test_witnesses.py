@@ -20,8 +20,8 @@ def create_provider(other_count, seed=1):
     return provider
 
 
-@pytest.mark.parametrize(("other_count", "max_calls_per_range"), [(60_000, 1.25), (0, 2.5)])
-async def test_an_empty_range_costs_less_than_two_answers_and_a_header(other_count, max_calls_per_range):
+@pytest.mark.parametrize(("other_count", "max_calls_per_range"), [(60_000, 1.25), (0, 2.7)])
+async def test_an_empty_range_costs_less_than_three_calls(other_count, max_calls_per_range):
     provider = create_provider(other_count)
     await check_backfill(provider)
     assert provider.call_count < max_calls_per_range * RANGE_COUNT

@@ -14,6 +14,7 @@ from chainfill.config.model import ChainConfig, Config
 from chainfill.coordinator.chain_leader import ChainLeader
 from chainfill.coordinator.dispatcher import Dispatcher
 from chainfill.coordinator.election_thread import ElectionThread, start_election_thread
+from chainfill.coordinator.suspect_ranges import repair_suspect_ranges
 from chainfill.errors import get_first_error
 from chainfill.metadata.active_config import ActiveConfig
 from chainfill.metadata.connect import open_metadata_store
@@ -154,6 +155,10 @@ class Coordinator:
                     await asyncio.sleep(PROGRESS_INTERVAL_SECONDS)
                     with contextlib.suppress(MetadataUnavailableError):
                         await self._publish_progress(leadership, chains, dispatcher, permits)
+                        for name, chain_leader in chains.items():
+                            await repair_suspect_ranges(
+                                self._store, chain_leader.state, permits.list_trust_records(name)
+                            )
                         await self._update_repairs(chains)
         finally:
             self._dispatcher = None

@@ -1,96 +1,217 @@
-"""One `eth_getLogs` answer for one block that is tied to the block's hash, even if it is empty.
+"""One `eth_getLogs` answer for one block, which is empty only if the block has no such logs.
 
-A `blockHash` filter does that by itself. Some endpoints refuse or ignore it, or answer `[]` for an unknown
-hash. They are asked by number, and an empty answer then needs the header, a log or the receipts as proof.
+Any backend may ignore a `blockHash` filter, lag, or answer `[]` before it has indexed the block. So an empty
+answer needs the header's bloom, other logs with the block's hash, or the receipts as proof.
 """
+
+import contextlib
 
 import msgspec
 
 from chainfill.logs import LogBatch
 from chainfill.rpc.endpoint_client import EndpointClient
+from chainfill.rpc.errors import RpcError
 from chainfill.rpc.exchange import Call, CallResult
 from chainfill.rpc.headers import BlockHeader, build_header_call
 from chainfill.rpc.log_filter import LogFilter, pack_addresses
 from chainfill.rpc.log_parser import MalformedResponseError, parse_response
 from chainfill.rpc.log_scan import UNFILTERED
 from chainfill.rpc.permits import Outcome
-from chainfill.rpc.validation import drop_stray_logs, is_possibly_truncated
+from chainfill.rpc.validation import drop_stray_logs, is_possibly_truncated, sort_logs
 
-MIN_REFUSAL_COUNT = 3
-"""A transient error looks like the refusal of an unknown hash, so one probe proves no support."""
+ANSWERS_WITHOUT_RECEIPTS = 5
+ATTEMPTS_PER_ANSWER = 4
 
 _UNKNOWN_HASH = bytes(range(32))
 _PARAMETER_REFUSALS = (Outcome.UNKNOWN_ERROR, Outcome.UNSUPPORTED_METHOD, Outcome.RANGE_TOO_WIDE)
+_ENDPOINT_FAILURES = (
+    Outcome.RATE_LIMITED,
+    Outcome.QUOTA_EXCEEDED,
+    Outcome.UNAVAILABLE,
+    Outcome.TIMEOUT,
+    Outcome.UNKNOWN_BLOCK,
+    Outcome.PRUNED,
+)
+"""Failures that another way of asking would not cure."""
+
+
+class MissingLogsError(RpcError):
+    """The endpoint has neither logs nor receipts for a block with transactions."""
 
 
 async def check_block_hash_support(client: EndpointClient) -> None:
-    """An endpoint that does not refuse an unknown hash ties no answer to a hash."""
+    """An endpoint that does not refuse an unknown hash is asked by number, which saves it calls."""
     if client.supports_block_hash is None:
-        client.supports_block_hash = await _probe_unknown_hash(client)
+        call = LogFilter(None, pack_addresses([bytes(20)])).build_block_call(_UNKNOWN_HASH)
+        [result] = await client.call(
+            [call], lambda result: _has_outcome(result, Outcome.UNKNOWN_BLOCK, *_PARAMETER_REFUSALS)
+        )
+        client.supports_block_hash = result.logs is None
 
 
 async def query_block(client: EndpointClient, header: BlockHeader, log_filter: LogFilter) -> CallResult:
-    """The caller must check the block hash of the logs. Raises `RpcError`."""
-    if client.supports_block_hash is not False:
+    """Return logs for `validate_block_logs`, or a refusal of the filter. Raises `RpcError`."""
+    answer_count = client.limits.required_answers if client.limits.has_omitted_logs else 1
+    if header.logs_bloom is None and not header.has_transactions:
+        # Some chains add logs outside of transactions, which neither the bloom nor receipts show.
+        return await _repeat_query(client, header, log_filter, answer_count)
+    result = await _request_logs(client, header, log_filter)
+    is_ruled_out = header.logs_bloom is not None and not log_filter.may_match_bloom(header.logs_bloom)
+    if result.logs is None or is_ruled_out or len(_select_logs(result.logs, header, log_filter)):
+        return result
+    if (all_logs := await _fetch_all_logs(client, header)) is not None:
+        result = CallResult(logs=_select_logs(all_logs, header, log_filter))
+    else:
+        result = await _repeat_query(client, header, log_filter, max(answer_count, ANSWERS_WITHOUT_RECEIPTS))
+    if result.logs:
+        client.report(omission_count=1)
+    return result
+
+
+async def fetch_receipt_logs(client: EndpointClient, header: BlockHeader) -> LogBatch | None:
+    """Return the logs of a block's receipts, or None if the endpoint serves none. Raises `RpcError`."""
+    if not client.limits.supports_receipts:
+        return None
+    [result] = await _call_until_found(client, [Call("eth_getBlockReceipts", (f"0x{header.hash.hex()}",))])
+    # Where only receipts can serve the head, a wrong guess would stall it.
+    if _is_unsupported(result) or (
+        _has_outcome(result, Outcome.UNKNOWN_ERROR) and not client.limits.requires_address
+    ):
+        assert result.failure is not None
+        client.report(lacks_receipts=True, error_signature=result.failure.signature)
+    _check_endpoint_failure(client, result)
+    if (logs := result.logs) is None:
+        return None
+    if not logs and header.has_transactions and (header.logs_bloom or client.limits.has_omitted_logs):
+        logs = await _fetch_transaction_logs(client, header) or logs
+    return validate_block_logs(client, logs, header, UNFILTERED)
+
+
+def validate_block_logs(
+    client: EndpointClient, logs: LogBatch, header: BlockHeader, log_filter: LogFilter
+) -> LogBatch:
+    """Return the requested logs, sorted and unique. Raises `RpcError` for those of another branch."""
+    try:
+        logs = sort_logs(_select_logs(logs, header, log_filter))
+    except RpcError as error:
+        raise client.build_error(str(error)) from None
+    if len(logs) and logs.block_hash[0].tobytes() != header.hash:
+        raise client.build_error(f"the logs of block {header.number} have another block hash than its header")
+    return logs
+
+
+async def _request_logs(client: EndpointClient, header: BlockHeader, log_filter: LogFilter) -> CallResult:
+    is_by_number = client.supports_block_hash is False
+    if not is_by_number:
         [result] = await client.call([log_filter.build_block_call(header.hash)])
-        is_ignored = result.logs and header.number not in result.logs.block_number
-        is_empty = result.logs is not None and not len(result.logs)
-        if is_empty and client.hash_refusal_count < MIN_REFUSAL_COUNT and may_have_logs(header, log_filter):
-            is_ignored = not await _probe_unknown_hash(client)
-        if not is_ignored and (result.failure is None or result.failure.outcome not in _PARAMETER_REFUSALS):
-            return result
-    [result] = await client.call([log_filter.build_range_call(header.number, header.number)])
-    if result.logs is None:
-        return result
-    client.supports_block_hash = False
-    if len(drop_stray_logs(result.logs, log_filter, header.number, header.number)):
-        return result
-    logs = await _fetch_all_logs(client, header) if may_have_logs(header, log_filter) else LogBatch.empty()
-    return CallResult(logs=drop_stray_logs(logs, log_filter, header.number, header.number))
+        is_by_number = _has_other_blocks(result, header) or _has_outcome(result, *_PARAMETER_REFUSALS)
+    if is_by_number:
+        [result] = await client.call([log_filter.build_range_call(header.number, header.number)])
+        if result.logs is not None:
+            client.supports_block_hash = False
+    _check_logs_result(client, result, header)
+    return result
 
 
-def may_have_logs(header: BlockHeader, log_filter: LogFilter) -> bool:
-    if header.logs_bloom is None:
-        return header.has_transactions
-    return log_filter.may_match_bloom(header.logs_bloom)
+async def _fetch_all_logs(client: EndpointClient, header: BlockHeader) -> LogBatch | None:
+    """Return None if the endpoint shows no log of the block and has no method for receipts."""
+    # Logs cost less than receipts, but without a bloom there may be none.
+    if not client.limits.requires_address and (header.logs_bloom or not client.limits.supports_receipts):
+        received = (await _request_logs(client, header, UNFILTERED)).logs or LogBatch.empty()
+        logs = validate_block_logs(client, received, header, UNFILTERED)
+        client.report(log_count=len(logs))
+        if logs and not any(is_possibly_truncated(len(batch), client.limits) for batch in (logs, received)):
+            return logs
+    receipt_logs = await fetch_receipt_logs(client, header)
+    return await _fetch_transaction_logs(client, header) if receipt_logs is None else receipt_logs
 
 
-async def _probe_unknown_hash(client: EndpointClient) -> bool:
-    """Return whether the call failed."""
-    call = LogFilter(None, pack_addresses([bytes(20)])).build_block_call(_UNKNOWN_HASH)
-    [result] = await client.call([call], _is_refusal)
-    client.hash_refusal_count = client.hash_refusal_count + 1 if result.logs is None else 0
-    return result.logs is None
-
-
-def _is_refusal(result: CallResult) -> bool:
-    return result.failure is not None and result.failure.outcome in (
-        Outcome.UNKNOWN_BLOCK,
-        *_PARAMETER_REFUSALS,
+async def _fetch_transaction_logs(client: EndpointClient, header: BlockHeader) -> LogBatch | None:
+    """Unlike an empty `eth_getBlockReceipts` result, this shows that the transactions have no logs."""
+    [block] = await _call_until_found(client, [build_header_call(header.number)])
+    if _has_hash(block.value, "hash", header):
+        hashes = block.value.get("transactions")
+        hashes = hashes if isinstance(hashes, list) else []
+        results = await _call_until_found(
+            client, [Call("eth_getTransactionReceipt", (value,)) for value in hashes]
+        )
+        if all(_has_outcome(result, *_PARAMETER_REFUSALS) for result in results):
+            return None
+        if all(_has_hash(result.value, "blockHash", header) for result in results):
+            with contextlib.suppress(MalformedResponseError):
+                [reply] = parse_response(
+                    msgspec.json.encode({"result": [result.value for result in results]})
+                )
+                return reply.logs
+    raise MissingLogsError(
+        f"{client.endpoint.label}: neither logs nor receipts show that block {header.number} has no events"
     )
 
 
-async def _fetch_all_logs(client: EndpointClient, header: BlockHeader) -> LogBatch:
-    if not client.limits.requires_address:
-        [result] = await client.call([UNFILTERED.build_range_call(header.number, header.number)])
-        logs = drop_stray_logs(result.logs or LogBatch.empty(), UNFILTERED, header.number, header.number)
-        is_whole = not is_possibly_truncated(len(logs), client.limits)
-        if is_whole and len(logs) and logs.block_hash[0].tobytes() == header.hash:
-            return logs
-    return await _fetch_transaction_logs(client, header)
+async def _repeat_query(
+    client: EndpointClient, header: BlockHeader, log_filter: LogFilter, answer_count: int
+) -> CallResult:
+    """Ask by number until there are logs, or `answer_count` batches have also shown the block's hash."""
+    for _ in range(ATTEMPTS_PER_ANSWER * answer_count):
+        call = (
+            log_filter.build_block_call(header.hash)
+            if client.supports_block_hash
+            else build_header_call(header.number)
+        )
+        result, other = await client.call([log_filter.build_range_call(header.number, header.number), call])
+        _check_logs_result(client, result, header)
+        if result.logs is None or len(_select_logs(result.logs, header, log_filter)):
+            return result
+        if _has_other_blocks(other, header) or _has_outcome(other, *_PARAMETER_REFUSALS):
+            client.supports_block_hash = False
+        elif other.logs and len(_select_logs(other.logs, header, log_filter)):
+            return other
+        elif other.logs is not None or _has_hash(other.value, "hash", header):
+            answer_count -= 1
+        if not answer_count:
+            return result
+    raise client.build_error(f"it does not have block {header.number}")
 
 
-async def _fetch_transaction_logs(client: EndpointClient, header: BlockHeader) -> LogBatch:
-    block_hash = f"0x{header.hash.hex()}"
-    [block] = await client.call([build_header_call(header.number)])
-    try:
-        if block.value["hash"].lower() == block_hash:
-            calls = [Call("eth_getTransactionReceipt", (value,)) for value in block.value["transactions"]]
-            receipts = [result.value for result in await client.call(calls)]
-            if all(receipt["blockHash"].lower() == block_hash for receipt in receipts):
-                [reply] = parse_response(msgspec.json.encode({"result": receipts}))
-                if reply.logs is not None:
-                    return reply.logs
-    except (AttributeError, LookupError, MalformedResponseError, TypeError):
-        client.supports_block_hash = None  # The refusal of the filter may have been transient.
-    raise client.build_error(f"neither logs nor receipts show that block {header.number} has no events")
+async def _call_until_found(client: EndpointClient, calls: list[Call]) -> list[CallResult]:
+    """Repeat the calls whose result is null, which may come from a backend that lags."""
+    results = dict.fromkeys(range(len(calls)), CallResult())
+    for _ in range(ATTEMPTS_PER_ANSWER):
+        indexes = [index for index, result in results.items() if result == CallResult()]
+        results.update(
+            zip(indexes, await client.call([calls[index] for index in indexes], _is_unsupported), strict=True)
+        )
+    return list(results.values())
+
+
+def _check_logs_result(client: EndpointClient, result: CallResult, header: BlockHeader) -> None:
+    _check_endpoint_failure(client, result)
+    if result.failure is None and result.logs is None:
+        raise client.build_error(f"eth_getLogs returned no array for block {header.number}")
+    if _has_outcome(result, Outcome.ADDRESS_REQUIRED):
+        client.report(requires_address=True)
+
+
+def _has_other_blocks(result: CallResult, header: BlockHeader) -> bool:
+    return result.logs is not None and bool((result.logs.block_number != header.number).any())
+
+
+def _select_logs(logs: LogBatch, header: BlockHeader, log_filter: LogFilter) -> LogBatch:
+    return drop_stray_logs(logs, log_filter, header.number, header.number)
+
+
+def _has_hash(value: object, key: str, header: BlockHeader) -> bool:
+    return isinstance(value, dict) and str(value.get(key)).lower() == f"0x{header.hash.hex()}"
+
+
+def _has_outcome(result: CallResult, *outcomes: Outcome) -> bool:
+    return result.failure is not None and result.failure.outcome in outcomes
+
+
+def _is_unsupported(result: CallResult) -> bool:
+    return _has_outcome(result, Outcome.UNSUPPORTED_METHOD)
+
+
+def _check_endpoint_failure(client: EndpointClient, result: CallResult) -> None:
+    if result.failure is not None and result.failure.outcome in _ENDPOINT_FAILURES:
+        raise client.build_error(result.failure.message)

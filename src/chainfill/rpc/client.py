@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections.abc import Awaitable, Sequence
+from collections.abc import Sequence
 from typing import Any, Literal
 
 from chainfill.config.model import ChainConfig, Source
@@ -25,6 +25,7 @@ from chainfill.rpc.permits import (
     PermitSource,
     build_release_report,
 )
+from chainfill.rpc.recent_log_probe import find_recent_log
 from chainfill.rpc.stall_tracker import StallTracker
 from chainfill.rpc.transport import RpcTransport
 
@@ -133,13 +134,15 @@ class ChainClient:
         client = self.select_endpoint(permit.endpoint_index, 0)
         report = build_release_report(self.chain.definition.name, permit)
         try:
-            checks: list[Awaitable[object]] = [] if permit.checks_head_only else [client.check_chain_id()]
-            if len(self.chain.endpoints) > 1:
-                checks.append(client.get_tagged_header("finalized"))
-            head, _ = await asyncio.gather(client.get_tagged_header("latest"), asyncio.gather(*checks))
+            head, finalized, *_ = await asyncio.gather(
+                client.get_tagged_header("latest"),
+                client.get_tagged_header("finalized"),
+                *([] if permit.checks_head_only else [client.check_chain_id()]),
+            )
             if head is None:
                 raise client.build_error("it has no latest block")
             if not permit.checks_head_only:
+                report.recent_canary = await find_recent_log(client, head.number, finalized)
                 sources = self._probed_sources
                 report.history_start = await find_history_start(client, sources, start_block, head.number)
                 if report.history_start != permit.limits.history_start:

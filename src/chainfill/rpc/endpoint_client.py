@@ -62,8 +62,6 @@ class EndpointClient:
         """Of the last response, without the wait for its permit."""
         self.supports_block_hash: bool | None = None
         """Whether `blockHash` filters work. None until `block_query` has checked."""
-        self.hash_refusal_count = 0
-        """Consecutive failures of queries for an unknown hash."""
         self._definition = chain.definition
         self._transport = transport
         self._permits = permits

@@ -18,6 +18,7 @@ import msgspec
 from chainfill.config.model import ChainConfig
 from chainfill.rpc.endpoint_caps import CapValues
 from chainfill.rpc.endpoint_state import EndpointState
+from chainfill.rpc.endpoint_trust import EndpointTrust, SavedTrust
 from chainfill.rpc.permits import (
     HEAD_PRIORITY,
     STALL_SECONDS,
@@ -59,8 +60,7 @@ class _QueueKey(NamedTuple):
 class _SavedEndpoint(msgspec.Struct):
     caps: CapValues
     estimated_limit: float | None
-    omission_count: int
-    truncation_count: int | None
+    trust: SavedTrust = msgspec.field(default_factory=SavedTrust)
     rate: float = 0.0
 
 
@@ -199,6 +199,9 @@ class EndpointPool:
     def allows_topic_scans(self, chain_name: str) -> bool:
         return not all(state.caps.values.requires_address for state in self._get_usable_endpoints(chain_name))
 
+    def list_trust_records(self, chain_name: str) -> list[EndpointTrust]:
+        return [state.trust for state in self._chains[chain_name].endpoints]
+
     def describe_endpoints(self, chain_name: str) -> list[EndpointStatus]:
         return [state.describe() for state in self._chains[chain_name].endpoints]
 
@@ -228,8 +231,7 @@ class EndpointPool:
                 key: _SavedEndpoint(
                     state.caps.values,
                     state.limiter.estimated_limit,
-                    state.trust.omission_count,
-                    state.trust.truncation_count,
+                    state.trust.export_state(),
                     state.limiter.rate,
                 )
                 for key, state in self._get_endpoints_by_key().items()
@@ -241,9 +243,7 @@ class EndpointPool:
         for key, state in self._get_endpoints_by_key().items():
             if (saved := saved_endpoints.get(key)) is not None:
                 state.caps.restore(saved.caps, now)
-                # The share of omissions is measured anew, from a cautious start.
-                state.trust.omission_count = min(saved.omission_count, 1)
-                state.trust.truncation_count = saved.truncation_count
+                state.trust.import_state(saved.trust)
                 state.limiter.restore(saved.estimated_limit, saved.rate)
 
     def _get_endpoints_by_key(self) -> dict[str, EndpointState]:

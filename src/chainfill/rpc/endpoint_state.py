@@ -98,14 +98,15 @@ class EndpointState:
             required_answers=trust.get_required_answers(),
             has_omitted_logs=trust.omission_count > 0,
             has_sent_stray_logs=trust.has_sent_stray_logs,
-            canary=trust.get_canary(),
+            canary=trust.canary,
+            recent_canary=trust.recent_canary,
             max_log_count=values.max_log_count,
             max_anchored_log_count=trust.max_anchored_log_count,
             truncation_count=trust.truncation_count,
             history_start=self.history_start,
             lowest_log_block=trust.lowest_log_block,
             lowest_head=trust.lowest_head,
-            head_sample_count=trust.head_sample_count,
+            history_checksum=trust.history_checksum,
         )
 
     def describe(self) -> EndpointStatus:
@@ -124,6 +125,7 @@ class EndpointState:
 
     def record_findings(self, report: CallReport, now: float) -> None:
         self.trust.record_report(report, now)
+        self.needs_history_probe |= report.may_be_pruned
         if report.is_truncation_disruptive:
             self.caps.limit_results(report.truncation_count)
         if report.requires_address:

@@ -1,6 +1,9 @@
 """How far the answers of one endpoint can be believed: its omissions, its lag and its history."""
 
 import math
+from bisect import insort
+
+from msgspec import Struct
 
 from chainfill.rpc.permits import CallReport, Canary
 
@@ -18,6 +21,20 @@ many answers with a probability below 1e-4.
 EMPTY_ANSWERS_PER_EVIDENCE = 16
 RECENT_WEIGHT = 1 / 32
 LAG_MEMORY_SECONDS = 600.0
+MAX_WINDOW_RANGE_COUNT = 64
+
+BlockRange = tuple[int, int]
+"""First and last block, inclusive."""
+
+
+class SavedTrust(Struct):
+    """What the next leader takes over."""
+
+    has_omitted_logs: bool = False
+    truncation_count: int | None = None
+    canary: Canary | None = None
+    history_checksum: int | None = None
+    window_ranges: list[BlockRange] = []
 
 
 class EndpointTrust:
@@ -31,8 +48,11 @@ class EndpointTrust:
         """The highest head seen."""
         self.finalized_block: int | None = None
         self.head_time = -math.inf
-        self.head_sample_count = 0
-        self._canary: Canary | None = None
+        self.canary: Canary | None = None
+        self.recent_canary: Canary | None = None
+        self.history_checksum: int | None = None
+        self._window_ranges: list[BlockRange] = []
+        """Sorted and disjoint. They are fetched again if the endpoint ever omits a log."""
         self._nonempty_count = 0
         self._empty_count = 0
         self._recent_omission_share = 0.0
@@ -43,17 +63,35 @@ class EndpointTrust:
     def lowest_head(self) -> int:
         return (self.head_block or 0) - self._lag
 
-    def get_canary(self) -> Canary | None:
-        """Return a log to ask for, for as long as more evidence would lower the required answers."""
-        is_useful = not self.omission_count and self._nonempty_count < ANSWERS_BY_EVIDENCE[-1][0]
-        return self._canary if is_useful else None
+    def export_state(self) -> SavedTrust:
+        return SavedTrust(
+            self.omission_count > 0,
+            self.truncation_count,
+            self.canary,
+            self.history_checksum,
+            self._window_ranges,
+        )
+
+    def import_state(self, saved: SavedTrust) -> None:
+        # The share of omissions is measured anew, from a cautious start.
+        self.omission_count = int(saved.has_omitted_logs)
+        self.truncation_count = saved.truncation_count
+        self.canary, self.history_checksum = saved.canary, saved.history_checksum
+        self._window_ranges = saved.window_ranges
+
+    def list_suspect_ranges(self) -> list[BlockRange]:
+        """Return the ranges that were accepted because the record was clean, if it no longer is."""
+        return list(self._window_ranges) if self.omission_count else []
+
+    def discard_suspect_range(self, blocks: BlockRange) -> None:
+        self._window_ranges = [entry for entry in self._window_ranges if entry != blocks]
 
     def get_required_answers(self) -> int:
         if not self.omission_count:
             # Only an answer that should have logs can expose an omission. Empty ones count only where
             # the endpoint has shown no log that could be asked for.
             evidence = self._nonempty_count
-            if self._canary is None:
+            if self.canary is None:
                 evidence += self._empty_count // EMPTY_ANSWERS_PER_EVIDENCE
             return next((answers for limit, answers in ANSWERS_BY_EVIDENCE if evidence < limit), MIN_ANSWERS)
         overall_share = (self.omission_count + 2) / (self.omission_count + self._nonempty_count + 4)
@@ -62,12 +100,22 @@ class EndpointTrust:
         return min(max(answers, MIN_ANSWERS_AFTER_OMISSION), MAX_ANSWERS)
 
     def record_report(self, report: CallReport, now: float) -> None:
-        if report.log_count:
-            self._nonempty_count += 1
-            self._recent_omission_share *= 1 - RECENT_WEIGHT
+        nonempty_count = (report.log_count > 0) + report.canary_count
+        self._nonempty_count += nonempty_count
+        self._recent_omission_share *= (1 - RECENT_WEIGHT) ** nonempty_count
         self.has_sent_stray_logs |= report.has_stray_logs
         self._empty_count += report.is_empty
-        self._canary = self._canary or report.canary
+        # A probe's finding has no permit. It replaces even a lower canary, which may have been pruned.
+        if report.canary is not None and not (
+            report.permit_id and self.canary and self.canary.block_number <= report.canary.block_number
+        ):
+            self.canary = report.canary
+        if report.history_start is not None:
+            self.recent_canary = report.recent_canary
+        if report.history_checksum is not None:
+            self.history_checksum = report.history_checksum
+        if report.window_blocks is not None:
+            self._add_window_range(report.window_blocks)
         if report.is_anchored:
             self.max_anchored_log_count = max(self.max_anchored_log_count, report.log_count)
         if report.lowest_log_block is not None and (
@@ -85,10 +133,20 @@ class EndpointTrust:
         if report.head_block is not None:
             self.head_block = max(self.head_block or 0, report.head_block)
             self.head_time = now
-            self.head_sample_count += 1
             self._record_lag(self.head_block - report.head_block, now)
         if report.missing_block is not None and self.head_block is not None:
             self._record_lag(max(0, self.head_block - report.missing_block + 1), now)
+
+    def _add_window_range(self, blocks: BlockRange) -> None:
+        """Merge the nearest ranges while they touch or number more than `MAX_WINDOW_RANGE_COUNT`."""
+        ranges = self._window_ranges
+        insort(ranges, blocks)
+        while len(ranges) > 1:
+            distance, index = min((ranges[i][0] - ranges[i - 1][1], i) for i in range(1, len(ranges)))
+            if distance > 1 and len(ranges) <= MAX_WINDOW_RANGE_COUNT:
+                break
+            (first_block, last_block), (_, next_last_block) = ranges[index - 1], ranges.pop(index)
+            ranges[index - 1] = first_block, max(last_block, next_last_block)
 
     def _record_lag(self, lag: int, now: float) -> None:
         if lag >= self._lag or now - self._lag_time > LAG_MEMORY_SECONDS:

@@ -19,6 +19,7 @@ class BlockHeader(Struct, frozen=True):
     logs_bloom: bytes | None = None
     """None when it is absent, all zeros or all ones: some chains send those whatever the block holds."""
     has_transactions: bool = True
+    state_root: str = ""
 
 
 def build_header_call(block: int | str) -> Call:
@@ -40,6 +41,7 @@ def parse_header(value: Any, expected_block: int | str) -> BlockHeader:
             parse_quantity(value["timestamp"]),
             bloom if len(bloom) == BLOOM_BYTES and bloom.strip(b"\0") and bloom.strip(b"\xff") else None,
             value.get("transactions") != [],
+            str(value.get("stateRoot")),
         )
     except (AttributeError, KeyError, TypeError, ValueError) as error:
         raise InvalidResponseError(

@@ -7,16 +7,16 @@ See journal/pruned-history.md.
 """
 
 import logging
+import zlib
 from collections.abc import Sequence
 from enum import Enum
 
 from chainfill.config.model import Source
 from chainfill.logs import LogBatch
-from chainfill.rpc.deployment_probe import find_first_deployment
+from chainfill.rpc.canary import build_canary, build_canary_call, has_canary
 from chainfill.rpc.endpoint_client import EndpointClient
 from chainfill.rpc.exchange import Call
 from chainfill.rpc.headers import BlockHeader
-from chainfill.rpc.log_filter import LogFilter
 from chainfill.rpc.log_scan import (
     EXPECTED_BLOCK_COUNT,
     UNFILTERED,
@@ -28,16 +28,16 @@ from chainfill.rpc.log_scan import (
     scan_blocks,
 )
 from chainfill.rpc.permits import Canary, Outcome
+from chainfill.rpc.state_probe import find_first_deployment, find_last_state_change
 
 logger = logging.getLogger(__name__)
 
 SAMPLE_COUNT = 16
 MIN_HEADER_COUNT = 4
-MAX_HEADER_COUNT = 12_000
+MAX_HEADER_COUNT = 280_000
+SAMPLED_HEADER_COUNT = 12_000
+"""Without unfiltered ranges the spacing of the logs is unknown, so evenly spread headers are read."""
 MAX_HEADER_BATCH = 100
-SIGNIFICANT_BLOCK_COUNT = 8
-GENESIS_SHARE = 1 / 64
-"""A first log this early is believed, unless the spacing puts `SIGNIFICANT_BLOCK_COUNT` others before it."""
 DEPLOYMENT_PROBE_CALLS = 64
 EMPTY_ANSWER_COUNT = 12
 """Answers that must agree before a block counts as pruned: some providers answer `[]` at random."""
@@ -62,6 +62,12 @@ async def find_history_start(
     start_block = max(start_block, 1)  # The genesis block has no transactions.
     if start_block > head_block:
         return 0
+    canary, checksum = client.limits.canary, client.limits.history_checksum
+    is_checked = canary is not None and checksum == _compute_checksum(
+        sources, start_block, canary.block_number
+    )
+    if canary is not None and is_checked and await _examine_canary(client, canary) is _ProbeResult.RETAINED:
+        return 0
     scan = await scan_blocks(client, start_block, min(start_block + WINDOW_BLOCKS, head_block), width=1)
     if scan.logs is not None:
         status, block = await _examine_filtered(client, scan.logs), scan.blocks[0]
@@ -76,7 +82,16 @@ async def find_history_start(
         logs = (await scan_blocks(client, max(start_block, block), head_block, width=1)).logs
         if logs is not None:
             status, block = await _examine_filtered(client, logs), int(logs.block_number.min())
-    return await _bisect_history_start(client, block, head_block) if status is _ProbeResult.PRUNED else 0
+    if status is _ProbeResult.PRUNED:
+        return await _bisect_history_start(client, block, head_block)
+    client.report(history_checksum=_compute_checksum(sources, start_block, block))
+    return 0
+
+
+def _compute_checksum(sources: Sequence[Source], start_block: int, lowest_log_block: int) -> int:
+    """The headers below `lowest_log_block` need no second reading while the endpoint shows its logs."""
+    fingerprints = sorted({source.fingerprint for source in sources})
+    return zlib.crc32(f"{fingerprints} {start_block} {lowest_log_block}".encode())
 
 
 async def _search_below(
@@ -90,13 +105,13 @@ async def _search_below(
     """Return `PRUNED` and such a block, or `UNKNOWN` and the lowest block that shows logs."""
     deployment_block = None
     while lowest_block > start_block:
-        numbers = range(start_block, lowest_block, 1 + (lowest_block - start_block) // MAX_HEADER_COUNT)
+        numbers = range(start_block, lowest_block, 1 + (lowest_block - start_block) // SAMPLED_HEADER_COUNT)
         accepts_scans = first_scan.next_block > start_block
         if accepts_scans and len(numbers) > MIN_HEADER_COUNT:
             lowest_block, spacing = await find_lowest_log(
                 client, first_scan.next_block, lowest_block, head_block
             )
-            header_count = _count_required_headers(lowest_block, spacing, head_block)
+            header_count = min(EXPECTED_BLOCK_COUNT * spacing, MAX_HEADER_COUNT)
             numbers = range(max(start_block, lowest_block - header_count), lowest_block)[::-1]
         if len(numbers) > DEPLOYMENT_PROBE_CALLS and deployment_block is None:
             deployment_block = await find_first_deployment(client, sources, start_block, head_block)
@@ -105,6 +120,9 @@ async def _search_below(
             ):
                 deployment_block = start_block
         unproven = [number for number in numbers if number >= (deployment_block or 0)]
+        if len(unproven) > DEPLOYMENT_PROBE_CALLS:
+            changed_block = await find_last_state_change(client, start_block, lowest_block)
+            unproven = [number for number in unproven if number <= changed_block]
         if len(unproven) > WINDOW_BLOCKS:
             logger.info(
                 "%s shows no logs below block %d. Reading %d headers to rule out pruned history",
@@ -120,12 +138,6 @@ async def _search_below(
             break
         lowest_block = block
     return _ProbeResult.UNKNOWN, lowest_block
-
-
-def _count_required_headers(lowest_block: int, spacing: int, head_block: int) -> int:
-    if lowest_block < min(GENESIS_SHARE * head_block, SIGNIFICANT_BLOCK_COUNT * spacing):
-        return MIN_HEADER_COUNT
-    return min(EXPECTED_BLOCK_COUNT * spacing, MAX_HEADER_COUNT)
 
 
 async def _bisect_history_start(client: EndpointClient, pruned_block: int, head_block: int) -> int:
@@ -211,19 +223,20 @@ async def _examine_receipts(
 
 async def _examine_filtered(client: EndpointClient, logs: LogBatch) -> _ProbeResult:
     """Ask for a known log by its address and topic: a node may keep logs longer than their index."""
-    block = int(logs.block_number.min())
-    row = int(logs.block_number.argmin())
-    log_filter = LogFilter(tuple(logs.get_topics(row)[:1]) or None, logs.address[row : row + 1])
+    return await _examine_canary(client, build_canary(logs, int(logs.block_number.argmin())))
+
+
+async def _examine_canary(client: EndpointClient, canary: Canary) -> _ProbeResult:
     for empty_count in range(EMPTY_ANSWER_COUNT):
-        result = await call_endpoint(client, log_filter.build_range_call(block, block))
+        result = await call_endpoint(client, build_canary_call(canary))
         if result.failure is not None and result.failure.outcome is not Outcome.PRUNED:
             return _ProbeResult.UNKNOWN
-        if result.logs is not None and len(result.logs):
+        if result.logs is not None and has_canary(result.logs, canary):
             client.report(
                 omission_count=empty_count,
-                lowest_log_block=block,
-                log_count=1,
-                canary=Canary(block, logs.address[row].tobytes()),
+                lowest_log_block=canary.block_number,
+                canary_count=1,
+                canary=canary,
             )
             return _ProbeResult.RETAINED
     return _ProbeResult.PRUNED

@@ -6,6 +6,7 @@ from collections.abc import Callable, Mapping
 
 from chainfill.config.model import ChainConfig
 from chainfill.rpc.endpoint_pool import EndpointPool
+from chainfill.rpc.endpoint_trust import EndpointTrust
 from chainfill.rpc.permits import CallReport, EndpointStatus, Permit, PermitRequest, build_release_report
 
 MIN_TIMER_DELAY = 0.002
@@ -86,6 +87,9 @@ class LocalPermitSource:
 
     def get_stall_reason(self, chain: str) -> str | None:
         return self._pool.get_stall_reason(chain, self._loop.time())
+
+    def list_trust_records(self, chain: str) -> list[EndpointTrust]:
+        return self._pool.list_trust_records(chain)
 
     def describe_endpoints(self, chain: str) -> list[EndpointStatus]:
         return self._pool.describe_endpoints(chain)

@@ -55,6 +55,7 @@ class Canary(Struct, frozen=True, array_like=True):
 
     block_number: int
     address: bytes
+    topic: bytes | None
 
 
 class EndpointLimits(Struct, frozen=True, omit_defaults=True):
@@ -81,6 +82,9 @@ class EndpointLimits(Struct, frozen=True, omit_defaults=True):
     has_omitted_logs: bool = False
     has_sent_stray_logs: bool = False
     canary: Canary | None = None
+    """The lowest known log."""
+    recent_canary: Canary | None = None
+    """A log near the block that was finalized during the last probe."""
     max_log_count: int = 0
     """The most logs seen in one response. No hidden cap lies far below it."""
     max_anchored_log_count: int = 0
@@ -92,7 +96,8 @@ class EndpointLimits(Struct, frozen=True, omit_defaults=True):
     lowest_log_block: int | None = None
     lowest_head: int = 0
     """The head of the slowest backend recently seen behind the URL."""
-    head_sample_count: int = 0
+    history_checksum: int | None = None
+    """Of the sources and the canary for which a probe has found no pruned history."""
 
 
 class Permit(Struct, omit_defaults=True):
@@ -146,6 +151,8 @@ class CallReport(Struct, omit_defaults=True):
     log_count: int = 0
     lowest_log_block: int | None = None
     canary: Canary | None = None
+    canary_count: int = 0
+    """Known logs that the endpoint has returned again."""
     is_anchored: bool = False
     is_empty: bool = False
     has_stray_logs: bool = False
@@ -161,9 +168,14 @@ class CallReport(Struct, omit_defaults=True):
     finalized_block: int | None = None
     missing_block: int | None = None
     """A block below the head that a backend did not have."""
+    may_be_pruned: bool = False
+    window_blocks: tuple[int, int] | None = None
+    """The first and last block of ranges that may be accepted after only `MIN_ANSWERS` votes."""
+    history_checksum: int | None = None
 
     is_probe: bool = False
     history_start: int | None = None
+    recent_canary: Canary | None = None
 
 
 def lowers_trust(report: CallReport) -> bool:

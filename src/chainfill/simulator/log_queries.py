@@ -90,7 +90,8 @@ def _find_searched_range(query: _Query, by_hash: bool) -> tuple[int, int] | None
         if provider.pruned_answer == "empty":
             return None
         first_block = provider.pruned_before
-    if not by_hash and last_block <= backend.finalized_block and backend.draw_fault(provider.empty_share):
+    is_finalized_range = not by_hash and last_block <= backend.finalized_block
+    if backend.draw_fault(provider.empty_share if is_finalized_range else provider.head_empty_share):
         return None
     return first_block, last_block
 

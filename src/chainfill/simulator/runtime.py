@@ -108,6 +108,10 @@ class ChainRuntime:
             self.increment_counter(endpoint_index, "faults_injected")
             head = max(head - provider.lag_blocks, 0)
             finalized_block = max(finalized_block - provider.lag_blocks, 0)
+        if provider.pruned_share < 1 and self.random.random() >= provider.pruned_share:
+            provider = msgspec.structs.replace(provider, pruned_before=0)
+        if provider.block_hash_filter_share < 1 and self.random.random() >= provider.block_hash_filter_share:
+            provider = msgspec.structs.replace(provider, block_hash_filter="supported")
         return Backend(self, endpoint_index, provider, self.get_view(branch), head, finalized_block)
 
 

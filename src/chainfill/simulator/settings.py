@@ -128,6 +128,8 @@ class ProviderSettings(Struct, frozen=True, forbid_unknown_fields=True):
     receipts: bool = True
     block_hash_filter: Literal["supported", "error", "ignored"] = "supported"
     """`ignored` answers for the latest block."""
+    block_hash_filter_share: Share = 1
+    """Share of the backends to which `block_hash_filter` applies. The others support the filter."""
     serves_orphans: bool = True
     gzip: bool = False
 
@@ -154,7 +156,11 @@ class ProviderSettings(Struct, frozen=True, forbid_unknown_fields=True):
     """Serves a private branch that forked below the initial head and never advances."""
     empty_share: Share = 0
     """Share of the log requests for finalized ranges that are answered with `[]`."""
+    head_empty_share: Share = 0
+    """The same for the other log requests: those for unfinalized blocks, and those by hash."""
     pruned_before: Count = 0
+    pruned_share: Share = 1
+    """Share of the backends that are pruned."""
     pruned_answer: Literal["error", "empty", "partial"] = "error"
     hidden_result_cap: PositiveCount | None = None
     stream_status: bool = False

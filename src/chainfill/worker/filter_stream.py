@@ -4,22 +4,23 @@ import asyncio
 import math
 from collections.abc import Callable
 from enum import Enum
+from itertools import takewhile
 
 from chainfill.logs import LogBatch
 from chainfill.rpc.address_probe import probe_address_limit
-from chainfill.rpc.block_logs import fetch_block_logs
+from chainfill.rpc.block_logs import fetch_whole_block
+from chainfill.rpc.canary import build_canary
 from chainfill.rpc.client import ChainClient
 from chainfill.rpc.endpoint_client import EndpointClient
-from chainfill.rpc.endpoint_trust import MIN_ANSWERS
 from chainfill.rpc.errors import InvalidResponseError, OversizedBlockError, RpcError
 from chainfill.rpc.exchange import CallResult, Exchange, wait_before_retry
 from chainfill.rpc.failures import Failure
-from chainfill.rpc.headers import build_header_call, is_block_missing
-from chainfill.rpc.log_filter import LogFilter, pack_addresses
+from chainfill.rpc.log_filter import LogFilter
 from chainfill.rpc.permits import Canary, EndpointLimits, Outcome, QueryShape
 from chainfill.rpc.stall_tracker import StallTracker
 from chainfill.rpc.validation import drop_stray_logs, is_possibly_truncated, is_sequential, sort_logs
-from chainfill.worker.range_proof import SPARSE_LOG_COUNT, Answer, RangeProof, is_near_head, may_be_truncated
+from chainfill.worker.batch_planner import Batch, BatchPlanner
+from chainfill.worker.range_proof import Answer, RangeProof, may_be_truncated
 from chainfill.worker.range_sizer import FAILURES_BEFORE_SHRINKING, WITNESS_LOG_COUNT, RangeSizer
 from chainfill.worker.witnesses import MIN_REMAINING_RANGES, WitnessSet, fetch_sample
 
@@ -28,8 +29,8 @@ MAX_CONCURRENT_ATTEMPTS = 3
 MAX_HEDGE_GROWTH = 8
 MAX_PROMPT_RETRIES = 16
 """An endpoint that keeps lacking a block or omitting logs is then asked only slowly."""
-MAX_OVERLAP_SHARE = 1 / 16
-MAX_LOOKAHEAD_RANGES = 10
+MAX_PROMPT_VOTES = 256
+"""Likewise one whose checks keep drawing errors."""
 
 _FILTER_REFUSALS = (Outcome.TOO_MANY_RESULTS, Outcome.TOO_MANY_ADDRESSES, Outcome.QUERY_TOO_SLOW)
 
@@ -49,6 +50,9 @@ class FilterRefusedError(Exception):
 
 
 class FilterStream:
+    _pending: LogBatch
+    """The received logs from `next_block` on."""
+
     def __init__(
         self,
         client: ChainClient,
@@ -72,35 +76,32 @@ class FilterStream:
         self._failed_endpoints = 0
         self._hedge_time = math.inf
         self._hedge_count = 0
-        self._answer_count = 0
         self._rejected_count = 0
-        self._has_missed_block = False
         self._wakeup = asyncio.Event()
         self._in_flight: tuple[Exchange, QueryShape] | None = None
         self._witnesses = WitnessSet(log_filter)
-        self._query_filter = log_filter
-        """The filter of all answers in the proof."""
-        self._lookahead_block = -1
         self._endpoint_index = 0
         """Of the last answer."""
-        self._proof = RangeProof(first_block, len(client.chain.endpoints))
-        self._pending = LogBatch.empty()
+        self._canary: Canary | None = None
+        """The last log that `fetch_next` has returned."""
+        self._restart()
 
     async def fetch_next(self) -> LogBatch:
         """Return the logs of the next blocks, and advance `next_block`. Raises `FilterRefusedError`."""
-        await self._update_witnesses()
         with self._stall:
             await self._run_attempts()
-        self._failed_endpoints = self._hedge_count = self._answer_count = self._rejected_count = 0
+        self._failed_endpoints = self._hedge_count = self._rejected_count = 0
+        self._planner.record_progress()
         last_block = min(self._proof.next_block - 1, self._get_last_block())
         logs = self._pending.slice_blocks(self.next_block, last_block)
         # A copy, so that these few rows don't keep the whole response in memory.
         self._pending = self._pending.take(self._pending.block_number > last_block)
         self.next_block = last_block + 1
+        self._canary = build_canary(logs, len(logs) - 1) if len(logs) else self._canary
         return logs
 
     async def _update_witnesses(self) -> None:
-        if self._witnesses.needs_sample() and self.next_block > self._lookahead_block:
+        if self._witnesses.needs_sample() and not self._planner.is_in_window:
             client = self._select_endpoint(self._endpoint_index)
             max_range = client.limits.max_range or math.inf
             block_count = self.sizer.get_block_count(self.next_block, client.limits)
@@ -108,12 +109,22 @@ class FilterStream:
                 block_count, (self._get_last_block() - self.next_block) / MIN_REMAINING_RANGES
             ):
                 self._witnesses.record_sample(*await fetch_sample(client, self.next_block), client.limits)
-        if self._query_filter is not self._witnesses.query_filter:
+        if self._planner.log_filter is not self._witnesses.query_filter:
             self._restart()
 
     def _restart(self) -> None:
-        self._query_filter, self._lookahead_block = self._witnesses.query_filter, -1
-        self._proof = RangeProof(self.next_block, len(self._client.chain.endpoints))
+        """Start a new proof, whose answers all have the current witnesses."""
+        chain = self._client.chain
+        self._proof = RangeProof(self.next_block, len(chain.endpoints), self._client.limits)
+        self._planner = BatchPlanner(
+            self._witnesses.query_filter,
+            self._proof,
+            self.sizer,
+            # The history below the sources' start is unchecked, and may be pruned.
+            min(source.start_block for source in chain.definition.sources),
+            self._get_last_block,
+            self._head_block,
+        )
         self._pending = LogBatch.empty()
 
     async def _run_attempts(self) -> None:
@@ -128,6 +139,8 @@ class FilterStream:
                     attempts = [attempt for attempt in attempts if not attempt.done()]
                     if len(attempts) >= MAX_CONCURRENT_ATTEMPTS:
                         attempts.pop(1).cancel()  # The oldest may be a slow query that is about to finish.
+                    if not attempts:
+                        await self._update_witnesses()
                     self._hedge_time = math.inf
                     attempts.append(asyncio.create_task(self._make_attempt()))
                     attempts[-1].add_done_callback(lambda _: self._wakeup.set())
@@ -149,6 +162,7 @@ class FilterStream:
 
     def _record_overdue_request(self) -> None:
         self._hedge_count += 1
+        self._planner.avoids_recent_canary = True
         if self._in_flight is not None:
             exchange, query = self._in_flight
             self._record_failure(exchange, query, "no response")
@@ -160,10 +174,11 @@ class FilterStream:
             avoided_endpoints = self._proof.voter_mask
         else:
             avoided_endpoints = self._failed_endpoints or self._proof.voter_mask
-        next_block = self._proof.next_block
-        request = self._client.build_request(next_block, self._get_last_block(), 1, avoided_endpoints)
-        if self._witnesses.has_searched and self._proof.vote_count and not self._witnesses.is_steady:
-            request.call_count = MAX_LOOKAHEAD_RANGES + 2
+        limits = self._client.limits.get(self._endpoint_index) or EndpointLimits()
+        call_count = self._planner.count_calls(self._witnesses.is_steady, limits)
+        request = self._client.build_request(
+            self._proof.next_block, self._get_last_block(), call_count, avoided_endpoints
+        )
         request.is_topic_scan = self.log_filter.addresses is None
         with await self._client.open_exchange(request) as exchange:
             is_avoided = avoided_endpoints >> exchange.permit.endpoint_index & 1
@@ -171,7 +186,9 @@ class FilterStream:
             if self._needs_receipts(exchange.limits):
                 step = _Step.FETCH_SINGLE_BLOCK
             else:
-                step = await self._request_range(exchange, self._choose_range(exchange.limits), is_fallback)
+                call_count = exchange.permit.call_count
+                batch = self._planner.plan_batch(exchange.limits, call_count, self._canary)
+                step = await self._send_batch(exchange, batch, is_fallback)
         if self._in_flight is not None and self._in_flight[0] is exchange:
             self._in_flight, self._hedge_time = None, math.inf
         if step is _Step.FETCH_SINGLE_BLOCK:
@@ -199,133 +216,80 @@ class FilterStream:
             raise FilterRefusedError(is_scan_refused)
         return is_scan_refused
 
-    def _choose_range(self, limits: EndpointLimits) -> QueryShape:
-        """Where it is cheap, start and end at blocks with logs: they prove what lies between them."""
-        proof, sizer = self._proof, self.sizer
-        first_block, task_end = proof.next_block, self._get_last_block()
-        block_count = sizer.get_block_count(first_block, limits)
-        margin = sizer.get_witness_margin()
-        overlap = margin if proof.anchor_block is None else first_block - proof.anchor_block
-        has_spare_blocks = first_block - overlap + block_count > task_end + margin
-        if overlap <= block_count * MAX_OVERLAP_SHARE or (
-            has_spare_blocks and overlap <= task_end - first_block + 64
-        ):
-            # The history below the sources' start is unchecked, and may be pruned.
-            checked_block = min(source.start_block for source in self._client.chain.definition.sources)
-            first_block = min(first_block, max(first_block - overlap, limits.history_start, checked_block))
-
-        last_block = first_block + block_count - 1
-        if proof.next_log_block is not None:
-            last_block = min(last_block, proof.next_log_block)
-        if last_block > task_end:
-            margin = min(margin, max(64, 2 * (task_end - first_block))) * (8 if proof.voter_mask else 1)
-            ceiling = (
-                min(self._head_block, limits.lowest_head)
-                if task_end < limits.lowest_head
-                else self._head_block
-            )
-            ceiling = task_end if self._has_missed_block else ceiling
-            last_block = max(task_end, min(last_block, task_end + margin, ceiling))
-        return QueryShape(
-            first_block, last_block, self._query_filter.address_count, self._query_filter.checksum
-        )
-
-    def _choose_lookahead(self, query: QueryShape, exchange: Exchange) -> list[QueryShape]:
-        """Return the ranges after `query` whose first answers share its batch, and so its header."""
-        limits, block_count = exchange.limits, query.block_count
-        if block_count != limits.max_range or limits.required_answers > MIN_ANSWERS or self._has_missed_block:
-            return []
-        ends = range(query.last_block + block_count, self._get_last_block(), block_count)
-        return [
-            QueryShape(end - block_count + 1, end, query.address_count, query.filter_checksum)
-            for end in ends[: max(0, exchange.permit.call_count - 2)]
-            if not is_near_head(end, limits)
-        ]
-
-    async def _request_range(self, exchange: Exchange, query: QueryShape, is_fallback: bool) -> _Step:
-        limits = exchange.limits
-        query_filter = self._query_filter
-        calls = [query_filter.build_range_call(query.first_block, query.last_block)]
-        last_block = min(query.last_block, self._get_last_block())
-        density = self.sizer.forecast.density
-        is_sparse = density is not None and density * query.block_count < SPARSE_LOG_COUNT / 4
-        is_sparse &= not self._witnesses.is_steady
-        is_confirmation = is_sparse or self._answer_count > 0 or self._proof.next_block >= last_block
-        needs_header = is_confirmation and self._proof.needs_header(last_block, limits)
-        needs_header |= is_sparse and is_near_head(last_block, limits)
-        lookahead = self._choose_lookahead(query, exchange) if needs_header and is_sparse else []
-        calls += [query_filter.build_range_call(entry.first_block, entry.last_block) for entry in lookahead]
-        if needs_header:
-            # Some backends answer `[]` for the whole range if they lack its last block.
-            calls.append(build_header_call([query, *lookahead][-1].last_block))
-        canary = limits.canary if self._answer_count and self._proof.voter_mask else None
-        if canary is not None:
-            canary_filter = LogFilter(None, pack_addresses([canary.address]))
-            calls.append(canary_filter.build_range_call(canary.block_number, canary.block_number))
-
-        exchange.report.query = query
+    async def _send_batch(self, exchange: Exchange, batch: Batch, is_fallback: bool) -> _Step:
+        planner = self._planner
+        query = exchange.report.query = batch.queries[0]
         self._in_flight = exchange, query
-        self._has_missed_block = False
-        hedge_delay = limits.hedge_delay * min(2**self._hedge_count, MAX_HEDGE_GROWTH)
+        planner.has_missed_block = False
+        hedge_delay = exchange.limits.hedge_delay * min(2**self._hedge_count, MAX_HEDGE_GROWTH)
         self._hedge_time = asyncio.get_running_loop().time() + hedge_delay
         self._wakeup.set()
-        result, *others = await exchange.send(calls, REQUEST_TIMEOUT)
+        results = await exchange.send(batch.build_calls(), REQUEST_TIMEOUT)
 
-        if canary is not None and others[-1].logs is not None:
-            is_omitted = len(others[-1].logs) == 0
-            self._client.report(
-                exchange.permit.endpoint_index, log_count=int(not is_omitted), omission_count=int(is_omitted)
-            )
-        if query_filter is not self._query_filter:
+        if planner is not self._planner:
             return _Step.CONTINUE
-        if result.failure is not None:
-            return self._handle_failure(exchange, query, result.failure)
+        self._record_checks(exchange, batch, results)
+        if results[0].failure is not None:
+            return self._handle_failure(exchange, query, results[0].failure)
+        answered = list(takewhile(lambda result: result.failure is None, results[: len(batch.queries)]))
+        queries = batch.queries[: len(answered)]
         try:
-            header = others[len(lookahead)] if needs_header else None
-            step = self._record_answer(exchange, query, last_block, result, header, is_fallback)
-            for entry, other in zip(lookahead, others, strict=False):
-                if other.failure is not None or self._has_missed_block:
-                    break
-                self._record_answer(exchange, entry, entry.last_block, other, header, is_fallback)
-                self._lookahead_block = entry.last_block
-            return step
+            steps = [
+                self._record_answer(exchange, entry, result, is_fallback)
+                for entry, result in zip(queries, answered, strict=True)
+            ]
         except InvalidResponseError as error:
             failure = Failure(Outcome.UNAVAILABLE, str(error))
             exchange.record_failure(failure)
             return self._handle_failure(exchange, query, failure)
+        planner.record_answers(batch, [len(result.logs or ()) for result in answered])
+        if planner.is_in_window and not exchange.limits.has_omitted_logs:
+            exchange.report.window_blocks = query.first_block, queries[-1].last_block
+        return steps[0]
+
+    def _record_checks(self, exchange: Exchange, batch: Batch, results: list[CallResult]) -> None:
+        checks, query = batch.evaluate_checks(results), batch.queries[0]
+        self._proof.start_batch(checks)
+        failed = next((check for check in checks if not check.has_passed), None)
+        is_omission = failed is not None
+        if failed is not None and not failed.has_log_array:
+            exchange.report.missing_block = failed.block_number
+            self._planner.has_missed_block = True
+            self._record_failure(exchange, query, f"it does not have block {failed.block_number}")
+            is_omission = failed.block_number <= self._get_last_block()  # Most backends lag by a few blocks.
+        elif is_omission:
+            self._record_failure(exchange, query, "its responses omit logs")
+        elif len(checks) < len(batch.checks):
+            self._planner.avoids_recent_canary |= not exchange.report.refused_count
+            self._record_failure(exchange, query, exchange.report.error)
+        if is_omission:
+            self._planner.close_window()
+        if checks:
+            canary_count = sum(check.has_passed and check.has_log_array for check in checks)
+            self._client.report(
+                exchange.permit.endpoint_index, canary_count=canary_count, omission_count=int(is_omission)
+            )
 
     def _record_answer(
-        self,
-        exchange: Exchange,
-        query: QueryShape,
-        last_block: int,
-        result: CallResult,
-        header: CallResult | None,
-        is_fallback: bool,
+        self, exchange: Exchange, query: QueryShape, result: CallResult, is_fallback: bool
     ) -> _Step:
         if result.logs is None:
             raise InvalidResponseError("eth_getLogs returned no array")
-        requested = drop_stray_logs(result.logs, self._query_filter, query.first_block, query.last_block)
+        query_filter = self._planner.log_filter
+        requested = drop_stray_logs(result.logs, query_filter, query.first_block, query.last_block)
         logs = sort_logs(requested)
-        own_logs = logs
-        if self._query_filter is not self.log_filter:
-            own_logs = logs.take(self.log_filter.match(logs))
+        own_logs = logs if query_filter is self.log_filter else logs.take(self.log_filter.match(logs))
         self._witnesses.record_response(logs, len(own_logs), exchange.limits)
         self._merge_pending(own_logs)
-        self._answer_count += 1
         endpoint_index = self._endpoint_index = exchange.permit.endpoint_index
-        lacks_header = header is not None and is_block_missing(header)
         answer = Answer(
             logs,
             query.first_block,
-            last_block,
+            min(query.last_block, self._get_last_block()),
             endpoint_index,
             len(result.logs),
-            is_sequential=is_sequential(result.logs, requested, exchange.limits),
-            has_header=header is not None and header.failure is None and not lacks_header,
-            is_fallback=is_fallback,
-            lacks_header=lacks_header,
-            has_only_witnesses=not len(own_logs),
+            is_sequential(result.logs, requested, exchange.limits),
+            is_fallback,
         )
         exchange.report.has_stray_logs |= len(requested) < len(result.logs)
         start_block, vote_count = self._proof.next_block, self._proof.vote_count
@@ -333,16 +297,17 @@ class FilterStream:
         has_progressed = self._proof.next_block > start_block
         self._measure(query, own_logs, exchange.limits, has_progressed)
 
-        if has_progressed:
+        if has_progressed or query.first_block > start_block:
             return _Step.CONTINUE
-        is_vote = self._proof.vote_count > vote_count
-        if len(logs) and not lacks_header and not is_vote and may_be_truncated(answer, exchange.limits):
+        is_vote = vote_count < self._proof.vote_count < MAX_PROMPT_VOTES
+        if len(logs) and not is_vote and may_be_truncated(answer, exchange.limits):
             # The response may be truncated and is not even a vote, so the same request must not be repeated.
             if logs.block_number[-1] <= start_block:
                 return _Step.FETCH_SINGLE_BLOCK
             self.sizer.limit_block_count(query.block_count // 2)
         self._rejected_count = 0 if is_vote else self._rejected_count + 1
-        return _Step.BACK_OFF if self._rejected_count > MAX_PROMPT_RETRIES else _Step.CONTINUE
+        exchange.report.may_be_pruned = self._rejected_count > MAX_PROMPT_RETRIES
+        return _Step.BACK_OFF if exchange.report.may_be_pruned else _Step.CONTINUE
 
     def _prove(self, exchange: Exchange, query: QueryShape, answer: Answer) -> None:
         """Add `answer` to the proof, and tell the pool what it shows about the endpoints."""
@@ -351,13 +316,10 @@ class FilterStream:
         if len(logs):
             report.lowest_log_block = int(logs.block_number[0])
             report.is_anchored = report.lowest_log_block == self._proof.anchor_block == query.first_block
-            if exchange.limits.required_answers > MIN_ANSWERS:
-                report.canary = Canary(report.lowest_log_block, logs.address[0].tobytes())
-        if answer.lacks_header:
-            report.missing_block = query.last_block
-            self._has_missed_block = True
-            self._record_failure(exchange, query, f"it does not have block {query.last_block}")
-        for refutation in self._proof.add_answer(answer, self._client.limits):
+            canary = exchange.limits.canary
+            if report.lowest_log_block < (canary.block_number if canary else answer.last_block + 1):
+                report.canary = build_canary(logs, 0)
+        for refutation in self._proof.add_answer(answer):
             is_truncation = refutation.truncation_count is not None
             self._client.report(
                 refutation.endpoint_index,
@@ -401,7 +363,9 @@ class FilterStream:
         self._pending = logs
 
     def _handle_failure(self, exchange: Exchange, query: QueryShape, failure: Failure) -> _Step:
-        if self._query_filter is not self.log_filter and (
+        if failure.outcome is not Outcome.RATE_LIMITED:
+            self._planner.close_window()
+        if self._planner.log_filter is not self.log_filter and (
             failure.outcome in _FILTER_REFUSALS or self.sizer.failure_count
         ):
             self._witnesses.drop_busier_half()
@@ -410,7 +374,7 @@ class FilterStream:
         is_too_large = self.sizer.record_failure(failure, query, exchange.limits)
         if failure.outcome is Outcome.UNKNOWN_BLOCK:
             exchange.report.missing_block = query.last_block
-            self._has_missed_block = True
+            self._planner.has_missed_block = True
         if not is_too_large or failure.outcome is Outcome.UNKNOWN_ERROR:
             self._record_failure(exchange, query, failure.message)
         if not is_too_large:
@@ -433,7 +397,7 @@ class FilterStream:
             [header] = await client.get_headers([block_number])
             if header is None:
                 raise client.build_error(f"it does not have block {block_number}")
-            logs = await fetch_block_logs(client, [header], self.log_filter)
+            logs = await fetch_whole_block(client, header, self.log_filter, is_cap_suspected=True)
             if len(logs) < len(self._pending.slice_blocks(block_number, block_number)):
                 raise client.build_error("its responses omit logs")
             self._merge_pending(logs)
@@ -450,7 +414,8 @@ class FilterStream:
             self._record_failure(exchange, QueryShape(block_number, block_number), cause)
             await wait_before_retry(self._stall.failure_count)
         else:
-            self._proof.accept_block(block_number, self._client.limits)
+            self._proof.accept_block(block_number)
+            self._planner.lowest_block = block_number + 1
             # A count that stays high would send every later block here before the refusal is understood.
             self.sizer.failure_count = 0
             self.sizer.limit_block_count(2)

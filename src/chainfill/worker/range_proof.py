@@ -4,32 +4,39 @@ A faulty provider returns a contiguous part of the true result: a prefix, a suff
 
 - A response proves the *span* from its first log to its last. Spans that share a log join.
 - About the rest of its range a response only *claims* that there are no logs. A claim that may come from
-  a hidden cap counts for nothing. The others are votes, and the endpoint's record decides how many it takes.
+  a hidden cap, or whose batch failed a check, counts for nothing. The others are *votes*.
+- A gap needs the votes that the endpoint's record calls for, and checks between them (`gap_checks`).
+  A log after the gap in a vote replaces the upper checks, and a log before it the lower checks.
 - A log inside a claim refutes it, and counts against the endpoint.
 
 See journal/completeness-witnesses.md.
 """
 
+from bisect import bisect_left, bisect_right
 from collections import Counter
-from collections.abc import Mapping
-from dataclasses import dataclass, replace
-from enum import Enum
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
 from typing import NamedTuple
 
 from chainfill.logs import LogBatch
-from chainfill.rpc.endpoint_trust import MAX_ANSWERS, MIN_ANSWERS
+from chainfill.rpc.endpoint_trust import MIN_ANSWERS
 from chainfill.rpc.permits import EndpointLimits
-from chainfill.rpc.validation import MAX_STRAY_LOG_COUNT, is_possibly_truncated, is_suspicious_count
+from chainfill.rpc.validation import (
+    MAX_STRAY_LOG_COUNT,
+    MIN_HIDDEN_CAP,
+    is_possibly_truncated,
+    is_suspicious_count,
+)
+from chainfill.worker.gap_checks import (
+    Check,
+    CheckInterval,
+    CheckResult,
+    count_missing_checks,
+    get_accepted_risk,
+)
 
-SPARSE_LOG_COUNT = 8
-"""With fewer logs in a response, resuming at its last log would waste over 12% of the calls."""
-MAX_INSIGNIFICANT_LOG_COUNT = 5
-LAG_HORIZON = 20_000
-"""Blocks this close to the slowest known backend's head may be missing on another."""
-MIN_HEAD_SAMPLE_COUNT = 24
-ANSWERS_WITH_UNKNOWN_LAG = 6
-ANSWERS_WITHIN_LAG = 32
 ABSTENTION_REFUTATION_COUNT = 16
+MAX_CLAIM_COUNT = 1_024
 
 _BLOCK_SHIFT = 65
 """A position orders the start of a block before its logs, and its logs by transaction index and log index."""
@@ -41,16 +48,10 @@ class Answer(NamedTuple):
     first_block: int
     last_block: int
     endpoint_index: int
-    raw_log_count: int = 0
-    is_sequential: bool = True
-    has_header: bool = False
-    """The same batch returned the header of the last block."""
-    is_fallback: bool = False
+    raw_log_count: int
+    is_sequential: bool
+    is_fallback: bool
     """No other healthy endpoint was left to ask."""
-    lacks_header: bool = False
-    """The same batch showed that a backend does not have the last block."""
-    has_only_witnesses: bool = False
-    """All of `logs` are from other contracts or events, which were added to the filter."""
 
 
 class Refutation(NamedTuple):
@@ -60,34 +61,36 @@ class Refutation(NamedTuple):
     is_prefix: bool
 
 
-class _Kind(Enum):
-    SUSPECT = 0
-    VOTE = 1
-    SUFFICIENT = 2
-    """Enough by itself from an endpoint with a long record and no omission."""
-
-
 @dataclass(frozen=True, slots=True)
 class _Claim:
     """That no log lies strictly between `start` and `end`."""
 
     start: int
     end: int
-    kind: _Kind
+    is_vote: bool
+    is_tail: bool
     answer: Answer
     """Without its logs."""
     log_count: int
-    is_tail: bool
-    is_before_known_history: bool = False
+    lowest_log_block: int | None
+    checks: Mapping[Check, CheckInterval]
+    is_before_known_history: bool
 
 
 class RangeProof:
-    def __init__(self, first_block: int, endpoint_count: int) -> None:
+    def __init__(
+        self, first_block: int, endpoint_count: int, limits_by_endpoint: Mapping[int, EndpointLimits]
+    ) -> None:
+        """The caller keeps `limits_by_endpoint` up to date."""
         self._frontier = _get_block_start(first_block)
         """All logs up to this position are known."""
         self._endpoint_count = endpoint_count
+        self._limits = limits_by_endpoint
         self._spans: list[tuple[int, int]] = []
         self._claims: list[_Claim] = []
+        """In the order of their arrival."""
+        self._checks = dict.fromkeys(Check, CheckInterval())
+        """Of the current batch."""
         self._refutation_counts: Counter[int] = Counter()
         """By endpoint, since the frontier last moved."""
 
@@ -109,36 +112,42 @@ class RangeProof:
         return min(starts) >> _BLOCK_SHIFT if starts else None
 
     @property
+    def last_claimed_block(self) -> int:
+        return max((claim.end for claim in self._claims), default=self._frontier) - 1 >> _BLOCK_SHIFT
+
+    @property
     def vote_count(self) -> int:
-        return len(self._get_open_claims())
+        return len(self._list_votes())
 
     @property
     def voter_mask(self) -> int:
         """The endpoints that claim that the gap at the frontier is empty, or that evidently can't tell."""
-        voters = {claim.answer.endpoint_index for claim in self._get_open_claims()}
-        return sum(1 << index for index in voters | self._get_abstainers())
+        return sum(1 << index for index in self._collect_voters(self._list_votes()))
 
     @property
     def needs_other_endpoint(self) -> bool:
         """Whether all votes come from endpoints that may be pruned at the frontier."""
-        claims = self._get_open_claims()
-        is_known = any(not claim.is_before_known_history or claim.answer.is_fallback for claim in claims)
-        return bool(claims) and not is_known and self.voter_mask.bit_count() < self._endpoint_count
+        votes = self._list_votes()
+        return bool(votes) and not self._has_history(votes)
 
-    def needs_header(self, last_block: int, limits: EndpointLimits) -> bool:
-        """Whether a vote on the gap at the frontier would be of no use without a header."""
-        claims = self._get_open_claims()
-        return bool(claims) and (
-            is_near_head(last_block, limits) or not any(claim.answer.has_header for claim in claims)
-        )
+    def count_missing_checks(self, check: Check) -> int:
+        """Return the checks that the gap at the frontier lacks, if it gets one more vote or all it needs."""
+        votes = self._list_votes()
+        return self._count_missing_checks(check, votes, is_open=True) if votes else 1
 
-    def add_answer(
-        self, answer: Answer, limits_by_endpoint: Mapping[int, EndpointLimits]
-    ) -> list[Refutation]:
-        logs = answer.logs
-        limits = limits_by_endpoint[answer.endpoint_index]
+    def start_batch(self, results: Sequence[CheckResult]) -> None:
+        """Record the checks in the batch of the answers that follow."""
+        self._checks = {
+            check: interval.build_next([result.has_passed for result in results if result.check is check])
+            for check, interval in self._checks.items()
+        }
+
+    def add_answer(self, answer: Answer) -> list[Refutation]:
+        logs, limits = answer.logs, self._limits[answer.endpoint_index]
         self._claims += [
-            claim for claim in _build_claims(answer, limits) if not (claim.is_tail and answer.lacks_header)
+            claim
+            for claim in self._build_claims(answer, limits)
+            if all(self._replaces_check(claim, check) for check in Check if self._checks[check].has_failed)
         ]
         if len(logs):
             first, last = _get_position(logs, 0), _get_position(logs, -1)
@@ -146,34 +155,82 @@ class RangeProof:
             self._spans += [(first, last)] if is_contiguous else [(first, first), (last, last)]
         refutations = self._remove_refuted_claims()
         self._refutation_counts.update(refutation.endpoint_index for refutation in refutations)
-        self._advance(limits_by_endpoint)
+        if any(refutation.truncation_count is None for refutation in refutations):
+            # The other votes may be as wrong, and the limits learn of the omission only with the next permit.
+            self._advance(accepts_votes=False)
+        else:
+            self._advance()
         return refutations
 
-    def accept_block(self, block_number: int, limits_by_endpoint: Mapping[int, EndpointLimits]) -> None:
+    def accept_block(self, block_number: int) -> None:
         """Record that the block at the frontier was fetched whole in another way."""
         if block_number == self.next_block:
             self._frontier = _get_block_start(block_number + 1)
-            self._advance(limits_by_endpoint)
+            self._advance()
 
-    def _get_abstainers(self) -> set[int]:
-        return {
-            index for index, count in self._refutation_counts.items() if count >= ABSTENTION_REFUTATION_COUNT
-        }
+    def _build_claims(self, answer: Answer, limits: EndpointLimits) -> list[_Claim]:
+        logs, log_count = answer.logs, len(answer.logs)
+        start, end = _get_block_start(answer.first_block), _get_block_start(answer.last_block + 1)
+        is_before_history = limits.lowest_log_block is None or answer.first_block < limits.lowest_log_block
+        lowest_block = int(logs.block_number[0]) if log_count else None
+        origin = answer._replace(logs=_NO_LOGS), log_count, lowest_block, self._checks
+        if not log_count:
+            return [_Claim(start, end, True, True, *origin, is_before_history)]
 
-    def _get_open_claims(self) -> list[_Claim]:
+        is_head_vote = not _is_arbitrary_subset(answer, limits) and (
+            not _has_suspect_count(answer, limits)
+            or (log_count < 0.75 * limits.max_anchored_log_count and limits.truncation_count is None)
+        )
         return [
-            claim
-            for claim in self._claims
-            if claim.start <= self._frontier < claim.end and claim.kind is not _Kind.SUSPECT
+            _Claim(start, _get_position(logs, 0), is_head_vote, False, *origin, is_before_history),
+            _Claim(_get_position(logs, -1), end, not may_be_truncated(answer, limits), True, *origin, False),
         ]
 
+    def _list_votes(self) -> list[_Claim]:
+        return [
+            claim for claim in self._claims if claim.start <= self._frontier < claim.end and claim.is_vote
+        ]
+
+    def _collect_voters(self, votes: list[_Claim]) -> set[int]:
+        counts = self._refutation_counts
+        abstainers = {index for index in counts if counts[index] >= ABSTENTION_REFUTATION_COUNT}
+        return abstainers | {vote.answer.endpoint_index for vote in votes}
+
+    def _has_history(self, votes: list[_Claim]) -> bool:
+        """An endpoint that has shown no older log may be pruned here, so then every endpoint must agree."""
+        is_known = any(not vote.is_before_known_history or vote.answer.is_fallback for vote in votes)
+        return is_known or len(self._collect_voters(votes)) == self._endpoint_count
+
+    def _replaces_check(self, claim: _Claim, check: Check) -> bool:
+        """Whether the logs of the claim's own response show what `check` would."""
+        if check is Check.UPPER:
+            return not claim.is_tail
+        canary = self._limits[claim.answer.endpoint_index].canary
+        retained_block = max(self.next_block, canary.block_number if canary else 0)
+        return claim.lowest_log_block is not None and claim.lowest_log_block <= retained_block
+
+    def _count_missing_checks(self, check: Check, votes: list[_Claim], is_open: bool = False) -> int:
+        limits = [self._limits[index] for index in {vote.answer.endpoint_index for vote in votes}]
+        if any(self._replaces_check(vote, check) for vote in votes):
+            return 0
+        if check is Check.LOWER and not any(entry.canary for entry in limits):
+            return 0
+        intervals = [vote.checks[check] for vote in votes]
+        if is_open:
+            added_count = max(1, min(entry.required_answers for entry in limits) - len(votes))
+            intervals += [self._checks[check].build_next()] * added_count
+        last_block = min(vote.end for vote in votes) - 1 >> _BLOCK_SHIFT
+        is_within_lag = check is Check.UPPER and any(last_block > entry.lowest_head for entry in limits)
+        risk = get_accepted_risk(any(entry.has_omitted_logs for entry in limits))
+        return count_missing_checks(intervals, risk, is_within_lag)
+
     def _remove_refuted_claims(self) -> list[Refutation]:
-        positions = [position for span in self._spans for position in span]
+        positions = sorted(position for span in self._spans for position in span)
         refutations: dict[int, Refutation] = {}
         kept = []
         for claim in self._claims:
-            if any(claim.start < position < claim.end for position in positions):
-                truncation_count = claim.log_count if claim.kind is _Kind.SUSPECT else None
+            if bisect_right(positions, claim.start) < bisect_left(positions, claim.end):
+                truncation_count = None if claim.is_vote else claim.log_count
                 is_prefix = claim.is_tail and claim.answer.is_sequential
                 refutations[id(claim.answer)] = Refutation(
                     claim.answer.endpoint_index, truncation_count, is_prefix
@@ -183,102 +240,48 @@ class RangeProof:
         self._claims = kept
         return list(refutations.values())
 
-    def _advance(self, limits_by_endpoint: Mapping[int, EndpointLimits]) -> None:
+    def _advance(self, accepts_votes: bool = True) -> None:
         while True:
-            span_ends = [end for start, end in self._spans if start <= self._frontier]
-            frontier = max(self._frontier, *span_ends, self._count_votes(limits_by_endpoint))
+            frontier = max([self._frontier, *(end for start, end in self._spans if start <= self._frontier)])
+            if frontier == self._frontier and accepts_votes:
+                frontier = self._find_voted_end()
             if frontier == self._frontier:
                 break
             self._frontier = frontier
             self._refutation_counts.clear()
         anchors = [(end, end) for _, end in self._spans if end <= frontier]
         self._spans = list({span for span in self._spans if span[1] > frontier}) + sorted(anchors)[-1:]
-        self._claims = [claim for claim in self._claims if claim.end > frontier][-4 * MAX_ANSWERS :]
+        self._claims = [claim for claim in self._claims if claim.end > frontier][-MAX_CLAIM_COUNT:]
 
-    def _count_votes(self, limits_by_endpoint: Mapping[int, EndpointLimits]) -> int:
-        """Return the furthest position up to which the claims at the frontier suffice."""
-        weight = 0.0
-        voters = self._get_abstainers()
-        has_witness = has_history = False
-        for claim in sorted(self._get_open_claims(), key=lambda claim: -claim.end):
-            answer = claim.answer
-            limits = limits_by_endpoint[answer.endpoint_index]
-            if self.next_block < limits.history_start:
-                continue
-            is_sufficient = claim.kind is _Kind.SUFFICIENT and limits.required_answers == MIN_ANSWERS
-            weight += 1.0 if is_sufficient else _get_vote_weight(claim, limits)
-            voters.add(answer.endpoint_index)
-            # A log after the gap shows as well as a header that the backend has the blocks.
-            has_witness |= is_sufficient or answer.has_header or not claim.is_tail
-            # An endpoint that has shown no older log may be pruned here, so every endpoint must agree.
-            has_history |= not claim.is_before_known_history or answer.is_fallback
-            if weight > 0.999 and has_witness and (has_history or len(voters) == self._endpoint_count):
-                return claim.end
-        return 0
+    def _find_voted_end(self) -> int:
+        """Return the nearest end of the votes at the frontier if they suffice, else the frontier."""
+        votes = [
+            vote
+            for vote in self._list_votes()
+            if self.next_block >= self._limits[vote.answer.endpoint_index].history_start
+        ]
+        is_sufficient = (
+            sum(map(self._get_vote_weight, votes)) > 0.999
+            and self._has_history(votes)
+            and not any(self._count_missing_checks(check, votes) for check in Check)
+        )
+        return min(vote.end for vote in votes) if is_sufficient else self._frontier
 
-
-def is_near_head(block_number: int, limits: EndpointLimits) -> bool:
-    return block_number > limits.lowest_head - LAG_HORIZON
+    def _get_vote_weight(self, vote: _Claim) -> float:
+        limits = self._limits[vote.answer.endpoint_index]
+        # With a log after the gap, the response is neither a random `[]` nor from a backend that lags.
+        return 1 / (limits.required_answers if vote.is_tail or limits.has_omitted_logs else MIN_ANSWERS)
 
 
 def may_be_truncated(answer: Answer, limits: EndpointLimits) -> bool:
-    counts = (len(answer.logs), answer.raw_log_count)
-    return any(is_possibly_truncated(count, limits) for count in counts) or _is_arbitrary_subset(
-        answer, limits
-    )
+    blocks = answer.logs.block_number
+    # A new cap shows when the next request resumes at the cut, unless one block has more logs than it allows.
+    is_single_block = len(blocks) >= MIN_HIDDEN_CAP and blocks[0] == blocks[-1]
+    return is_single_block or _has_suspect_count(answer, limits) or _is_arbitrary_subset(answer, limits)
 
 
-def _get_vote_weight(claim: _Claim, limits: EndpointLimits) -> float:
-    answer_count = limits.required_answers
-    if not claim.is_tail and not limits.has_omitted_logs:
-        # The response has logs, so it is neither a random `[]` nor from a backend that lags.
-        answer_count = MIN_ANSWERS
-    last_block = (claim.end >> _BLOCK_SHIFT) - 1
-    if claim.is_tail and is_near_head(last_block, limits):
-        if not claim.answer.has_header:
-            return 0.0
-        # A batch may be split among backends, so its header proves nothing by itself.
-        if last_block > limits.lowest_head:
-            answer_count = max(answer_count, ANSWERS_WITHIN_LAG)
-        elif limits.head_sample_count < MIN_HEAD_SAMPLE_COUNT:
-            answer_count = max(answer_count, ANSWERS_WITH_UNKNOWN_LAG)
-    return 1 / answer_count
-
-
-def _build_claims(answer: Answer, limits: EndpointLimits) -> list[_Claim]:
-    logs, log_count = answer.logs, len(answer.logs)
-    start, end = _get_block_start(answer.first_block), _get_block_start(answer.last_block + 1)
-    is_before_history = limits.lowest_log_block is None or answer.first_block < limits.lowest_log_block
-    summary = answer._replace(logs=_NO_LOGS)
-    whole = _Claim(start, end, _Kind.VOTE, summary, log_count, True, is_before_history)
-    if not log_count:
-        return [whole]
-
-    if _is_arbitrary_subset(answer, limits):
-        head_kind = tail_kind = _Kind.SUSPECT
-    elif may_be_truncated(answer, limits):
-        is_below_suffix_cap = (
-            log_count < 0.75 * limits.max_anchored_log_count and limits.truncation_count is None
-        )
-        head_kind, tail_kind = _Kind.SUFFICIENT if is_below_suffix_cap else _Kind.SUSPECT, _Kind.SUSPECT
-    else:
-        head_kind = _Kind.SUFFICIENT
-        tail_kind = _Kind.SUFFICIENT if _is_tail_credible(answer, limits) else _Kind.VOTE
-    return [
-        replace(whole, end=_get_position(logs, 0), kind=head_kind, is_tail=False),
-        replace(whole, start=_get_position(logs, -1), kind=tail_kind, is_before_known_history=False),
-    ]
-
-
-def _is_tail_credible(answer: Answer, limits: EndpointLimits) -> bool:
-    """Under a range cap, a sparse response that ends where its density suggests is not asked again."""
-    log_count, last_log_block = len(answer.logs), int(answer.logs.block_number[-1])
-    if limits.truncation_count is not None or answer.has_only_witnesses:
-        return False
-    if limits.max_range is None or log_count >= SPARSE_LOG_COUNT or is_near_head(answer.last_block, limits):
-        return False
-    density = log_count / (last_log_block - answer.first_block + 1)
-    return density * (answer.last_block - last_log_block) <= MAX_INSIGNIFICANT_LOG_COUNT
+def _has_suspect_count(answer: Answer, limits: EndpointLimits) -> bool:
+    return any(is_possibly_truncated(count, limits) for count in (len(answer.logs), answer.raw_log_count))
 
 
 def _is_arbitrary_subset(answer: Answer, limits: EndpointLimits) -> bool:

@@ -11,7 +11,7 @@ import numpy as np
 
 from chainfill.logs import LogBatch
 from chainfill.matching import Matcher
-from chainfill.rpc.block_logs import fetch_receipt_logs
+from chainfill.rpc.block_query import fetch_receipt_logs
 from chainfill.rpc.client import BlockHeader, ChainClient
 from chainfill.rpc.errors import RpcError
 from chainfill.rpc.exchange import wait_before_retry

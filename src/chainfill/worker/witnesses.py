@@ -1,11 +1,13 @@
 """Widens a quiet filter with a few other contracts' events, so that its ranges come back with logs.
 
-Under a range cap an empty range costs two answers and a header. One with a steady witness costs one answer.
+Under a range cap an empty range costs two answers and checks. One with a steady witness costs one answer.
 See journal/completeness-witnesses.md.
 """
 
 from collections import Counter
 from typing import NamedTuple
+
+import numpy as np
 
 from chainfill.logs import LogBatch
 from chainfill.rpc.endpoint_client import EndpointClient
@@ -20,10 +22,12 @@ MAX_WITNESS_LOG_COUNT = 1_000
 SAMPLE_BLOCKS = (8, 1_024)
 MIN_SAMPLE_LOG_COUNT = 4
 MIN_REMAINING_RANGES = 6
-MIN_EMPTY_ANSWERS = 2
-MAX_EMPTY_ANSWERS = 128
-"""Each sample quadruples the empty answers that justify the next, since the chain may have no witness."""
+MIN_SPARSE_ANSWERS = 1
+MAX_SPARSE_ANSWERS = 128
+"""Each sample quadruples the sparse answers that justify the next, since the chain may have no witness."""
 STEADY_RANGE_COUNT = 16
+MIN_STEADY_BLOCK_COUNT = 4
+"""A response with logs in fewer blocks is sparse: resuming at its last log wastes over a quarter of it."""
 
 
 class _Witness(NamedTuple):
@@ -40,8 +44,8 @@ class WitnessSet:
         """A new object whenever the witnesses change."""
         self._log_filter = log_filter
         self._witnesses: list[_Witness] = []
-        self._empty_count = 0
-        self._tolerated_count = MIN_EMPTY_ANSWERS
+        self._sparse_count = 0
+        self._tolerated_count = MIN_SPARSE_ANSWERS
         self._steady_count = 0
 
     @property
@@ -49,24 +53,21 @@ class WitnessSet:
         """The next response will probably have a log, whatever the filter's own density is."""
         return bool(self._witnesses and self._steady_count)
 
-    @property
-    def has_searched(self) -> bool:
-        return self._tolerated_count > max(MIN_EMPTY_ANSWERS, self._empty_count)
-
     def needs_sample(self) -> bool:
-        return self._empty_count >= self._tolerated_count
+        return self._sparse_count >= self._tolerated_count
 
     def record_sample(self, logs: LogBatch, block_count: int, limits: EndpointLimits) -> None:
-        self._empty_count = 0
-        self._tolerated_count = min(4 * self._tolerated_count, MAX_EMPTY_ANSWERS)
+        self._sparse_count = 0
+        self._tolerated_count = min(4 * self._tolerated_count, MAX_SPARSE_ANSWERS)
         if witnesses := self._select_witnesses(logs, (limits.max_range or 1) / block_count, limits):
             self._set_witnesses(witnesses)
 
     def record_response(self, logs: LogBatch, own_count: int, limits: EndpointLimits) -> None:
-        self._empty_count += len(logs) == 0
-        self._steady_count = self._steady_count + 1 if len(logs) >= MIN_SAMPLE_LOG_COUNT else 0
+        is_sparse = np.count_nonzero(np.diff(logs.block_number)) + 1 < MIN_STEADY_BLOCK_COUNT
+        self._sparse_count += bool(is_sparse)
+        self._steady_count = 0 if is_sparse else self._steady_count + 1
         if self._steady_count == STEADY_RANGE_COUNT:
-            self._empty_count, self._tolerated_count = 0, MIN_EMPTY_ANSWERS
+            self._sparse_count, self._tolerated_count = 0, MIN_SPARSE_ANSWERS
         if len(logs) - own_count > _get_log_budget(limits):
             self._set_witnesses(self._select_witnesses(logs, 2, limits))
         elif own_count > _get_log_budget(limits):

@@ -1,4 +1,4 @@
-"""Finds the block in which the first declared contract was deployed. No log below it can match."""
+"""Uses the chain's state to rule out matching logs in many blocks at once."""
 
 from collections.abc import Sequence
 
@@ -36,6 +36,24 @@ async def find_first_deployment(
                 deployment_block = middle
             middle = (absent_block + deployment_block) // 2
     return deployment_block if await _confirm_absence(client, addresses, deployment_block) else start_block
+
+
+async def find_last_state_change(client: EndpointClient, start_block: int, log_block: int) -> int:
+    """Return a block such that none between it and `log_block` has a transaction.
+
+    Each transaction raises a nonce. An idle chain without block rewards otherwise keeps its state root.
+    """
+    idle_header, log_header = await client.get_headers([log_block - 1, log_block])
+    changed_block, unchanged_block = start_block - 2, log_block - 1
+    # Roots that a block with logs leaves unchanged are placeholders, or those of earlier blocks.
+    if idle_header and log_header and idle_header.state_root != log_header.state_root:
+        while (middle := (changed_block + unchanged_block) // 2) > changed_block:
+            [header] = await client.get_headers([middle])
+            if header is not None and header.state_root == idle_header.state_root:
+                unchanged_block = middle
+            else:
+                changed_block = middle
+    return unchanged_block
 
 
 async def _confirm_absence(client: EndpointClient, addresses: list[str], deployment_block: int) -> bool:

@@ -1,0 +1,21 @@
+"""Fetches again what was accepted on the strength of an endpoint's clean record, once it omits a log."""
+
+from collections.abc import Sequence
+
+from chainfill.metadata.chain_state import ChainState
+from chainfill.metadata.repair_requests import RepairRequest, submit_repair_request
+from chainfill.metadata.store import MetadataStore
+from chainfill.rpc.endpoint_trust import EndpointTrust
+
+
+async def repair_suspect_ranges(
+    store: MetadataStore, state: ChainState, records: Sequence[EndpointTrust]
+) -> None:
+    """Raises `MetadataUnavailableError`."""
+    for trust in records:
+        for blocks in trust.list_suspect_ranges():
+            # A repair replaces only the records that exist, and a running task may hold some of the blocks.
+            missing = (state.coverage.find_missing_blocks(definition) for definition in state.definitions)
+            if state.definition is not None and not any(entry.overlaps(*blocks) for entry in missing):
+                await submit_repair_request(store, RepairRequest(state.definition.key, None, *blocks))
+                trust.discard_suspect_range(blocks)

@@ -1,0 +1,21 @@
+"""Requests a log that an endpoint has served before, to test whether it omits logs."""
+
+from chainfill.logs import LogBatch
+from chainfill.rpc.exchange import Call
+from chainfill.rpc.log_filter import LogFilter, pack_addresses
+from chainfill.rpc.permits import Canary
+
+
+def build_canary(logs: LogBatch, row: int) -> Canary:
+    return Canary(
+        int(logs.block_number[row]), logs.address[row].tobytes(), next(iter(logs.get_topics(row)), None)
+    )
+
+
+def build_canary_call(canary: Canary) -> Call:
+    log_filter = LogFilter((canary.topic,) if canary.topic else None, pack_addresses([canary.address]))
+    return log_filter.build_range_call(canary.block_number, canary.block_number)
+
+
+def has_canary(logs: LogBatch, canary: Canary) -> bool:
+    return canary.block_number in logs.block_number

@@ -1,0 +1,224 @@
+"""Chooses the ranges and the checks that a filter's proof needs next. No I/O and no clock."""
+
+from collections.abc import Callable, Sequence
+from typing import NamedTuple
+
+from chainfill.rpc.canary import build_canary_call, has_canary
+from chainfill.rpc.endpoint_trust import MIN_ANSWERS
+from chainfill.rpc.exchange import Call, CallResult
+from chainfill.rpc.headers import build_header_call, is_block_missing
+from chainfill.rpc.log_filter import LogFilter
+from chainfill.rpc.permits import Canary, EndpointLimits, QueryShape
+from chainfill.worker.gap_checks import Check, CheckResult, count_shared_checks, get_accepted_risk
+from chainfill.worker.range_proof import RangeProof
+from chainfill.worker.range_sizer import RangeSizer
+
+MAX_OVERLAP_SHARE = 1 / 16
+MAX_FIRST_OVERLAP_SHARE = 1 / 2
+MIN_MARGIN_LIMIT = 64
+MARGIN_GROWTH = 8
+MAX_MARGIN_ANSWERS = 2
+SPARSE_LOG_COUNT = 8
+"""With fewer logs in a range, gaps that no response can span are frequent."""
+MAX_WINDOW_RANGES = 128
+"""A longer window would share its checks among more ranges, but the watermark waits for its first votes."""
+MIN_BATCH_RANGES = 4
+MAX_BATCH_RANGES = 32
+
+
+class Batch(NamedTuple):
+    log_filter: LogFilter
+    queries: list[QueryShape]
+    checks: list[tuple[Check, Canary | int]]
+    """Each asks for a known log, or for the header of a block."""
+
+    def build_calls(self) -> list[Call]:
+        calls = [
+            self.log_filter.build_range_call(query.first_block, query.last_block) for query in self.queries
+        ]
+        for _, target in self.checks:
+            calls.append(build_header_call(target) if isinstance(target, int) else build_canary_call(target))
+        return calls
+
+    def evaluate_checks(self, results: Sequence[CallResult]) -> list[CheckResult]:
+        """A check that draws an unrelated error neither passes nor fails."""
+        evaluated = []
+        for (check, target), result in zip(self.checks, results[len(self.queries) :], strict=True):
+            if result.logs is not None and isinstance(target, Canary):
+                evaluated.append(
+                    CheckResult(check, has_canary(result.logs, target), target.block_number, True)
+                )
+            elif result.failure is None or is_block_missing(result):
+                block_number = target if isinstance(target, int) else target.block_number
+                evaluated.append(CheckResult(check, not is_block_missing(result), block_number, False))
+        return evaluated
+
+
+class BatchPlanner:
+    """Under a range cap, a *window* of sparse ranges gets its first votes, the checks, then second votes."""
+
+    def __init__(
+        self,
+        log_filter: LogFilter,
+        proof: RangeProof,
+        sizer: RangeSizer,
+        lowest_block: int,
+        get_last_block: Callable[[], int],
+        head_block: int,
+    ) -> None:
+        self.log_filter = log_filter
+        self.lowest_block = lowest_block
+        """No overlap reaches below this block."""
+        self.has_missed_block = False
+        """A backend lacked a block of the last batch."""
+        self.avoids_recent_canary = False
+        """Its block may be what makes the batches hang or fail."""
+        self._answer_count = 0
+        """Since the proof last completed a block."""
+        self._proof = proof
+        self._sizer = sizer
+        self._get_last_block = get_last_block
+        self._head_block = head_block
+        self._max_margin = max(MIN_MARGIN_LIMIT, 2 * (get_last_block() - proof.next_block))
+        self._window = range(0)
+        """The first block of each of its ranges."""
+        self._voted_count = 0
+        """Of the window's ranges."""
+        self._shared_check_count = 0
+        """Of each kind, since the window's last first vote."""
+
+    @property
+    def is_in_window(self) -> bool:
+        return self._proof.next_block < self._window.stop
+
+    def count_calls(self, has_witnesses: bool, limits: EndpointLimits) -> int:
+        """Return the calls to request a permit for. Opens a window where that saves checks."""
+        if self._answer_count and not has_witnesses and not self.is_in_window:
+            self._open_window(limits)
+        if ranges := self._list_unvoted_ranges():
+            return len(ranges) + len(Check)
+        return 1 + sum(self._count_checks(limits).values())
+
+    def plan_batch(self, limits: EndpointLimits, call_count: int, canary: Canary | None) -> Batch:
+        """`canary` is the filter's last log below the frontier, which outlasts a rolling pruning window."""
+        if self._window.step > (limits.max_range or self._window.step):
+            self.close_window()
+        if ranges := self._list_unvoted_ranges()[: max(1, call_count - len(Check))]:
+            counts = dict.fromkeys(Check, 1)
+        else:
+            ranges = [self._choose_range(limits)]
+            max_count = max(1, (call_count - 1) // len(Check))
+            counts = self._count_checks(limits)
+            counts = {check: min(count, max_count) for check, count in counts.items()}
+        if canary is None or canary.block_number < limits.history_start:
+            canary = limits.canary
+        targets = {Check.UPPER: self._choose_upper_target(ranges[-1][1], limits), Check.LOWER: canary}
+        log_filter = self.log_filter
+        return Batch(
+            log_filter,
+            [QueryShape(*blocks, log_filter.address_count, log_filter.checksum) for blocks in ranges],
+            [
+                (check, target)
+                for check, target in targets.items()
+                if target is not None
+                for _ in range(counts[check])
+            ],
+        )
+
+    def record_answers(self, batch: Batch, log_counts: Sequence[int]) -> None:
+        """`log_counts` are those of the batch's first queries, up to any that failed."""
+        self._answer_count += 1
+        check_count = sum(check is Check.UPPER for check, _ in batch.checks)
+        self._shared_check_count += check_count
+        if batch.queries[0].first_block in self._window[self._voted_count : self._voted_count + 1]:
+            self._voted_count += len(log_counts)
+            self._shared_check_count = check_count
+            if sum(log_counts) >= SPARSE_LOG_COUNT * len(log_counts):
+                self.close_window()
+
+    def record_progress(self) -> None:
+        self._answer_count, self.avoids_recent_canary = 0, False
+
+    def close_window(self) -> None:
+        """End the window after the ranges that have their first vote."""
+        self._window = self._window[: self._voted_count]
+
+    def _open_window(self, limits: EndpointLimits) -> None:
+        first_block = self._proof.last_claimed_block + 1
+        block_count = self._sizer.get_block_count(self._proof.next_block, limits)
+        is_sparse = (self._sizer.forecast.density or 0) * block_count < SPARSE_LOG_COUNT
+        if block_count == limits.max_range and is_sparse and self._proof.vote_count:
+            end_block = min(first_block + MAX_WINDOW_RANGES * block_count, self._get_last_block() + 1)
+            self._window, self._voted_count = range(first_block, end_block, block_count), 0
+
+    def _list_unvoted_ranges(self) -> list[tuple[int, int]]:
+        # Batches grow gradually, since each is refetched in part if it reaches dense blocks.
+        range_count = min(max(self._voted_count, MIN_BATCH_RANGES), MAX_BATCH_RANGES)
+        task_end = self._get_last_block()
+        return [
+            (block, min(block + self._window.step - 1, task_end))
+            for block in self._window[self._voted_count : self._voted_count + range_count]
+            if block <= task_end
+        ]
+
+    def _count_checks(self, limits: EndpointLimits) -> dict[Check, int]:
+        if not (self._answer_count or self.is_in_window):
+            return dict.fromkeys(Check, 0)
+        range_count = max(0, self._window.stop - self._proof.next_block) // self._window.step
+        shared_count = 0
+        if self.is_in_window:
+            risk = get_accepted_risk(limits.has_omitted_logs)
+            shared_count = (
+                count_shared_checks(range_count, limits.required_answers, risk) - self._shared_check_count
+            )
+        counts = {check: max(self._proof.count_missing_checks(check), shared_count) for check in Check}
+        if limits.required_answers > MIN_ANSWERS and not limits.has_omitted_logs:
+            # Canaries lengthen a new endpoint's record, after which it needs fewer votes.
+            counts[Check.LOWER] = max(counts[Check.LOWER], 1, range_count // 8)
+        return counts
+
+    def _choose_upper_target(self, last_block: int, limits: EndpointLimits) -> Canary | int:
+        # Some backends answer `[]` for the whole range if they lack `last_block`.
+        block_number = max(last_block, self._proof.last_claimed_block)
+        canary = None if self.avoids_recent_canary else limits.recent_canary
+        # A backend that lags by a known distance still serves the blocks below its head.
+        return (
+            canary if canary and block_number <= canary.block_number <= limits.lowest_head else block_number
+        )
+
+    def _choose_range(self, limits: EndpointLimits) -> tuple[int, int]:
+        """Where it is cheap, start and end at blocks with logs: they prove what lies between them."""
+        proof, sizer = self._proof, self._sizer
+        first_block, task_end = proof.next_block, self._get_last_block()
+        block_count = sizer.get_block_count(first_block, limits)
+        margin = min(sizer.get_witness_margin(), self._max_margin) * (
+            MARGIN_GROWTH if self._answer_count else 1
+        )
+        next_log_block = None if self.is_in_window else proof.next_log_block
+        spare_count = first_block + block_count - 1 - (next_log_block or task_end + margin)
+        if proof.anchor_block is None:
+            overlap = min(margin, max(spare_count, int(block_count * MAX_FIRST_OVERLAP_SHARE)))
+        else:
+            overlap = first_block - proof.anchor_block
+            overlap *= overlap <= max(spare_count, block_count * MAX_OVERLAP_SHARE)
+        if not self.is_in_window:
+            first_block = min(
+                first_block, max(first_block - overlap, limits.history_start, self.lowest_block)
+            )
+
+        last_block = first_block + block_count - 1
+        if next_log_block is not None:
+            last_block = min(last_block, next_log_block)
+        if last_block > task_end:
+            # The blocks of a margin that has shown no log may be the very cause of an empty answer.
+            is_margin_useless = self.has_missed_block or self._answer_count >= MAX_MARGIN_ANSWERS
+            ceiling = task_end if is_margin_useless else self._head_block
+            if task_end < limits.lowest_head:
+                ceiling = min(ceiling, limits.lowest_head)
+            last_block = max(
+                task_end,
+                min(
+                    last_block, task_end + min(MARGIN_GROWTH * margin, max(margin, self._max_margin)), ceiling
+                ),
+            )
+        return first_block, last_block
