@@ -1,6 +1,6 @@
 """Measures the time from the provider showing a block or a reorg to readers seeing it, and the polling cost.
 
-    python -m benchmarks.head_latency [--live-chains 4] [--backfill] [--dead-provider]
+    python -m benchmarks.head_latency [--live-chains 4] [--backfill] [--dead-provider] [--tail-share 0.01]
 
 A sample runs from the request that changes the simulated chain until the streams of all three API servers
 have delivered the new head's events, which must equal the ground truth.
@@ -38,6 +38,8 @@ class StreamReader:
     def __init__(self) -> None:
         self.events: list[dict] = []
         self.changed = asyncio.Event()
+        self.arrival_time = 0.0
+        """Of the last of `events`."""
 
     async def follow_stream(self, http: aiohttp.ClientSession, url: str, from_block: int) -> None:
         parameters = {"from_block": from_block}
@@ -48,14 +50,16 @@ class StreamReader:
                 if "ancestor_block" in message:
                     ancestor = message["ancestor_block"]
                     self.events = [event for event in self.events if event["block_number"] <= ancestor]
-                self.events += message.get("events", [])
+                if message.get("events"):
+                    self.events += message["events"]
+                    self.arrival_time = time.monotonic()
                 self.changed.set()
 
     async def wait_for_event(self, expected: dict) -> float:
         while not self.events or not expected.items() <= self.events[-1].items():
             self.changed.clear()
             await self.changed.wait()
-        return time.monotonic()
+        return self.arrival_time
 
 
 def list_expected_events(chain: SimulatorClient, from_block: int) -> list[dict]:
@@ -83,7 +87,7 @@ async def measure_latencies(
             start = time.monotonic()
             head_block = chain.run_action("reorg" if fields else "mine", **fields)["head_block"]
             # A stream sends nothing for an empty block.
-            for last_event in list_expected_events(chain, head_block)[-1:]:
+            for last_event in (await asyncio.to_thread(list_expected_events, chain, head_block))[-1:]:
                 async with asyncio.timeout(SAMPLE_TIMEOUT_SECONDS):
                     times = await asyncio.gather(*(reader.wait_for_event(last_event) for reader in readers))
                 latencies[kind].append(max(times) - start)
@@ -110,6 +114,7 @@ def run_benchmark(
     seed: int = 1,
     reorg_count: int = 200,
     latency_ms: float = 30,
+    tail_share: float = 0,
     live_chains: int = 1,
     backfill: bool = False,
     dead_provider: bool = False,
@@ -117,9 +122,16 @@ def run_benchmark(
     """--backfill adds a chain that backfills throughout, at 60 calls of up to 10,000 logs a second.
 
     --dead-provider adds another, whose provider falls silent in the middle of the backfill.
+
+    --tail-share is the share of the live chains' requests that take 0.5 to 1.5 s longer.
     """
     live_names = [f"live{index}" for index in range(live_chains)]
-    settings = dict.fromkeys(live_names, HEAD_CHAIN_SETTINGS | {"provider.latency_ms": latency_ms})
+    latency = {
+        "provider.latency_ms": latency_ms,
+        "provider.tail_latency_ms": 1000,
+        "provider.tail_share": tail_share,
+    }
+    settings = dict.fromkeys(live_names, HEAD_CHAIN_SETTINGS | latency)
     expected_states = {"backfill": "backfilling"} if backfill else {}
     expected_states |= {"dead": "stalled"} if dead_provider else {}
     settings |= dict.fromkeys(expected_states, LONG_CHAIN_SETTINGS)

@@ -2,7 +2,9 @@
 
 import asyncio
 import math
+from collections import defaultdict
 from collections.abc import Callable, Sequence
+from functools import partial
 from typing import Any, Literal
 
 from chainfill.config.model import ChainConfig
@@ -15,11 +17,13 @@ from chainfill.rpc.headers import (
     parse_header,
     parse_quantity,
 )
+from chainfill.rpc.hedging import Hedger
 from chainfill.rpc.permits import (
     HEAD_PRIORITY,
     CallReport,
     EndpointLimits,
     Outcome,
+    Permit,
     PermitRequest,
     PermitSource,
 )
@@ -67,6 +71,8 @@ class EndpointClient:
         self._permits = permits
         self._endpoint_index = endpoint_index
         self._priority = priority
+        self._hedgers: defaultdict[str, Hedger] = defaultdict(Hedger)
+        """By method."""
 
     def report(self, **findings: Any) -> None:
         self._permits.report(CallReport(self._definition.name, self._endpoint_index, **findings))
@@ -82,21 +88,15 @@ class EndpointClient:
         pending = list(range(len(calls)))
         failure_count = timeout_count = 0
         while pending:
-            name = self._definition.name
-            permit = await self._permits.acquire(
-                PermitRequest(name, self._priority, len(pending), self._endpoint_index)
-            )
-            self.limits = permit.limits
+            permit = await self._acquire_permit(len(pending))
             indexes, pending = pending[: permit.call_count], pending[permit.call_count :]
-            with Exchange(name, self.endpoint, permit, self._transport, self._permits) as exchange:
-                timeout = max(FIRST_TIMEOUT, permit.limits.hedge_delay) * TIMEOUT_GROWTH**timeout_count
-                batch_results = await exchange.send([calls[index] for index in indexes], timeout)
-                self.latency = exchange.report.latency
-                if all(result.failure is None or is_final(result) for result in batch_results):
-                    exchange.report.outcome = Outcome.SUCCESS
-                elif exchange.report.outcome is Outcome.UNKNOWN_ERROR and calls[0].method in _LOG_METHODS:
-                    # It may refuse only this method or size, so it is no evidence of a failing endpoint.
-                    exchange.report.outcome = Outcome.CANCELLED
+            batch = [calls[index] for index in indexes]
+            timeout = max(FIRST_TIMEOUT, permit.limits.hedge_delay) * TIMEOUT_GROWTH**timeout_count
+            request = self._send_batch(permit, batch, timeout, is_final)
+            if self._priority == HEAD_PRIORITY and len(batch) <= MIN_HEADER_BATCH:
+                repeat_request = partial(self._repeat_batch, batch, timeout, is_final)
+                request = self._hedgers[batch[0].method].run_request(request, repeat_request)
+            batch_results, outcome = await request
             retried = []
             for index, result in zip(indexes, batch_results, strict=True):
                 results[index] = result
@@ -106,14 +106,44 @@ class EndpointClient:
             if len(retried) < len(indexes):
                 failure_count = 0
                 continue
-            failure_count += exchange.report.outcome is not Outcome.BATCH_TOO_LARGE or len(indexes) == 1
-            timeout_count += exchange.report.outcome is Outcome.TIMEOUT
+            failure_count += outcome is not Outcome.BATCH_TOO_LARGE or len(indexes) == 1
+            timeout_count += outcome is Outcome.TIMEOUT
             if failure_count >= MAX_ATTEMPTS or timeout_count >= MAX_TIMEOUTS:
                 for index in pending:
                     results[index] = batch_results[0]
                 break
             await wait_before_retry(failure_count)
         return results
+
+    async def _acquire_permit(self, call_count: int) -> Permit:
+        permit = await self._permits.acquire(
+            PermitRequest(self._definition.name, self._priority, call_count, self._endpoint_index)
+        )
+        self.limits = permit.limits
+        return permit
+
+    async def _send_batch(
+        self, permit: Permit, calls: Sequence[Call], timeout: float, is_final: Callable[[CallResult], bool]
+    ) -> tuple[list[CallResult], Outcome]:
+        with Exchange(
+            self._definition.name, self.endpoint, permit, self._transport, self._permits
+        ) as exchange:
+            results = await exchange.send(calls, timeout)
+            self.latency = exchange.report.latency
+            if all(result.failure is None or is_final(result) for result in results):
+                exchange.report.outcome = Outcome.SUCCESS
+            elif exchange.report.outcome is Outcome.UNKNOWN_ERROR and calls[0].method in _LOG_METHODS:
+                # It may refuse only this method or size, so it is no evidence of a failing endpoint.
+                exchange.report.outcome = Outcome.CANCELLED
+        return results, exchange.report.outcome
+
+    async def _repeat_batch(
+        self, calls: Sequence[Call], timeout: float, is_final: Callable[[CallResult], bool]
+    ) -> tuple[list[CallResult], Outcome] | None:
+        """Return None unless all of `calls` succeed."""
+        permit = await self._acquire_permit(len(calls))
+        results, outcome = await self._send_batch(permit, calls[: permit.call_count], timeout, is_final)
+        return (results, outcome) if outcome is Outcome.SUCCESS and len(results) == len(calls) else None
 
     async def check_chain_id(self) -> None:
         [result] = await self.call([Call("eth_chainId", ())])
