@@ -1,6 +1,6 @@
 """Measures how long the loss of one of three nodes affects clients, and checks every answer of the run.
 
-    python -m benchmarks.recovery DIRECTORY
+    python -m benchmarks.recovery DIRECTORY [--measure interruption|return|refetch]
     unshare --net --mount python -m benchmarks.recovery DIRECTORY --isolate    # adds partitions
 
 The promise checker's probes ask each server every 0.1 s and blocks come every 0.25 s, so a gap of about
@@ -13,20 +13,23 @@ import statistics
 import time
 from collections import defaultdict
 from pathlib import Path
+from typing import Literal
 
 import aiohttp
 import psutil
 import typer
 
+from benchmarks.recovery_probes import add_ground_truth, record_probes
 from tests.promises.chain_driver import SimulatorControl
 from tests.promises.checks import check_history
 from tests.promises.history import Exchange, Fault, read_history
-from tests.promises.node import ALL_NODES, apply_to_processes
+from tests.promises.node import ALL_NODES, apply_to_processes, draw_nodes, list_node_faults
 from tests.promises.recorder import Workload
 from tests.promises.scenarios import Scenario, start_scenario
 
 FAULT_SECONDS = 7
 REJOIN_SECONDS = 6
+LIVE_SETTINGS = {"chain.event_count": 400_000, "provider.max_results": 10_000}
 REFETCH_FAULTS = (
     ("none", "all"),
     ("kill", "leader"),
@@ -111,28 +114,52 @@ async def rebuild_node(scenario: Scenario, directory: Path, index: int) -> None:
     )
 
 
-async def measure_live(directory: Path, seed: int, round_count: int, kinds: list[str], isolate: bool) -> None:
+async def lose_nodes(scenario: Scenario, directory: Path, round_count: int) -> list[str]:
+    """Return a label for each fault."""
     labels = []
-    settings = {"chain.event_count": 400_000, "provider.max_results": 10_000}
-    async with start_scenario(
-        directory, Workload(seed, action_interval=None), settings, is_isolated=isolate
-    ) as scenario:
+    kinds = ["kill", "pause", *(["partition"] if scenario.deployment.machines else [])]
+    for _, kind, target in itertools.product(range(round_count), kinds, ("leader", "other")):
+        await asyncio.sleep(REJOIN_SECONDS)
+        leader = await scenario.find_leader()
+        others = [index for index in ALL_NODES if index != leader]
+        await lose_node(scenario, kind, leader if target == "leader" else scenario.generator.choice(others))
+        labels.append(f"{kind} {target}")
         await scenario.wait_for_head()
-        for _, kind, target in itertools.product(range(round_count), kinds, ("leader", "other")):
-            await asyncio.sleep(REJOIN_SECONDS)
-            leader = await scenario.find_leader()
-            others = [index for index in ALL_NODES if index != leader]
-            await lose_node(
-                scenario, kind, leader if target == "leader" else scenario.generator.choice(others)
+    for index in ALL_NODES:
+        await asyncio.sleep(REJOIN_SECONDS)
+        await rebuild_node(scenario, directory, index)
+        labels.append("empty disk")
+    await asyncio.sleep(REJOIN_SECONDS + 1)
+    return labels
+
+
+async def measure_interruptions(directory: Path, workload: Workload, round_count: int, isolate: bool) -> None:
+    readers_directory, probes_directory = directory / "readers", directory / "probes"
+    async with start_scenario(readers_directory, workload, LIVE_SETTINGS, is_isolated=isolate) as scenario:
+        await scenario.wait_for_head()
+        async with record_probes(probes_directory, scenario.recorder):
+            labels = await lose_nodes(scenario, readers_directory, round_count)
+    add_ground_truth(probes_directory, readers_directory)
+    print_interruptions(probes_directory, labels)
+
+
+async def measure_returns(directory: Path, workload: Workload, isolate: bool) -> None:
+    print("fault: seconds from its end until all servers have a new block")
+    async with start_scenario(directory, workload, LIVE_SETTINGS, is_isolated=isolate) as scenario:
+        await scenario.wait_for_head()
+        for kind, role, target in list_node_faults():
+            if kind == "full-disk" and not isolate:
+                continue
+            indexes = (
+                [await scenario.find_leader()]
+                if target == "leader"
+                else draw_nodes(scenario.generator, target)
             )
-            labels.append(f"{kind} {target}")
+            await scenario.inject_fault(kind, role, indexes, FAULT_SECONDS)
+            start = time.monotonic()
             await scenario.wait_for_head()
-        for index in ALL_NODES:
-            await asyncio.sleep(REJOIN_SECONDS)
-            await rebuild_node(scenario, directory, index)
-            labels.append("empty disk")
-        await asyncio.sleep(REJOIN_SECONDS + 1)
-    print_interruptions(directory, labels)
+            print(f"{kind} {role or 'node'}, {target}: {time.monotonic() - start:.1f}", flush=True)
+            await asyncio.sleep(REJOIN_SECONDS / 2)
 
 
 async def find_served_blocks(control: SimulatorControl, first_block: int, last_block: int) -> dict[int, int]:
@@ -151,7 +178,7 @@ def count_distinct_events(served: dict[str, int]) -> int:
     return served["events_served"] - served["events_served_again"]
 
 
-async def measure_refetch(directory: Path, seed: int, kind: str, target: str) -> None:
+async def measure_refetch(directory: Path, workload: Workload, kind: str, target: str) -> None:
     """Count the events that are served both before and after a fault, and those of them that were saved.
 
     Consecutive requests overlap by a block, so a run without a fault has a few of each too.
@@ -161,7 +188,7 @@ async def measure_refetch(directory: Path, seed: int, kind: str, target: str) ->
         "provider.max_results": 2_000,
         "provider.requests_per_second": 20,
     }
-    async with start_scenario(directory, Workload(seed, action_interval=None), settings) as scenario:
+    async with start_scenario(directory, workload, settings) as scenario:
         control, last_block = scenario.chain.control, scenario.chain.finalized_block
         assert await scenario.recorder.wait_for_status(lambda status: status["saved_event_count"] > 150_000)
         leader = await scenario.find_leader()
@@ -200,16 +227,21 @@ async def measure_refetch(directory: Path, seed: int, kind: str, target: str) ->
 
 
 def run_benchmark(
-    directory: Path, seed: int = 1, round_count: int = 5, isolate: bool = False, live: bool = True
-):
-    """--no-live measures the logs fetched twice in a backfill instead."""
-    directory = directory.resolve()
-    kinds = ["kill", "pause", *(["partition"] if isolate else [])]
-    if live:
-        asyncio.run(measure_live(directory / "live", seed, round_count, kinds, isolate))
+    directory: Path,
+    measure: Literal["interruption", "return", "refetch"] = "interruption",
+    seed: int = 1,
+    round_count: int = 5,
+    isolate: bool = False,
+) -> None:
+    """`return` times the recovery from every kind of fault. `refetch` counts the logs fetched twice."""
+    directory, workload = directory.resolve(), Workload(seed, action_interval=None)
+    if measure == "interruption":
+        asyncio.run(measure_interruptions(directory, workload, round_count, isolate))
+    elif measure == "return":
+        asyncio.run(measure_returns(directory / "readers", workload, isolate))
     else:
         for kind, target in REFETCH_FAULTS:
-            asyncio.run(measure_refetch(directory / f"{kind}-{target}", seed, kind, target))
+            asyncio.run(measure_refetch(directory / f"{kind}-{target}", workload, kind, target))
     for path in sorted(directory.iterdir()):
         report = check_history(path)
         print(
