@@ -114,7 +114,7 @@ def test_reorg_below_finality_is_rolled_back_with_a_reason(poller):
     for _ in range(7):
         poller.poll(0, blocks)
     assert poller.state.rollbacks[-1].ancestor_block <= len(blocks) - 32
-    assert f"to {finalized_block}" in poller.state.rollbacks[-1].reason
+    assert f"finalized block {finalized_block};" in poller.state.rollbacks[-1].reason
 
 
 def test_depth_replaces_a_finalized_tag_only_if_it_has_never_worked(poller):

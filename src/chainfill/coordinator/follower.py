@@ -351,7 +351,10 @@ class HeadFollower:
         if ancestor.number < state.finalized_block:
             if not is_persistent:
                 return
-            reason = f"a reorg replaced finalized blocks {ancestor.number + 1} to {state.finalized_block}"
+            reason = (
+                f"a reorg replaced finalized block {state.finalized_block}; "
+                f"the blocks from {ancestor.number + 1} on are fetched again"
+            )
         self._abandoned_hashes.extend(block.hash for block in state.blocks if block.number > ancestor.number)
         yield Commit([Rollback(ancestor.number, ancestor.hash, reason, observation.unix_time)])
         for view in self.views:
