@@ -66,6 +66,12 @@ async def test_reads_use_the_raft_log_while_a_new_term_is_stalled(store, member)
     assert "KV/Txn" not in member.methods
 
 
+async def test_new_client_reads_during_a_stall(etcd_location, member):
+    member.is_stalled = True
+    async with EtcdStore(etcd_location) as new_store:
+        assert await new_store.get("absent") is None
+
+
 @pytest.mark.parametrize(("election_count", "latency"), [(0, 0), (1, 0.6)], ids=["same term", "overloaded"])
 async def test_other_delays_cause_no_raft_entry(store, member, election_count, latency):
     member.is_stalled, member.election_count, member.latency = True, election_count, latency

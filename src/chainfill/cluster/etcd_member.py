@@ -48,6 +48,7 @@ from chainfill.metadata.etcd_messages import (
     RangeRequest,
     StatusRequest,
 )
+from chainfill.metadata.etcd_store import PROBE_KEY, build_logged_read
 
 logger = logging.getLogger(__name__)
 
@@ -111,10 +112,12 @@ class EtcdMember:
 
     async def _find_quorum(self) -> str | None:
         """Return the client URL of another member that completes a linearizable read."""
+        # A range request can hang for seconds after an election, although there is a quorum.
+        request = build_logged_read(RangeRequest(PROBE_KEY.encode()), PROBE_KEY.encode())
 
         async def read_from(peer: Peer) -> str:
             url = f"https://{peer.get_address(Service.ETCD_CLIENT)}"
-            await self._client.call(url, RangeRequest(b"probe"), QUORUM_TIMEOUT_SECONDS)
+            await self._client.call(url, request, QUORUM_TIMEOUT_SECONDS)
             return url
 
         tasks = [asyncio.create_task(read_from(peer)) for peer in self._others]

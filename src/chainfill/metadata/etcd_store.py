@@ -49,6 +49,13 @@ READ_INDEX_TIMEOUT_SECONDS = 7.0
 """etcd's request timeout: 5 s plus two election timeouts."""
 MAX_STALL_CHECK_DELAY_SECONDS = 0.5
 """A longer hedge delay means overload, and then no read is checked for a dropped ReadIndex request."""
+FIRST_STALL_CHECK_SECONDS = 1.0
+"""A client without latencies can't recognize overload, so it checks only a read that is this old."""
+
+
+def build_logged_read(request: RangeRequest, absent_key: bytes) -> TransactionRequest:
+    """Deleting `absent_key` makes the transaction a Raft entry, and creates no revision."""
+    return TransactionRequest([], [Operation(range=request), Operation(delete_range=DeleteRange(absent_key))])
 
 
 class EtcdStore(MetadataStore):
@@ -142,6 +149,7 @@ class EtcdStore(MetadataStore):
         hedge_delay = self._get_hedge_delay()
         timeout = max(MIN_READ_TIMEOUT_SECONDS, 4 * hedge_delay) if self._latencies else CALL_TIMEOUT_SECONDS
         deadline = time.monotonic() + timeout
+        check_time = time.monotonic() + (0 if self._latencies else FIRST_STALL_CHECK_SECONDS)
         pending: dict[asyncio.Task[Any], str] = {}
         errors: dict[str, str] = {}
         is_logged = time.monotonic() < self._stall_end_time
@@ -152,7 +160,7 @@ class EtcdStore(MetadataStore):
             if url is not None:
                 queue.remove(url)
                 pending[self._start_read(url, request, is_logged)] = url
-            elif self._latencies and hedge_delay <= MAX_STALL_CHECK_DELAY_SECONDS:
+            elif time.monotonic() >= check_time and hedge_delay <= MAX_STALL_CHECK_DELAY_SECONDS:
                 self._start_stall_checks(pending.values())
             done, _ = await asyncio.wait(pending, timeout=hedge_delay, return_when=asyncio.FIRST_COMPLETED)
             for task in done:
@@ -168,9 +176,7 @@ class EtcdStore(MetadataStore):
     def _start_read(self, url: str, request: RangeRequest, is_logged: bool) -> asyncio.Task[Any]:
         if not is_logged:
             return self._start_call(url, request)
-        # Deleting an absent key makes the transaction a Raft entry, and creates no revision.
-        deletion = Operation(delete_range=DeleteRange(self._encode_key(PROBE_KEY)))
-        return self._start_call(url, TransactionRequest([], [Operation(range=request), deletion]))
+        return self._start_call(url, build_logged_read(request, self._encode_key(PROBE_KEY)))
 
     def _start_stall_checks(self, urls: Iterable[str]) -> None:
         """All reads share one check for each member."""

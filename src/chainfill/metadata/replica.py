@@ -67,7 +67,8 @@ class ChainReplica:
             if sequence > self.state.sequence:
                 self.state.apply(sequence, _entry_decoder.decode(payload))
         if self._reads and self._reads[-1][1] == self.state.sequence:
-            self._reads.pop()
+            # A read that a failover has delayed ends after later ones.
+            start_time = max(start_time, self._reads.pop()[0])
         self._reads.append((start_time, self.state.sequence))
         if self.state.sequence > previous_sequence:
             self._seen_versions.update(definition.version for definition in self.state.query_definitions[-1:])
