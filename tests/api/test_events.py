@@ -362,3 +362,32 @@ async def test_page_that_a_reorg_overtakes_is_read_again(server, leader, monkeyp
     page = await server.get("events", from_block=100, timeout=30)
     assert leader.state.branch_epoch == 1
     assert page["events"] == leader.list_events(100)
+
+
+async def test_query_waits_for_the_state_that_another_process_has_reported(
+    deployment, server, leader, monkeypatch
+):
+    read_log, lagging_logs, is_released = CommitLog.read, set(), asyncio.Event()
+
+    async def read_and_register(log, sequence):
+        lagging_logs.add(log)
+        return await read_log(log, sequence)
+
+    async def read_after_release(log, sequence):
+        if log in lagging_logs:
+            await is_released.wait()
+        return await read_log(log, sequence)
+
+    monkeypatch.setattr(CommitLog, "read", read_and_register)
+    await server.get("")
+    monkeypatch.setattr(CommitLog, "read", read_after_release)
+    other_process = await deployment.start_server()
+    await leader.mine_blocks(1)
+    await other_process.wait_for_status(watermark=111)
+    assert (await server.get("events", to_block="finalized"))["to_block"] == 100
+
+    monkeypatch.setattr("chainfill.api.reported_sequences.CATCH_UP_TIMEOUT_SECONDS", 30)
+    await leader.mine_blocks(4)
+    await other_process.wait_for_status(watermark=115)
+    asyncio.get_running_loop().call_later(0.2, is_released.set)
+    assert (await server.get("events", to_block="watermark", timeout=30))["to_block"] == 115

@@ -4,8 +4,6 @@ import asyncio
 import contextlib
 import functools
 import ipaddress
-import mmap
-import os
 import time
 from collections import Counter
 from collections.abc import Iterator
@@ -18,6 +16,7 @@ from aiohttp import web
 from chainfill.api.fair_queue import decrement_count
 from chainfill.api.keys import REFRESH_INTERVAL_SECONDS, REVISION_KEY, ApiKey, hash_token, list_keys
 from chainfill.api.responses import RateLimitedError, UnauthorizedError
+from chainfill.api.shared_memory import map_shared_file
 from chainfill.config.model import ApiConfig
 from chainfill.metadata.store import MetadataStore, MetadataUnavailableError
 from chainfill.query.refusals import UnavailableError
@@ -60,12 +59,7 @@ class QuotaTable:
     """
 
     def __init__(self, path: Path) -> None:
-        descriptor = os.open(path, os.O_RDWR | os.O_CREAT, 0o600)
-        try:
-            os.ftruncate(descriptor, 8 * QUOTA_SLOT_COUNT)
-            self._arrival_times = memoryview(mmap.mmap(descriptor, 0)).cast("d")
-        finally:
-            os.close(descriptor)
+        self._arrival_times = map_shared_file(path, 8 * QUOTA_SLOT_COUNT).cast("d")
 
     def charge(self, key: ApiKey, now: float) -> None:
         slot, interval = key.id % QUOTA_SLOT_COUNT, 1 / key.requests_per_second

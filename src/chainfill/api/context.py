@@ -15,6 +15,7 @@ from chainfill.api.fair_queue import FairQueue
 from chainfill.api.live_feed import LiveFeed
 from chainfill.api.progress_cache import ProgressCache
 from chainfill.api.replica_probe import ReplicaProbe
+from chainfill.api.reported_sequences import ReportedSequences
 from chainfill.api.request_metrics import RequestMetrics
 from chainfill.config.model import ApiConfig, ChainDefinition
 from chainfill.metadata.replica import ChainReplica
@@ -39,12 +40,18 @@ CHILD_COUNT_TIMEOUT_SECONDS = 2.0
 
 class Chain:
     def __init__(
-        self, definition: ChainDefinition, store: MetadataStore, blobs: BlobStore, scanner: Scanner
+        self,
+        definition: ChainDefinition,
+        store: MetadataStore,
+        blobs: BlobStore,
+        scanner: Scanner,
+        reported: ReportedSequences,
     ) -> None:
         self.name = definition.name
         self.reader = ChainReader(ChainReplica(store, definition.key), definition)
         self.children = ChildIndex(blobs)
         self.feed = LiveFeed(self.reader, scanner)
+        self.reported = reported
         self._blobs = blobs
         self._scanner = scanner
         self._renderers: dict[str, EventRenderer] = {}
@@ -66,6 +73,9 @@ class Chain:
             ):
                 with contextlib.suppress(ObjectStoreError):
                     await self._scanner.index_inline_records(snapshot)
+
+    async def wait_for_reported_state(self) -> None:
+        await self.reported.wait_for_replica(self.reader.replica)
 
     def get_renderer(self, definition: ChainDefinition) -> EventRenderer:
         if definition.version not in self._renderers:
@@ -137,6 +147,10 @@ class Context:
             return False
         self._next_rebalance_time = time.monotonic() + REBALANCE_INTERVAL_SECONDS
         return True
+
+    def create_chain(self, definition: ChainDefinition) -> Chain:
+        reported = ReportedSequences(self.shared_directory / f"{definition.key}.reported", self.settings.name)
+        return Chain(definition, self.store, self.blobs, self.scanner, reported)
 
     def get_chain(self, request: web.Request) -> Chain:
         name = request.match_info["chain"]

@@ -58,6 +58,7 @@ def _describe_page(
 async def get_events(request: web.Request) -> web.StreamResponse:
     context = request.app[CONTEXT]
     chain = context.get_chain(request)
+    await chain.wait_for_reported_state()
     query = Query(request, EVENT_PARAMETERS)
     selection, range_request, limit = query.select_events(), query.get_range_request(), query.get_limit()
     output_format = query.get_choice("format")
@@ -103,6 +104,7 @@ def _describe_children(
 async def get_children(request: web.Request) -> web.Response:
     context = request.app[CONTEXT]
     chain = context.get_chain(request)
+    await chain.wait_for_reported_state()
     query = Query(request, CHILD_PARAMETERS)
     selection, range_request, limit = query.select_children(), query.get_range_request(), query.get_limit()
 

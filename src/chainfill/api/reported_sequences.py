@@ -1,26 +1,36 @@
 """The commit log entries from which the API processes of a node last described a chain."""
 
-import contextlib
-import os
+import time
 from pathlib import Path
 
-_SEQUENCE_BYTES = 8
+from chainfill.api.shared_memory import map_shared_file
+from chainfill.metadata.replica import ChainReplica
+
+SLOT_COUNT = 64
+CATCH_UP_TIMEOUT_SECONDS = 1.0
 
 
 class ReportedSequences:
-    """One file for each process. A disk error only weakens the check that it serves, so it is ignored."""
+    """Each process writes the slot of the number that ends its name."""
 
-    def __init__(self, directory: Path, process_name: str) -> None:
-        self._path = directory / process_name
+    def __init__(self, path: Path, process_name: str) -> None:
+        self._sequences = map_shared_file(path, 8 * SLOT_COUNT).cast("q")
+        self._slot = int(process_name.removeprefix(process_name.rstrip("0123456789")) or 0) % SLOT_COUNT
+        self._unreached_sequence = 0
 
     def record_sequence(self, sequence: int) -> None:
-        with contextlib.suppress(OSError):
-            self._path.parent.mkdir(parents=True, exist_ok=True)
-            # Without truncation, a concurrent reader never finds the file empty.
-            with open(os.open(self._path, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:
-                file.write(sequence.to_bytes(_SEQUENCE_BYTES))
+        self._sequences[self._slot] = sequence
 
     def read_highest_sequence(self) -> int:
-        with contextlib.suppress(OSError):
-            return max((int.from_bytes(path.read_bytes()) for path in self._path.parent.iterdir()), default=0)
-        return 0
+        return max(self._sequences)
+
+    async def wait_for_replica(self, replica: ChainReplica) -> None:
+        """Wait until `replica` has the watermark and the config of every status that the node has sent.
+
+        A process that is cut off waits once, and then keeps serving the finalized ranges that it has.
+        """
+        sequence, deadline = self.read_highest_sequence(), time.monotonic() + CATCH_UP_TIMEOUT_SECONDS
+        while replica.state.sequence < sequence != self._unreached_sequence:
+            await replica.wait_for_change(deadline - time.monotonic())
+            if time.monotonic() >= deadline:
+                self._unreached_sequence = sequence

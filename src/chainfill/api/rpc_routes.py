@@ -244,6 +244,7 @@ def _create_refusal_reply(call_id: object, error: RefusalError) -> dict[str, obj
 async def call_rpc(request: web.Request) -> web.Response:
     context = request.app[CONTEXT]
     chain = context.get_chain(request)
+    await chain.wait_for_reported_state()
     data = await request.read()
     if data.count(b"[") + data.count(b"{") > MAX_CONTAINERS:
         message = f"The body has more than {MAX_CONTAINERS} arrays and objects."

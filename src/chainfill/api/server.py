@@ -73,7 +73,7 @@ async def _follow_config(context: Context, active: ActiveConfig, is_loaded: asyn
         while True:
             definitions = {chain.definition.key: chain.definition for chain in active.config.chains.values()}
             for key in definitions.keys() - running.keys():
-                chain = Chain(definitions[key], context.store, context.blobs, context.scanner)
+                chain = context.create_chain(definitions[key])
                 await synchronize_chain(chain)
                 running[key] = chain, tasks.create_task(chain.run(context.settings.api_process_count))
             for key in running.keys() - definitions.keys():

@@ -97,6 +97,8 @@ class SqlService:
         for name in body.to_block if isinstance(body.to_block, dict) else ():
             if name not in chains:
                 raise UnknownChainError(f"to_block has the unknown chain {name!r}. Use {', '.join(chains)}.")
+        for chain in chains.values():
+            await chain.wait_for_reported_state()
         selections = self._select_tables(body.query)
         for _ in range(MAX_READ_ATTEMPTS):
             with contextlib.suppress(ReorgError):

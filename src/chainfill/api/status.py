@@ -9,7 +9,6 @@ from chainfill.abi import get_parameter
 from chainfill.abi.model import Parameter
 from chainfill.api import models
 from chainfill.api.context import Chain, Context
-from chainfill.api.reported_sequences import ReportedSequences
 from chainfill.config.model import MAX_BLOCK, ChainDefinition, FactoryRule, Source
 from chainfill.metadata.chain_state import ChainState
 from chainfill.metadata.coverage import BlockSet
@@ -36,14 +35,12 @@ async def synchronize_chain(chain: Chain) -> bool:
 
 
 @contextlib.asynccontextmanager
-async def report_current_state(context: Context, chain: Chain) -> AsyncIterator[None]:
+async def report_current_state(chain: Chain) -> AsyncIterator[None]:
     """Read the log first, so that the watermark does not seem to fall when a client changes servers.
 
     A node that is cut off still reports its stall, but only from a process that knows all it has reported.
     """
-    replica = chain.reader.replica
-    directory = context.shared_directory / "reported" / chain.reader.configured_definition.key
-    reported = ReportedSequences(directory, context.settings.name)
+    replica, reported = chain.reader.replica, chain.reported
     if not await synchronize_chain(chain):
         if math.isinf(replica.get_read_age()):
             raise UnavailableError(
@@ -90,7 +87,7 @@ def _get_saved_fraction(state: ChainState, definition: ChainDefinition) -> float
 
 async def describe_chain(context: Context, chain: Chain) -> models.ChainStatus:
     progress = await _get_chain_progress(context, chain)
-    async with report_current_state(context, chain):
+    async with report_current_state(chain):
         return _build_chain_status(context, chain, progress, await chain.count_children())
 
 

@@ -35,7 +35,7 @@ async def get_chain_status(request: web.Request) -> web.Response:
 async def list_sources(request: web.Request) -> web.Response:
     chain = request.app[CONTEXT].get_chain(request)
     check_no_parameters(request)
-    async with report_current_state(request.app[CONTEXT], chain):
+    async with report_current_state(chain):
         return create_json_response(describe_sources(chain))
 
 
@@ -44,7 +44,7 @@ async def get_activity(request: web.Request) -> web.Response:
     context = request.app[CONTEXT]
     check_no_parameters(request)
     chain = context.get_chain(request)
-    async with report_current_state(context, chain):
+    async with report_current_state(chain):
         return create_json_response(await describe_activity(context, chain))
 
 

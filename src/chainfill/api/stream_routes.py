@@ -191,6 +191,7 @@ class _Subscription:
 async def stream_events(request: web.Request) -> web.StreamResponse:
     context = request.app[CONTEXT]
     chain = context.get_chain(request)
+    await chain.wait_for_reported_state()
     query = Query(request, STREAM_PARAMETERS)
     selection, range_request = query.select_events(), query.get_range_request()
     if isinstance(range_request.to_block, int):
