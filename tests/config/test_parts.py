@@ -99,7 +99,7 @@ class IndexedChain(StoredChain):
         self.logs = logs
         self.served_children = ChildIndex(self.blobs)
 
-    async def apply_definition(self, definition):
+    async def apply_definition(self, definition, max_inline_bytes=1 << 20):
         """Fetch what `definition` lacks, and return the log indexes of the events that were fetched."""
         restored = ChainState.decode_checkpoint(self.state.sequence, self.state.encode_checkpoint())
         restored.apply(restored.sequence + 1, [ProposeDefinition(definition)])
@@ -115,7 +115,7 @@ class IndexedChain(StoredChain):
             index = ChildIndex(self.blobs)
             await index.synchronize(self.state.get_snapshot(parts))
             logs = self.logs.slice_blocks(gap.first_block, gap.last_block)
-            for builder in build_head_records(index, parts, gap, logs, bytes(32), 1 << 20):
+            for builder in build_head_records(index, parts, gap, logs, bytes(32), max_inline_bytes):
                 record = await builder.save(self.blobs, parts.key, 0)
                 self.commit(AddRecord(record))
                 if record.kind is RecordKind.EVENTS and record.logs:
@@ -160,7 +160,7 @@ async def test_changes_give_exact_answers_and_additions_fetch_only_new_matches(t
             chain.commit(Rollback(random.randrange(LAST_BLOCK), None, "repair", 0.0))
         definition = build_definition(sources)
 
-        fetched = await chain.apply_definition(definition)
+        fetched = await chain.apply_definition(definition, max_inline_bytes=seed % 2 << 20)
 
         reference = IndexedChain(tmp_path / str(step), definition, logs)
         await reference.apply_definition(definition)
@@ -227,10 +227,10 @@ async def test_counting_reads_only_shared_logs_and_only_once(tmp_path):
         return read_logs.call_count
 
     sources["Disjoint"] = source | {"addresses": CONTRACTS[9:12]}
-    await chain.apply_definition(build_definition(sources))
+    await chain.apply_definition(build_definition(sources), max_inline_bytes=0)
     assert await count_reads() == 0
     sources["Overlapping"] = source | {"addresses": CONTRACTS[8:10]}
-    await chain.apply_definition(build_definition(sources))
+    await chain.apply_definition(build_definition(sources), max_inline_bytes=0)
     assert [await count_reads(), await count_reads()] == [3, 0]
 
 

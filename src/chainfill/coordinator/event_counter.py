@@ -4,6 +4,7 @@ A row is a duplicate if it also matches a part that a larger layer covers in its
 layer is read, and only if the parts share a contract and an event.
 """
 
+import asyncio
 from collections import Counter
 from collections.abc import AsyncIterator
 from itertools import islice
@@ -17,7 +18,7 @@ from chainfill.logs import LogBatch
 from chainfill.matching import ChildSet, Matcher
 from chainfill.metadata.coverage import BlockSet
 from chainfill.metadata.event_count import EventLayer, list_event_layers, list_part_pairs
-from chainfill.metadata.records import CountEvents, DuplicateRange, Record
+from chainfill.metadata.records import CountEvents, DuplicateRange, ObjectBlob, Record
 from chainfill.metadata.snapshot import Snapshot, slice_layer
 from chainfill.query.child_index import ChildIndex
 from chainfill.segments import BlobStore
@@ -42,9 +43,12 @@ def _list_contracts(matcher: Matcher, source: Source, last_block: int) -> NDArra
 def _share_contracts(matcher: Matcher, first: Source, second: Source, last_block: int) -> bool:
     if first.matches_any_address or second.matches_any_address:
         return True
-    contracts, contract_set = _list_contracts(matcher, first, last_block), ChildSet()
-    contract_set.add(contracts, np.zeros(len(contracts), np.int64))
-    return bool((contract_set.get_creation_blocks(_list_contracts(matcher, second, last_block)) >= 0).any())
+    smaller, larger = sorted(
+        (_list_contracts(matcher, item, last_block) for item in (first, second)), key=len
+    )
+    contract_set = ChildSet()
+    contract_set.add(smaller, np.zeros(len(smaller), np.int64))
+    return bool((contract_set.get_creation_blocks(larger) >= 0).any())
 
 
 def _build_comparison(record: Record, row_mask: int, larger_layers: list[EventLayer]) -> _Comparison:
@@ -67,6 +71,7 @@ class EventCounter:
         self._snapshot = snapshot
         self._watermark = snapshot.watermark
         self._parts = snapshot.definition.parts
+        self._matcher = children.create_matcher(self._parts)
         self._layers = list_event_layers(snapshot)
 
     async def count_events(self, first_block: int) -> CountEvents:
@@ -88,8 +93,13 @@ class EventCounter:
         last_block, comparisons = self._watermark, []
         for index, layer in enumerate(self._layers):
             larger_layers = [
-                other for other in self._layers[index + 1 :] if await self._can_share_logs(layer, other)
+                other for other in self._layers[index + 1 :] if list_part_pairs(self._parts, layer, other)
             ]
+            # Inline records are read sooner than all children are compared, which matters at the head.
+            if any(
+                isinstance(item.logs, ObjectBlob) for item in layer.iterate_records(first_block, last_block)
+            ):
+                larger_layers = [other for other in larger_layers if await self._can_share_logs(layer, other)]
             candidates = (
                 _build_comparison(record, layer.row_mask, larger_layers)
                 for record in layer.iterate_records(first_block, last_block)
@@ -102,18 +112,19 @@ class EventCounter:
 
     async def _can_share_logs(self, first: EventLayer, second: EventLayer) -> bool:
         for pair in list_part_pairs(self._parts, first, second):
-            if _share_contracts(await self._load_matcher(), *pair, self._watermark):
+            await self._load_children()
+            if _share_contracts(self._matcher, *pair, self._watermark):
                 return True
         return False
 
-    async def _load_matcher(self) -> Matcher:
-        """The result is valid until the next await, since the head indexer truncates the same child sets."""
+    async def _load_children(self) -> None:
+        """They stay loaded only until the next await, since the head indexer truncates the same sets."""
         children = self._children
         while children.branch_epoch <= self._snapshot.branch_epoch:
+            await asyncio.sleep(0)
             await children.synchronize(self._snapshot)
             if children.coverage.get_frontier(self._parts, -1) >= self._watermark:
-                break
-        return children.create_matcher(self._parts)
+                return
 
     async def _count_duplicates(
         self, comparison: _Comparison, first_block: int, last_block: int
@@ -123,11 +134,11 @@ class EventCounter:
         counts: Counter[tuple[int, int]] = Counter()
         record, row_mask, overlaps = comparison
         async for logs, is_row in self._read_rows(record, row_mask, first_block, last_block):
-            matcher = await self._load_matcher()
+            await self._load_children()
             is_duplicate = np.zeros(len(logs), np.bool_)
             for part_mask, start_block, end_block in overlaps:
                 is_in_range = (logs.block_number >= start_block) & (logs.block_number <= end_block)
-                is_duplicate |= is_in_range & (matcher.match(logs, part_mask) != 0)
+                is_duplicate |= is_in_range & (self._matcher.match(logs, part_mask) != 0)
             blocks = logs.block_number[is_row & is_duplicate]
             counts[first_block, finalized_block] += int((blocks <= finalized_block).sum())
             counts.update((block, block) for block in blocks[blocks > finalized_block].tolist())

@@ -21,6 +21,7 @@ from chainfill.metadata.records import (
     Record,
     RecordKind,
     RemoveRecords,
+    Rollback,
 )
 from chainfill.metadata.snapshot import Snapshot, slice_layer
 
@@ -170,4 +171,5 @@ def revise_tally(
                 last_block = repaired.last_block
                 if before.count_events(parts, last_block) != after.count_events(parts, last_block):
                     tally = tally.truncate(repaired.first_block - 1)
-    return tally.truncate(-1 if after.watermark is None else after.watermark)
+    ancestors = [item.ancestor_block for item in mutations if isinstance(item, Rollback)]
+    return tally.truncate(min([-1 if after.watermark is None else after.watermark, *ancestors]))
