@@ -41,9 +41,9 @@ def load_kernels(role: Role, node_roles: Collection[Role]) -> None:
 
 def compile_kernels(roles: Collection[Role]) -> None:
     """Fill the cache from forked processes. Their errors are ignored, and recur when the kernel is called."""
-    steps = dict.fromkeys(
-        filter(None, chain(*zip_longest(*(_STEPS.get(role, ()) for role in sorted(roles)))))
-    )
+    step_lists = [_STEPS[role] for role in _STEPS if role in roles]
+    # Interleaved, so that the slowest steps of every role start first.
+    steps = dict.fromkeys(filter(None, chain(*zip_longest(*step_lists))))
     process_count = min(count_usable_cores(), len(steps))
     logger.info("Compiling kernels for this CPU on %d cores; later starts skip this", process_count)
     start_time = time.monotonic()
