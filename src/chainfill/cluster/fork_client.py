@@ -29,6 +29,8 @@ logger = logging.getLogger(__name__)
 
 DEFAULT_ENVIRONMENT = {
     **MALLOC_ENVIRONMENT,
+    # Transparent huge pages for the heap save TLB misses and page faults. See journal/worker-cpu.md.
+    "GLIBC_TUNABLES": "glibc.malloc.hugetlb=1",
     # Parallelism comes from processes. A pool with one thread per core in each of them only costs memory.
     "OPENBLAS_NUM_THREADS": "1",
     "NUMBA_NUM_THREADS": "1",

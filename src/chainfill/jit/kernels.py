@@ -8,6 +8,7 @@ from typing import Any, TypeVar, cast
 
 from numba.core import event
 from numba.core.caching import FunctionCache, IndexDataCacheFile
+from numba.core.compiler_lock import global_compiler_lock
 from numba.core.registry import CPUDispatcher
 from numba.core.runtime import rtsys
 
@@ -50,13 +51,10 @@ class _Kernel(CPUDispatcher):  # type: ignore[misc]
         Two unlocked processes could also save different signatures under the same file name.
         """
         os.makedirs(self._cache.cache_path, exist_ok=True)
-        descriptor = os.open(self._cache.lock_path, os.O_RDWR | os.O_CREAT, 0o666)
-        try:
-            # Unlike `flock`, this lock does not pass to a process that another thread forks meanwhile.
-            fcntl.lockf(descriptor, fcntl.LOCK_EX)
+        # A `lockf` lock belongs to the process: children don't inherit it, and threads need another lock.
+        with global_compiler_lock, open(self._cache.lock_path, "ab") as lock_file:
+            fcntl.lockf(lock_file, fcntl.LOCK_EX)
             return super().compile(signature)
-        finally:
-            os.close(descriptor)
 
 
 class _CompilationGuard(event.Listener):  # type: ignore[misc]

@@ -29,7 +29,7 @@ ROW_COLUMNS: dict[str, ColumnType] = {
     "topics": (np.uint8, (MAX_TOPIC_COUNT, 32)),
     "source_mask": (np.uint64, ()),
 }
-"""The columns that have one fixed-size value per log."""
+"""The columns that have one fixed-size value per log, in the order of the fields of `LogBatch`."""
 ROW_SIZES = tuple(np.dtype(dtype).itemsize * math.prod(shape) for dtype, shape in ROW_COLUMNS.values())
 
 _FORMAT_TAG = b"CFL1"
@@ -56,11 +56,11 @@ class LogBatch:
     topic_count: NDArray[np.uint8]
     topics: NDArray[np.uint8]
     """Shape (rows, 4, 32). Unused topics are zero."""
+    source_mask: NDArray[np.uint64]
+    """One bit per source that the log matches; 0 until matched."""
     data_offsets: NDArray[np.int64]
     """Row i has `data[data_offsets[i]:data_offsets[i + 1]]`. The first offset is 0."""
     data: NDArray[np.uint8]
-    source_mask: NDArray[np.uint64]
-    """One bit per source that the log matches; 0 until matched."""
 
     def __len__(self) -> int:
         return len(self.block_number)
@@ -76,18 +76,18 @@ class LogBatch:
 
     @staticmethod
     def empty() -> "LogBatch":
-        columns = {name: np.empty((0, *shape), dtype) for name, (dtype, shape) in ROW_COLUMNS.items()}
-        return _build_batch(columns, np.zeros(1, np.int64), np.empty(0, np.uint8))
+        return LogBatch(*_allocate_columns(np.zeros(1, np.int64)))
 
     @staticmethod
     def concatenate(batches: Sequence["LogBatch"]) -> "LogBatch":
         batches = [batch for batch in batches if len(batch)]
         if len(batches) <= 1:
             return batches[0] if batches else LogBatch.empty()
-        columns = {name: np.concatenate([getattr(batch, name) for batch in batches]) for name in ROW_COLUMNS}
+        columns = [*map(np.concatenate, zip(*map(_get_row_columns, batches), strict=True))]
         data_lengths = np.concatenate([np.diff(batch.data_offsets) for batch in batches])
         data = np.concatenate([batch.data[: batch.data_offsets[-1]] for batch in batches])
-        return _build_batch(columns, _compute_offsets(data_lengths), data)
+        columns += [_compute_offsets(data_lengths), data]
+        return LogBatch(*columns)
 
     def get_data(self, row: int) -> bytes:
         return self.data[self.data_offsets[row] : self.data_offsets[row + 1]].tobytes()
@@ -106,9 +106,11 @@ class LogBatch:
         stop = max(start, stop)
         if stop - start == len(self):
             return self
-        columns = {name: getattr(self, name)[start:stop] for name in ROW_COLUMNS}
+        columns = [column[start:stop] for column in _get_row_columns(self)]
         offsets = self.data_offsets[start : stop + 1]
-        return _build_batch(columns, offsets - offsets[0], self.data[offsets[0] : offsets[-1]])
+        data_start = offsets.item(0)
+        columns += [offsets - data_start, self.data[data_start : offsets.item(-1)]]
+        return LogBatch(*columns)
 
     def slice_blocks(self, first_block: int, last_block: int) -> "LogBatch":
         """Return a view of the rows from `first_block` through `last_block`. The batch must be sorted."""
@@ -147,8 +149,7 @@ class LogBatch:
     @staticmethod
     def from_bytes(data: bytes | bytearray | memoryview) -> "LogBatch":
         """Invert `to_bytes`. Raises `CorruptColumnsError`."""
-        *columns, data_offsets, log_data = deserialize_columns(_FORMAT_TAG, _COLUMN_TYPES, data)
-        return _build_batch(dict(zip(ROW_COLUMNS, columns, strict=True)), data_offsets, log_data)
+        return LogBatch(*deserialize_columns(_FORMAT_TAG, _COLUMN_TYPES, data))
 
     def _is_strictly_sorted(self) -> bool:
         keys = self.block_number, self.transaction_index, self.log_index
@@ -202,17 +203,17 @@ class _BatchTable:
         locations, data_offsets = np.empty((row_count, 2), np.int32), np.empty(row_count + 1, np.int64)
         if not self._kernels.locate_rows(self._table, self._starts, indexes, locations, data_offsets):
             raise IndexError(f"an index is out of range for {self._starts[-1]} rows")
-        columns = {name: np.empty((row_count, *shape), dtype) for name, (dtype, shape) in ROW_COLUMNS.items()}
-        data = np.empty(data_offsets[-1], np.uint8)
-        self._kernels.describe_columns(self._table, -1, (*columns.values(), data_offsets, data))
+        columns = _allocate_columns(data_offsets)
+        self._kernels.describe_columns(self._table, -1, columns)
         self._kernels.copy_rows(self._table, locations)
-        return _build_batch(columns, data_offsets, data)
+        return LogBatch(*columns)
 
 
-def _build_batch(
-    row_columns: dict[str, NDArray[Any]], data_offsets: NDArray[np.int64], data: NDArray[np.uint8]
-) -> LogBatch:
-    return LogBatch(**row_columns, data_offsets=data_offsets, data=data)
+def _allocate_columns(data_offsets: NDArray[np.int64]) -> tuple[NDArray[Any], ...]:
+    """Return the fields of a batch with these `data_offsets`. The others are uninitialized."""
+    row_count = len(data_offsets) - 1
+    columns = [np.empty((row_count, *shape), dtype) for dtype, shape in ROW_COLUMNS.values()]
+    return *columns, data_offsets, np.empty(data_offsets.item(-1), np.uint8)
 
 
 def _compute_offsets(lengths: NDArray[np.int64]) -> NDArray[np.int64]:

@@ -27,16 +27,16 @@ def build_zero_log() -> LogBatch:
     return LogBatch(**columns, data_offsets=np.zeros(2, np.int64), data=np.zeros(0, np.uint8))  # type: ignore[arg-type]
 
 
-def _decode_rows() -> None:
+def _warm_up_decoding() -> None:
     segment = SegmentWriter().finish()
     list(decode_segment("warm-up", segment.data, segment.footer_size))
 
 
-def _render_events() -> None:
+def _warm_up_rendering() -> None:
     abi.EventRenderer([]).render_json(LogBatch.empty(), -1, b",")
 
 
-def _probe_indexes() -> None:
+def _warm_up_indexes() -> None:
     clause = Clause.from_source_mask(1)
     index = SegmentIndex.encode([clause.keys])
     mark_row_groups(index.decode_postings(), 1, [clause])
@@ -48,11 +48,11 @@ def _probe_indexes() -> None:
         write_merged_run(io.BytesIO(), [run], [0])
 
 
-def merge_logs() -> None:
+def warm_up_merging() -> None:
     LogBatch.from_bytes(LogBatch.concatenate([build_zero_log()] * 2).sort_unique().to_bytes())
 
 
-def match_logs() -> None:
+def warm_up_matching() -> None:
     event = abi.parse_signature("event Created(address indexed child) anonymous")
     factory = Source("factory", "factory", (event,), (bytes(20),), False, 0, (), 0)
     child = Source("child", "child", (event,), (), False, 0, (FactoryRule(0, event, (0,)),), 1)
@@ -65,7 +65,13 @@ def match_logs() -> None:
     matcher.find_children(logs, 0b10)
 
 
-WARM_UP_STEPS: Steps = (_decode_rows, _render_events, _probe_indexes, merge_logs, match_logs)
+WARM_UP_STEPS: Steps = (
+    _warm_up_decoding,
+    _warm_up_rendering,
+    _warm_up_indexes,
+    warm_up_merging,
+    warm_up_matching,
+)
 
 
 def warm_up() -> None:

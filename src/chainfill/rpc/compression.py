@@ -9,6 +9,8 @@ BREAK_EVEN_BYTES_PER_SECOND = 500e6
 """Waiting for plain bytes at this rate takes as long as compressing and inflating them."""
 MAX_LEVEL = 8
 MAX_LEVEL_RISE = 3
+FAST_LINK_SAMPLE_INTERVAL = 8
+"""At the lowest level only one body in this many is timed, since a sample costs two reads of /proc."""
 
 
 class EncodingChooser:
@@ -19,7 +21,7 @@ class EncodingChooser:
 
     def __init__(self) -> None:
         self._level = -1.0
-        self._request_count = 0
+        self._request_count = self._body_count = 0
 
     def choose_encoding(self) -> str:
         self._request_count += 1
@@ -27,6 +29,11 @@ class EncodingChooser:
             return "gzip"
         self._request_count = 0
         return "identity"
+
+    def is_sample_due(self) -> bool:
+        """Call it once per plain body."""
+        self._body_count += 1
+        return self._level > -MAX_LEVEL or self._body_count % FAST_LINK_SAMPLE_INTERVAL == 0
 
     def record_plain_sample(self, byte_count: int, idle_seconds: float) -> None:
         if byte_count >= MIN_SAMPLE_BYTES:

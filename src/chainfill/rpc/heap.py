@@ -3,6 +3,7 @@
 import ctypes
 import gc
 import platform
+import resource
 
 import psutil
 
@@ -41,5 +42,10 @@ class Heap:
 
     def trim_if_large(self) -> None:
         """Release the gaps between allocations, which can reach half the size of the memory in use."""
-        if self._libc is not None and self._process.memory_info().rss > self._max_resident_bytes:
+        # The peak size costs one system call, and the current one a read of /proc.
+        if (
+            self._libc is not None
+            and resource.getrusage(resource.RUSAGE_SELF).ru_maxrss << 10 > self._max_resident_bytes
+            and self._process.memory_info().rss > self._max_resident_bytes
+        ):
             self._libc.malloc_trim(0)

@@ -105,7 +105,7 @@ class _Body:
         is_gzip = response.headers.get("Content-Encoding", "").lower() == "gzip"
         self.parser = ResponseParser(link.body_size if is_gzip else response.content_length or link.body_size)
         self._inflater = isal_zlib.decompressobj(wbits=31) if is_gzip else None
-        self._sample_start = None if is_gzip else read_idle_seconds()
+        self._sample_start = read_idle_seconds() if not is_gzip and link.encodings.is_sample_due() else None
         self._prefix = b""
 
     def add_chunk(self, chunk: bytes) -> None:

@@ -1,8 +1,11 @@
 """Checks on the logs of one response."""
 
 import numpy as np
+from numpy.typing import NDArray
 
+from chainfill.jit import nonallocating_kernel
 from chainfill.logs import ConflictingLogsError, LogBatch
+from chainfill.logs.memory import WORD_SIZE, compare_words, get_address
 from chainfill.rpc.endpoint_trust import MIN_ANSWERS
 from chainfill.rpc.errors import InvalidResponseError
 from chainfill.rpc.log_filter import LogFilter
@@ -27,13 +30,19 @@ def sort_logs(*batches: LogBatch, drops_unmatched: bool = False) -> LogBatch:
         logs = LogBatch.merge(batches, drops_unmatched)
     except ConflictingLogsError as error:
         raise InvalidResponseError(str(error)) from None
-    hashes = logs.block_hash.view(np.uint64)[:, 3]
-    is_conflict = (logs.block_number[1:] == logs.block_number[:-1]) & (hashes[1:] != hashes[:-1])
-    if is_conflict.any():
-        raise InvalidResponseError(
-            f"the logs of block {logs.block_number[is_conflict.argmax()]} have two hashes"
-        )
+    if (row := _find_hash_conflict(logs.block_number, logs.block_hash)) >= 0:
+        raise InvalidResponseError(f"the logs of block {logs.block_number[row]} have two hashes")
     return logs
+
+
+@nonallocating_kernel
+def _find_hash_conflict(block_number: NDArray[np.int64], block_hash: NDArray[np.uint8]) -> int:
+    """Return the first row with the previous row's `block_number` and another `block_hash`, or -1."""
+    for row in range(1, len(block_number)):
+        word = get_address(block_hash) + WORD_SIZE * row
+        if (block_number[row] == block_number[row - 1]) & (compare_words(word, word - WORD_SIZE) != 0):
+            return row
+    return -1
 
 
 def is_sequential(received: LogBatch, requested: LogBatch, limits: EndpointLimits) -> bool:

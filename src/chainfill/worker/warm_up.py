@@ -1,24 +1,34 @@
 """Loads the kernels of the backfill path, which would otherwise delay the first response."""
 
-from chainfill.query.warm_up import Steps, build_zero_log, match_logs, merge_logs
+from chainfill.query.warm_up import Steps, build_zero_log, warm_up_matching, warm_up_merging
 from chainfill.rpc.log_filter import match_topics
 from chainfill.rpc.log_parser import parse_response
+from chainfill.rpc.validation import sort_logs
 from chainfill.segments import SegmentWriter
 from chainfill.segments.dictionary import DictionaryBuilder
 from chainfill.segments.encoder import encode_row_group
 
 
-def _parse_logs() -> None:
+def _warm_up_parsing() -> None:
     parse_response(b"[]")
-    match_topics(build_zero_log(), [bytes(32)])
 
 
-def _encode_rows() -> None:
-    # The writer would first wait for the kernels of `merge_logs`.
+def _warm_up_encoding() -> None:
+    # The writer would first wait for the kernels of `warm_up_merging`.
     encode_row_group(build_zero_log(), 0, 1, DictionaryBuilder())
     writer = SegmentWriter()
     writer.append(build_zero_log())
     writer.finish()
 
 
-WARM_UP_STEPS: Steps = (_parse_logs, _encode_rows, merge_logs, match_logs)
+def _warm_up_validation() -> None:
+    match_topics(sort_logs(build_zero_log()), [bytes(32)])
+
+
+WARM_UP_STEPS: Steps = (
+    _warm_up_parsing,
+    _warm_up_encoding,
+    warm_up_merging,
+    warm_up_matching,
+    _warm_up_validation,
+)
