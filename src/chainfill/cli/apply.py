@@ -50,12 +50,14 @@ async def _report_outcome(
     replica = ChainReplica(store, definition.key)
     subject = f"{definition.name}: config version {definition.version}"
     is_newest = partial(_is_newest, definition)
-    await wait_for_state(replica, is_newest)
+    await wait_for_state(store, replica, is_newest)
     if replica.state.pending_definition is not None:
         print(f"{subject} is backfilling, and becomes active when it has caught up.", flush=True)
         if not waits_for_switch:
             return
-        await wait_for_state(replica, lambda state: state.pending_definition is None or not is_newest(state))
+        await wait_for_state(
+            store, replica, lambda state: state.pending_definition is None or not is_newest(state)
+        )
         if not is_newest(replica.state):
             raise ChainfillError(f"{subject} was replaced by a later config.")
     print(f"{subject} is active.")

@@ -51,10 +51,10 @@ async def _repair_range(
     request = RepairRequest(definition.key, first_block=first_block, last_block=last_block)
     await submit_repair_request(store, request)
     while await store.get(request.key) is not None:
-        await wait_for_state(replica, partial(_is_after, replica.state.sequence))
+        await wait_for_state(store, replica, partial(_is_after, replica.state.sequence))
         await asyncio.sleep(0.2)
     # A child found in the range lowers the watermark until its events are fetched.
-    await wait_for_state(replica, lambda state: (state.get_watermark(definition) or 0) >= watermark)
+    await wait_for_state(store, replica, lambda state: (state.get_watermark(definition) or 0) >= watermark)
 
 
 def _is_after(sequence: int, state: "ChainState") -> bool:

@@ -36,19 +36,25 @@ def run_on_store(data_directory: Path, action: Callable[["MetadataStore"], Await
         ) from error
 
 
-async def wait_for_state(replica: "ChainReplica", predicate: Callable[["ChainState"], bool]) -> None:
-    """Wait for `predicate`, unless the leader commits nothing for `LEADER_TIMEOUT_SECONDS`."""
+async def wait_for_state(
+    store: "MetadataStore", replica: "ChainReplica", predicate: Callable[["ChainState"], bool]
+) -> None:
+    """Wait for `predicate`, unless the chain has no leader or is stalled for `LEADER_TIMEOUT_SECONDS`."""
     import time
 
-    sequence, commit_time = -1, 0.0
+    from chainfill.metadata.election import HEARTBEAT_KEY
+
+    previous_activity, activity_time = None, 0.0
     while True:
         await replica.synchronize()
         state = replica.state
         if predicate(state):
             return
-        if state.sequence != sequence:
-            sequence, commit_time = state.sequence, time.monotonic()
-        elif time.monotonic() - commit_time > LEADER_TIMEOUT_SECONDS:
+        # Under a low rate limit, a healthy leader may commit nothing for minutes.
+        activity = state.sequence, None if state.stall_reason else await store.get(HEARTBEAT_KEY)
+        if activity != previous_activity:
+            previous_activity, activity_time = activity, time.monotonic()
+        elif time.monotonic() - activity_time > LEADER_TIMEOUT_SECONDS:
             cause = state.stall_reason or "no leader is running"
             raise ChainfillError(
                 f"No progress for {LEADER_TIMEOUT_SECONDS:g} seconds: {cause}. "
