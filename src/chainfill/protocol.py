@@ -4,7 +4,9 @@
 """
 
 import asyncio
+import itertools
 import time
+from collections.abc import Hashable
 from typing import Generic, TypeVar
 
 import aiohttp
@@ -17,10 +19,11 @@ from chainfill.metadata.records import Record, RecordKind
 from chainfill.rpc.permits import CallReport, Permit, PermitRequest
 
 WORKER_PATH = "/v1/worker"
-IDLE_SECONDS = 0.75
-"""Any message shows that its sender is alive, so a heartbeat is due only after this much silence."""
+MIN_IDLE_SECONDS = 0.75
+"""Any message shows that its sender is alive, so a heartbeat is due only after an idle time."""
 MAX_HEARTBEATS_PER_SECOND = 400
 MIN_BATCH_SECONDS = 0.03
+MAX_BATCH_SECONDS = 2.0
 MAX_BATCHES_PER_SECOND = 1000
 MIN_SPARE_LIFETIME_SECONDS = 1.0
 MAX_SPARE_REQUESTS_PER_SECOND = 200
@@ -184,13 +187,22 @@ class RevokeSpares(Struct, frozen=True, tag=17):
 
 
 def get_leader_idle_seconds(worker_count: int) -> float:
-    """Return the leader's `IDLE_SECONDS`. It grows with the cluster, and the workers' timeouts with it."""
-    return IDLE_SECONDS + worker_count / MAX_HEARTBEATS_PER_SECOND
+    """Return the time after which an idle leader sends a heartbeat. The workers' timeouts grow with it."""
+    return MIN_IDLE_SECONDS + worker_count / MAX_HEARTBEATS_PER_SECOND
+
+
+def get_worker_idle_seconds(worker_count: int) -> float:
+    """Return the time after which an idle worker sends a heartbeat. It is constant up to 500 workers."""
+    return max(MIN_IDLE_SECONDS, get_batch_seconds(worker_count))
 
 
 def get_batch_seconds(worker_count: int) -> float:
-    """Return how long a worker holds back a message that is not urgent."""
-    return min(max(MIN_BATCH_SECONDS, worker_count / MAX_BATCHES_PER_SECOND), IDLE_SECONDS)
+    """Return how long a worker holds back a message that is not urgent.
+
+    It grows faster than `worker_count`, since the urgent messages of a larger cluster leave less time.
+    """
+    seconds = worker_count / MAX_BATCHES_PER_SECOND
+    return min(max(MIN_BATCH_SECONDS, seconds * (1 + seconds)), MAX_BATCH_SECONDS)
 
 
 def get_spare_lifetime(worker_count: int) -> float:
@@ -238,18 +250,19 @@ class Channel(Generic[Incoming]):
         self._socket = socket
         self._decoder = decoder
         self.receive_time = self.send_time = time.monotonic()
-        self._outbox: list[Struct] = []
+        self._outbox: dict[Hashable, Struct] = {}
+        self._message_numbers = itertools.count()
         self._timer: asyncio.TimerHandle | None = None
         self._has_output = asyncio.Event()
         self._writer = asyncio.create_task(self._write_messages())
 
     def send(self, message: Struct) -> None:
-        self._outbox.append(message)
+        self._enqueue_message(message)
         self._has_output.set()
 
     def send_later(self, message: Struct, delay: float) -> None:
         """Send with the next other message, or after `delay`. A frame costs more than its content."""
-        self._outbox.append(message)
+        self._enqueue_message(message)
         if self._timer is None:
             self._timer = asyncio.get_running_loop().call_later(delay, self._has_output.set)
 
@@ -264,6 +277,17 @@ class Channel(Generic[Incoming]):
     def close(self) -> None:
         self._writer.cancel()
 
+    def _enqueue_message(self, message: Struct) -> None:
+        """A status supersedes the unsent one of the same task."""
+        key = message.task_id if isinstance(message, TaskStatus) else next(self._message_numbers)
+        self._outbox.pop(key, None)
+        self._outbox[key] = message
+
+    def _take_frame(self) -> bytes:
+        frame = msgspec.msgpack.encode(list(self._outbox.values()))
+        self._outbox.clear()
+        return frame
+
     async def _write_messages(self) -> None:
         try:
             while await self._has_output.wait():
@@ -272,7 +296,6 @@ class Channel(Generic[Incoming]):
                     self._timer.cancel()
                     self._timer = None
                 self.send_time = time.monotonic()
-                messages, self._outbox = self._outbox, []
-                await self._socket.send_bytes(msgspec.msgpack.encode(messages))
+                await self._socket.send_bytes(self._take_frame())
         except (ConnectionError, RuntimeError):  # uvloop raises the latter on a closed socket.
             pass  # `receive` reports it.

@@ -29,6 +29,7 @@ from chainfill.protocol import (
     GrantPermit,
     Heartbeat,
     Hello,
+    LeaderHeartbeat,
     ReportCall,
     RevokeSpares,
     Task,
@@ -41,7 +42,7 @@ from chainfill.segments.record_builder import list_fingerprints
 from tests.coordinator.model import CONFIG, DEFINITION
 
 LAST_BLOCK = 999_999
-ALL_SOURCES, CHILD_SOURCES = 0b111, 0b110
+CHILD_SOURCES = 0b110
 
 
 class ScriptedChannel:
@@ -149,6 +150,14 @@ async def test_omission_revokes_the_spare_permits_of_other_workers(leader):
 
     assert await holder.wait_for_message(RevokeSpares) == RevokeSpares("test")
     assert reporter.list_messages(RevokeSpares) == []
+
+
+async def test_busy_worker_learns_that_the_cluster_has_grown(leader):
+    first = leader.connect_worker()
+    assert (await first.wait_for_message(LeaderHeartbeat)).worker_count == 1
+    first.sent_messages.clear()
+    leader.connect_worker()
+    assert (await first.wait_for_message(LeaderHeartbeat)).worker_count == 2
 
 
 async def test_child_records_for_new_workers_are_spread_over_ticks(leader, monkeypatch):

@@ -48,6 +48,8 @@ MERGE_DELAY_SECONDS = 15.0
 """Objects are merged only this long after the last backfill task."""
 MAX_CONCURRENT_MERGES = 4
 FAILURE_BACKOFF_SECONDS = 0.4
+ESTIMATED_LEASES_PER_SECOND = 400
+"""An estimate of the remaining calls visits every lease and gap, so a large cluster gets fewer of them."""
 
 
 class ChainLeader:
@@ -86,6 +88,7 @@ class ChainLeader:
         self._failure_time = float("-inf")
         self._throughput = ThroughputMeter()
         self._event_count = 0
+        self._remaining_calls = self._next_estimate_time = 0.0
 
     async def run(self) -> None:
         definition = self._chain.definition
@@ -173,18 +176,19 @@ class ChainLeader:
         return True
 
     def get_progress(self) -> ChainProgress:
-        rates = self._throughput.measure_rates(time.monotonic(), self._event_count, self.scheduler.call_count)
+        now = time.monotonic()
+        rates = self._throughput.measure_rates(now, self._event_count, self.scheduler.call_count)
         leases = [lease for lease in self.scheduler.leases.values() if lease.task.event_mask]
-        call_count = estimate_remaining_calls(
-            self.state, ((item.task.first_block, item.status) for item in leases)
-        )
+        if now >= self._next_estimate_time or not leases:
+            self._next_estimate_time = now + len(leases) / ESTIMATED_LEASES_PER_SECOND
+            tasks = ((lease.task.first_block, lease.status) for lease in leases)
+            self._remaining_calls = estimate_remaining_calls(self.state, tasks)
+        has_estimate = self._remaining_calls and rates.calls_per_second
         return ChainProgress(
             in_flight_ranges=sorted((lease.task.first_block, lease.task.last_block) for lease in leases),
             task_count=len(self.scheduler.leases),
             events_per_second=rates.events_per_second,
-            estimated_seconds_left=call_count / rates.calls_per_second
-            if call_count and rates.calls_per_second
-            else None,
+            estimated_seconds_left=self._remaining_calls / rates.calls_per_second if has_estimate else None,
             endpoints=msgspec.to_builtins(self._permits.describe_endpoints(self.name)),
         )
 

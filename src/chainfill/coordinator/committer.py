@@ -17,7 +17,8 @@ from chainfill.protocol import Offer
 logger = logging.getLogger(__name__)
 
 MIN_CHECKPOINT_INTERVAL_BYTES = 1 << 20
-OFFER_INTERVAL_SECONDS = 0.05
+MIN_OFFER_INTERVAL_SECONDS = 0.05
+OFFER_INTERVAL_SECONDS_PER_WORKER = 0.00015
 """Every entry costs etcd a write and a read by each replica, however few records it holds."""
 ENTRY_OVERHEAD_BYTES = 512
 """What an entry costs a starting reader beyond its payload, in equivalent bytes."""
@@ -33,6 +34,7 @@ class Committer:
         leadership: Leadership,
         on_commit: Callable[[list[Mutation]], None],
     ) -> None:
+        self.worker_count = 0
         self._state = state
         self._log = log
         self._leadership = leadership
@@ -77,7 +79,8 @@ class Committer:
                 await self._append(mutations)
             for (_, callback), refusal in zip(batch, refusals, strict=True):
                 callback(refusal)
-            await asyncio.sleep(OFFER_INTERVAL_SECONDS)
+            interval = self.worker_count * OFFER_INTERVAL_SECONDS_PER_WORKER
+            await asyncio.sleep(max(MIN_OFFER_INTERVAL_SECONDS, interval))
 
     def _take_batch(self) -> list[tuple[Offer, OfferCallback]]:
         size = count = 0

@@ -30,14 +30,14 @@ from chainfill.protocol import (
     TaskFinished,
     TaskStatus,
     WorkerMessage,
-    get_leader_idle_seconds,
+    get_worker_idle_seconds,
 )
 from chainfill.rpc.local_permits import LocalPermitSource
 
 logger = logging.getLogger(__name__)
 
-LEASE_SECONDS = 3.0
-"""A worker that is silent for this long loses its tasks."""
+LEASE_GRACE_SECONDS = 2.25
+"""A worker whose heartbeat is overdue by this long loses its tasks."""
 SAVE_TIMEOUT_SECONDS = 15.0
 """Moving a task throws its fetched logs away, so a struggling store gets this long to take them."""
 ADOPTION_SECONDS = 0.6
@@ -72,6 +72,7 @@ class Dispatcher:
         """Since when each task has held a fetched block that the watermark or a frontier waits for."""
         self._has_changes = asyncio.Event()
         self._frame_slots = asyncio.Semaphore(FRAMES_PER_ITERATION)
+        self._frame_count = 0
         self._sent_update_counts: dict[str, int] = {}
         self._broadcast_update_counts: dict[str, int] = {}
         self._revocations = dict.fromkeys(self._chains, (0, 0.0))
@@ -111,6 +112,7 @@ class Dispatcher:
                 is_throttled = False
                 is_adopting = now < min(self._adoption_time + ADOPTION_SECONDS, adoption_deadline)
                 for chain in self._chains.values():
+                    chain.committer.worker_count = len(self._sessions)
                     self._child_record_budget = MAX_CHILD_RECORDS_PER_TICK
                     self._revoke_spares(chain, now)
                     self._update_workers(chain, is_heartbeat_due)
@@ -135,13 +137,7 @@ class Dispatcher:
         session = None
         try:
             while session is None or self._sessions.get(session.name) is session:
-                messages = await channel.receive()
-                await self._wait_for_turn()
-                for message in messages:
-                    if isinstance(message, Hello):
-                        session = self._open_session(message, channel)
-                    elif session is not None and self._sessions.get(session.name) is session:
-                        self._handle_message(session, message)
+                session = await self._handle_frame(session, channel, await channel.receive())
         except ConnectionError:
             pass
         finally:
@@ -154,15 +150,33 @@ class Dispatcher:
             if session is not None:
                 self._close_session(session)
 
+    async def _handle_frame(
+        self, session: WorkerSession | None, channel: Channel[WorkerMessage], messages: list[WorkerMessage]
+    ) -> WorkerSession | None:
+        """Return the connection's session. `messages` are freed here, while still in the CPU cache."""
+        await self._wait_for_turn()
+        for message in messages:
+            if isinstance(message, Hello):
+                session = self._open_session(message, channel)
+            elif session is not None and self._sessions.get(session.name) is session:
+                self._handle_message(session, message)
+        return session
+
     async def _wait_for_turn(self) -> None:
         await self._frame_slots.acquire()
-        asyncio.get_running_loop().call_soon(self._frame_slots.release)
+        self._frame_count += 1
+        if self._frame_count % FRAMES_PER_ITERATION == 0:
+            asyncio.get_running_loop().call_soon(self._release_frame_slots)
+
+    def _release_frame_slots(self) -> None:
+        for _ in range(FRAMES_PER_ITERATION):
+            self._frame_slots.release()
 
     def _open_session(self, hello: Hello, channel: Channel[WorkerMessage]) -> WorkerSession:
         if hello.name in self._sessions:
             self._close_session(self._sessions[hello.name])
         session = self._sessions[hello.name] = WorkerSession(hello, channel, self._permits)
-        channel.send(LeaderHeartbeat({}, len(self._sessions)))
+        session.send_heartbeat(LeaderHeartbeat({}, len(self._sessions)))
         for task in hello.tasks:
             self._adoption_time = time.monotonic()
             chain = self._chains.get(task.chain)
@@ -222,8 +236,9 @@ class Dispatcher:
 
     def _check_sessions(self, now: float) -> None:
         """Take tasks from workers that are silent, or can't save while others can."""
+        lease_seconds = get_worker_idle_seconds(len(self._sessions)) + LEASE_GRACE_SECONDS
         for connection, channel in self._connections.items():
-            if now - channel.receive_time > LEASE_SECONDS:
+            if now - channel.receive_time > lease_seconds:
                 connection.cancel()
         failing = [
             session
@@ -249,11 +264,10 @@ class Dispatcher:
 
     def _send_heartbeats(self, blocks: AwaitedBlocks, awaited: list[tuple[Lease, int]], now: float) -> None:
         heartbeat = LeaderHeartbeat(blocks, len(self._sessions))
-        idle_seconds = get_leader_idle_seconds(len(self._sessions))
         owners = {self._owners[lease.task.id] for lease, _ in awaited}
         for session in self._sessions.values():
-            if session in owners or now - session.channel.send_time > idle_seconds:
-                session.channel.send(heartbeat)
+            if session in owners or session.needs_heartbeat(heartbeat.worker_count, now):
+                session.send_heartbeat(heartbeat)
 
     def _move_unsaved_tasks(self, awaited: list[tuple[Lease, int]], now: float) -> None:
         self._save_times = {
@@ -288,10 +302,10 @@ class Dispatcher:
         if is_broadcast or self._sent_update_counts.get(chain.key) != chain.update_count:
             self._sent_update_counts[chain.key] = chain.update_count
             last_blocks: dict[WorkerSession, int] = {}
-            for task_id, lease in chain.scheduler.leases.items():
-                if lease.task.ungated_mask or is_broadcast:
-                    session = self._owners[task_id]
-                    last_blocks[session] = max(lease.task.last_block, last_blocks.get(session, 0))
+            leases = chain.scheduler.leases if is_broadcast else chain.scheduler.ungated_leases
+            for task_id, lease in leases.items():
+                session = self._owners[task_id]
+                last_blocks[session] = max(lease.task.last_block, last_blocks.get(session, 0))
             for session, last_block in last_blocks.items():
                 session.send_update(chain.key, chain.state, last_block)
 

@@ -84,6 +84,8 @@ class _Measurements:
 class Scheduler:
     def __init__(self, state: ChainState, create_id: Callable[[], str]) -> None:
         self.leases: dict[str, Lease] = {}
+        self.ungated_leases: dict[str, Lease] = {}
+        """Those of `leases` whose logs wait for a frontier."""
         self.repair_ids: set[str] = set()
         """Records to fetch again."""
         self.suspect_block = -1
@@ -179,6 +181,7 @@ class Scheduler:
 
     def release_task(self, task_id: str, is_finished: bool = False) -> None:
         lease = self.leases.pop(task_id)
+        self.ungated_leases.pop(task_id, None)
         task = lease.task
         self.waiting_bytes -= lease.status.waiting_bytes
         self._replaced_ids.difference_update(record.id for record in task.replaces)
@@ -316,9 +319,7 @@ class Scheduler:
         """The lowest range is always allowed, since it is the one that the others wait for."""
         if self.waiting_bytes < max_waiting_bytes:
             return False
-        return any(
-            lease.task.ungated_mask and lease.task.first_block < first_block for lease in self.leases.values()
-        )
+        return any(lease.task.first_block < first_block for lease in self.ungated_leases.values())
 
     def _can_start(self, measurements: _Measurements) -> bool:
         """Hold back until the first answers show the density and the caps."""
@@ -388,6 +389,8 @@ class Scheduler:
 
     def _add_lease(self, task: Task, definition: ChainDefinition) -> None:
         self.leases[task.id] = Lease(task, definition, TaskStatus(task.id, task.first_block, task.last_block))
+        if task.ungated_mask:
+            self.ungated_leases[task.id] = self.leases[task.id]
         self._replaced_ids.update(record.id for record in task.replaces)
         for blocks in _get_sets(self._leased, task, definition):
             blocks.add(task.first_block, task.last_block)

@@ -39,6 +39,10 @@ GC_THRESHOLD = 20_000
 """With the default, full collections take a fifth of the time of a leader of 1,000 workers."""
 
 
+class _ConfigChangedError(Exception):
+    """Ends a term, so that the next one starts with the new config."""
+
+
 class Coordinator:
     def __init__(
         self,
@@ -71,6 +75,8 @@ class Coordinator:
                 logger.info("Node %s leads term %d", self._settings.node, leadership.term)
                 try:
                     await self._lead(leadership)
+                except* _ConfigChangedError:
+                    logger.info("Term %d has ended: the config has changed", leadership.term)
                 except* (NotLeaderError, MetadataUnavailableError) as errors:
                     logger.warning("Term %d has ended: %s", leadership.term, get_first_error(errors))
                 finally:
@@ -118,10 +124,10 @@ class Coordinator:
 
     async def _end_term_on_config_change(self) -> None:
         await self._active.wait_for_change()
-        raise NotLeaderError("the config has changed, and the next term starts with it")
+        raise _ConfigChangedError
 
     async def _lead(self, leadership: Leadership) -> None:
-        """Run until the term ends, which raises `NotLeaderError`."""
+        """Run until the term ends, which raises an exception group."""
         await self._active.refresh()
         config = self._active.config
         permits = LocalPermitSource(config.chains)
@@ -195,4 +201,5 @@ async def run_coordinator(settings: ProcessSettings, config: Config) -> None:
         start_election_thread(settings.metadata) as election,
     ):
         active = await ActiveConfig.open(store, settings, config)
+        active.warn_if_file_is_overridden()
         await Coordinator(settings, active, store, election, ObjectStore.open(settings.objects)).run()

@@ -2,6 +2,7 @@
 
 import heapq
 import itertools
+import math
 import time
 from collections import defaultdict
 from collections.abc import Iterable
@@ -9,12 +10,22 @@ from dataclasses import dataclass, field
 
 import msgspec
 
+from chainfill.config.model import MAX_BLOCK
 from chainfill.coordinator.permit_server import PermitServer
 from chainfill.metadata.chain_state import ChainState
 from chainfill.metadata.records import Record, RecordKind
 from chainfill.metadata.snapshot import slice_layer
-from chainfill.protocol import ChainUpdate, Channel, Hello, WorkerMessage
+from chainfill.protocol import (
+    ChainUpdate,
+    Channel,
+    Hello,
+    LeaderHeartbeat,
+    WorkerMessage,
+    get_leader_idle_seconds,
+)
 from chainfill.rpc.local_permits import LocalPermitSource
+
+WORKER_COUNT_TOLERANCE = 0.1
 
 
 @dataclass
@@ -25,6 +36,8 @@ class _KnownState:
     object_generation: int = -1
     versions: set[str] = field(default_factory=set)
     frontiers: dict[str, int] = field(default_factory=dict)
+    complete_block: int = -1
+    """The lowest frontier of the sources of `versions`."""
 
 
 class WorkerSession:
@@ -40,6 +53,7 @@ class WorkerSession:
         self.task_chains: dict[str, str] = {}
         self.fetching_tasks: defaultdict[str, set[str]] = defaultdict(set)
         """By chain. A task that only waits for a frontier or a commit takes no slot."""
+        self._known_worker_count = 0
         self._known: defaultdict[str, _KnownState] = defaultdict(_KnownState)
         for chain, loaded in hello.loaded_children.items():
             self._known[chain] = _KnownState(loaded.branch_epoch, frontiers=loaded.frontiers)
@@ -52,9 +66,28 @@ class WorkerSession:
     def count_idle_slots(self, chain: str) -> int:
         return 0 if self.error else self.capacity - len(self.fetching_tasks[chain])
 
+    def needs_heartbeat(self, worker_count: int, now: float) -> bool:
+        """The worker's intervals follow `worker_count`, so a busy worker must learn of a change too."""
+        is_idle = now - self.channel.send_time > get_leader_idle_seconds(worker_count)
+        return is_idle or not math.isclose(
+            worker_count, self._known_worker_count, rel_tol=WORKER_COUNT_TOLERANCE
+        )
+
+    def send_heartbeat(self, heartbeat: LeaderHeartbeat) -> None:
+        self._known_worker_count = heartbeat.worker_count
+        self.channel.send(heartbeat)
+
     def send_update(self, chain: str, state: ChainState, last_block: int) -> int:
         """Send what the worker lacks for a task that ends at `last_block`. Return the number of records."""
         known = self._known[chain]
+        definitions = [item for item in state.definitions if item.version not in known.versions]
+        has_changed = (
+            bool(definitions)
+            or known.branch_epoch != state.branch_epoch
+            or known.object_generation != state.object_generation
+        )
+        if not has_changed and last_block <= known.complete_block:
+            return 0
         ancestor = state.get_ancestor(known.branch_epoch)
         if ancestor is not None:
             known.frontiers = {key: min(end, ancestor) for key, end in known.frontiers.items()}
@@ -68,6 +101,9 @@ class WorkerSession:
             for source in definition.sources
             if source.factories
         }
+        known.complete_block = min(
+            (max(first - 1, last) for first, last in ranges.values()), default=MAX_BLOCK
+        )
         ranges = {key: (first, last) for key, (first, last) in ranges.items() if first <= last}
         records: list[Record] = []
         for (kind, sources), layer in state.layers.items():
@@ -79,15 +115,7 @@ class WorkerSession:
                     for record in slice_layer(layer, min(firsts), max(lasts))
                 )
         known.frontiers.update((key, last) for key, (_, last) in ranges.items())
-        definitions = [
-            definition for definition in state.definitions if definition.version not in known.versions
-        ]
-        if (
-            records
-            or definitions
-            or ancestor is not None
-            or known.object_generation != state.object_generation
-        ):
+        if records or has_changed:
             self.channel.send(
                 ChainUpdate(
                     chain, definitions, state.branch_epoch, ancestor, state.object_generation, records

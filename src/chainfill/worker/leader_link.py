@@ -15,7 +15,6 @@ from msgspec import Struct
 from chainfill.metadata.election import Leader, wait_for_leader
 from chainfill.metadata.store import MetadataStore, MetadataUnavailableError
 from chainfill.protocol import (
-    IDLE_SECONDS,
     LEADER_DECODER,
     MAX_MESSAGE_BYTES,
     WORKER_PATH,
@@ -32,6 +31,7 @@ from chainfill.protocol import (
     get_batch_seconds,
     get_leader_idle_seconds,
     get_spare_lifetime,
+    get_worker_idle_seconds,
 )
 from chainfill.rpc.permits import CallReport, Permit, PermitRequest
 from chainfill.worker.spare_permits import SparePermits, lowers_limits
@@ -81,12 +81,13 @@ class LeaderLink:
             self._channel.send(message)
 
     @property
-    def _idle_seconds(self) -> float:
+    def _leader_idle_seconds(self) -> float:
         return get_leader_idle_seconds(self._worker_count)
 
     @property
     def is_idle(self) -> bool:
-        return self._channel is not None and time.monotonic() - self._channel.send_time > IDLE_SECONDS
+        seconds = get_worker_idle_seconds(self._worker_count)
+        return self._channel is not None and time.monotonic() - self._channel.send_time > seconds
 
     @property
     def is_waiting_for_permit(self) -> bool:
@@ -144,12 +145,12 @@ class LeaderLink:
             self.send_later(ReportCall(report))
 
     def _is_silent(self, interval_count: int = SUSPICION_INTERVALS) -> bool:
-        seconds = interval_count * self._idle_seconds
+        seconds = interval_count * self._leader_idle_seconds
         return self._channel is None or time.monotonic() - self._channel.receive_time > seconds
 
     async def _wait_for_silence(self) -> None:
         while True:
-            await asyncio.sleep(self._idle_seconds * random.uniform(1, 2))
+            await asyncio.sleep(self._leader_idle_seconds * random.uniform(1, 2))
             if self._is_silent():
                 return
 
@@ -162,7 +163,7 @@ class LeaderLink:
                     has_config = True
                 await self._run_session(session, leader)
             except MetadataUnavailableError:
-                await asyncio.sleep(self._idle_seconds * random.random())
+                await asyncio.sleep(self._leader_idle_seconds * random.random())
             except (aiohttp.ClientError, OSError) as error:
                 logger.debug("No connection to the leader: %r", error)
             await asyncio.sleep(delay * random.uniform(1, 2))
