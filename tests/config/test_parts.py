@@ -160,7 +160,7 @@ async def test_changes_give_exact_answers_and_additions_fetch_only_new_matches(t
             chain.commit(Rollback(random.randrange(LAST_BLOCK), None, "repair", 0.0))
         definition = build_definition(sources)
 
-        fetched = await chain.apply_definition(definition, max_inline_bytes=seed % 2 << 20)
+        fetched = await chain.apply_definition(definition, max_inline_bytes=1 << 20 if seed % 2 else 0)
 
         reference = IndexedChain(tmp_path / str(step), definition, logs)
         await reference.apply_definition(definition)

@@ -7,7 +7,7 @@ import secrets
 import pytest
 
 from chainfill.metadata import etcd_store
-from chainfill.metadata.etcd_client import EtcdClient
+from chainfill.metadata.etcd_client import EtcdCallError, EtcdClient
 from chainfill.metadata.etcd_store import EtcdStore
 from chainfill.metadata.store import MetadataUnavailableError
 
@@ -70,6 +70,24 @@ async def test_new_client_reads_during_a_stall(etcd_location, member):
     member.is_stalled = True
     async with EtcdStore(etcd_location) as new_store:
         assert await new_store.get("absent") is None
+
+
+async def test_pending_read_goes_to_a_member_that_has_restarted(etcd_location, monkeypatch):
+    relay_call, refusal_count = EtcdClient.call, 0
+
+    async def call(client, url, request, timeout):
+        nonlocal refusal_count
+        if url == "without a quorum":
+            await asyncio.Event().wait()
+        if refusal_count <= etcd_store.ATTEMPTS_PER_MEMBER:
+            refusal_count += 1
+            raise EtcdCallError(url, "Connection refused", was_sent=False)
+        return await relay_call(client, url, request, timeout)
+
+    monkeypatch.setattr(EtcdClient, "call", call)
+    location = dataclasses.replace(etcd_location, urls=("without a quorum", etcd_location.urls[0]))
+    async with EtcdStore(location) as store:
+        assert await store.get("absent") is None
 
 
 @pytest.mark.parametrize(("election_count", "latency"), [(0, 0), (1, 0.6)], ids=["same term", "overloaded"])

@@ -9,7 +9,7 @@ from chainfill.metadata.store import MetadataStore, MetadataUnavailableError
 
 REFRESH_INTERVAL_SECONDS = 0.5
 MAX_AGE_SECONDS = 10.0
-"""Generous, because the age is measured across two machines' clocks."""
+"""Ten times the leader's publishing interval, because the age is measured across two machines' clocks."""
 
 
 class ProgressCache:

@@ -151,7 +151,7 @@ class EtcdStore(MetadataStore):
         deadline = time.monotonic() + timeout
         check_time = time.monotonic() + (0 if self._latencies else FIRST_STALL_CHECK_SECONDS)
         pending: dict[asyncio.Task[Any], str] = {}
-        errors: dict[str, str] = {}
+        errors: dict[str, EtcdCallError] = {}
         is_logged = time.monotonic() < self._stall_end_time
         while (queue or pending) and time.monotonic() < deadline:
             if not is_logged and time.monotonic() < self._stall_end_time:
@@ -168,10 +168,13 @@ class EtcdStore(MetadataStore):
                 try:
                     return self._accept_reply(url, task.result())
                 except EtcdCallError as error:
-                    errors[url] = str(error)
+                    errors[url] = error
+            if not done and not set(queue).difference(pending.values()):
+                # A member drops the reads that it gets without a quorum, but one that has restarted answers.
+                queue += [url for url, error in errors.items() if not error.was_sent]
         self._is_preferred_healthy = False
-        errors |= {url: f"etcd at {url}: no reply in {timeout:.0f} s" for url in pending.values()}
-        raise MetadataUnavailableError("; ".join(errors.values()))
+        errors |= {url: EtcdCallError(url, f"no reply in {timeout:.0f} s") for url in pending.values()}
+        raise MetadataUnavailableError("; ".join(map(str, errors.values())))
 
     def _start_read(self, url: str, request: RangeRequest, is_logged: bool) -> asyncio.Task[Any]:
         if not is_logged:
