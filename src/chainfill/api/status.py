@@ -66,6 +66,12 @@ def _get_newest_definition(chain: Chain) -> ChainDefinition:
     )
 
 
+def _get_stored_definition(chain: Chain) -> ChainDefinition:
+    """Return the newest one in the commit log, where alone a definition has the parts that it reuses."""
+    definitions = chain.reader.replica.state.query_definitions
+    return definitions[-1] if definitions else chain.reader.configured_definition
+
+
 def _find_saved_ranges(state: ChainState, definition: ChainDefinition) -> BlockRanges:
     """Return the blocks whose events are saved for every source that has started by then."""
     saved = BlockSet()
@@ -97,14 +103,12 @@ def _build_chain_status(
     reader = chain.reader
     state, snapshot = reader.replica.state, reader.get_active_snapshot()
     newest = _get_newest_definition(chain)
-    # Only the commit log knows which stored parts a definition reuses.
-    stored = state.query_definitions[-1] if snapshot else newest
+    stored = _get_stored_definition(chain)
     active_version = snapshot.definition.version if snapshot else None
     count = state.get_event_count(snapshot.definition) if snapshot else EventCount()
     stored_count = count if stored.version == active_version else state.get_event_count(stored)
     watermark = count.last_block if count.last_block >= 0 else None
     watermark_hash = None if watermark is None else state.get_watermark_hash(watermark)
-    finalized_block = state.finalized_block
     indexing_state, stall_reason = reader.get_indexing_state()
     if snapshot and watermark != snapshot.watermark and indexing_state != "stalled":
         indexing_state = "backfilling"
@@ -117,9 +121,7 @@ def _build_chain_status(
         discovery_frontier=snapshot.discovery_frontier if snapshot else None,
         watermark=watermark,
         watermark_hash=f"0x{watermark_hash.hex()}" if watermark_hash else None,
-        finalized_block=None
-        if watermark is None or finalized_block is None
-        else min(watermark, finalized_block),
+        finalized_block=state.get_finalized_block(watermark),
         branch_epoch=state.branch_epoch,
         event_count=count.event_count,
         child_count=child_count,
@@ -149,7 +151,7 @@ async def describe_activity(context: Context, chain: Chain) -> models.ChainActiv
     progress = await _get_chain_progress(context, chain)
     state = chain.reader.replica.state
     return models.ChainActivity(
-        saved_ranges=_find_saved_ranges(state, _get_newest_definition(chain)),
+        saved_ranges=_find_saved_ranges(state, _get_stored_definition(chain)),
         in_flight_ranges=progress.in_flight_ranges if progress else [],
         rollbacks=_describe_rollbacks(state),
         endpoints=progress.endpoints if progress else [],

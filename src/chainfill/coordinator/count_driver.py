@@ -11,7 +11,9 @@ from chainfill.metadata.replica import ChainReplica
 from chainfill.query.child_index import ChildIndex
 from chainfill.segments import BlobStore, CorruptObjectError, MissingObjectError, ObjectStoreError
 
-POLL_SECONDS = 0.25
+POLL_SECONDS = 1.0
+PENDING_POLL_SECONDS = 0.25
+"""While a definition waits for its activation."""
 
 
 class CountDriver:
@@ -33,14 +35,15 @@ class CountDriver:
             if self._decide_activation():
                 await self._committer.commit(self._decide_activation)
             if not has_counted:
-                await asyncio.sleep(POLL_SECONDS)
+                await asyncio.sleep(PENDING_POLL_SECONDS if self._state.pending_definition else POLL_SECONDS)
 
     async def _commit_count(self, definition: ChainDefinition) -> bool:
         """Return whether a count was committed."""
         state = self._state
-        snapshot, previous = state.get_snapshot(definition), state.get_event_count(definition)
-        if snapshot.watermark in (None, previous.last_block):
+        snapshot = state.get_snapshot(definition)
+        if snapshot.watermark in (None, state.get_counted_block(definition)):
             return False
+        previous = state.get_event_count(definition)
         counter = EventCounter(self._blobs, self._children, snapshot)
         try:
             counted = await counter.count_events(previous.last_block + 1)
@@ -70,6 +73,6 @@ class CountDriver:
         if active is None or pending is None:
             return []
         required = self._state.get_watermark(active)
-        reached = max(counted_block, self._state.get_event_count(pending).last_block)
+        reached = max(counted_block, self._state.get_counted_block(pending))
         can_activate = required is None or reached >= required or reached == pending.end_block
         return [ActivateDefinition()] if can_activate else []

@@ -25,7 +25,13 @@ from chainfill.config.fingerprints import MatchRule
 from chainfill.config.model import MAX_BLOCK, ChainDefinition
 from chainfill.config.parts import divide_sources
 from chainfill.metadata.coverage import Coverage
-from chainfill.metadata.event_count import EventCount, EventTally, derive_event_count, revise_tally
+from chainfill.metadata.event_count import (
+    EventCount,
+    EventTally,
+    derive_event_count,
+    find_counted_block,
+    revise_tally,
+)
 from chainfill.metadata.records import (
     ActivateDefinition,
     AddRecord,
@@ -172,18 +178,22 @@ class ChainState:
             return self.end_block.hash
         return self.get_block_hash(watermark)
 
+    def get_finalized_block(self, watermark: int | None) -> int | None:
+        """Return the finalized part of `watermark`."""
+        finalized = self.finalized_block
+        return None if watermark is None or finalized is None else min(watermark, finalized)
+
     def get_snapshot(self, definition: ChainDefinition) -> Snapshot:
         """Return the view under `definition`. It is the same object until the records change."""
         if definition.cache_key not in self._snapshots:
             fingerprints = {part.fingerprint for part in definition.parts.sources}
             keys = [key for key in self.layers if not fingerprints.isdisjoint(key[1])]
             watermark = self.get_watermark(definition)
-            finalized = self.finalized_block
             self._snapshots[definition.cache_key] = Snapshot(
                 definition=definition,
                 watermark=watermark,
                 watermark_hash=None if watermark is None else self.get_watermark_hash(watermark),
-                finalized_block=None if watermark is None or finalized is None else min(watermark, finalized),
+                finalized_block=self.get_finalized_block(watermark),
                 discovery_frontier=self._get_prefix_end(definition, [RecordKind.CHILDREN]),
                 branch_epoch=self.branch_epoch,
                 rollbacks=self.rollbacks,
@@ -191,6 +201,9 @@ class ChainState:
                 row_counts={key: dict(self._row_counts[key]) for key in keys},
             )
         return self._snapshots[definition.cache_key]
+
+    def get_counted_block(self, definition: ChainDefinition) -> int:
+        return find_counted_block(self.get_snapshot(definition), self._get_tally(definition.version))
 
     def get_event_count(self, definition: ChainDefinition) -> EventCount:
         return derive_event_count(self.get_snapshot(definition), self._get_tally(definition.version))

@@ -130,8 +130,8 @@ def _find_first_overlap(first: EventLayer, second: EventLayer, first_block: int,
     return last_block + 1
 
 
-def derive_event_count(snapshot: Snapshot, tally: EventTally) -> EventCount:
-    """Count through the highest block, at or below the watermark, for which no row has to be read."""
+def find_counted_block(snapshot: Snapshot, tally: EventTally) -> int:
+    """Return the highest block at or below the watermark whose count needs no read of a row, or -1."""
     parts, layers = snapshot.definition.parts, list_event_layers(snapshot)
     block_number = -1 if snapshot.watermark is None else snapshot.watermark
     for first, second in combinations(layers, 2):
@@ -147,14 +147,20 @@ def derive_event_count(snapshot: Snapshot, tally: EventTally) -> EventCount:
             for item in layer.list_straddling_records(block_number)
         ]
         if not first_blocks:
-            row_count = snapshot.count_events(parts.sources, block_number)
             break
         block_number = min(first_blocks) - 1
-    else:
-        block_number, row_count = tally.last_block, tally.row_count
+    block_number = max(block_number, tally.last_block)
     if block_number != snapshot.watermark and all(block_number < part.start_block for part in parts.sources):
-        return EventCount()
-    return EventCount(block_number, row_count, sum(item.count for item in tally.duplicates))
+        return -1
+    return block_number
+
+
+def derive_event_count(snapshot: Snapshot, tally: EventTally) -> EventCount:
+    block_number, row_count = find_counted_block(snapshot, tally), tally.row_count
+    if row_count is None or block_number != tally.last_block:
+        row_count = snapshot.count_events(snapshot.definition.parts.sources, block_number)
+    duplicate_count = sum(item.count for item in tally.truncate(block_number).duplicates)
+    return EventCount(block_number, row_count, duplicate_count)
 
 
 def revise_tally(
