@@ -1,6 +1,6 @@
 """The content of each export format. Parquet and CSV have the columns of the SQL tables."""
 
-import os
+import tempfile
 from collections.abc import Sequence
 from dataclasses import dataclass
 from functools import cache, cached_property, lru_cache
@@ -130,7 +130,8 @@ class CsvEncoder(_ColumnEncoder):
     def serialize_batches(self, batches: Sequence[pa.RecordBatch]) -> Sequence[Buffer]:
         relation = _connect_duckdb().from_arrow(pa.Table.from_batches(batches, self.schema))
         relation = relation.project(", ".join(map(self._format_column, self.schema)))
-        with open(os.memfd_create("csv"), "rb") as file:
+        # Some builds of Python, such as conda-forge's, lack `os.memfd_create`.
+        with tempfile.TemporaryFile() as file:
             relation.write_csv(f"/dev/fd/{file.fileno()}", header=False, use_tmp_file=False)
             return [file.read()]
 
