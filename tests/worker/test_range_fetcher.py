@@ -346,3 +346,22 @@ async def test_an_ungated_scan_ends_where_decoys_cost_more_than_discovery(testbe
         assert (fetcher.last_block < driver.finalized_block) == ends_early
         assert (fetcher.discovery_gain > 1 / 500) == ends_early
         driver.check_digest(digest, 0, fetcher.last_block)
+
+
+@pytest.mark.parametrize("profiles", ["random-empty", "hidden-cap,duplicates", "lagging,cut-bodies"])
+async def test_responses_beyond_the_memory_of_their_filters_are_spilled(
+    provider, monkeypatch, tmp_path, profiles
+):
+    monkeypatch.setattr("chainfill.worker.merge_memory.UNRESERVED_LOGS", 150)
+    provider.configure(require_address=True, max_addresses=200, **get_settings(profiles))
+    async with provider.open_driver() as driver:
+        driver.merge_budget = MergeBudget(1_000, tmp_path)
+        fetcher, digest, has_spilled = driver.create_fetcher(7_000, driver.finalized_block), Digest(), False
+        async with aclosing(aiter(fetcher)) as ranges:
+            async for fetched in ranges:
+                digest += digest_logs(fetched.logs)
+                if has_spilled := fetched.last_block > 16_000 and any(tmp_path.iterdir()):
+                    break
+
+        assert has_spilled and not any(tmp_path.iterdir())
+        driver.check_digest(digest, 7_000, fetched.last_block)

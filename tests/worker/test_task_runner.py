@@ -44,7 +44,12 @@ async def test_stopped_task_saves_exactly_its_fetched_prefix(testbed):
             "task", definition.key, definition.version, 0, 0, 15_000, 1 << index, head_block=driver.head_block
         )
         resources = WorkerResources(
-            link, driver.client.transport, blobs, SinkPool(), SpoolSpace(testbed.directory)
+            link,
+            driver.client.transport,
+            blobs,
+            SinkPool(),
+            SpoolSpace(testbed.directory),
+            driver.merge_budget,
         )
         runner = TaskRunner(task, view, driver.chain.endpoints, resources)
         running = asyncio.create_task(runner.run())

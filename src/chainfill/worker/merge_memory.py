@@ -5,7 +5,10 @@ Each filter of a task holds one response until the other filters have passed its
 
 import asyncio
 import time
+from pathlib import Path
 from typing import NamedTuple, Self
+
+from chainfill.worker.plans import Plan
 
 MERGE_BUDGET_LOGS = 320_000
 UNRESERVED_LOGS = 11_000
@@ -13,13 +16,21 @@ UNRESERVED_LOGS = 11_000
 MIN_TASK_COUNT = 4
 """A task that stalls keeps its share, so it leaves room for others that have yet to start."""
 MAX_OVERDRAFT = 1.5
+MAX_SPILLED_PARTS = 8
+"""A response may be this many times the memory of its filter. See `MergeBuffer`."""
 
 
-def get_response_limit(available_log_count: int, filter_count: int) -> int:
+def get_filter_memory(available_log_count: int, plan: Plan) -> int:
     """Filters that the provider's caps require get full responses, even if the task must wait for them."""
-    filter_count = max(1, filter_count)
+    filter_count = max(1, plan.filter_count)
     max_log_count = (MERGE_BUDGET_LOGS + UNRESERVED_LOGS) // filter_count
     return min(max(UNRESERVED_LOGS, available_log_count // filter_count), max_log_count)
+
+
+def get_response_limit(available_log_count: int, plan: Plan) -> int:
+    """Only the filters that the provider's caps require are worth spilling."""
+    may_spill = plan.filter_count > 1 and not plan.has_optional_filters
+    return get_filter_memory(available_log_count, plan) * (MAX_SPILLED_PARTS if may_spill else 1)
 
 
 class _Waiter(NamedTuple):
@@ -31,7 +42,9 @@ class _Waiter(NamedTuple):
 class MergeBudget:
     """Chains are served in order of arrival. Within a chain the lowest block goes first."""
 
-    def __init__(self, capacity: int = MERGE_BUDGET_LOGS) -> None:
+    def __init__(self, capacity: int = MERGE_BUDGET_LOGS, spill_directory: Path | None = None) -> None:
+        """`spill_directory` defaults to the temporary directory of the system."""
+        self.spill_directory = spill_directory
         self.capacity = capacity
         self.log_counts: dict[MergeReservation, int] = {}
         """What each running task holds."""
@@ -93,6 +106,7 @@ class MergeReservation:
     def __init__(self, budget: MergeBudget, chain: str, first_block: int) -> None:
         self.chain = chain
         self.first_block = first_block
+        self.spill_directory = budget.spill_directory
         self._budget = budget
 
     def __enter__(self) -> Self:

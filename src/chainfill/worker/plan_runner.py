@@ -3,7 +3,7 @@
 import asyncio
 import math
 from collections.abc import Callable
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, replace
 
 import numpy as np
 
@@ -15,7 +15,8 @@ from chainfill.rpc.validation import sort_logs
 from chainfill.worker.density_forecast import DensityForecast
 from chainfill.worker.density_profile import DensityProfile
 from chainfill.worker.filter_stream import FilterStream
-from chainfill.worker.merge_memory import MergeReservation, get_response_limit
+from chainfill.worker.merge_buffer import MergeBuffer
+from chainfill.worker.merge_memory import MergeReservation, get_filter_memory, get_response_limit
 from chainfill.worker.planner import Planner
 from chainfill.worker.plans import Group, Plan
 from chainfill.worker.range_sizer import TYPICAL_LOG_BYTES, RangeSizer
@@ -24,6 +25,8 @@ CONCURRENT_FILTER_SHARE = 0.25
 """Of the filters whose ranges depend on each other's responses, this share asks at the same time."""
 RESULT_CAP_MARGIN = 1.25
 """Responses may exceed the largest one so far by this factor, so that a higher cap is found."""
+SPILL_MARGIN = 1.25
+"""A response is spilled if it exceeds the memory of its filter by this factor, which forecasts rarely do."""
 DENSITY_MARGIN = 3
 """Where responses are not expected to fill, this many times the expected logs are reserved."""
 MAX_RANGE_LOGS = 48_000
@@ -36,15 +39,13 @@ class MemoryContentionError(Exception):
 
 @dataclass(eq=False)
 class _FilterState:
-    """One filter of the plan, and its complete logs that wait for the other filters."""
-
     group: Group
     stream: FilterStream
+    buffer: MergeBuffer
     due_block: int
     """It asks again once all filters have reached this block, shortly before it would hold them up."""
     first_sibling: "_FilterState | None" = None
     """A sibling whose first response this filter waits for, so that a wrong estimate costs only one call."""
-    batches: list[LogBatch] = field(default_factory=list)
     task: asyncio.Task[None] | None = None
 
 
@@ -67,11 +68,13 @@ class PlanRunner:
         self._get_last_block = get_last_block
         self._get_limits = get_limits
         self._create_stream = create_stream
-        self._response_limit = get_response_limit(0, plan.filter_count)
+        self._response_limit = self._filter_memory = get_filter_memory(0, plan)
         self._filters = [state for group in plan.groups for state in self._build_filters(group)]
 
     async def aclose(self) -> None:
         tasks = [state.task for state in self._filters if state.task is not None]
+        for state in self._filters:
+            state.buffer.close()
         self._filters = []
         self._reservation.release()
         for task in tasks:
@@ -103,28 +106,28 @@ class PlanRunner:
 
     def choose_range_ends(self, complete_block: int) -> list[int]:
         """Merging copies the logs, so doing it for all filters at once would double their memory."""
-        batches = [batch for state in self._filters for batch in state.batches]
-        if sum(map(len, batches)) <= MAX_RANGE_LOGS:
+        parts = [
+            blocks[slice(*blocks.searchsorted((self._next_block, complete_block)))]
+            for state in self._filters
+            for blocks in state.buffer.list_block_numbers()
+            if blocks[0] < complete_block
+        ]
+        if sum(map(len, parts)) <= MAX_RANGE_LOGS:
             return [complete_block]
-        blocks = np.concatenate([batch.block_number for batch in batches])
-        blocks = np.sort(blocks[(blocks >= self._next_block) & (blocks < complete_block)])
+        blocks = np.sort(np.concatenate(parts))
         return [*np.unique(blocks[MAX_RANGE_LOGS::MAX_RANGE_LOGS]).tolist(), complete_block]
 
     def merge_logs(self, last_block: int) -> tuple[LogBatch, int]:
         """Remove the logs through `last_block`. Return them and their range's end, if possible at a log."""
         first_block = self._next_block
         parts = [
-            batch.slice_blocks(first_block, last_block) for state in self._filters for batch in state.batches
+            part for state in self._filters for part in state.buffer.read_blocks(first_block, last_block)
         ]
         logs = sort_logs(*parts, drops_unmatched=True)
         if len(logs) and last_block < self._get_last_block():
             last_block = int(logs.block_number[-1])
         for state in self._filters:
-            state.batches = [
-                _drop_blocks(batch, last_block)
-                for batch in state.batches
-                if batch.block_number[-1] > last_block
-            ]
+            state.buffer.drop_blocks(last_block)
         self._next_block = last_block + 1
         return logs, last_block
 
@@ -138,15 +141,16 @@ class PlanRunner:
             forecast = DensityForecast(profile, self._planner.statistics.errors, share, share_error)
             sizer = RangeSizer(forecast, lambda: TYPICAL_LOG_BYTES * self._response_limit)
             stream = self._create_stream(group, log_filter, sizer)
-            filters.append(
-                _FilterState(group, stream, first_block, first_sibling=filters[0] if filters else None)
-            )
+            buffer = MergeBuffer(self._reservation.spill_directory)
+            filters.append(_FilterState(group, stream, buffer, first_block, filters[0] if filters else None))
         return filters
 
     def _select_due_filters(self, complete_block: int) -> list[_FilterState]:
         """The lowest filters ask first, and few at a time, since each response improves the next forecast."""
         limits = self._get_limits()
-        max_count = max(len(self._plan.groups), int(self.concurrent_share * len(self._filters)))
+        # A response is spilled only once it is proven, so fewer large ones are in flight.
+        share = self.concurrent_share * min(1.0, 2 * self._filter_memory / self._response_limit)
+        max_count = max(len(self._plan.groups), int(share * len(self._filters)))
         free_count = max_count - sum(state.task is not None for state in self._filters)
         due_filters: list[_FilterState] = []
         for state in sorted(self._filters, key=lambda state: state.stream.next_block):
@@ -177,7 +181,9 @@ class PlanRunner:
             self._planner.meter.record_decoys(state.group, stream.log_filter, logs, masks, block_count)
         if masks.any():
             # The merge drops the other rows, which saves a copy.
-            state.batches.append(replace(logs, source_mask=masks))
+            state.buffer.append_logs(
+                replace(logs, source_mask=masks), SPILL_MARGIN * TYPICAL_LOG_BYTES * self._filter_memory
+            )
 
     async def _reserve_memory(self) -> None:
         """Reserve one response for each filter, once the first response has shown the density."""
@@ -187,17 +193,11 @@ class PlanRunner:
         limits = self._get_limits()
         relative_log_size = max(sizer.bytes_per_log for sizer in sizers) / TYPICAL_LOG_BYTES
         max_log_count = MAX_RESULTS if limits.uncapped_range else RESULT_CAP_MARGIN * limits.max_results
-        response_limit = min(
-            get_response_limit(self._reservation.get_available_logs(), len(sizers)),
-            math.ceil(relative_log_size * max_log_count),
-        )
+        full_response = math.ceil(relative_log_size * max_log_count)
+        available_count = self._reservation.get_available_logs()
+        filter_memory = min(get_filter_memory(available_count, self._plan), full_response)
         block_count = min(self._get_last_block() - self._next_block + 1, limits.max_range or math.inf)
         log_count = relative_log_size * block_count * sum(sizer.forecast.density or 0.0 for sizer in sizers)
-        await self._reservation.resize(int(min(len(sizers) * response_limit, DENSITY_MARGIN * log_count)))
-        self._response_limit = response_limit
-
-
-def _drop_blocks(logs: LogBatch, last_block: int) -> LogBatch:
-    """Free the rows through `last_block` once they are enough to be worth a copy of the others."""
-    is_kept = logs.block_number > last_block
-    return logs if is_kept[len(logs) // 3] else logs.take(is_kept)
+        await self._reservation.resize(int(min(len(sizers) * filter_memory, DENSITY_MARGIN * log_count)))
+        self._filter_memory = filter_memory
+        self._response_limit = min(get_response_limit(available_count, self._plan), full_response)

@@ -106,7 +106,7 @@ class Planner:
 
     def estimate_calls(self, plan: Plan, block_count: int, limits: EndpointLimits) -> float:
         range_calls = max(1.0, block_count / (limits.max_range or math.inf))
-        response_limit = get_response_limit(self._reservation.get_fair_logs(), plan.filter_count)
+        response_limit = get_response_limit(self._reservation.get_fair_logs(), plan)
         call_count = 0.0
         for group in plan.groups:
             list_density = (self.statistics.estimate_density(group) or 0.0) / group.list_count

@@ -37,6 +37,7 @@ from chainfill.segments import (
 from chainfill.settings import ProcessSettings
 from chainfill.worker.chain_view import ChainView
 from chainfill.worker.leader_link import LeaderLink
+from chainfill.worker.merge_memory import MergeBudget
 from chainfill.worker.sinks import SinkPool
 from chainfill.worker.spool import SpoolSpace
 from chainfill.worker.task_runner import TaskRunner, WorkerResources
@@ -69,7 +70,12 @@ class Worker:
         )
         self._sinks = SinkPool()
         self._resources = WorkerResources(
-            self._link, transport, blobs, self._sinks, SpoolSpace(settings.scratch_directory)
+            self._link,
+            transport,
+            blobs,
+            self._sinks,
+            SpoolSpace(settings.scratch_directory),
+            MergeBudget(spill_directory=settings.scratch_directory),
         )
         self._views: dict[str, ChainView] = {}
         self._runners: dict[str, tuple[TaskRunner, asyncio.Task[None]]] = {}

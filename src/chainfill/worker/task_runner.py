@@ -7,7 +7,7 @@ child sets are not complete yet reads through a spool, so the fetch never waits 
 import asyncio
 import contextlib
 from collections.abc import AsyncGenerator
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from functools import partial
 
 import msgspec
@@ -43,7 +43,7 @@ class WorkerResources:
     blobs: BlobStore
     sinks: SinkPool
     spool_space: SpoolSpace
-    merge_budget: MergeBudget = field(default_factory=MergeBudget)
+    merge_budget: MergeBudget
 
 
 class TaskRunner:
