@@ -336,14 +336,16 @@ async def test_an_ungated_scan_ends_where_decoys_cost_more_than_discovery(testbe
     settings |= {"provider.max_block_range": 500, "provider.max_results": 1_000}
     async with open_driver(testbed.start_simulator("small,random-empty", settings)) as driver:
         fetcher = driver.create_fetcher(0, driver.finalized_block, ungated_mask=driver.source_mask)
-        digest = Digest()
+        digest, last_block = Digest(), None
         async for fetched in fetcher:
+            if last_block is None and fetcher.split():
+                last_block = fetcher.last_block
             masks = driver.matcher.match(fetched.logs, driver.source_mask)
             fetcher.record_matches(fetched.logs, masks)
             digest += digest_logs(fetched.logs.select(masks))
 
         assert fetched.last_block == fetcher.last_block
-        assert (fetcher.last_block < driver.finalized_block) == ends_early
+        assert (fetcher.last_block < last_block) == ends_early
         assert (fetcher.discovery_gain > 1 / 500) == ends_early
         driver.check_digest(digest, 0, fetcher.last_block)
 

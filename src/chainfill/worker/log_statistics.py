@@ -100,7 +100,8 @@ class LogMeter:
         decoys = logs.take(np.flatnonzero(masks[::stride] == 0) * stride)
         counts = _count_topics(decoys, log_filter.topics or self._topics)
         weight = (len(logs) + 1) / (len(logs) + PRIOR_LOG_COUNT)
-        self._scanned_demands.update(group.demands)
+        ungated_keys = {demand.key for demand in self._ungated_demands}
+        self._scanned_demands.update(demand for demand in group.demands if demand.key not in ungated_keys)
         for topic, count in [*counts.items(), (None, len(decoys))]:
             _update_average(self._decoy_densities, topic, count * stride / block_count, weight)
 
@@ -132,7 +133,7 @@ class LogMeter:
         for demand in self._demands:
             density = match_share * (_count_rows(masks, demand) * stride + 0.01) / block_count
             _update_average(statistics.densities, demand.key, density, weight)
-        for demand in self._scanned_demands.difference(self._ungated_demands):
+        for demand in self._scanned_demands:
             decoy_density = sum(self._decoy_densities.get(topic, 0.0) for topic in demand.topics or (None,))
             statistics.decoy_ratios[demand.key] = decoy_density / statistics.total_density
         self._scanned_demands.clear()

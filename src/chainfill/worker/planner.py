@@ -25,6 +25,8 @@ from chainfill.worker.plans import Group, Plan, build_plan, divide_group
 
 SCAN_PENALTY = 1.05
 """At equal calls a list is better, since it moves fewer bytes."""
+DISCOVERY_PENALTY = 1.1
+"""A separate discovery pass also adds tasks, and its lists may meet a cap that is not known yet."""
 PARTIAL_RESPONSE_CALLS = 0.5
 SIBLING_FILTER_CALLS = 0.9
 """Each further filter starts with a guessed share and ends with a partial response."""
@@ -129,7 +131,8 @@ class Planner:
             plans = self._list_plans(self._build_demands(ungated_mask, last_block), limits)
             return min(self.estimate_calls(plan, LONG_BLOCK_COUNT, limits) for plan in plans)
 
-        return (estimate_min_calls(self._source_mask) - estimate_min_calls(0)) / LONG_BLOCK_COUNT
+        saved_calls = estimate_min_calls(self._source_mask) - DISCOVERY_PENALTY * estimate_min_calls(0)
+        return saved_calls / LONG_BLOCK_COUNT
 
     def build_filters(self, group: Group) -> list[PlannedFilter]:
         """Return the filters of `group`, smallest share first. No log satisfies two of them."""

@@ -76,6 +76,8 @@ class RangeFetcher:
         self.discovery_gain = 0.0
         """Under a range cap, the calls per block that are saved when the children are known in advance."""
         self._excess_scan_calls = 0.0
+        self._counted_block = first_block - 1
+        """The last block that `_excess_scan_calls` includes."""
         self._client = client
         self._matcher = matcher
         self._ungated_mask = ungated_mask & source_mask
@@ -187,10 +189,10 @@ class RangeFetcher:
 
     def _limit_excess_scan(self, complete_block: int) -> None:
         """End at `complete_block` if decoys have long cost more calls than a discovery pass would have."""
-        if not (self._ungated_mask and (max_range := self._get_limits().max_range)):
+        if not (self._ungated_mask and self.has_measured and (max_range := self._get_limits().max_range)):
             return
         excess_per_block = self.discovery_gain - 1 / max_range
-        block_count = complete_block - self._next_block + 1
+        block_count, self._counted_block = complete_block - self._counted_block, complete_block
         self._excess_scan_calls = max(0.0, self._excess_scan_calls + excess_per_block * block_count)
         remaining_excess = excess_per_block * (self.last_block - complete_block)
         if min(self._excess_scan_calls, remaining_excess) > MAX_EXCESS_SCAN_CALLS:
