@@ -8,7 +8,17 @@ import pytest
 from chainfill.config import parse_config
 from chainfill.coordinator.scheduler import UNMEASURED_TASK_LIMIT, ProviderLimits, Scheduler
 from chainfill.metadata.chain_state import ChainState
-from chainfill.metadata.records import BlockId, ProposeDefinition, ReportHead, Rollback, SetBase, SetFinalized
+from chainfill.metadata.records import (
+    AddRecord,
+    BlockId,
+    ProposeDefinition,
+    Record,
+    RecordKind,
+    ReportHead,
+    Rollback,
+    SetBase,
+    SetFinalized,
+)
 from chainfill.protocol import Task, TaskStatus
 from tests.coordinator.model import CONFIG, DEFINITION
 
@@ -110,3 +120,30 @@ def test_discovery_under_a_range_cap_does_not_wait_for_a_higher_discovery_task()
     task = scheduler.lease_task(ProviderLimits(range_cap=4), 1 << 30)
 
     assert task is not None and (task.first_block, task.event_mask) == (scan.last_block + 1, 0)
+
+
+@pytest.mark.parametrize(("discovery_gain", "is_combined"), [(0.2, True), (0.3, False)])
+def test_discovery_is_separate_where_address_lists_save_more_than_it_costs(discovery_gain, is_combined):
+    _, scheduler = create_scheduler()
+    scan = scheduler.lease_task(ProviderLimits(range_cap=4), 1 << 30)
+    scheduler.update_task(
+        TaskStatus(scan.id, 1, scan.last_block, calls_per_block=1, hint=b"", discovery_gain=discovery_gain)
+    )
+    assert bool(scheduler.lease_task(ProviderLimits(range_cap=4), 1 << 30).event_mask) == is_combined
+
+
+def test_a_task_of_unknown_length_is_a_backlog_under_a_rate_limit():
+    _, scheduler = create_scheduler()
+    assert scheduler.adopt_task(Task("all", "test", DEFINITION.version, 0, 0, 1000, 0b111, 0b110))
+    scheduler.is_rate_limited = True
+    assert scheduler.has_backlog(DEFINITION)
+
+
+def test_a_data_task_stops_at_a_moving_frontier_only_while_the_rate_is_spare():
+    state, scheduler = create_scheduler()
+    assert scheduler.adopt_task(Task("discovery", "test", DEFINITION.version, 0, 0, 1000, 0, 0b110))
+    sources = ("", *(source.fingerprint for source in DEFINITION.sources[1:]))
+    state.apply(2, [AddRecord(Record("children", RecordKind.CHILDREN, 0, 2, bytes(32), sources))])
+
+    assert scheduler.lease_task(ProviderLimits(has_spare_rate=False), 1 << 30) is None
+    assert scheduler.lease_task(ProviderLimits(has_spare_rate=True), 1 << 30).last_block == 2

@@ -107,7 +107,9 @@ class ChainLeader:
         if time.monotonic() - self._failure_time < FAILURE_BACKOFF_SECONDS:
             return None
         limits = ProviderLimits(
-            self._permits.get_range_cap(self.name), self._permits.allows_topic_scans(self.name)
+            self._permits.get_range_cap(self.name),
+            self._permits.allows_topic_scans(self.name),
+            self._permits.has_spare_rate(self.name),
         )
         return self.scheduler.lease_task(limits, max_waiting_bytes)
 

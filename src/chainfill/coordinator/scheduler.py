@@ -49,6 +49,7 @@ HINT_BUCKET_BITS = 10
 class ProviderLimits:
     range_cap: int | None = None
     allows_topic_scans: bool = True
+    has_spare_rate: bool = True
 
 
 @dataclass
@@ -114,6 +115,7 @@ class Scheduler:
         return self.has_unleased_blocks(definition) or any(
             lease.status.remaining_calls
             > (TASK_CALLS if self.is_rate_limited else self._get_task_calls(lease.status))
+            or (self.is_rate_limited and lease.status.next_block == lease.task.first_block)
             for lease in self.leases.values()
             if lease.definition.version == definition.version and not lease.task.replaces
         )
@@ -263,7 +265,7 @@ class Scheduler:
         self, definition: ChainDefinition, limits: ProviderLimits, max_waiting_bytes: int
     ) -> Gap | None:
         last_block = self._get_last_block(definition)
-        data = self._find_data_gap(definition, last_block)
+        data = self._find_data_gap(definition, last_block, limits.has_spare_rate)
         timelines = self._list_timelines(definition, RecordKind.CHILDREN)
         if not limits.allows_topic_scans:
             # Without topic scans a nested factory can only be asked for by address, so its level waits.
@@ -289,14 +291,27 @@ class Scheduler:
             end = min(end, self.suspect_block - 1)
         return find_gap(timelines, first_block, end)
 
-    def _find_data_gap(self, definition: ChainDefinition, last_block: int) -> Gap | None:
+    def _find_data_gap(
+        self, definition: ChainDefinition, last_block: int, has_spare_rate: bool
+    ) -> Gap | None:
         timelines = self._list_timelines(definition, RecordKind.EVENTS)
         first_block = find_lowest_unclaimed(timelines)
         if first_block > last_block or not self._can_start(self._data):
             return None
         gap = find_gap(timelines, first_block, self._choose_end(self._data, definition, first_block))
         frontier = self._state.coverage.get_frontier(definition, gap.event_mask)
-        return gap._replace(last_block=min(gap.last_block, frontier)) if frontier >= first_block else None
+        # While the rate is in use, a task that a moving frontier cuts short would only add partial responses.
+        is_premature = not has_spare_rate and frontier < gap.last_block and self._is_discovering(frontier + 1)
+        if frontier < first_block or is_premature:
+            return None
+        return gap._replace(last_block=min(gap.last_block, frontier))
+
+    def _is_discovering(self, block_number: int) -> bool:
+        tasks = (lease.task for lease in self.leases.values())
+        return any(
+            task.child_mask and not task.event_mask and task.first_block <= block_number <= task.last_block
+            for task in tasks
+        )
 
     def _get_gate_frontier(self, definition: ChainDefinition, kind: RecordKind, source_mask: int) -> int:
         return self._state.coverage.get_frontier(definition, get_gate_mask(definition, kind, source_mask))
@@ -335,7 +350,8 @@ class Scheduler:
         return running_count < 1 << measurements.finished_count
 
     def _choose_end(self, measurements: _Measurements, definition: ChainDefinition, first_block: int) -> int:
-        span = max(definition.chunk_size, SPAN_GROWTH * measurements.longest_span)
+        growth = SPAN_GROWTH * (RATE_LIMITED_TASK_SCALE if self.is_rate_limited else 1)
+        span = max(definition.chunk_size, growth * measurements.longest_span)
         nearest = measurements.find_nearest(first_block)
         if nearest is not None and nearest.calls_per_block > 0:
             span = min(span, max(1, int(self._get_task_calls(nearest) / nearest.calls_per_block)))
