@@ -49,8 +49,8 @@ CATCH_UP_SPEED = 4
 PENDING_BLOCKS_PER_STEP = 16
 """Keeps the active definition's confirmations fresh while a pending one catches up."""
 MAX_FOLLOWER_LAG_BLOCKS = 32
-MAX_PENDING_LAG_BLOCKS = 512
-"""The base rises in such steps under a pending definition, so that its discovery can reach it."""
+MAX_BACKFILL_LAG_BLOCKS = 512
+"""The base rises in such steps during a backfill: each step costs tasks, and discovery has to reach it."""
 CONFLICT_SECONDS = 1.5
 """How long an endpoint must insist on a branch that was abandoned, or on a change below finality."""
 SEARCH_FANOUT = 8
@@ -129,6 +129,12 @@ class HeadFollower:
             and head_block <= _get_end_block(definition)
         ]
 
+    def is_far_behind(self, finalized_block: int, is_following: bool = True) -> bool:
+        """Whether the blocks through `finalized_block` go to the workers."""
+        last_block = min(finalized_block, self._get_end_block())
+        lag_limit = MAX_FOLLOWER_LAG_BLOCKS if is_following else MAX_BACKFILL_LAG_BLOCKS
+        return last_block > self._state.blocks[-1].number + lag_limit
+
     def record_step(self, seconds: float, has_failed: bool) -> None:
         if has_failed or seconds > 2 * STEP_SECONDS:
             self._step_size = max(1 if has_failed else INITIAL_BLOCKS_PER_STEP, self._step_size // 2)
@@ -168,10 +174,7 @@ class HeadFollower:
         stored_hash = state.get_block_hash(height)
         if stored_hash is None:
             return
-        is_far_behind = (
-            finalized is not None
-            and min(finalized.number, self._get_end_block()) > tip.number + MAX_FOLLOWER_LAG_BLOCKS
-        )
+        is_far_behind = finalized is not None and self.is_far_behind(finalized.number, is_following)
         headers: list[BlockHeader] = []
         if is_following and not is_far_behind and not is_outranked:
             headers = yield from self._fetch_new_headers(head)
@@ -322,7 +325,7 @@ class HeadFollower:
             if finalized_block > state.finalized_block:
                 mutations.append(SetFinalized(finalized_block))
         covered = min(self._find_first_missing(definition) for definition in state.definitions) - 1
-        lag_limit = MAX_PENDING_LAG_BLOCKS if state.pending_definition else MAX_FOLLOWER_LAG_BLOCKS
+        lag_limit = MAX_BACKFILL_LAG_BLOCKS if state.pending_definition else MAX_FOLLOWER_LAG_BLOCKS
         if finalized_block - covered > lag_limit:
             covered = finalized_block
         base_block = min(finalized_block, covered)

@@ -84,7 +84,7 @@ class HeadDriver:
         self._checked_endpoints: set[int] = set()
         self._finality_checks: dict[int, tuple[int, FinalityCheck]] = {}
         """By endpoint, the branch epoch and the result of a check that the follower has not seen."""
-        self._was_following = False
+        self._was_following = True
 
     def request_poll(self) -> None:
         """A worker has seen something that the stored branch may explain."""
@@ -160,9 +160,8 @@ class HeadDriver:
                 schedule.finality_time = math.inf
                 finality_task = group.create_task(self._check_finality(endpoint_index, schedule.start_time))
             # A live poll does not wait for the check, since the next one can take the result.
-            poll = self._poll_head(
-                endpoint_index, schedule.start_time, None if is_following else finality_task
-            )
+            is_live = is_following and self._was_following
+            poll = self._poll_head(endpoint_index, schedule.start_time, None if is_live else finality_task)
             group.create_task(poll).add_done_callback(finish_poll)
 
     async def _check_finality(self, endpoint_index: int, start_time: float) -> None:
@@ -203,7 +202,7 @@ class HeadDriver:
     ) -> bool:
         """Return whether the step has rolled the chain back."""
         schedule = self._schedules[endpoint_index]
-        branch = [] if head is None else await self._prefetch_blocks(head, endpoint_index)
+        branch = [] if head is None else await self._prefetch_blocks(head, finality, endpoint_index)
         if epoch == self._state.branch_epoch:
             schedule.ready_time = max(schedule.ready_time, start_time)
         async with self._lock:
@@ -245,10 +244,14 @@ class HeadDriver:
         self._schedules[endpoint_index].latency = self._client.get_head_latency(endpoint_index)
         return head
 
-    async def _prefetch_blocks(self, head: BlockHeader, endpoint_index: int) -> list[BlockHeader]:
+    async def _prefetch_blocks(
+        self, head: BlockHeader, finality: FinalityCheck | None, endpoint_index: int
+    ) -> list[BlockHeader]:
         """Return the hash-linked headers that end with `head`, once their logs are fetched too."""
         self._prefetcher.add_header(head)
-        if not self._was_following or not self._follower.list_current_definitions(head.number):
+        if not self._is_following() or not self._follower.list_current_definitions(head.number):
+            return [head]
+        if finality and finality.header and self._follower.is_far_behind(finality.header.number):
             return [head]
         max_block_count = min(MAX_HEADER_COUNT, MAX_PREFETCH_SECONDS * self._get_rate(endpoint_index))
         if head.number - self._state.blocks[-1].number > max_block_count:

@@ -16,10 +16,9 @@ from chainfill.rpc.client import BlockHeader, ChainClient
 from chainfill.rpc.log_filter import build_head_filter
 
 MAX_HEADER_COUNT = 128
+"""With more blocks to go, the follower's timed steps bound the memory of their logs."""
 REFETCH_DEPTHS = (1, 8, 8, MAX_HEADER_COUNT)
 """Cached headers that each round requests again, from the broken link down. Most reorgs are shallow."""
-MAX_LOG_BLOCK_COUNT = 64
-"""With more blocks to go, the follower's timed steps bound the memory of their logs."""
 
 Result = TypeVar("Result")
 
@@ -77,7 +76,7 @@ class HeadPrefetcher:
         self, definitions: Sequence[ChainDefinition], branch: Sequence[BlockHeader], endpoint_index: int
     ) -> None:
         """Wait for the logs of `branch`, if it extends the tip. `fetch_logs` raises the failures."""
-        if branch[0].parent_hash != self._state.blocks[-1].hash or len(branch) > MAX_LOG_BLOCK_COUNT:
+        if branch[0].parent_hash != self._state.blocks[-1].hash or len(branch) > MAX_HEADER_COUNT:
             return
         tasks = {
             task
