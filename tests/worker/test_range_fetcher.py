@@ -356,6 +356,7 @@ async def test_responses_beyond_the_memory_of_their_filters_are_spilled(
 ):
     monkeypatch.setattr("chainfill.worker.merge_memory.UNRESERVED_LOGS", 150)
     provider.configure(require_address=True, max_addresses=200, **get_settings(profiles))
+    monkeypatch.setattr("chainfill.rpc.rate_limiter.RateLimiter.has_limit", True)
     async with provider.open_driver() as driver:
         driver.merge_budget = MergeBudget(1_000, tmp_path)
         fetcher, digest, has_spilled = driver.create_fetcher(7_000, driver.finalized_block), Digest(), False

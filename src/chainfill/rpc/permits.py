@@ -76,6 +76,7 @@ class EndpointLimits(Struct, frozen=True, omit_defaults=True):
     accepted_batch_size: int = 1
     has_accepted_topic_scan: bool = False
     hedge_delay: float = 3.0
+    has_rate_limit: bool = False
 
     required_answers: int = 20
     """Agreeing answers that prove a range empty when no log witnesses it."""

@@ -28,11 +28,11 @@ class MergeBuffer:
             self._spilled_batches.pop().path.unlink(missing_ok=True)
 
     def append_logs(self, logs: LogBatch, max_bytes: float) -> None:
-        """`logs` is sorted, not empty and above all earlier logs. Each part takes about `max_bytes`."""
+        """`logs` is sorted, not empty and above all earlier logs. Two spilled parts fit `max_bytes`."""
         if logs.nbytes <= max_bytes:
             self._batches.append(logs)
             return
-        row_count = max(1, int(len(logs) * max_bytes / logs.nbytes))
+        row_count = max(1, int(len(logs) * max_bytes / logs.nbytes) // 2)
         for start in range(0, len(logs), row_count):
             part = logs.slice(start, start + row_count)
             with tempfile.NamedTemporaryFile(dir=self._directory, delete=False) as file:

@@ -8,6 +8,7 @@ import time
 from pathlib import Path
 from typing import NamedTuple, Self
 
+from chainfill.rpc.permits import EndpointLimits
 from chainfill.worker.plans import Plan
 
 MERGE_BUDGET_LOGS = 320_000
@@ -16,7 +17,7 @@ UNRESERVED_LOGS = 11_000
 MIN_TASK_COUNT = 4
 """A task that stalls keeps its share, so it leaves room for others that have yet to start."""
 MAX_OVERDRAFT = 1.5
-MAX_SPILLED_PARTS = 8
+MAX_SPILL_RATIO = 8
 """A response may be this many times the memory of its filter. See `MergeBuffer`."""
 
 
@@ -27,10 +28,10 @@ def get_filter_memory(available_log_count: int, plan: Plan) -> int:
     return min(max(UNRESERVED_LOGS, available_log_count // filter_count), max_log_count)
 
 
-def get_response_limit(available_log_count: int, plan: Plan) -> int:
-    """Only the filters that the provider's caps require are worth spilling."""
-    may_spill = plan.filter_count > 1 and not plan.has_optional_filters
-    return get_filter_memory(available_log_count, plan) * (MAX_SPILLED_PARTS if may_spill else 1)
+def get_response_limit(available_log_count: int, plan: Plan, limits: EndpointLimits) -> int:
+    """Spilling trades CPU time for calls, which pays only under a rate limit and for required filters."""
+    may_spill = limits.has_rate_limit and plan.filter_count > 1 and not plan.has_optional_filters
+    return get_filter_memory(available_log_count, plan) * (MAX_SPILL_RATIO if may_spill else 1)
 
 
 class _Waiter(NamedTuple):

@@ -200,4 +200,4 @@ class PlanRunner:
         log_count = relative_log_size * block_count * sum(sizer.forecast.density or 0.0 for sizer in sizers)
         await self._reservation.resize(int(min(len(sizers) * filter_memory, DENSITY_MARGIN * log_count)))
         self._filter_memory = filter_memory
-        self._response_limit = min(get_response_limit(available_count, self._plan), full_response)
+        self._response_limit = min(get_response_limit(available_count, self._plan, limits), full_response)

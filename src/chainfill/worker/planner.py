@@ -90,6 +90,7 @@ class Planner:
                 uncapped_range=limits.uncapped_range,
                 max_addresses=limits.max_addresses,
                 requires_address=limits.requires_address,
+                has_rate_limit=limits.has_rate_limit,
             ),
         )
 
@@ -108,7 +109,7 @@ class Planner:
 
     def estimate_calls(self, plan: Plan, block_count: int, limits: EndpointLimits) -> float:
         range_calls = max(1.0, block_count / (limits.max_range or math.inf))
-        response_limit = get_response_limit(self._reservation.get_fair_logs(), plan)
+        response_limit = get_response_limit(self._reservation.get_fair_logs(), plan, limits)
         call_count = 0.0
         for group in plan.groups:
             list_density = (self.statistics.estimate_density(group) or 0.0) / group.list_count
