@@ -110,6 +110,13 @@ def rename_chain(config_text: str, name: str) -> str:
     return re.sub(r'(\[sources\.|source = ")', rf"\1{name.title()}", text)
 
 
+def list_warnings(indexer: Indexer) -> list[str]:
+    """Return the log lines that may explain a slow sample."""
+    paths = [indexer.log_path, *indexer.data_directory.glob("*/logs/etcd.log")]
+    pattern = re.compile(r'WARNING(?!.*Chain dead)|leads term|slow fdatasync|elected leader|"took":"[\d.]+s"')
+    return [line[:250] for path in paths for line in path.read_text().splitlines() if pattern.search(line)]
+
+
 def run_benchmark(
     seed: int = 1,
     reorg_count: int = 200,
@@ -172,6 +179,7 @@ def run_benchmark(
             status = indexer.get_clients(name)[0].get_status()
             assert status and status["state"] == expected_state, f"{name} is not {expected_state}: {status}"
             print(f"{name}: {expected_state}, {status['saved_event_count']:,} events saved")
+        print(*list_warnings(indexer), sep="\n")
 
 
 if __name__ == "__main__":

@@ -138,3 +138,24 @@ needs a follower that is behind: pause one, write 9 MB, then resume it and pause
 
 The other elections took about 0.7 s, and no read missed an acknowledged write. The shares that stalled are not comparable:
 the script waited 7 s after each bypass, and we did not find out why fewer of the following elections stalled.
+
+**What we had wrong:** that this is rare enough to leave new processes out. In 3.5 minutes of overlapping faults, 15 members logged
+it 26 times. A client without latencies now checks a read that is 1 s old, and a supervisor always looks for a quorum through the log.
+
+## The return of a quorum
+
+While two members were down, a read used up its attempts on their refused connections at once. It then waited for the third, which
+had dropped it for lack of a leader, and ran into its 3 s timeout although the others were back. Members that refused the
+connection are now asked again after each hedge delay.
+
+| From SIGKILL of two members to a new block on all servers, 16 times each, side by side | Median | Worst |
+|---|---|---|
+| Before | 3.7 s | 4.2 s |
+| After | 1.9 s | 2.5 s |
+
+## Head reads that seemed to stop for 2 s
+
+After the move to gRPC, `benchmarks.recovery` showed up to 2.2 s without a head read instead of 0.6 s, also when the lost node led
+nothing. We suspected the new client's failover. The history showed otherwise: in 19 faults no head read was refused and none took over 0.9 s, and
+the longest gaps (1.8 s) lay between a response and the probe's next request, on both servers at once and seconds after the
+fault. The probes shared an event loop with the readers, which decode whole exports. They now have a process of their own.
