@@ -15,7 +15,7 @@ from chainfill.testbed.processes import CHAINFILL_COMMAND
 from chainfill.testbed.verification import GroundTruthMismatchError
 from chainfill.testbed.waiting import wait_until
 from tests.harness.ground_truth import assert_matches_ground_truth
-from tests.harness.scripted_chain import build_address, build_log
+from tests.harness.scripted_chain import RpcError, build_address, build_log
 
 FACTORY, CHILD, LATE_CHILD = map(build_address, range(3))
 CONFIG = """
@@ -134,3 +134,29 @@ def test_unfinalized_records_leave_the_metadata_store_and_can_still_be_rolled_ba
     wait_until(lambda: read_state(indexer).inline_bytes < 10 << 20, "the inline bytes to fall", timeout=60)
     chain.run_action("reorg", depth=chain.get_status()["head_block"] - record.last_block + 10)
     assert_matches_ground_truth(indexer, chain, timeout=240)
+
+
+def test_first_omission_of_an_endpoint_repairs_the_ranges_that_had_only_two_votes(testbed):
+    chain = testbed.start_scripted_chain(head_block=20_000, finality_depth=10)
+    logs = [chain.add_log(number, build_log(CHILD, "Ping()")) for number in (1, 15_050, 19_990)]
+    omitted_logs, get_logs = [logs[1]], chain._eth_getlogs
+
+    def get_capped_logs(log_filter):
+        if (
+            "toBlock" in log_filter
+            and int(log_filter["toBlock"], 16) - int(log_filter["fromBlock"], 16) >= 100
+        ):
+            raise RpcError("block range exceeds limit of 100")
+        return [log for log in get_logs(log_filter) if log not in omitted_logs]
+
+    chain._eth_getlogs = get_capped_logs
+    source = f'[sources.Contract]\nevents = ["Ping()"]\nchains.main = {{ addresses = ["{CHILD}"] }}\n'
+    indexer = testbed.start_indexer(testbed.write_config(chain.format_config("main") + source))
+    indexer.wait_for_watermark(20_000)
+    assert len(indexer.api.list_events(to_block=19_990, timeout=10)) == 2
+
+    omitted_logs[:] = [chain.add_log(20_001, build_log(CHILD, "Ping()"))]
+    chain.head_block += 1
+
+    indexer.wait_for_watermark(20_001)
+    wait_until(lambda: len(indexer.api.list_events(timeout=10)) == 4, "the omitted events")

@@ -1,22 +1,32 @@
 """Chooses the ranges and the checks that a filter's proof needs next. No I/O and no clock."""
 
+import math
 from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
+from chainfill.logs import LogBatch
 from chainfill.rpc.canary import build_canary_call, has_canary
 from chainfill.rpc.endpoint_trust import MIN_ANSWERS
 from chainfill.rpc.exchange import Call, CallResult
 from chainfill.rpc.headers import build_header_call, is_block_missing
 from chainfill.rpc.log_filter import LogFilter
 from chainfill.rpc.permits import Canary, EndpointLimits, QueryShape
-from chainfill.worker.gap_checks import Check, CheckResult, count_shared_checks, get_accepted_risk
+from chainfill.worker.gap_checks import (
+    Check,
+    CheckResult,
+    choose_vote_count,
+    count_required_checks,
+    get_accepted_risk,
+)
 from chainfill.worker.range_proof import RangeProof
 from chainfill.worker.range_sizer import RangeSizer
+from chainfill.worker.witnesses import is_sparse
 
 MAX_OVERLAP_SHARE = 1 / 16
-MAX_FIRST_OVERLAP_SHARE = 1 / 2
+MAX_CAPPED_OVERLAP_SHARE = 1 / 2
+"""Of a task's first range under a range cap. A gap without a log before it would cost about ten calls."""
 MIN_MARGIN_LIMIT = 64
-MARGIN_GROWTH = 8
+MARGIN_GROWTH = 4
 MAX_MARGIN_ANSWERS = 2
 SPARSE_LOG_COUNT = 8
 """With fewer logs in a range, gaps that no response can span are frequent."""
@@ -125,15 +135,15 @@ class BatchPlanner:
             ],
         )
 
-    def record_answers(self, batch: Batch, log_counts: Sequence[int]) -> None:
-        """`log_counts` are those of the batch's first queries, up to any that failed."""
+    def record_answers(self, batch: Batch, responses: Sequence[LogBatch]) -> None:
+        """`responses` are those of the batch's first queries, up to any that failed."""
         self._answer_count += 1
         check_count = sum(check is Check.UPPER for check, _ in batch.checks)
         self._shared_check_count += check_count
         if batch.queries[0].first_block in self._window[self._voted_count : self._voted_count + 1]:
-            self._voted_count += len(log_counts)
+            self._voted_count += len(responses)
             self._shared_check_count = check_count
-            if sum(log_counts) >= SPARSE_LOG_COUNT * len(log_counts):
+            if sum(map(is_sparse, responses)) <= len(responses) / 2:
                 self.close_window()
 
     def record_progress(self) -> None:
@@ -146,8 +156,8 @@ class BatchPlanner:
     def _open_window(self, limits: EndpointLimits) -> None:
         first_block = self._proof.last_claimed_block + 1
         block_count = self._sizer.get_block_count(self._proof.next_block, limits)
-        is_sparse = (self._sizer.forecast.density or 0) * block_count < SPARSE_LOG_COUNT
-        if block_count == limits.max_range and is_sparse and self._proof.vote_count:
+        has_few_logs = (self._sizer.forecast.density or 0) * block_count < SPARSE_LOG_COUNT
+        if block_count == limits.max_range and has_few_logs and self._proof.vote_count:
             end_block = min(first_block + MAX_WINDOW_RANGES * block_count, self._get_last_block() + 1)
             self._window, self._voted_count = range(first_block, end_block, block_count), 0
 
@@ -164,14 +174,16 @@ class BatchPlanner:
     def _count_checks(self, limits: EndpointLimits) -> dict[Check, int]:
         if not (self._answer_count or self.is_in_window):
             return dict.fromkeys(Check, 0)
-        range_count = max(0, self._window.stop - self._proof.next_block) // self._window.step
-        shared_count = 0
+        range_count = max(1, (self._window.stop - self._proof.next_block) // self._window.step)
+        risk = get_accepted_risk(limits.has_omitted_logs)
+        vote_count = choose_vote_count(range_count, limits.required_answers, risk)
+        counts = {check: self._proof.count_missing_checks(check, vote_count) for check in Check}
         if self.is_in_window:
-            risk = get_accepted_risk(limits.has_omitted_logs)
-            shared_count = (
-                count_shared_checks(range_count, limits.required_answers, risk) - self._shared_check_count
-            )
-        counts = {check: max(self._proof.count_missing_checks(check), shared_count) for check in Check}
+            shared_count = count_required_checks(vote_count, risk) - self._shared_check_count
+            counts = {check: max(count, shared_count) for check, count in counts.items()}
+        else:  # Any vote may show a log that makes further checks unnecessary.
+            batch_count = max(1, vote_count - self._proof.vote_count)
+            counts = {check: math.ceil(count / batch_count) for check, count in counts.items()}
         if limits.required_answers > MIN_ANSWERS and not limits.has_omitted_logs:
             # Canaries lengthen a new endpoint's record, after which it needs fewer votes.
             counts[Check.LOWER] = max(counts[Check.LOWER], 1, range_count // 8)
@@ -192,12 +204,13 @@ class BatchPlanner:
         first_block, task_end = proof.next_block, self._get_last_block()
         block_count = sizer.get_block_count(first_block, limits)
         margin = min(sizer.get_witness_margin(), self._max_margin) * (
-            MARGIN_GROWTH if self._answer_count else 1
+            MARGIN_GROWTH if self._answer_count and proof.vote_count else 1
         )
         next_log_block = None if self.is_in_window else proof.next_log_block
         spare_count = first_block + block_count - 1 - (next_log_block or task_end + margin)
         if proof.anchor_block is None:
-            overlap = min(margin, max(spare_count, int(block_count * MAX_FIRST_OVERLAP_SHARE)))
+            share = MAX_CAPPED_OVERLAP_SHARE if block_count == limits.max_range else MAX_OVERLAP_SHARE
+            overlap = min(margin, max(spare_count, int(block_count * share)))
         else:
             overlap = first_block - proof.anchor_block
             overlap *= overlap <= max(spare_count, block_count * MAX_OVERLAP_SHARE)
@@ -215,10 +228,5 @@ class BatchPlanner:
             ceiling = task_end if is_margin_useless else self._head_block
             if task_end < limits.lowest_head:
                 ceiling = min(ceiling, limits.lowest_head)
-            last_block = max(
-                task_end,
-                min(
-                    last_block, task_end + min(MARGIN_GROWTH * margin, max(margin, self._max_margin)), ceiling
-                ),
-            )
+            last_block = max(task_end, min(last_block, task_end + margin, ceiling))
         return first_block, last_block

@@ -242,7 +242,7 @@ class FilterStream:
             failure = Failure(Outcome.UNAVAILABLE, str(error))
             exchange.record_failure(failure)
             return self._handle_failure(exchange, query, failure)
-        planner.record_answers(batch, [len(result.logs or ()) for result in answered])
+        planner.record_answers(batch, [result.logs or LogBatch.empty() for result in answered])
         if planner.is_in_window and not exchange.limits.has_omitted_logs:
             exchange.report.window_blocks = query.first_block, queries[-1].last_block
         return steps[0]
@@ -343,7 +343,7 @@ class FilterStream:
                 and expected_count > len(logs) + 2 * WITNESS_LOG_COUNT
             ):
                 first_block, last_block = lowest_block, highest_block  # The rest was probably cut off.
-        if len(logs) or has_progressed:
+        if len(logs) or has_progressed or not limits.has_omitted_logs:
             self.sizer.forecast.record_logs(logs.block_number, first_block, last_block)
         self.sizer.record_answer(query.block_count, has_progressed)
 

@@ -72,16 +72,15 @@ def count_missing_checks(votes: Sequence[CheckInterval], risk: float, is_fault_k
         # A batch with a wrong vote and a passed check precedes one with a right vote this often.
         required_count = math.ceil(math.log(FAULTY_RISK) / math.log(share / (1 + share)))
     lacks_checked_vote = sum(vote.has_passed for vote in votes) < required_count
-    return max(int(lacks_checked_vote), _count_required_checks(len(votes), risk) - passed_count)
+    return max(int(lacks_checked_vote), count_required_checks(len(votes), risk) - passed_count)
 
 
-def count_shared_checks(gap_count: int, min_vote_count: int, risk: float) -> int:
-    """Return the checks of each kind with which `gap_count` gaps take the fewest calls in all."""
-    vote_count = min(
+def choose_vote_count(gap_count: int, min_vote_count: int, risk: float) -> int:
+    """Return the votes for each of `gap_count` gaps with shared checks that take the fewest calls in all."""
+    return min(
         range(min_vote_count, min_vote_count + MAX_EXTRA_VOTES),
-        key=lambda count: count * gap_count + len(Check) * _count_required_checks(count, risk),
+        key=lambda count: count * gap_count + len(Check) * count_required_checks(count, risk),
     )
-    return _count_required_checks(vote_count, risk)
 
 
 def get_accepted_risk(has_omitted_logs: bool) -> float:
@@ -89,7 +88,7 @@ def get_accepted_risk(has_omitted_logs: bool) -> float:
 
 
 @cache
-def _count_required_checks(vote_count: int, risk: float) -> int:
+def count_required_checks(vote_count: int, risk: float) -> int:
     def compute_worst_risk(check_count: int) -> float:
         share = vote_count / (vote_count + check_count)
         return share**vote_count * (1 - share) ** check_count

@@ -130,10 +130,10 @@ class RangeProof:
         votes = self._list_votes()
         return bool(votes) and not self._has_history(votes)
 
-    def count_missing_checks(self, check: Check) -> int:
-        """Return the checks that the gap at the frontier lacks, if it gets one more vote or all it needs."""
+    def count_missing_checks(self, check: Check, vote_count: int) -> int:
+        """Return the checks that the gap at the frontier lacks, if it gets at least `vote_count` votes."""
         votes = self._list_votes()
-        return self._count_missing_checks(check, votes, is_open=True) if votes else 1
+        return self._count_missing_checks(check, votes, max(1, vote_count - len(votes))) if votes else 1
 
     def start_batch(self, results: Sequence[CheckResult]) -> None:
         """Record the checks in the batch of the answers that follow."""
@@ -209,16 +209,14 @@ class RangeProof:
         retained_block = max(self.next_block, canary.block_number if canary else 0)
         return claim.lowest_log_block is not None and claim.lowest_log_block <= retained_block
 
-    def _count_missing_checks(self, check: Check, votes: list[_Claim], is_open: bool = False) -> int:
+    def _count_missing_checks(self, check: Check, votes: list[_Claim], future_vote_count: int = 0) -> int:
         limits = [self._limits[index] for index in {vote.answer.endpoint_index for vote in votes}]
         if any(self._replaces_check(vote, check) for vote in votes):
             return 0
         if check is Check.LOWER and not any(entry.canary for entry in limits):
             return 0
         intervals = [vote.checks[check] for vote in votes]
-        if is_open:
-            added_count = max(1, min(entry.required_answers for entry in limits) - len(votes))
-            intervals += [self._checks[check].build_next()] * added_count
+        intervals += [self._checks[check].build_next()] * future_vote_count
         last_block = min(vote.end for vote in votes) - 1 >> _BLOCK_SHIFT
         is_within_lag = check is Check.UPPER and any(last_block > entry.lowest_head for entry in limits)
         risk = get_accepted_risk(any(entry.has_omitted_logs for entry in limits))

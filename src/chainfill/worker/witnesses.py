@@ -63,9 +63,8 @@ class WitnessSet:
             self._set_witnesses(witnesses)
 
     def record_response(self, logs: LogBatch, own_count: int, limits: EndpointLimits) -> None:
-        is_sparse = np.count_nonzero(np.diff(logs.block_number)) + 1 < MIN_STEADY_BLOCK_COUNT
-        self._sparse_count += bool(is_sparse)
-        self._steady_count = 0 if is_sparse else self._steady_count + 1
+        self._steady_count = 0 if is_sparse(logs) else self._steady_count + 1
+        self._sparse_count += self._steady_count == 0
         if self._steady_count == STEADY_RANGE_COUNT:
             self._sparse_count, self._tolerated_count = 0, MIN_SPARSE_ANSWERS
         if len(logs) - own_count > _get_log_budget(limits):
@@ -124,6 +123,10 @@ async def fetch_sample(client: EndpointClient, first_block: int) -> tuple[LogBat
         if len(result.logs) >= MIN_SAMPLE_LOG_COUNT:
             break
     return sample
+
+
+def is_sparse(logs: LogBatch) -> bool:
+    return bool(np.count_nonzero(np.diff(logs.block_number)) + 1 < MIN_STEADY_BLOCK_COUNT)
 
 
 def _get_log_budget(limits: EndpointLimits) -> int:
