@@ -9,7 +9,14 @@ import pytest
 
 from chainfill.logs import LogBatch
 from chainfill.metadata.records import InlineBlob
-from chainfill.segments import BlobStore, CorruptObjectError, MissingObjectError, ObjectStore, blob_store
+from chainfill.segments import (
+    BlobStore,
+    CorruptObjectError,
+    MissingObjectError,
+    ObjectStore,
+    blob_store,
+    cache_fills,
+)
 from chainfill.segments.blob_store import get_footer_part
 from chainfill.segments.disk_cache import measure_directory
 from chainfill.segments.layout import Footer, Part
@@ -135,7 +142,7 @@ async def test_reads_work_when_the_cache_cannot_be_written(garage, prefix, tmp_p
 
 
 async def test_object_that_keeps_missing_is_cached_whole(cached_blobs, prefix, logs, monkeypatch):
-    monkeypatch.setattr(blob_store, "MISSES_BEFORE_FILL", 2)
+    monkeypatch.setattr(cache_fills, "MISSES_BEFORE_FILL", 2)
     blob = await cached_blobs.put_segment(prefix, encode_segment(logs))
     for index in (0, 5):
         await read_row_groups(cached_blobs, blob, [index])
@@ -168,8 +175,8 @@ async def test_one_of_concurrent_fills_downloads_the_object(
         "write",
         write := create_autospec(blob_store.DiskCache.write, side_effect=blob_store.DiskCache.write),
     )
-    await asyncio.gather(cached_blobs.fill_cache(blob), other.fill_cache(blob))
-    await other.fill_cache(blob)
+    await asyncio.gather(cached_blobs.fills.download_object(blob), other.fills.download_object(blob))
+    await other.fills.download_object(blob)
     assert write.call_count == 1
     await cached_blobs.objects.delete([prefix])
     assert await read_all_logs(other, blob) == logs
@@ -197,7 +204,7 @@ async def test_dense_scans_share_one_download(
 
 
 async def test_scan_passes_a_paused_download(cached_blobs, prefix, logs, tmp_path, monkeypatch):
-    monkeypatch.setattr(blob_store, "FILL_TIMEOUT_SECONDS", 0.1)
+    monkeypatch.setattr(cache_fills, "FILL_TIMEOUT_SECONDS", 0.1)
     segment = encode_segment(logs)
     blob, row_groups = await cached_blobs.put_segment(prefix, segment), list_row_groups(segment)
     blobs = BlobStore(cached_blobs.objects, tmp_path, 1 << 30, serves_scans=True)

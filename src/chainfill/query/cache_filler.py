@@ -35,11 +35,11 @@ async def _download_segments(blobs: BlobStore, segments: Sequence[ObjectBlob], m
     async def download() -> None:
         nonlocal size
         for blob in queue:
-            if size >= max_bytes or not blobs.has_room_to_fill(blob.size):
+            if size >= max_bytes or not blobs.fills.has_capacity(blob.size):
                 return
             size += blob.size
             try:
-                await blobs.fill_cache(blob)
+                await blobs.fills.download_object(blob)
             except (MissingObjectError, CorruptObjectError):
                 continue  # A lookup that needs the segment meets the same error and reports it.
             except (ObjectStoreError, OSError) as error:
@@ -60,7 +60,7 @@ async def fill_segments(blobs: BlobStore, segments: Sequence[ObjectBlob], max_by
     def list_missing() -> list[ObjectBlob]:
         blobs.cache.evict()
         missing = [blob for blob in reversed(segments) if not blobs.cache.has_whole_object(blob)]
-        return missing if blobs.has_room_to_fill(sum(map(blobs.cache.count_missing_bytes, missing))) else []
+        return missing if blobs.fills.has_capacity(sum(map(blobs.cache.count_missing_bytes, missing))) else []
 
     return await _download_segments(blobs, await asyncio.to_thread(list_missing), max_bytes)
 

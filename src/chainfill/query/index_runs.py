@@ -166,7 +166,7 @@ class Run:
         manifest = self._read(self.size - _TRAILER.size - manifest_size, manifest_size)
         self._directory_offset: int = self.size - _TRAILER.size - manifest_size - DIRECTORY_SIZE
         if compute_checksum(manifest) != checksum:
-            raise self._fail()
+            raise self._mark_corrupt()
         self.segments = msgspec.msgpack.decode(manifest, type=list[RunSegment])
         *self.first_groups, self.row_group_count = accumulate(
             (segment.row_group_count for segment in self.segments), initial=0
@@ -184,21 +184,21 @@ class Run:
             -1, 2
         )
         if (directory[1:, 0] < directory[:-1, 0]).any():
-            raise self._fail()
+            raise self._mark_corrupt()
         return directory
 
     def _read(self, offset: int, size: int) -> bytes:
         if not 0 <= offset <= offset + size <= self.size:
-            raise self._fail()
+            raise self._mark_corrupt()
         try:
             data = os.pread(self._descriptor, size, offset)
         except OSError as error:
-            raise self._fail() from error
+            raise self._mark_corrupt() from error
         if len(data) < size:
-            raise self._fail()
+            raise self._mark_corrupt()
         return data
 
-    def _fail(self) -> CorruptRunError:
+    def _mark_corrupt(self) -> CorruptRunError:
         self.is_corrupt = True
         return CorruptRunError(f"index run {self.path} is damaged")
 
@@ -234,7 +234,7 @@ class RunProber:
         """Set the byte of each row group that has a key, and count the matches. Raises `CorruptRunError`."""
         count = _probe_runs(self._table, self._renumbering, keys, marks, scratch.slots.view(np.uint32))
         if count < 0:
-            raise self.runs[-1 - count]._fail()
+            raise self.runs[-1 - count]._mark_corrupt()
         return count
 
 
@@ -294,6 +294,6 @@ def write_merged_run(file: IO[bytes], runs: Sequence[Run], checksums: Sequence[i
         output = np.empty(len(inputs) + 1, np.uint32)
         count = _merge_buckets(inputs, starts, directories, renumbering, bucket, output, directory)
         if count < 0:
-            raise runs[-1 - count]._fail()
+            raise runs[-1 - count]._mark_corrupt()
         file.write(output[:count].data)
     _write_trailer(file, directory, segments)

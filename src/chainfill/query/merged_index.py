@@ -195,7 +195,7 @@ class MergedIndex:
                     path.unlink()
         runs = choose_merge([run for run in live_runs if run.row_group_count < SMALL_RUN_ROW_GROUPS])
         runs = runs if runs or is_backfilling else choose_merge(live_runs)
-        if not runs or sum(run.size for run in runs) > self._measure_room(1.0):
+        if not runs or sum(run.size for run in runs) > self._measure_free_bytes(1.0):
             return False
         await self._write_file(lambda file: write_merged_run(file, runs, checksums))
         for run in runs:
@@ -245,11 +245,13 @@ class MergedIndex:
             return
         downloads, written = self._downloads, set(chain(*self._writes.values()))
         size = sum(blob.size for blob in downloads)
-        room = RUN_SIZE_RATIO * self._measure_room(MAX_CACHE_SHARE) - sum(blob.size for blob in written)
+        max_size = RUN_SIZE_RATIO * self._measure_free_bytes(MAX_CACHE_SHARE) - sum(
+            blob.size for blob in written
+        )
         for blob in queue:
             if blob not in downloads and blob not in written:
                 size += blob.size
-                if size > min(room, MAX_PENDING_BYTES) or len(downloads) >= self._blobs.max_downloads:
+                if size > min(max_size, MAX_PENDING_BYTES) or len(downloads) >= self._blobs.max_downloads:
                     break
                 downloads[blob] = asyncio.create_task(self._read_index(blob))
         if not downloads and not written and not self._is_full:
@@ -286,7 +288,7 @@ class MergedIndex:
             self._retry_times[blob.checksum] = time.monotonic() + RETRY_SECONDS
             return None
 
-    def _measure_room(self, cache_share: float) -> float:
+    def _measure_free_bytes(self, cache_share: float) -> float:
         cache = self._blobs.cache
         used_bytes = sum(file_size for _, file_size, _ in measure_directory(cache.index_directory))
         return cache.capacity * cache_share - used_bytes - DIRECTORY_SIZE

@@ -2,17 +2,15 @@
 
 import asyncio
 import os
-import time
-from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Iterable, Sequence
-from contextlib import suppress
 from pathlib import Path
 from typing import TypeVar
 
 from chainfill.logs import LogBatch
 from chainfill.metadata.records import Blob, InlineBlob, ObjectBlob
+from chainfill.segments.cache_fills import CacheFills
 from chainfill.segments.disk_cache import DiskCache
-from chainfill.segments.errors import CorruptObjectError, ObjectStoreError
+from chainfill.segments.errors import CorruptObjectError
 from chainfill.segments.layout import Footer, Part, RowGroup, compute_checksum
 from chainfill.segments.object_store import ObjectStore
 from chainfill.segments.segment_index import SegmentIndex
@@ -30,17 +28,8 @@ DOWNLOADS_PER_GATEWAY = 8
 flight to keep up with a large store. That many would overload a small one."""
 MAX_LOOKUP_DOWNLOADS = 96
 MAX_OPEN_FILES = 64
-MISSES_BEFORE_FILL = 5
-"""Garage reads and verifies a whole 4 MB block for any range, so this many cost as much as a segment."""
-CONCURRENT_FILLS = 4
-MAX_FILLED_CACHE_SHARE = 0.75
-"""Beyond it, the store is probably larger than the cache, and whole objects would displace useful parts."""
 MIN_DENSE_SCAN_MISSES = 8
 """A scan that misses this many parts at once will read most of the object, in several processes."""
-MIN_CACHED_OBJECTS = 32
-"""A smaller cache would evict an object before the scans have read it."""
-FILL_TIMEOUT_SECONDS = 10.0
-FILL_POLL_INTERVAL_SECONDS = 0.01
 
 
 async def gather_or_cancel(awaitables: Iterable[Awaitable[Result]]) -> list[Result]:
@@ -74,15 +63,13 @@ class BlobStore:
         serves_scans: bool = False,
     ) -> None:
         """With `serves_scans`, a read of many parts waits for the whole object. See journal/cold-scans.md."""
-        self._serves_scans = serves_scans
+        self._fills_for_scans = serves_scans and not objects.is_local
         self.objects = objects
         self.cache = DiskCache(cache_directory, cache_bytes)
+        self.fills = CacheFills(objects, self.cache, max_downloads)
         self.max_downloads = max_downloads
         self._download_slots = asyncio.Semaphore(min(max_downloads, MAX_LOOKUP_DOWNLOADS))
-        self._max_fills = min(CONCURRENT_FILLS, max(1, max_downloads // 8))
         self._descriptors: dict[str, int] = {}
-        self._miss_counts: Counter[int] = Counter()
-        self._fills: dict[int, asyncio.Task[None]] = {}
 
     async def put_segment(self, key: str, segment: EncodedSegment) -> ObjectBlob:
         """Store the segment. An API server that shares the cache gets a copy, which saves it a download."""
@@ -92,7 +79,7 @@ class BlobStore:
             key, len(data), compute_checksum(data), len(footer), compute_checksum(footer), index_offset
         )
         await self.objects.put(key, data)
-        if not self.objects.is_local and self.has_room_to_fill(blob.size) and self.cache.has_api_server():
+        if not self.objects.is_local and self.fills.has_capacity(blob.size) and self.cache.has_api_server():
             await asyncio.to_thread(self.cache.write, blob, 0, data)
         return blob
 
@@ -166,13 +153,8 @@ class BlobStore:
     async def read_parts(self, blob: ObjectBlob, parts: Sequence[Part | RowGroup]) -> list[bytes]:
         """Return disjoint parts of one object. Those that are not cached are downloaded concurrently."""
         results = self._find_local_parts(blob, parts)
-        is_dense_scan = self._serves_scans and len(parts) - len(results) >= MIN_DENSE_SCAN_MISSES
-        if (
-            is_dense_scan
-            and not self.objects.is_local
-            and MIN_CACHED_OBJECTS * blob.size <= self.cache.capacity
-        ):
-            await self._wait_for_fill(blob)
+        if self._fills_for_scans and len(parts) - len(results) >= MIN_DENSE_SCAN_MISSES:
+            await self.fills.wait_for_object(blob)
             results = self._find_local_parts(blob, parts)
         requests: list[list[Part | RowGroup]] = []
         stop = -MAX_COALESCED_GAP - 1
@@ -183,7 +165,7 @@ class BlobStore:
             stop = part.offset + part.size
         if requests:
             if not self.objects.is_local:
-                self._count_misses(blob, sum(len(request) <= 2 for request in requests))
+                self.fills.record_misses(blob, sum(len(request) <= 2 for request in requests))
             downloads = await gather_or_cancel(self._download(blob, request, True) for request in requests)
             for request, download in zip(requests, downloads, strict=True):
                 results.update(zip(request, download, strict=True))
@@ -193,15 +175,6 @@ class BlobStore:
         self, blob: ObjectBlob, parts: Sequence[Part | RowGroup]
     ) -> dict[Part | RowGroup, bytes]:
         return {part: local[0] for part in parts if (local := self.read_local_parts(blob, [part]))}
-
-    async def _wait_for_fill(self, blob: ObjectBlob) -> None:
-        """Cache all of an object, or wait for the process that is doing so. The object may stay uncached."""
-        deadline = time.monotonic() + FILL_TIMEOUT_SECONDS
-        with suppress(CorruptObjectError, OSError):
-            while not self.cache.has_whole_object(blob) and time.monotonic() < deadline:
-                if await self.fill_cache(blob):
-                    return
-                await asyncio.sleep(FILL_POLL_INTERVAL_SECONDS)
 
     async def read_index(self, blob: ObjectBlob) -> SegmentIndex:
         """Download a segment's index and footer in one request. Only the footer is cached.
@@ -231,43 +204,6 @@ class BlobStore:
 
         if not self.objects.is_local:
             await asyncio.to_thread(write_parts)
-
-    def _count_misses(self, blob: ObjectBlob, count: int) -> None:
-        """Cache all of an object in the background once lookups keep missing it."""
-        if not self.has_room_to_fill(self._max_fills * blob.size):
-            self._miss_counts.clear()
-            return
-        self._miss_counts[blob.checksum] += count
-        is_due = self._miss_counts[blob.checksum] >= MISSES_BEFORE_FILL and blob.checksum not in self._fills
-        if is_due and len(self._fills) < self._max_fills:
-            self._fills[blob.checksum] = asyncio.create_task(self._fill_after_misses(blob))
-
-    async def _fill_after_misses(self, blob: ObjectBlob) -> None:
-        try:
-            # A reader that needs the object meets the same error and reports it.
-            with suppress(ObjectStoreError, OSError):
-                await self.fill_cache(blob)
-        finally:
-            del self._fills[blob.checksum], self._miss_counts[blob.checksum]
-
-    def has_room_to_fill(self, size: int) -> bool:
-        return self.cache.used_bytes + size <= self.cache.capacity * MAX_FILLED_CACHE_SHARE
-
-    async def fill_cache(self, blob: ObjectBlob) -> bool:
-        """Cache all of an object. Return False if a process has done or is doing so.
-
-        It takes no download slot, since lookups that queue for one are served by its result.
-        """
-
-        def write_object(data: bytes) -> None:
-            if compute_checksum(data) != blob.checksum:
-                raise CorruptObjectError(blob.key, f"checksum mismatch in its {blob.size} bytes")
-            self.cache.write(blob, 0, data)
-
-        with self.cache.claim_fill(blob) as is_claimed:
-            if is_claimed:
-                await asyncio.to_thread(write_object, await self.objects.get_range(blob.key, 0, blob.size))
-        return is_claimed
 
     async def _download(
         self, blob: ObjectBlob, parts: Sequence[Part | RowGroup], is_cached: bool
