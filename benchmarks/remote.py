@@ -47,7 +47,7 @@ def parse_options():
     add("--chain", nargs="+", help="default: all")
     add("--start-time", type=float, default=time.time(), help="watch: when the indexer was launched")
     add("--interval", type=float, default=0.5, help="watch: seconds between samples")
-    add("--timeout", type=float, default=86_400, help="watch: seconds")
+    add("--timeout", type=float, default=86_400, help="watch, lookups: seconds to reach the head")
     add("--csv", type=Path, help="watch: write the samples to this file")
     add("--to-block", type=int, help="verify: default is the API's finalized block")
     add("--ranges", type=int, default=1024, help="verify: number of ranges, over all shards")
@@ -124,7 +124,7 @@ def time_lookups(options, chains):
     for chain in chains:
         simulator = SimulatorClient(options.simulator[0], chain)
         for figures in measure_lookups(
-            get_clients(options, chain), simulator, options.count, options.threads
+            get_clients(options, chain), simulator, options.count, options.threads, options.timeout
         ):
             print(json.dumps(figures), flush=True)
 

@@ -10,6 +10,7 @@ from serving_lookups import WINDOW_BLOCKS, check_sample
 
 from chainfill.errors import ChainfillError
 from chainfill.testbed.http import HttpError, open_response
+from chainfill.testbed.waiting import wait_until
 
 KINDS = ("transaction", "absent_transaction", "pool_latest", "pool_history", "wallet")
 CHECKED_ANSWER_COUNT = 20
@@ -62,21 +63,27 @@ def time_lookup(client, parameters):
     return time.perf_counter() - start_time, outcome, body
 
 
-def measure_lookups(clients, chain, count, thread_count):
-    """Yield the figures of each kind and pass. Both passes send a key to the same server."""
+def measure_lookups(clients, chain, count, thread_count, timeout):
+    """Yield the figures of each kind and pass, then the number of checked answers.
+
+    Both passes send a key to the same server. They start once all servers answer a lookup at the head.
+    """
     generator = random.Random()
-    last_block = clients[0].get("events", to_block="finalized", limit=1)["to_block"]
-    for kind in KINDS:
-        queries = draw_queries(kind, chain, last_block, count, generator)
+    last_block = chain.get_status()["finalized_block"]
+    queries_by_kind = {kind: draw_queries(kind, chain, last_block, count, generator) for kind in KINDS}
+    wait_until(
+        lambda: all(time_lookup(client, {"transaction_hash": "0x" + "0" * 64})[2] for client in clients),
+        "an indexed query to be answered at the head",
+        timeout,
+    )
+    samples = []
+    for kind, queries in queries_by_kind.items():
         targets = [clients[index % len(clients)] for index in range(len(queries))]
         for name in ("cold", "warm"):
             with ThreadPoolExecutor(thread_count) as executor:
                 results = list(executor.map(time_lookup, targets, [query[0] for query in queries]))
             answers = [(*query, body) for query, (_, _, body) in zip(queries, results, strict=True) if body]
-            answers = generator.sample(answers, min(len(answers), CHECKED_ANSWER_COUNT))
-            for answer in answers:
-                if difference := check_sample(chain, *answer, generator):
-                    raise ChainfillError(f"wrong answer: {difference}")
+            samples += generator.sample(answers, min(len(answers), CHECKED_ANSWER_COUNT))
             percentiles = np.percentile([result[0] for result in results], [50, 99, 100]) * 1000
             yield {
                 "chain": chain.chain,
@@ -85,5 +92,8 @@ def measure_lookups(clients, chain, count, thread_count):
                 "count": len(results),
                 **dict(zip(("p50_ms", "p99_ms", "max_ms"), percentiles.round(1).tolist(), strict=True)),
                 "failures": Counter(result[1] for result in results if result[1] != "ok"),
-                "checked_count": len(answers),
             }
+    for sample in samples:
+        if difference := check_sample(chain, *sample, generator):
+            raise ChainfillError(f"wrong answer: {difference}")
+    yield {"chain": chain.chain, "checked_count": len(samples)}
