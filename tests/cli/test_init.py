@@ -25,7 +25,7 @@ def run_init(testbed, tmp_path, monkeypatch):
     (tmp_path / "Pool Factory.json").write_text(json.dumps(FACTORY_ABI))
     (tmp_path / "Pool.json").write_text(json.dumps(["event Swap(int256 amount)"]))
 
-    def run(*options, rpc_url="${TEST_RPC_URL}"):
+    def run(*options, rpc_url="${TEST_RPC_URL}", abi="Pool Factory.json"):
         arguments = [
             "init",
             "--rpc-url",
@@ -33,7 +33,7 @@ def run_init(testbed, tmp_path, monkeypatch):
             "--address",
             ADDRESS,
             "--abi",
-            "Pool Factory.json",
+            abi,
             *options,
         ]
         return CliRunner().invoke(app, arguments, catch_exceptions=False).output
@@ -63,6 +63,10 @@ def test_child_abi_adds_the_child_source(run_init, tmp_path, options, expected_p
     run_init("--child-abi", "Pool.json", "--output", "nested/indexer.toml", *options)
     _, child = load_config(tmp_path / "nested/indexer.toml").chains["base"].definition.sources
     assert (child.name, child.factories[0].path) == ("Pool", expected_path)
+
+
+def test_path_that_a_terminal_quoted_is_accepted(run_init):
+    assert "2 events of Pool_Factory" in run_init(abi="'Pool Factory.json' ")
 
 
 def test_failure_writes_no_file_and_shows_no_api_key(run_init, tmp_path):

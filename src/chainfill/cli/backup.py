@@ -19,7 +19,7 @@ def back_up_metadata(
     from chainfill.files import write_file
     from chainfill.metadata.backup import create_backup
 
-    backup = run_on_store(data_directory, create_backup)
+    backup = run_on_store(data_directory, create_backup, must_exist=True)
     try:
         if path.exists() and not _is_replaceable(path):
             raise ChainfillError(f"{path} exists and is not a backup of this version. Choose another FILE.")

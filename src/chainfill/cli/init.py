@@ -44,7 +44,7 @@ def write_config(
 
     if output.exists():
         raise ChainfillError(f"{output} exists. Choose another file with --output.")
-    abi = abi.expanduser()  # No shell expands the answer to a prompt.
+    abi = _parse_path(str(abi))
     (endpoint,) = build_endpoints(rpc_url, "--rpc-url")
     address_bytes = parse_address(address, "--address")
     source = name or _derive_name(abi)
@@ -92,6 +92,11 @@ def write_config(
     print(f"Next: chainfill run {output}")
 
 
+def _parse_path(text: str) -> Path:
+    """No shell processes the answer to a prompt, and a terminal quotes the path of a dropped file."""
+    return Path(os.path.expanduser(text.strip().strip("'\"")))
+
+
 def _get_relative_path(abi: Path, output: Path) -> str:
     return os.path.relpath(abi.resolve(), output.parent.resolve())
 
@@ -120,7 +125,7 @@ def _choose_creations(
     if child_abi is None and sys.stdin.isatty():
         chosen = [item for item in candidates if typer.confirm(f"Index the contracts that {item} announces?")]
         if chosen:
-            return chosen, Path(typer.prompt("ABI file of those contracts")).expanduser()
+            return chosen, _parse_path(typer.prompt("ABI file of those contracts"))
     return candidates, child_abi
 
 

@@ -16,7 +16,9 @@ ResultT = TypeVar("ResultT")
 LEADER_TIMEOUT_SECONDS = 30.0
 
 
-def run_on_store(data_directory: Path, action: Callable[["MetadataStore"], Awaitable[ResultT]]) -> ResultT:
+def run_on_store(
+    data_directory: Path, action: Callable[["MetadataStore"], Awaitable[ResultT]], must_exist: bool = False
+) -> ResultT:
     import asyncio
 
     from chainfill.cluster.data_directory import read_store_locations
@@ -25,7 +27,7 @@ def run_on_store(data_directory: Path, action: Callable[["MetadataStore"], Await
 
     async def run_action() -> ResultT:
         location = read_store_locations(data_directory).metadata
-        async with await open_metadata_store(location, must_exist=True) as store:
+        async with await open_metadata_store(location, must_exist) as store:
             return await action(store)
 
     try:

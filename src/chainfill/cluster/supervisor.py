@@ -5,6 +5,7 @@ import contextlib
 import dataclasses
 import errno
 import logging
+import os
 import resource
 import signal
 import socket
@@ -90,6 +91,7 @@ async def _run_deployment(options: SupervisorOptions, plan_deployment: Callable[
     with _explain_os_errors(directory):
         deployment = plan_deployment()
     plans = deployment.nodes
+    _exclude_peers_from_proxy(plans[0])
     is_resumed = check_identity(directory, deployment.identity)
     registry = ProcessRegistry(directory)
     for plan in plans:
@@ -133,6 +135,13 @@ async def _run_deployment(options: SupervisorOptions, plan_deployment: Callable[
         except Exception:
             logger.exception("The progress display failed; indexing continues")
         await asyncio.Future()
+
+
+def _exclude_peers_from_proxy(plan: NodePlan) -> None:
+    """The S3 client and etcd obey HTTP(S)_PROXY, but a proxy cannot reach loopback or private addresses."""
+    hosts = [os.environ.get("NO_PROXY") or os.environ.get("no_proxy"), get_connect_host(plan.bind_host)]
+    hosts += (peer.host for peer in plan.storage_peers + plan.metadata_peers)
+    os.environ["NO_PROXY"] = ",".join(filter(None, hosts))
 
 
 @contextlib.contextmanager
