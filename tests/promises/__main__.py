@@ -12,7 +12,7 @@ import typer
 
 from tests.promises.configs import CONFIG_VARIANTS
 from tests.promises.node import Node
-from tests.promises.schedule import run_schedule
+from tests.promises.schedule import ScheduleClock, run_schedule
 
 app = typer.Typer(add_completion=False, pretty_exceptions_enable=False)
 
@@ -47,18 +47,40 @@ def run_locally(
 
 @app.command("record")
 def record_remotely(
-    directory: Path, simulator_url: str, api_urls: list[str], seed: int = 1, action_interval: float = 3
+    directory: Path,
+    simulator_url: str,
+    api_urls: list[str],
+    seed: int = 1,
+    chain: str = "sim",
+    action_interval: float = 3,
+    burst_interval: Annotated[
+        float, typer.Option(help="The --interval of `inject`, to start a switch just before each fault.")
+    ] = 0,
+    audit_crashes: Annotated[
+        bool, typer.Option(help="Stop the provider whenever all nodes are down. Not with disk faults.")
+    ] = False,
 ):
     """Record a running deployment and drive its reorgs until SIGINT or SIGTERM, then audit it."""
+    start_time = time.monotonic()
     from tests.promises.recorder import Workload, record_history
 
     async def record_until_signal():
         stop = asyncio.Event()
         for signal_number in (signal.SIGINT, signal.SIGTERM):
             asyncio.get_running_loop().add_signal_handler(signal_number, stop.set)
-        workload = Workload(seed, action_interval=action_interval or None)
-        async with record_history(directory, api_urls, simulator_url, workload):
+        workload = Workload(seed, action_interval=action_interval or None, chain=chain)
+        async with (
+            record_history(directory, api_urls, simulator_url, workload) as recorder,
+            asyncio.TaskGroup() as group,
+        ):
+            if audit_crashes:
+                group.create_task(recorder.run_crash_audits(stop))
+            bursts = burst_interval and group.create_task(
+                recorder.chain.run_bursts(start_time, burst_interval)
+            )
             await stop.wait()
+            if bursts:
+                bursts.cancel()
 
     asyncio.run(record_until_signal())
 
@@ -108,16 +130,23 @@ def start_node(state_directory: Path):
 
 @app.command("inject")
 def inject_faults(
-    state_directory: Path, index: int, seed: int = 1, interval: float = 4, seconds: float = 900
+    state_directory: Path,
+    index: int,
+    seed: int = 1,
+    interval: float = 4,
+    seconds: float = 900,
+    delay: float = 0,
 ):
     """Inject the faults and config changes of node `index`. Start it on all nodes at once with one --seed.
 
-    Started again after a power loss, it continues the schedule.
+    Started again after a power loss, it continues the schedule. `check` reads its output from files named
+    faults*.jsonl in the history's directory.
     """
     path = state_directory / "schedule-start"
     if not path.exists():
-        path.write_text(str(time.monotonic()))
-    run_schedule(Node(state_directory.resolve()), index, seed, interval, float(path.read_text()), seconds)
+        path.write_text(json.dumps(ScheduleClock(time.time() + delay, time.monotonic() + delay)))
+    clock = ScheduleClock(*json.loads(path.read_text()))
+    run_schedule(Node(state_directory.resolve()), index, seed, interval, clock, seconds)
 
 
 app()

@@ -1,6 +1,8 @@
 """Samples the simulated provider, and causes its reorgs and outages."""
 
 import asyncio
+import contextlib
+import itertools
 import time
 
 import msgspec
@@ -37,6 +39,7 @@ class ChainDriver:
         self.control = control
         self._history = history
         self._generator = generator
+        self._outage_lock = asyncio.Lock()
         self.head_block = self.finalized_block = 0
 
     async def take_sample(self):
@@ -56,6 +59,13 @@ class ChainDriver:
                 await asyncio.sleep(self._generator.uniform(0, 2 * mean_interval))
                 await self.apply_action(kind)
 
+    async def run_bursts(self, start_time, interval):
+        """Start a switch just before each multiple of `interval` after the monotonic `start_time`."""
+        for index in itertools.count(1):
+            lead_seconds = self._generator.uniform(0.2, 2)
+            await asyncio.sleep(start_time + index * interval - lead_seconds - time.monotonic())
+            await self.apply_action("burst")
+
     async def _post_action(self, kind, **fields):
         sent = time.time()
         status = await self.control.post("/actions", **fields)
@@ -67,13 +77,20 @@ class ChainDriver:
         if outage != "none":
             self._history.append(ChainAction("outage", sent, time.time()))
 
+    @contextlib.asynccontextmanager
+    async def hold_outage(self, outage):
+        """Waits for an outage that is in progress, whose end would also end this one."""
+        async with self._outage_lock:
+            await self.set_outage(outage)
+            yield
+            await self.set_outage("none")
+
     async def apply_action(self, kind):
         generator = self._generator
         if kind == "outage":
-            await self.set_outage(generator.choice(["http", "reset", "silent"]))
-            await self.apply_action("longer")
-            await asyncio.sleep(generator.uniform(1, 7))
-            await self.set_outage("none")
+            async with self.hold_outage(generator.choice(["http", "reset", "silent"])):
+                await self.apply_action("longer")
+                await asyncio.sleep(generator.uniform(1, 7))
             return
         status = await self.control.get()
         unfinalized_count = status["head_block"] - status["finalized_block"]

@@ -12,6 +12,7 @@ from dataclasses import dataclass, field
 
 import msgspec
 
+from tests.promises.config_timeline import ConfigTimeline
 from tests.promises.filters import parse_conditions
 from tests.promises.history import (
     ROW_FORMATS,
@@ -24,6 +25,7 @@ from tests.promises.history import (
     create_aggregate_rows,
     read_history,
 )
+from tests.promises.phases import PHASES, count_faults
 from tests.promises.promises import STALENESS_LIMIT_SECONDS, Promise, Violation
 from tests.promises.truth import REDUCED_CONFIG_CONDITION, TRUTH_FILE_NAME, BlockTree, ProviderTimeline, Truth
 
@@ -37,6 +39,10 @@ class Report:
     answer_counts: Counter = field(default_factory=Counter)
     refusal_counts: Counter = field(default_factory=Counter)
     fault_counts: Counter = field(default_factory=Counter)
+    """By (kind, phase)."""
+    audit_counts: Counter = field(default_factory=Counter)
+    head_probe_counts: Counter = field(default_factory=Counter)
+    """By whether the probe was answered."""
     action_counts: Counter = field(default_factory=Counter)
     row_count: int = 0
     reorg_count: int = 0
@@ -44,18 +50,25 @@ class Report:
     """By server."""
     max_staleness: float = 0
     """Seconds from a reorg to the last request that still got its unfinalized blocks."""
+    late_rollback_times: set = field(default_factory=set)
+    """The times of the reorgs that a status still lacked after the limit. Its server had to refuse."""
 
     @property
     def broken_promises(self):
         return {violation.promise for violation in self.violations}
 
     def format(self, example_count=5):
+        kinds = sorted({kind for kind, _ in self.fault_counts})
+        fault_counts = {kind: [self.fault_counts[kind, phase] for phase in PHASES] for kind in kinds}
         lines = [
-            f"faults: {self.fault_counts.total()} {dict(self.fault_counts)}",
+            f"faults: {self.fault_counts.total()}; by phase {PHASES}: {fault_counts}",
             f"reorgs: {self.reorg_count}; chain actions: {dict(self.action_counts)}",
             f"config switches: {max(self.config_switch_counts.values(), default=0)}",
             f"answers: {self.answer_counts.total()} with {self.row_count} rows {dict(self.answer_counts)}",
             f"refusals: {dict(self.refusal_counts)}",
+            f"audits: {dict(self.audit_counts)}",
+            f"head probes answered: {self.head_probe_counts[True]} of {self.head_probe_counts.total()}",
+            f"reorgs that a server had not rolled back within the limit: {len(self.late_rollback_times)}",
             f"latest request answered from an abandoned branch: {self.max_staleness:.2f} s after its reorg",
         ]
         for promise in Promise:
@@ -112,19 +125,22 @@ def create_expected_rows(exchange, items):
 
 
 class Checker:
-    def __init__(self, tree, provider, initial_config, report):
-        self._initial_config = initial_config
+    def __init__(self, tree, provider, configs, report):
+        self._configs = configs
         self._tree = tree
         self._provider = provider
         self._report = report
         self._sessions = {}
         self._failed_sessions = set()
         self._progress_by_server = {}
+        self._finality_by_server = {}
         self._config_by_server = {}
 
     def check_exchange(self, exchange):
         if exchange.session in self._failed_sessions:
             return
+        if exchange.reader == "head probe":
+            self._report.head_probe_counts[exchange.is_answered] += 1
         try:
             if not exchange.is_answered:
                 self._check_refusal(exchange)
@@ -156,7 +172,8 @@ class Checker:
         )
         if (exchange.status, code) == (400, "invalid_request"):
             is_old_cursor = "cursor" in exchange.request and "config version" in error["message"]
-            is_documented = is_old_cursor or not self._is_valid_initially(exchange.request)
+            is_valid = self._is_valid_initially(exchange.request) or self._configs.is_after_switch(exchange)
+            is_documented = is_old_cursor or not is_valid
         elif not exchange.status:
             is_documented = "Traceback" not in exchange.response["failure"]
         require(is_documented, Promise.REFUSALS, "undocumented refusal")
@@ -170,7 +187,7 @@ class Checker:
     def _is_valid_initially(self, request):
         """Whether the initial config has the sources, the events and the arguments that `request` names."""
         operands = {name: operand for name, _, operand in parse_conditions(request)}
-        events = self._initial_config.events
+        events = self._configs.initial_config.events
         for index, name in enumerate(("source", "event")):
             if name in operands:
                 events = [event for event in events if event[index] in operands[name]]
@@ -178,9 +195,6 @@ class Checker:
                     return False
         names = {name for name in operands if name.startswith("args.")}
         return any(names.issubset(arguments) for _, _, arguments in events)
-
-    def _is_reduced(self, config_version):
-        return config_version == self._initial_config.version and self._initial_config.is_reduced
 
     def _is_shared(self, block, ancestor_number, time):
         """Whether a branch that followed that of `block` contains its ancestor."""
@@ -204,6 +218,7 @@ class Checker:
         previous = self._progress_by_server.get(exchange.server, progress)
         self._progress_by_server[exchange.server] = progress
         require(progress >= previous, Promise.MONOTONIC, f"(epoch, watermark) was {previous} before")
+        self._check_finality(exchange)
         if status["watermark"] is None:
             return
         version = status["config_version"]
@@ -216,9 +231,22 @@ class Checker:
                 block for block in blocks if block == self._tree.blocks_by_hash.get(status["watermark_hash"])
             ]
             require(blocks, Promise.COUNTS, "watermark_hash is not a hash of the block at the watermark")
-        counts = [self._tree.count_events(block, self._is_reduced(version)) for block in blocks]
+        counts = [self._tree.count_events(block, self._configs.is_reduced(version)) for block in blocks]
         require(status["event_count"] in counts, Promise.COUNTS, f"expected an event_count in {counts}")
         self._check_labels(exchange, blocks)
+        reorg_time = max(self._provider.get_last_canonical_time(block, exchange.received) for block in blocks)
+        if exchange.sent - reorg_time > STALENESS_LIMIT_SECONDS:
+            self._report.late_rollback_times.add(reorg_time)
+
+    def _check_finality(self, exchange):
+        finalized_block, error = exchange.response["finalized_block"] or 0, exchange.response["last_error"]
+        previous_block, previous_error = self._finality_by_server.get(exchange.server, (0, None))
+        self._finality_by_server[exchange.server] = finalized_block, error
+        require(
+            finalized_block >= previous_block or error not in (None, previous_error),
+            Promise.FINALITY,
+            f"finalized_block was {previous_block} before",
+        )
 
     def _get_session(self, exchange):
         start = (exchange.request.get("from_block", 0),)
@@ -236,7 +264,10 @@ class Checker:
             session.is_end_finalized = to_block <= (response.get("finalized_block") or 0)
             # A file names no config. Nor does eth_getLogs, which must return all that a node would.
             if not exchange.interface.endswith(" file"):
-                session.config_candidates = {self._is_reduced(response.get("config_version"))}
+                session.config_candidates = {self._configs.is_reduced(response.get("config_version"))}
+            if True in session.config_candidates and self._configs.is_after_switch(exchange):
+                session.config_candidates.remove(True)
+                require(session.config_candidates, Promise.CONFIG, "the initial config answers")
             self._check_range_end(exchange)
         elif to_block != session.to_block:
             is_replaced = self._provider.was_replaced(session.to_block, session.valid_time, exchange.received)
@@ -279,7 +310,7 @@ class Checker:
             self._roll_back(session, message["ancestor_block"])
         elif message["type"] == "config":
             self._check_progress(exchange, session)
-            session.config_candidates = {self._is_reduced(message["config_version"])}
+            session.config_candidates = {self._configs.is_reduced(message["config_version"])}
         elif message["type"] == "finalized" and session.blocks:
             self._check_labels(exchange, session.blocks)
         elif message["type"] in ("events", "heartbeat"):
@@ -391,23 +422,28 @@ class Checker:
 def check_history(directory):
     truth = msgspec.msgpack.decode((directory / TRUTH_FILE_NAME).read_bytes(), type=Truth)
     report = Report(reorg_count=len(truth.reorgs))
-    samples, clock_offsets, initial_config = [], [], None
+    samples, statuses, faults, clock_offsets, initial_config = [], [], [], [], None
     for entry in read_history(directory):
         if isinstance(entry, ProviderSample):
             samples.append(entry)
+        elif isinstance(entry, Exchange) and entry.interface == "status" and entry.is_answered:
+            statuses.append(entry)
+        elif isinstance(entry, Fault):
+            faults.append(entry)
         elif isinstance(entry, InitialConfig):
             initial_config = entry
-        elif isinstance(entry, Fault):
-            report.fault_counts[entry.kind] += 1
-        elif isinstance(entry, Audit) and entry.failure:
-            report.violations.append(Violation(Promise[entry.promise], entry.time, entry.failure))
+        elif isinstance(entry, Audit):
+            report.audit_counts[entry.promise] += 1
+            if entry.failure:
+                report.violations.append(Violation(Promise[entry.promise], entry.time, entry.failure))
         elif isinstance(entry, ChainAction):
             report.action_counts[entry.kind] += 1
             if entry.simulator_time is not None:
                 clock_offsets.append(entry.simulator_time - (entry.sent + entry.received) / 2)
+    report.fault_counts = count_faults(faults, statuses, samples)
     tree = BlockTree(truth)
     provider = ProviderTimeline(truth, tree, samples, statistics.median(clock_offsets or [0]))
-    checker = Checker(tree, provider, initial_config, report)
+    checker = Checker(tree, provider, ConfigTimeline(initial_config, statuses), report)
     for entry in read_history(directory):
         if isinstance(entry, Exchange):
             checker.check_exchange(entry)

@@ -12,10 +12,16 @@ from pathlib import Path
 
 import aiohttp
 import msgspec
-import pyarrow.parquet
 
 from tests.promises.filters import format_column, format_predicate
-from tests.promises.formats import convert_log, convert_table_row, read_arrow_events, read_ndjson_events
+from tests.promises.formats import (
+    convert_log,
+    convert_table_row,
+    read_arrow_events,
+    read_csv_rows,
+    read_ndjson_events,
+    read_parquet_rows,
+)
 from tests.promises.history import (
     ROW_FIELDS,
     ROW_FORMATS,
@@ -35,6 +41,7 @@ EXPORT_PARAMETERS = {
     "arrow": {"format": "arrow"},
     "raw arrow": {"format": "arrow", "decode": "false"},
 }
+TABLE_READERS = {"parquet": read_parquet_rows, "csv": read_csv_rows}
 
 
 def decode_body(body):
@@ -58,6 +65,8 @@ class RecordingClient:
         self.sessions = itertools.count(1)
         self.initial_config = None
         self.statuses = {}
+        self.unreachable_servers = set()
+        """Those whose last status request got no response."""
         self.watermark_hashes = set()
         self._topics = {}
 
@@ -100,6 +109,10 @@ class RecordingClient:
             self.statuses[server] = exchange.response
             if exchange.response["watermark_hash"]:
                 self.watermark_hashes.add(exchange.response["watermark_hash"])
+        if exchange.status:
+            self.unreachable_servers.discard(server)
+        else:
+            self.unreachable_servers.add(server)
         return self._record(exchange)
 
     async def get_page(self, reader, interface, server, request, session=0):
@@ -111,8 +124,8 @@ class RecordingClient:
                 self.recent_items[interface].append(items[len(items) // 2])
         return self._record(exchange)
 
-    async def export_events(self, reader, server, request, interface="ndjson"):
-        exchange = Exchange(reader, interface, server, request, time.time())
+    async def export_events(self, reader, server, request, interface="ndjson", session=0):
+        exchange = Exchange(reader, interface, server, request, time.time(), session=session)
         url, parameters, body = (
             self._get_url(server, "/events"),
             request | EXPORT_PARAMETERS[interface],
@@ -143,6 +156,7 @@ class RecordingClient:
         """Run `chainfill export`. A file that exists counts as an answer, whatever the exit code."""
         exchange = Exchange("export command", f"{file_format} file", server, request, time.time())
         options = [f"--{name.replace('_', '-')}={value}" for name, value in request.items()]
+        options.append(f"--chain={self._chain}")
         with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as directory:
             path = Path(directory) / f"events.{file_format}"
             command = ["-m", "chainfill", "export", path, "--url", self.api_urls[server], *options]
@@ -160,8 +174,8 @@ class RecordingClient:
                 return self._record(exchange)
             exchange.status = 200
             exchange.response = {"to_block": int(re.search(r"through block (\d+)", message)[1])}
-            if file_format == "parquet":
-                self._add_table_rows(exchange, pyarrow.parquet.ParquetFile(path).read().to_pylist())
+            if file_format in TABLE_READERS:
+                self._add_table_rows(exchange, TABLE_READERS[file_format](path))
             else:
                 self._add_rows(exchange, read_ndjson_events(path.read_bytes()))
         return self._record(exchange)

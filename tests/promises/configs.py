@@ -13,7 +13,8 @@ def create_config(full_config, variant, seed=0):
         tables = re.split(r"(?m)^(?=\[)", full_config)
         config = "".join(table for table in tables if not table.startswith("[sources.Lending"))
         config = re.sub(r".*event Mint\(address sender.*\n", "", config)
-        return config.replace('"] }', f'"], start_block = {INITIAL_START_BLOCK} }}', 1)
+        chain_count = config.count("[chains.")
+        return config.replace('"] }', f'"], start_block = {INITIAL_START_BLOCK} }}', chain_count)
     if variant == "full":
         return full_config
     generator = random.Random(seed)

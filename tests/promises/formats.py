@@ -1,15 +1,18 @@
 """Converts the rows of each interface to the JSON objects of /events."""
 
 import contextlib
+import csv
 
 import msgspec
 import pyarrow
+import pyarrow.parquet
 
 from tests.promises.filters import parse_time
 from tests.promises.history import IDENTITY_FIELDS
 
+POSITION_COLUMNS = ("block_number", "transaction_index", "log_index")
 COMMON_COLUMNS = {
-    *("block_number", "transaction_index", "log_index", "block_timestamp", *IDENTITY_FIELDS),
+    *(*POSITION_COLUMNS, "block_timestamp", *IDENTITY_FIELDS),
     *("chain", "finalized", "decode_error", "raw_topics", "raw_data"),
 }
 
@@ -25,13 +28,28 @@ def convert_log(log):
 
 
 def convert_table_row(row):
-    """A row of a SQL table or of its Parquet export."""
+    """A row of a SQL table or of its Parquet or CSV export."""
     arguments = {
         name: value if isinstance(value, bool) else str(value)
         for name, value in row.items()
         if name not in COMMON_COLUMNS
     }
     return row | {"args": arguments, "block_timestamp": parse_time(row["block_timestamp"])}
+
+
+def read_parquet_rows(path):
+    return pyarrow.parquet.ParquetFile(path).read().to_pylist()
+
+
+def read_csv_rows(path):
+    """CSV has no types. The simulator's events have no `string` argument, so `true` is a boolean."""
+    for row in csv.DictReader(path.read_text().splitlines()):
+        yield {
+            name: msgspec.json.decode(value)
+            if name in POSITION_COLUMNS or value in ("true", "false")
+            else value
+            for name, value in row.items()
+        }
 
 
 def convert_arrow_row(row):

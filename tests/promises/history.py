@@ -11,6 +11,8 @@ from typing import Any
 import msgspec
 
 HISTORY_FILE_NAME = "history.jsonl.gz"
+FAULT_LOG_PATTERN = "faults*.jsonl"
+"""The output of `inject` on other machines."""
 
 Row = tuple[int, int, int, int]
 
@@ -71,6 +73,8 @@ class Fault(msgspec.Struct, tag=True):
     nodes: list[int]
     start: float
     end: float
+    schedule_index: int | None = None
+    """The index, from 1, in a schedule that several machines share."""
 
 
 class InitialConfig(msgspec.Struct, tag=True):
@@ -104,6 +108,8 @@ def read_history(directory):
     decode = msgspec.json.Decoder(Entry).decode
     with gzip.open(directory / HISTORY_FILE_NAME) as file:
         yield from map(decode, file)
+    for path in sorted(directory.glob(FAULT_LOG_PATTERN)):
+        yield from map(decode, path.read_bytes().splitlines())
 
 
 def compute_checksum(values):
@@ -137,7 +143,8 @@ ROW_FIELDS = {
 }
 """The fields in a row's checksum, by row format."""
 ROW_FORMATS = {
-    **dict.fromkeys(("events", "stream", "ndjson", "sql", "ndjson file", "parquet file"), "decoded"),
+    **dict.fromkeys(("events", "stream", "ndjson", "sql"), "decoded"),
+    **dict.fromkeys(("ndjson file", "parquet file", "csv file"), "decoded"),
     **dict.fromkeys(("rpc", "raw arrow"), "raw"),
     "arrow": "decoded and raw",
     "children": "child",

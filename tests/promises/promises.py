@@ -9,15 +9,17 @@ STALENESS_LIMIT_SECONDS = 5
 class Promise(Enum):
     COMPLETE = "P1, P3: an answer has every matching event of its range, once, in order and unchanged"
     COUNTS = "P1: the status has the hash and the event count of the chain at the watermark"
+    CONFIG = "P1: once a server's status shows a new config, the old one answers no new query there"
     RANGE = "P3: an answer covers the requested range, whose end only a reorg moves between pages"
     LATEST = "P3: `latest` is a head that the provider had within the last 5 seconds"
     REFUSALS = "P3: a request that is not answered gets a documented refusal"
     MONOTONIC = "P2: the branch epoch never falls, and the watermark falls only when the epoch rises"
+    FINALITY = "P2: the finalized block falls only in a rollback that `last_error` reports"
     DURABLE = "P2: after a crash, saved events are readable without the provider"
     RECOVERS = "P2: once the faults end, every server returns the whole canonical chain, with no manual step"
     LABELED = "P4: only blocks that the provider has finalized are labeled finalized"
     FRESH = "P4: no unfinalized block is returned more than 5 seconds after a reorg abandoned it"
-    ONE_BRANCH = "P4: a response, the pages of a cursor and a resumed stream are each on one branch"
+    ONE_BRANCH = "P4: a response, a cursor, a resumed stream and the ranges of an anchor each have one branch"
     ANCESTOR = "P4: a refused cursor is told a block that the new branch shares"
 
 

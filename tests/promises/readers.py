@@ -3,7 +3,7 @@
 import asyncio
 import time
 
-from tests.promises.client import EXPORT_PARAMETERS
+from tests.promises.client import EXPORT_PARAMETERS, TABLE_READERS
 from tests.promises.filters import (
     CHILD_FILTER_KINDS,
     EVENT_FILTER_KINDS,
@@ -14,6 +14,7 @@ from tests.promises.filters import (
 
 PROBE_INTERVAL_SECONDS = 0.1
 MAX_PAGE_COUNT = 12
+ANCHORED_BLOCK_COUNT = 20
 FOLLOWER_FILTER_KINDS = ("source", "event", "address", "argument", "comparison")
 TABLE_FILTER_KINDS = ("address", "transaction_hash", "argument", "comparison", "time")
 
@@ -36,6 +37,7 @@ class Readers:
             self.run_poller,
             self.run_stream,
             self.run_exporter,
+            self.run_anchored_exporter,
             self.run_export_command,
             self.run_rpc,
             self.run_sql,
@@ -186,10 +188,32 @@ class Readers:
             )
             await self._pause(generator, 10)
 
+    async def run_anchored_exporter(self, server, generator):
+        """Spreads consecutive ranges over the servers with `anchor_block`, as docs/api.md describes."""
+        while True:
+            await self._pause(generator, 10)
+            status = self._client.statuses.get(server, {})
+            if (anchor_block := status.get("finalized_block") or 0) < ANCHORED_BLOCK_COUNT:
+                continue
+            anchor = {"anchor_block": anchor_block, "branch_epoch": status["branch_epoch"]}
+            from_block, session = anchor_block - ANCHORED_BLOCK_COUNT, next(self._client.sessions)
+            for to_block in (anchor_block - generator.randint(1, 3), anchor_block, "watermark"):
+                request = anchor | {"from_block": from_block, "to_block": to_block}
+                export = await self._client.export_events(
+                    "anchored exporter", self._draw_server(generator), request, session=session
+                )
+                if not export.is_answered or export.response["aborted"]:
+                    break
+                from_block = export.response["to_block"] + 1
+                await self._pause(generator, 20)
+
     async def run_export_command(self, server, generator):
         while True:
             await self._pause(generator, 200)
-            event, file_format = await self._draw_event(generator), generator.choice(["parquet", "ndjson"])
+            event, file_format = (
+                await self._draw_event(generator),
+                generator.choice(["ndjson", *TABLE_READERS]),
+            )
             request = {"source": event["source"], "event": event["event"]} | self._draw_range(
                 generator, 5_000
             )

@@ -73,6 +73,19 @@ class Recorder:
             if failure:
                 return
 
+    async def run_crash_audits(self, stop):
+        """Whenever all servers are down, demand the finalized blocks without the provider, until `stop`.
+
+        `Promise.FINALITY` checks that they include what was reported as finalized before the crash.
+        """
+        client = self.client
+        while not stop.is_set():
+            await asyncio.sleep(0.02)
+            has_saved = any(status["finalized_block"] for status in client.statuses.values())
+            if has_saved and client.unreachable_servers.issuperset(self._servers):
+                async with self.chain.hold_outage("http"):
+                    await self.audit_export(Promise.DURABLE, "finalized")
+
     async def settle_chain(self):
         """End the outages, stop the chain, and demand that every server reaches its head."""
         await self.chain.set_outage("none")

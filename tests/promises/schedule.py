@@ -3,14 +3,19 @@
 import contextlib
 import itertools
 import json
+import math
 import random
 import time
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple
 
+import msgspec
+
 from tests.promises.configs import CONFIG_VARIANTS
+from tests.promises.history import Audit, Fault
 from tests.promises.node import CLUSTER_SIZE, FAULT_SECONDS, draw_nodes, list_node_faults
+from tests.promises.promises import Promise
 
 QUIET_SECONDS = 15
 FAULTS_PER_CONFIG_CHANGE = 5
@@ -24,6 +29,16 @@ class ScheduledFault(NamedTuple):
     indexes: list[int]
     seconds: int
     seed: int
+
+
+class ScheduleClock(NamedTuple):
+    """Unix time that clock jumps do not affect."""
+
+    unix_start: float
+    monotonic_start: float
+
+    def get_time(self):
+        return self.unix_start + time.monotonic() - self.monotonic_start
 
 
 def generate_faults(seed, interval):
@@ -40,7 +55,7 @@ def generate_faults(seed, interval):
             offset += interval
             seconds = generator.choice(FAULT_SECONDS)
             yield ScheduledFault(offset, kind, role, target, indexes, seconds, generator.getrandbits(32))
-        offset += QUIET_SECONDS
+        offset += math.ceil(QUIET_SECONDS / interval) * interval
 
 
 def is_leader(node):
@@ -52,23 +67,29 @@ def is_leader(node):
     return False
 
 
-def run_schedule(node, index, seed, interval, start_time, duration):
-    """Print each fault that found something to act on. `start_time` is monotonic, as the clock may jump."""
+def print_entry(entry):
+    print(msgspec.json.encode(entry).decode(), flush=True)
+
+
+def run_schedule(node, index, seed, interval, clock, duration):
+    """Print each fault that found something to act on, as an entry of the history."""
     with ThreadPoolExecutor(1) as executor:
         for number, fault in enumerate(generate_faults(seed, interval), 1):
-            delay = start_time + fault.offset - time.monotonic()
+            delay = clock.unix_start + fault.offset - clock.get_time()
             if fault.offset > duration:
                 return
             if delay < -interval:
                 continue
             time.sleep(max(delay, 0))
             if not node.list_processes():
-                print(json.dumps({"offset": fault.offset, "error": f"{node.name} has exited"}), flush=True)
+                print_entry(Audit(Promise.RECOVERS.name, clock.get_time(), f"{node.name} has exited"))
                 node.start()
             if number % FAULTS_PER_CONFIG_CHANGE == 0 and number % CLUSTER_SIZE == index:
                 executor.submit(
                     node.apply_config, random.Random(fault.seed).choice(CONFIG_VARIANTS), fault.seed
                 )
             is_target = is_leader(node) if fault.target == "leader" else index in fault.indexes
+            start = clock.get_time()
             if is_target and node.inject_fault(fault.kind, fault.role, fault.seconds, fault.seed):
-                print(json.dumps(fault._asdict()), flush=True)
+                kind = f"{fault.kind} {fault.role or 'node'}"
+                print_entry(Fault(kind, [index], start, clock.get_time(), number))

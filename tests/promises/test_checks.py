@@ -11,7 +11,9 @@ import pytest
 from msgspec.structs import replace
 
 from tests.promises.checks import Checker, Report
-from tests.promises.history import Exchange, InitialConfig, ProviderSample, create_aggregate_rows
+from tests.promises.config_timeline import ConfigTimeline
+from tests.promises.history import Exchange, Fault, InitialConfig, ProviderSample, create_aggregate_rows
+from tests.promises.phases import count_faults
 from tests.promises.promises import Promise
 from tests.promises.truth import Block, BlockTree, Branch, Item, ProviderTimeline, Reorg, Truth
 
@@ -46,7 +48,8 @@ def find_broken_promises(exchanges, finality_time=math.inf):
     ]
     tree, report = BlockTree(truth), Report()
     initial_config = InitialConfig("initial", [("Pool", "Swap", ["args.amount"])])
-    checker = Checker(tree, ProviderTimeline(truth, tree, samples, 0), initial_config, report)
+    configs = ConfigTimeline(initial_config, [item for item in exchanges if item.interface == "status"])
+    checker = Checker(tree, ProviderTimeline(truth, tree, samples, 0), configs, report)
     for exchange in exchanges:
         checker.check_exchange(exchange)
     return report.broken_promises
@@ -63,8 +66,9 @@ def create_message(time, message_type, rows=(), **fields):
     return Exchange("stream", "stream", 0, {"from_block": 6}, time, time, 1, 200, response, list(rows))
 
 
-def create_status(epoch, watermark, block_hash, event_count, config_version="full"):
+def create_status(epoch, watermark, block_hash, event_count, config_version="full", **fields):
     status = {"branch_epoch": epoch, "watermark": watermark, "watermark_hash": block_hash}
+    status |= {"finalized_block": 5, "last_error": None, "pending_config_version": None} | fields
     status |= {"event_count": event_count, "config_version": config_version}
     return Exchange("status", "status", 0, {}, 101, 101, 0, 200, status)
 
@@ -83,6 +87,7 @@ OLD_PAGE, OLD_MESSAGE = create_page(99, OLD, 10), create_message(99, "events", O
 INITIAL_MESSAGE = create_message(99, "events", OLD[:3:2], to_block=8)
 FULL_MESSAGE = create_message(99, "events", OLD[3:], to_block=10)
 DESCENDING = {"order": "desc"}
+FULL_STATUS = create_status(0, 10, "old", 11)
 
 CASES = {
     "two pages": ([create_page(99, OLD[:2], 10, next_cursor="c"), create_page(99, OLD[2:], 10)], None),
@@ -140,6 +145,18 @@ CASES = {
     ),
     "watermark falls in a reorg": ([create_status(0, 10, "old", 11), create_status(1, 7, None, 8)], None),
     "watermark falls": ([create_status(0, 10, "old", 11), create_status(0, 7, None, 8)], Promise.MONOTONIC),
+    "finalized block falls in a repair": (
+        [
+            create_status(0, 10, "old", 11),
+            create_status(1, 4, None, 5, finalized_block=4, last_error="repair"),
+        ],
+        None,
+    ),
+    "finalized block falls": (
+        [create_status(0, 10, "old", 11), create_status(1, 4, None, 5, finalized_block=4)],
+        Promise.FINALITY,
+    ),
+    "null count": ([create_status(0, 10, "old", None)], Promise.COUNTS),
     "wrong count": ([create_status(0, 10, "old", 10)], Promise.COUNTS),
     "wrong hash": ([create_status(0, 10, "new", 11)], Promise.COUNTS),
     "unfinalized event in a finalized stream": (
@@ -154,6 +171,18 @@ CASES = {
     "right sum": ([create_aggregate(5, 40)], None),
     "wrong sum": ([create_aggregate(5, 41)], Promise.COMPLETE),
     "initial config": ([create_page(99, OLD[::2], 10, config_version="initial")], None),
+    "initial config after the switch": (
+        [FULL_STATUS, create_page(101, OLD[::2], 10, config_version="initial"), FULL_STATUS],
+        Promise.CONFIG,
+    ),
+    "file of the initial config after the switch": (
+        [FULL_STATUS, create_page(101, OLD[::2], 10, interface="csv file"), FULL_STATUS],
+        Promise.COMPLETE,
+    ),
+    "added source is unknown after the switch": (
+        [FULL_STATUS, create_refusal(400, {"source": "Added"}, code="invalid_request"), FULL_STATUS],
+        Promise.REFUSALS,
+    ),
     "added source is missing": ([create_page(99, OLD[::2], 10, config_version="full")], Promise.COMPLETE),
     "sources change between pages": (
         [
@@ -211,3 +240,18 @@ def test_filter_admits_exactly_blocks_8_and_9(filters):
     for first_block, last_block in [(7, 9), (8, 10), (8, 8), (9, 9)]:
         page = create_page(99, create_rows(first_block, last_block), 10, filters)
         assert find_broken_promises([page]) == {Promise.COMPLETE}
+
+
+def test_fault_counts_once_in_the_phase_of_its_start():
+    samples = [ProviderSample(0, 0, 10_000, 9_900)]
+    statuses = [
+        replace(create_status(0, watermark, None, 0), received=time)
+        for time, watermark in [(10, 5_000), (20, 9_800), (30, 9_999)]
+    ]
+    faults = [Fault("kill api", [0], start, start) for start in (5, 15, 25)]
+    faults += [Fault("pause node", [node], 35 + node, 40, schedule_index=1) for node in (0, 1)]
+    assert count_faults(faults, statuses, samples) == {
+        ("kill api", "backfill"): 2,
+        ("kill api", "switch"): 1,
+        ("pause node", "live"): 1,
+    }

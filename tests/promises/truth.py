@@ -164,14 +164,19 @@ class BlockTree:
             index[item.values.get(field)].append(item)
         return index
 
-    def _list_slices(self, block, collection, field, values, start, stop):
-        while block.number >= max(start[0], 0):
+    def list_last_blocks(self, block, first_number=0):
+        """The last block of each branch on the chain of `block`, descending to `first_number`."""
+        while block.number >= max(first_number, 0):
+            yield block
+            branch = self._branches[block.branch]
+            block = self.get_block(branch.parent or 0, branch.fork_block)
+
+    def _list_slices(self, last_block, collection, field, values, start, stop):
+        for block in self.list_last_blocks(last_block, start[0]):
             for value in values:
                 items = self._get_index(block.branch, collection, field).get(value, [])
                 low = bisect.bisect_left(items, start, key=get_position)
                 yield items, low, bisect.bisect_left(items, min(stop, (block.number + 1,)), key=get_position)
-            branch = self._branches[block.branch]
-            block = self.get_block(branch.parent or 0, branch.fork_block)
 
     def list_items(self, block, collection, conditions, start, stop):
         """The matching `events` or `children` with `start <= position < stop` on the chain of `block`."""
@@ -199,6 +204,14 @@ class Period(NamedTuple):
     last_head: float
 
 
+class Span(NamedTuple):
+    """Consecutive periods in which the blocks of one branch were canonical through `last_block`."""
+
+    start: float
+    end: float
+    last_block: float
+
+
 class ProviderTimeline:
     """What the provider showed when. Between two samples it assumes what favors the indexer."""
 
@@ -214,18 +227,27 @@ class ProviderTimeline:
             time = reorg.time - clock_offset
             self.periods[-1] = self.periods[-1]._replace(end=time, last_head=reorg.old_head)
             self.periods.append(Period(time, math.inf, reorg.new_branch, reorg.new_head, math.inf))
-        self._list_periods = functools.cache(self._find_periods)
+        self._period_starts = [period.start for period in self.periods]
+        self._spans_by_branch = defaultdict(list)
+        for period in self.periods:
+            for block in tree.list_last_blocks(tree.get_block(period.branch, period.last_head)):
+                self._add_span(block.branch, Span(period.start, period.end, block.number))
 
-    def _find_periods(self, block):
-        return [period for period in self.periods if self.is_canonical_in(period, block)]
+    def _add_span(self, branch, span):
+        spans = self._spans_by_branch[branch]
+        if spans and (spans[-1].end, spans[-1].last_block) == (span.start, span.last_block):
+            span = span._replace(start=spans.pop().start)
+        spans.append(span)
 
     def is_canonical_in(self, period, block):
         return block.number <= period.last_head and self._tree.get_block(period.branch, block.number) == block
 
     def get_last_canonical_time(self, block, time):
         """The last moment up to `time` at which `block` was canonical."""
-        ends = (min(period.end, time) for period in self._list_periods(block) if period.start <= time)
-        return max(ends, default=-math.inf)
+        for span in reversed(self._spans_by_branch[block.branch]):
+            if span.start <= time and block.number <= span.last_block:
+                return min(span.end, time)
+        return -math.inf
 
     def get_finalized_block(self, time):
         index = bisect.bisect_left(self._sent_times, time)
@@ -253,5 +275,6 @@ class ProviderTimeline:
         if index < 0:
             return 0
         sample = self._samples[index]
-        heads = [period.first_head for period in self.periods if sample.sent <= period.start <= end]
-        return min([sample.head_block, *heads])
+        starts = self._period_starts
+        periods = self.periods[bisect.bisect_left(starts, sample.sent) : bisect.bisect_right(starts, end)]
+        return min([sample.head_block, *(period.first_head for period in periods)])
