@@ -1,5 +1,6 @@
 """The filters of /events: how readers draw them, and what they mean in Python and in SQL."""
 
+import bisect
 import operator
 from datetime import UTC, datetime
 from typing import NamedTuple
@@ -14,7 +15,7 @@ CHILD_FILTER_KINDS = ("source", "address", "parent", "argument", "comparison", "
 class Condition(NamedTuple):
     field: str
     operator: str
-    operand: int | list
+    operand: int | tuple
 
 
 def get_filter_values(item):
@@ -47,7 +48,7 @@ def format_time(seconds):
 
 
 def parse_conditions(request):
-    """Equalities come first, the most selective of them at the front."""
+    """The most selective equality comes first, and the times before the other comparisons."""
     equalities, comparisons = [], []
     for name in [*(name for name in request if name.startswith("args.")), *EQUALITY_FIELDS]:
         field, _, suffix = name.rpartition(".")
@@ -56,20 +57,31 @@ def parse_conditions(request):
         elif name in request:
             values = request[name] if isinstance(request[name], list) else [request[name]]
             values = {value.lower() if value.startswith("0x") else value for value in values}
-            equalities.append(Condition(name, "IN", sorted(values)))
+            equalities.append(Condition(name, "IN", tuple(sorted(values))))
     for name, comparison in (("from_time", ">="), ("to_time", "<=")):
         if name in request:
-            comparisons.append(Condition("block_timestamp", comparison, parse_time(request[name])))
+            comparisons.insert(0, Condition("block_timestamp", comparison, parse_time(request[name])))
     return equalities + comparisons
 
 
+def get_timestamp(item):
+    return item.values["block_timestamp"]
+
+
 def apply_condition(items, condition):
+    """`items` are in the order of their chain."""
     field, _, operand = condition
+    if field == "block_timestamp":
+        if condition.operator == ">=":
+            return items[bisect.bisect_left(items, operand, key=get_timestamp) :]
+        return items[: bisect.bisect_right(items, operand, key=get_timestamp)]
     if condition.operator == "IN":
         return [item for item in items if item.values.get(field) in operand]
     compare = COMPARISONS[condition.operator]
     return [
-        item for item in items if is_integer(value := item.values.get(field)) and compare(int(value), operand)
+        item
+        for item in items
+        if (value := item.values.get(field)) and is_integer(value) and compare(int(value), operand)
     ]
 
 

@@ -16,7 +16,7 @@ from tests.promises.history import ROW_FIELDS, Row, create_row
 
 TRUTH_FILE_NAME = "truth.msgpack"
 EVENTS_PER_DOWNLOAD = 20_000
-REDUCED_CONFIG_CONDITION = Condition("config", "IN", ["initial"])
+REDUCED_CONFIG_CONDITION = Condition("config", "IN", ("initial",))
 
 
 class Block(NamedTuple):
@@ -128,6 +128,8 @@ class BlockTree:
         self.list_blocks = functools.cache(self._list_blocks)
         self.count_events = functools.cache(self._count_events)
         self._get_index = functools.cache(self._build_index)
+        # The candidate chains of one answer share all but their last branches.
+        self._list_branch_items = functools.lru_cache(len(truth.branches))(self._filter_branch)
 
     def _build_lineage(self, branch):
         """The first block of each branch that has a part in the chain of `branch`, and those branches."""
@@ -171,27 +173,36 @@ class BlockTree:
             branch = self._branches[block.branch]
             block = self.get_block(branch.parent or 0, branch.fork_block)
 
-    def _list_slices(self, last_block, collection, field, values, start, stop):
-        for block in self.list_last_blocks(last_block, start[0]):
-            for value in values:
-                items = self._get_index(block.branch, collection, field).get(value, [])
-                low = bisect.bisect_left(items, start, key=get_position)
-                yield items, low, bisect.bisect_left(items, min(stop, (block.number + 1,)), key=get_position)
-
-    def list_items(self, block, collection, conditions, start, stop):
-        """The matching `events` or `children` with `start <= position < stop` on the chain of `block`."""
+    def _filter_branch(self, block, collection, conditions, start, stop):
+        """The matching items of the branch that produced `block`, through that block."""
         field, values = None, [None]
         if conditions and conditions[0].operator == "IN":
             (field, _, values), *conditions = conditions
         items = []
-        for candidates, low, high in self._list_slices(block, collection, field, values, start, stop):
-            items += candidates[low:high]
-        return sorted(functools.reduce(apply_condition, conditions, items), key=get_position)
+        for value in values:
+            candidates = self._get_index(block.branch, collection, field).get(value, [])
+            low = bisect.bisect_left(candidates, start, key=get_position)
+            high = bisect.bisect_left(candidates, min(stop, (block.number + 1,)), key=get_position)
+            items += functools.reduce(apply_condition, conditions, candidates[low:high])
+        return sorted(items, key=get_position) if len(values) > 1 else items
 
-    def _count_events(self, block, is_reduced):
-        field, _, values = REDUCED_CONFIG_CONDITION if is_reduced else (None, "IN", [None])
-        slices = self._list_slices(block, "events", field, values, (0,), (math.inf,))
-        return sum(high - low for _, low, high in slices)
+    def list_items(self, last_block, collection, conditions, start, stop):
+        """The matching `events` or `children` with `start <= position < stop`, through `last_block`."""
+        items = []
+        for block in reversed(list(self.list_last_blocks(last_block, start[0]))):
+            items += self._list_branch_items(block, collection, tuple(conditions), start, stop)
+        return items
+
+    def _count_events(self, last_block, is_reduced):
+        field, _, (value,) = REDUCED_CONFIG_CONDITION if is_reduced else (None, "IN", [None])
+        return sum(
+            bisect.bisect_left(
+                self._get_index(block.branch, "events", field).get(value, []),
+                (block.number + 1,),
+                key=get_position,
+            )
+            for block in self.list_last_blocks(last_block)
+        )
 
 
 class Period(NamedTuple):
