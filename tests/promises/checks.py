@@ -262,12 +262,11 @@ class Checker:
             # A reorg that moves the end may be older than the first page, by as much as that may be stale.
             session.valid_time = exchange.sent - STALENESS_LIMIT_SECONDS
             session.is_end_finalized = to_block <= (response.get("finalized_block") or 0)
-            # A file names no config. Nor does eth_getLogs, which must return all that a node would.
-            if not exchange.interface.endswith(" file"):
-                session.config_candidates = {self._configs.is_reduced(response.get("config_version"))}
-            if True in session.config_candidates and self._configs.is_after_switch(exchange):
-                session.config_candidates.remove(True)
-                require(session.config_candidates, Promise.CONFIG, "the initial config answers")
+            # eth_getLogs names no config, and must return all that a node would.
+            is_reduced = self._configs.is_reduced(response.get("config_version"))
+            is_outdated = is_reduced and self._configs.is_after_switch(exchange)
+            require(not is_outdated, Promise.CONFIG, "the initial config answers")
+            session.config_candidates = {is_reduced}
             self._check_range_end(exchange)
         elif to_block != session.to_block:
             is_replaced = self._provider.was_replaced(session.to_block, session.valid_time, exchange.received)

@@ -173,7 +173,8 @@ class RecordingClient:
                 exchange.response = {"failure": message}
                 return self._record(exchange)
             exchange.status = 200
-            exchange.response = {"to_block": int(re.search(r"through block (\d+)", message)[1])}
+            match = re.search(r"through block (\d+) under config version (\w+)", message)
+            exchange.response = {"to_block": int(match[1]), "config_version": match[2]}
             if file_format in TABLE_READERS:
                 self._add_table_rows(exchange, TABLE_READERS[file_format](path))
             else:

@@ -130,11 +130,10 @@ class Scenario:
                 node.pause()
             for node in self.deployment.nodes:
                 node.kill()
-            await self.chain.set_outage("http")
+        async with self.chain.hold_outage("http"):
             for node in self.deployment.nodes:
                 node.start()
-        await self.recorder.audit_export(Promise.DURABLE, saved_block)
-        await self.chain.set_outage("none")
+            await self.recorder.audit_export(Promise.DURABLE, saved_block)
 
     def list_faults(self):
         """Every fault on every role, as (kind, role or direction, target)."""

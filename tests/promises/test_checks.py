@@ -175,10 +175,6 @@ CASES = {
         [FULL_STATUS, create_page(101, OLD[::2], 10, config_version="initial"), FULL_STATUS],
         Promise.CONFIG,
     ),
-    "file of the initial config after the switch": (
-        [FULL_STATUS, create_page(101, OLD[::2], 10, interface="csv file"), FULL_STATUS],
-        Promise.COMPLETE,
-    ),
     "added source is unknown after the switch": (
         [FULL_STATUS, create_refusal(400, {"source": "Added"}, code="invalid_request"), FULL_STATUS],
         Promise.REFUSALS,
