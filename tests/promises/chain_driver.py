@@ -74,8 +74,8 @@ class ChainDriver:
     async def set_outage(self, outage):
         sent = time.time()
         await self.control.post("/provider", outage=outage)
-        if outage != "none":
-            self._history.append(ChainAction("outage", sent, time.time()))
+        kind = "end of outage" if outage == "none" else f"{outage} outage"
+        self._history.append(ChainAction(kind, sent, time.time()))
 
     @contextlib.asynccontextmanager
     async def hold_outage(self, outage):

@@ -15,6 +15,7 @@ import msgspec
 from tests.promises.config_timeline import ConfigTimeline
 from tests.promises.filters import parse_conditions
 from tests.promises.history import (
+    COMMAND_TIMEOUT_FAILURE,
     ROW_FORMATS,
     Audit,
     ChainAction,
@@ -175,7 +176,8 @@ class Checker:
             is_valid = self._is_valid_initially(exchange.request) or self._configs.is_after_switch(exchange)
             is_documented = is_old_cursor or not is_valid
         elif not exchange.status:
-            is_documented = "Traceback" not in exchange.response["failure"]
+            failure = exchange.response["failure"]
+            is_documented = "Traceback" not in failure and failure != COMMAND_TIMEOUT_FAILURE
         require(is_documented, Promise.REFUSALS, "undocumented refusal")
         session = self._sessions.get(exchange.session)
         if code == "reorg" and session and session.blocks:

@@ -23,6 +23,7 @@ from tests.promises.formats import (
     read_parquet_rows,
 )
 from tests.promises.history import (
+    COMMAND_TIMEOUT_FAILURE,
     ROW_FIELDS,
     ROW_FORMATS,
     Exchange,
@@ -35,6 +36,7 @@ TRANSPORT_ERRORS = (aiohttp.ClientError, TimeoutError)
 # Longer than any pause of a server, so that the responses that it was about to send are checked too.
 REQUEST_TIMEOUT = aiohttp.ClientTimeout(sock_connect=1, sock_read=15)
 STREAM_TIMEOUT = aiohttp.ClientTimeout(sock_connect=1, sock_read=2.5)
+COMMAND_TIMEOUT_SECONDS = 120
 MAX_MESSAGE_BYTES = 1 << 26
 EXPORT_PARAMETERS = {
     "ndjson": {"format": "ndjson"},
@@ -164,7 +166,9 @@ class RecordingClient:
                 sys.executable, *command, stderr=asyncio.subprocess.PIPE
             )
             try:
-                message = (await process.communicate())[1].decode()
+                message = (await asyncio.wait_for(process.communicate(), COMMAND_TIMEOUT_SECONDS))[1].decode()
+            except TimeoutError:
+                message = COMMAND_TIMEOUT_FAILURE
             finally:
                 with contextlib.suppress(ProcessLookupError):
                     process.kill()

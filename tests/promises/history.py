@@ -13,6 +13,7 @@ import msgspec
 HISTORY_FILE_NAME = "history.jsonl.gz"
 FAULT_LOG_PATTERN = "faults*.jsonl"
 """The output of `inject` on other machines."""
+COMMAND_TIMEOUT_FAILURE = "the command did not exit"
 
 Row = tuple[int, int, int, int]
 

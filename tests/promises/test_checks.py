@@ -12,7 +12,14 @@ from msgspec.structs import replace
 
 from tests.promises.checks import Checker, Report
 from tests.promises.config_timeline import ConfigTimeline
-from tests.promises.history import Exchange, Fault, InitialConfig, ProviderSample, create_aggregate_rows
+from tests.promises.history import (
+    COMMAND_TIMEOUT_FAILURE,
+    Exchange,
+    Fault,
+    InitialConfig,
+    ProviderSample,
+    create_aggregate_rows,
+)
 from tests.promises.phases import count_faults
 from tests.promises.promises import Promise
 from tests.promises.truth import Block, BlockTree, Branch, Item, ProviderTimeline, Reorg, Truth
@@ -201,6 +208,10 @@ CASES = {
     "added source is unknown": ([create_refusal(400, {"source": "Added"}, code="invalid_request")], None),
     "initial source is unknown": (
         [create_refusal(400, {"source": "Pool"}, code="invalid_request")],
+        Promise.REFUSALS,
+    ),
+    "command hangs": (
+        [Exchange("", "csv file", 0, {}, 99, response={"failure": COMMAND_TIMEOUT_FAILURE})],
         Promise.REFUSALS,
     ),
     "command crashes": (
