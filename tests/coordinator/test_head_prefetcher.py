@@ -75,6 +75,15 @@ async def test_entries_of_an_abandoned_branch_are_not_used(simulator):
         await check_logs(driver, prefetcher, branch)
 
 
+async def test_the_ancestors_of_an_abandoned_head_are_not_all_requested_again(simulator):
+    async with open_prefetcher(simulator) as (driver, prefetcher):
+        head = await driver.client.get_header("latest", 0)
+        simulator.chain.run_action("reorg", depth=3)
+        simulator.chain.post("counters/reset")
+        assert await prefetcher.fetch_branch(head, 0) == [head]
+        assert simulator.chain.get("counters")["calls"] < 2 * TIP_DEPTH
+
+
 async def test_a_failed_prefetch_is_raised_once(simulator):
     async with open_prefetcher(simulator) as (driver, prefetcher):
         branch = await prefetcher.fetch_branch(await driver.client.get_header("latest", 0), 0)

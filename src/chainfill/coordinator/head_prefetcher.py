@@ -68,7 +68,9 @@ class HeadPrefetcher:
                 task = self._start_task(self._run_header_task(numbers, endpoint_index))
                 self._header_tasks.update({(endpoint_index, number): task for number in numbers})
             done, _ = await asyncio.wait({self._header_tasks[key] for key in keys})
-            if any(task.exception() for task in done):
+            # The first round may share an earlier poll's request. Later ones see the current branch.
+            is_abandoned = depth > 1 and self._list_branch(head)[0].number == missing.stop
+            if is_abandoned or any(task.exception() for task in done):
                 break
         return self._list_branch(head)
 
