@@ -148,9 +148,7 @@ class PlanRunner:
     def _select_due_filters(self, complete_block: int) -> list[_FilterState]:
         """The lowest filters ask first, and few at a time, since each response improves the next forecast."""
         limits = self._get_limits()
-        # A response is spilled only once it is proven, so fewer large ones are in flight.
-        share = self.concurrent_share * min(1.0, 2 * self._filter_memory / self._response_limit)
-        max_count = max(len(self._plan.groups), int(share * len(self._filters)))
+        max_count = max(len(self._plan.groups), int(self.concurrent_share * len(self._filters)))
         free_count = max_count - sum(state.task is not None for state in self._filters)
         due_filters: list[_FilterState] = []
         for state in sorted(self._filters, key=lambda state: state.stream.next_block):
