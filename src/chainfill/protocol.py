@@ -26,7 +26,7 @@ MIN_BATCH_SECONDS = 0.03
 MAX_BATCH_SECONDS = 2.0
 MAX_BATCHES_PER_SECOND = 1000
 MIN_SPARE_LIFETIME_SECONDS = 1.0
-MAX_SPARE_REQUESTS_PER_SECOND = 200
+BATCHES_PER_SPARE_LIFETIME = 4
 MAX_MESSAGE_BYTES = 256 << 20
 
 AwaitedBlocks = dict[str, list[tuple[RecordKind, int]]]
@@ -207,7 +207,7 @@ def get_batch_seconds(worker_count: int) -> float:
 
 def get_spare_lifetime(worker_count: int) -> float:
     """Return the seconds for which a worker may use spare permits, unless the leader revokes them."""
-    return max(MIN_SPARE_LIFETIME_SECONDS, worker_count / MAX_SPARE_REQUESTS_PER_SECOND)
+    return max(MIN_SPARE_LIFETIME_SECONDS, BATCHES_PER_SPARE_LIFETIME * get_batch_seconds(worker_count))
 
 
 WorkerMessage = (

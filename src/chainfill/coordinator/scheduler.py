@@ -13,6 +13,7 @@ from bisect import bisect_left, insort
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from heapq import nlargest
+from itertools import takewhile
 
 import msgspec
 
@@ -99,6 +100,8 @@ class Scheduler:
         self._state = state
         self._create_id = create_id
         self._leased = Coverage()
+        self._lease_starts: dict[RecordKind, list[tuple[int, str]]] = {kind: [] for kind in RecordKind}
+        """The sorted (first block, id) of the tasks that fill a gap."""
         self._memo = Coverage()
         self._removal_count = 0
         self._replaced_ids: set[str] = set()
@@ -188,20 +191,17 @@ class Scheduler:
         self.waiting_bytes -= lease.status.waiting_bytes
         self._replaced_ids.difference_update(record.id for record in task.replaces)
         self._release_blocks(lease, task.first_block)
+        for kind in _get_gap_masks(task):
+            starts = self._lease_starts[kind]
+            del starts[bisect_left(starts, (task.first_block, task_id))]
         if is_finished and not task.replaces:
             self._get_measurements(task.event_mask).finished_count += 1
 
     def find_leases(self, kind: RecordKind, block_number: int) -> list[Lease]:
         """Return the leases that fill a gap of `kind` at `block_number`."""
-        if not self._leased.has_block(kind, block_number):
-            return []
-        return [
-            lease
-            for lease in self.leases.values()
-            if (task := lease.task).first_block <= block_number <= task.last_block
-            and (task.event_mask if kind is RecordKind.EVENTS else task.child_mask)
-            and not task.replaces
-        ]
+        starts = takewhile(lambda start: start[0] <= block_number, self._lease_starts[kind])
+        leases = (self.leases[task_id] for _, task_id in starts)
+        return [lease for lease in leases if block_number <= lease.task.last_block]
 
     def find_obsolete_tasks(self) -> list[str]:
         """Return the tasks that a rollback or a config change has made useless."""
@@ -408,6 +408,8 @@ class Scheduler:
         if task.ungated_mask:
             self.ungated_leases[task.id] = self.leases[task.id]
         self._replaced_ids.update(record.id for record in task.replaces)
+        for kind in _get_gap_masks(task):
+            insort(self._lease_starts[kind], (task.first_block, task.id))
         for blocks in _get_sets(self._leased, task, definition):
             blocks.add(task.first_block, task.last_block)
 
@@ -456,8 +458,13 @@ def _get_record_mask(definition: ChainDefinition, record: Record) -> int:
     )
 
 
+def _get_gap_masks(task: Task) -> dict[RecordKind, int]:
+    """Return, by kind, the sources whose missing blocks `task` fetches."""
+    masks = {RecordKind.EVENTS: task.event_mask, RecordKind.CHILDREN: task.child_mask}
+    return {kind: mask for kind, mask in masks.items() if mask and not task.replaces}
+
+
 def _get_sets(coverage: Coverage, task: Task, definition: ChainDefinition) -> Iterator[BlockSet]:
-    if not task.replaces:
-        for kind, mask in (RecordKind.EVENTS, task.event_mask), (RecordKind.CHILDREN, task.child_mask):
-            for source in select_sources(definition, mask):
-                yield coverage.get_blocks(kind, source.fingerprint)
+    for kind, mask in _get_gap_masks(task).items():
+        for source in select_sources(definition, mask):
+            yield coverage.get_blocks(kind, source.fingerprint)

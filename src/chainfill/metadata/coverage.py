@@ -100,13 +100,6 @@ class Coverage:
         sets = self._get_record_sets(record)
         return any(blocks.overlaps(record.first_block, record.last_block) for blocks in sets)
 
-    def has_block(self, kind: RecordKind, block_number: int) -> bool:
-        """Tell whether `block_number` is covered for any source."""
-        return any(
-            key[0] is kind and blocks.overlaps(block_number, block_number)
-            for key, blocks in self._sets.items()
-        )
-
     def contains(self, record: Record) -> bool:
         sets = self._get_record_sets(record)
         return all(blocks.find_first_missing(record.first_block) > record.last_block for blocks in sets)
