@@ -48,6 +48,8 @@ MERGE_DELAY_SECONDS = 15.0
 """Objects are merged only this long after the last backfill task."""
 MAX_CONCURRENT_MERGES = 4
 FAILURE_BACKOFF_SECONDS = 0.4
+STALL_LOG_INTERVAL_SECONDS = 30.0
+"""The blocks and durations in a stall reason change about once a second."""
 ESTIMATED_LEASES_PER_SECOND = 400
 """An estimate of the remaining calls visits every lease and gap, so a large cluster gets fewer of them."""
 
@@ -85,7 +87,7 @@ class ChainLeader:
         self._late_child: LateChild | None = None
         self._repairs: dict[RepairRequest, set[str]] = {}
         self._backfill_time = self._merge_time = time.monotonic()
-        self._failure_time = float("-inf")
+        self._failure_time = self._stall_log_time = float("-inf")
         self._throughput = ThroughputMeter()
         self._event_count = 0
         self._remaining_calls = self._next_estimate_time = 0.0
@@ -220,6 +222,13 @@ class ChainLeader:
             if not record_ids.isdisjoint(merged_ids):
                 record_ids.add(record_id)
 
+    def _log_stall(self, reason: str | None) -> None:
+        if reason is None:
+            self._stall_log_time = float("-inf")
+        elif time.monotonic() - self._stall_log_time >= STALL_LOG_INTERVAL_SECONDS:
+            self._stall_log_time = time.monotonic()
+            logger.warning("Chain %s is stalled: %s", self.name, reason)
+
     def _handle_commit(self, mutations: list[Mutation]) -> None:
         for removal, addition in pairwise(mutations):
             if isinstance(removal, RemoveRecords) and len(removal.ids) > 1:
@@ -238,7 +247,7 @@ class ChainLeader:
                     self.cancels_tasks = True
                 case ProposeDefinition() | ActivateDefinition():
                     self.cancels_tasks = True
-                case SetStallReason(reason) if reason is not None:
-                    logger.warning("Chain %s is stalled: %s", self.name, reason)
+                case SetStallReason(reason):
+                    self._log_stall(reason)
             self.update_count += 1
         self.on_change()
