@@ -210,3 +210,17 @@ def test_next_leader_does_not_repeat_the_slow_start():
     successor.pool.import_state(driver.pool.export_state(), 0)
     rates = [entry.pool.describe_endpoints("test")[0].requests_per_second for entry in (driver, successor)]
     assert 200 < rates[1] < rates[0]
+
+
+def test_trailing_endpoint_is_probed_soon_when_the_other_one_fails():
+    driver = Driver(build_chain(endpoint_count=2))
+    head_block = 10**6 + 600
+    driver.report(endpoint_index=1, head_block=head_block)
+    driver.now = 1.0
+    while (permit := driver.acquire(10**6, last_block=10**6 + 300)).endpoint_index == 1:
+        driver.finish(permit, Outcome.UNAVAILABLE)
+    assert permit.checks_head_only and driver.now < 2
+
+    driver.report(permit_id=permit.permit_id, is_probe=True, head_block=head_block)
+    permit = driver.acquire(10**6, last_block=10**6 + 300)
+    assert (permit.endpoint_index, permit.probe_from_block) == (0, None)

@@ -36,6 +36,7 @@ PERMIT_LIFETIME = 150.0
 PROBE_TIMEOUT = 5.0
 HISTORY_PROBE_INTERVAL = 15.0
 HEAD_PROBE_INTERVAL = 30.0
+URGENT_HEAD_PROBE_INTERVAL = 1.0
 STALL_MEMORY_SECONDS = 30.0
 DEFAULT_FINALITY_DEPTH = 256
 STALE_HEAD_BLOCKS = 64
@@ -80,6 +81,12 @@ class _Chain:
     """The end of the last backfill grant that the rate held back."""
     stalls: dict[int, tuple[str, float]] = field(default_factory=dict)
     """By first block: the reason and when it was reported."""
+
+    def get_best_head(self) -> int:
+        states = (
+            state for state in self.endpoints if not (state.wrong_chain_reason or state.exclusion_reason)
+        )
+        return max((state.trust.head_block or 0 for state in states), default=0)
 
 
 def _create_chain(name: str, config: ChainConfig, limiters: dict[str, RateLimiter]) -> _Chain:
@@ -304,10 +311,7 @@ class EndpointPool:
         if head is None or not state.has_alternative:
             return None
         # An endpoint that trails the others may be stuck on a fork.
-        others = [
-            other for other in chain.endpoints if not (other.wrong_chain_reason or other.exclusion_reason)
-        ]
-        best_head = max(other.trust.head_block or 0 for other in others)
+        best_head = chain.get_best_head()
         if head >= best_head:
             return None
         depth = chain.config.definition.finality_depth or DEFAULT_FINALITY_DEPTH
@@ -360,8 +364,8 @@ class EndpointPool:
         """Under a rate limit there are none, since each call has to wait for those of lower blocks."""
         if not request.spare_count or state.limiter.has_limit or not state.is_healthy:
             return 0
-        head_block = max(other.trust.head_block or 0 for other in chain.endpoints)
-        if self._get_ineligibility(chain, state, PermitRequest("", chain.start_block, last_block=head_block)):
+        widest_request = PermitRequest("", chain.start_block, last_block=chain.get_best_head())
+        if self._get_ineligibility(chain, state, widest_request):
             return 0
         return min(request.spare_count, int(state.limiter.rate * SPARE_PERMIT_SECONDS))
 
@@ -382,9 +386,8 @@ class EndpointPool:
             checks_history = not self._is_probed(chain, state) or (
                 age > HISTORY_PROBE_INTERVAL and (state.needs_history_probe or is_blocked)
             )
-            checks_head = (
-                state.has_alternative and min(age, now - state.trust.head_time) > HEAD_PROBE_INTERVAL
-            )
+            head_age = min(age, now - state.trust.head_time)
+            checks_head = state.has_alternative and head_age > self._get_head_probe_interval(chain, state)
             if not (checks_history or checks_head):
                 continue
             waiting = (
@@ -398,6 +401,21 @@ class EndpointPool:
                 Permit(ticket, index, 0, state.get_limits(), chain.start_block, not checks_history)
             )
         return permits
+
+    @staticmethod
+    def _get_head_probe_interval(chain: _Chain, state: EndpointState) -> float:
+        """While no healthy endpoint can serve a request, a trailing one that has caught up could."""
+        healthy_mask = sum(other.is_healthy << index for index, other in enumerate(chain.endpoints))
+        is_needed = any(
+            queue and not (key.is_pinned or key.endpoint_mask & healthy_mask)
+            for key, queue in chain.queues.items()
+        )
+        is_trailing = (state.trust.head_block or 0) < chain.get_best_head()
+        return (
+            URGENT_HEAD_PROBE_INTERVAL
+            if is_needed and is_trailing and state.is_healthy
+            else HEAD_PROBE_INTERVAL
+        )
 
     def _finish_probe(self, chain: _Chain, state: EndpointState, report: CallReport, now: float) -> None:
         state.probe_id = 0
