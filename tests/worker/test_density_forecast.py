@@ -73,3 +73,15 @@ def test_a_filter_that_starts_or_stops_does_not_mislead_its_siblings_for_long(in
     ratio_without_filter = measure_call_ratio(counts[:-1], SHARES[:-1])
     counts[-1, inactive_blocks] = 0
     assert measure_call_ratio(counts, SHARES) < ratio_without_filter + 0.05
+
+
+def test_the_pauses_of_one_filter_are_not_taken_for_empty_blocks():
+    counts = draw_counts(0, SHARES)
+    counts[-1, np.arange(BLOCK_COUNT) // 300 % 4 != 0] = 0
+    assert measure_call_ratio(counts, SHARES) < 1.78
+
+
+def test_a_sudden_change_of_share_is_adopted_at_once():
+    counts = draw_counts(0, SHARES)
+    counts[0, np.arange(BLOCK_COUNT) // 2_000 % 2 == 0] *= 6
+    assert measure_call_ratio(counts, SHARES) < 1.35
