@@ -132,11 +132,11 @@ def test_discovery_is_separate_where_address_lists_save_more_than_it_costs(disco
     assert bool(scheduler.lease_task(ProviderLimits(range_cap=4), 1 << 30).event_mask) == is_combined
 
 
-def test_a_task_of_unknown_length_is_a_backlog_under_a_rate_limit():
+@pytest.mark.parametrize(("last_block", "has_backlog"), [(1_000, False), (50_000, True)])
+def test_a_long_task_is_a_backlog_before_its_first_status(last_block, has_backlog):
     _, scheduler = create_scheduler()
-    assert scheduler.adopt_task(Task("all", "test", DEFINITION.version, 0, 0, 1000, 0b111, 0b110))
-    scheduler.is_rate_limited = True
-    assert scheduler.has_backlog(DEFINITION)
+    assert scheduler.adopt_task(Task("all", "test", DEFINITION.version, 0, 0, last_block, 0b111, 0b110))
+    assert scheduler.has_backlog(DEFINITION) == has_backlog
 
 
 def test_a_data_task_stops_at_a_moving_frontier_only_while_the_rate_is_spare():

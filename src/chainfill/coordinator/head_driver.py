@@ -156,11 +156,13 @@ class HeadDriver:
             schedule.start_time = time.monotonic()
             schedule.pending_count += 1
             finality_task = None
-            if self._state.tip is None or schedule.is_finality_due(is_following, rate):
+            # The first catch-up must know which blocks are finalized, since those need no headers.
+            is_resuming = is_following and not self._was_following
+            if self._state.tip is None or is_resuming or schedule.is_finality_due(is_following, rate):
                 schedule.finality_time = math.inf
                 finality_task = group.create_task(self._check_finality(endpoint_index, schedule.start_time))
             # A live poll does not wait for the check, since the next one can take the result.
-            is_live = is_following and self._was_following
+            is_live = is_following and not is_resuming
             poll = self._poll_head(endpoint_index, schedule.start_time, None if is_live else finality_task)
             group.create_task(poll).add_done_callback(finish_poll)
 

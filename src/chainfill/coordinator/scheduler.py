@@ -43,6 +43,8 @@ FREE_SPLIT_COUNT = 8
 MAX_SHARED_FILTER_COUNT = 16
 """A worker has no memory for two tasks with more filters, so the second would only wait."""
 UNMEASURED_TASK_LIMIT = 4
+MIN_BACKLOG_BLOCKS = 10_000
+"""A task this long counts as a backlog until it reports its remaining calls."""
 HINT_BUCKET_BITS = 10
 
 
@@ -118,7 +120,7 @@ class Scheduler:
         return self.has_unleased_blocks(definition) or any(
             lease.status.remaining_calls
             > (TASK_CALLS if self.is_rate_limited else self._get_task_calls(lease.status))
-            or (self.is_rate_limited and lease.status.next_block == lease.task.first_block)
+            or lease.status.next_block == lease.task.first_block <= lease.task.last_block - MIN_BACKLOG_BLOCKS
             for lease in self.leases.values()
             if lease.definition.version == definition.version and not lease.task.replaces
         )
