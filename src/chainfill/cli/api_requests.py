@@ -2,16 +2,15 @@
 
 import json
 import re
+import socket
+import sys
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager
-from functools import cache
+from contextlib import closing, contextmanager
 from http import HTTPStatus
-from http.client import HTTPException, HTTPResponse
+from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection
 from typing import Annotated, Any
-from urllib.error import HTTPError, URLError
 from urllib.parse import urlsplit
-from urllib.request import OpenerDirector, ProxyHandler, Request, build_opener
 
 import typer
 
@@ -21,6 +20,8 @@ DEFAULT_API_URL = "http://127.0.0.1:8080"
 SILENCE_TIMEOUT_SECONDS = 1900
 """Above the longest time limit that a server can give a SQL query."""
 MAX_QUOTA_WAIT_SECONDS = 120
+KEEPALIVE_INTERVAL_SECONDS = 4
+"""Linux closes the connection after 9 unanswered probes."""
 
 ApiUrlOption = Annotated[str, typer.Option("--url", envvar="CHAINFILL_URL", help="URL of an API server.")]
 ApiKeyOption = Annotated[str | None, typer.Option("--api-key", envvar="CHAINFILL_API_KEY", help="API key.")]
@@ -28,11 +29,6 @@ ApiKeyOption = Annotated[str | None, typer.Option("--api-key", envvar="CHAINFILL
 
 class ApiRequestError(ChainfillError):
     """The API server cannot be reached, or it refused."""
-
-
-@cache
-def _get_opener() -> OpenerDirector:
-    return build_opener(ProxyHandler({}))
 
 
 def _check_url(api_url: str) -> None:
@@ -45,18 +41,26 @@ def _check_url(api_url: str) -> None:
         raise ApiRequestError("--url must be http://HOST[:PORT] or https://HOST[:PORT], without a login.")
 
 
-def _send_within_quota(request: Request, timeout: float) -> HTTPResponse:
-    deadline = time.monotonic() + MAX_QUOTA_WAIT_SECONDS
-    while True:
-        try:
-            response: HTTPResponse = _get_opener().open(request, timeout=timeout)
-        except HTTPError as error:
-            if error.code != HTTPStatus.TOO_MANY_REQUESTS or time.monotonic() > deadline:
-                raise
-            error.close()
-            time.sleep(1)
-        else:
-            return response
+def _open_connection(api_url: str, timeout: float) -> HTTPConnection:
+    parts = urlsplit(api_url)
+    connection = (HTTPSConnection if parts.scheme == "https" else HTTPConnection)(
+        parts.netloc, timeout=timeout
+    )
+    try:
+        connection.connect()
+    except (OSError, UnicodeError) as error:
+        raise ApiRequestError(
+            f"Cannot reach {api_url} ({error}). Start chainfill, or pass its address with --url."
+        ) from None
+    # A server that loses power sends no RST, and `timeout` has to allow for a long query.
+    connection.sock.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    if sys.platform == "darwin":
+        idle_option = socket.TCP_KEEPALIVE
+    else:
+        idle_option = socket.TCP_KEEPIDLE
+    for option in (idle_option, socket.TCP_KEEPINTVL):
+        connection.sock.setsockopt(socket.IPPROTO_TCP, option, KEEPALIVE_INTERVAL_SECONDS)
+    return connection
 
 
 @contextmanager
@@ -69,23 +73,26 @@ def open_response(
 ) -> Iterator[HTTPResponse]:
     """Send a GET, or a POST of `body`. A refusal or a lost connection raises `ApiRequestError`."""
     _check_url(api_url)
-    request = Request(api_url.rstrip("/") + path, None if body is None else json.dumps(body).encode())
-    request.add_header("Content-Type", "application/json")
+    method, content = ("GET", None) if body is None else ("POST", json.dumps(body))
+    headers = {"Content-Type": "application/json"}
     if api_key:
         if not re.fullmatch(r"[!-~]*", api_key.strip()):
             raise ApiRequestError("--api-key has a character that no key has. Copy the key again.")
-        request.add_unredirected_header("Authorization", f"Bearer {api_key.strip()}")
+        headers["Authorization"] = f"Bearer {api_key.strip()}"
+    deadline = time.monotonic() + MAX_QUOTA_WAIT_SECONDS
     try:
-        with _send_within_quota(request, timeout) as response:
-            yield response
-    except HTTPError as error:
-        raise ApiRequestError(_describe_refusal(api_url, error)) from None
-    except URLError as error:
-        raise ApiRequestError(
-            f"Cannot reach {api_url} ({error.reason}). Start chainfill, or pass its address with --url."
-        ) from None
+        while True:
+            with closing(_open_connection(api_url, timeout)) as connection:
+                connection.request(method, urlsplit(api_url).path.rstrip("/") + path, content, headers)
+                with connection.getresponse() as response:
+                    if response.status == HTTPStatus.OK:
+                        yield response
+                        return
+                    if response.status != HTTPStatus.TOO_MANY_REQUESTS or time.monotonic() > deadline:
+                        raise ApiRequestError(_describe_refusal(api_url, response))
+            time.sleep(1)
     except TimeoutError:
-        raise ApiRequestError(f"{api_url} sent nothing for {timeout:g} seconds.") from None
+        raise ApiRequestError(f"The connection to {api_url} timed out.") from None
     except (HTTPException, ConnectionError):
         raise ApiRequestError(
             f"{api_url} ended its response early, as it does after a reorg or a store failure. "
@@ -107,11 +114,10 @@ def request_json(
             raise ApiRequestError(f"{api_url} is not a chainfill API server.") from None
 
 
-def _describe_refusal(api_url: str, error: HTTPError) -> str:
-    with error:
-        if error.code == HTTPStatus.UNAUTHORIZED:
-            return f"{api_url} answered HTTP 401. Pass --api-key with a key from `chainfill keys create`."
-        try:
-            return str(json.load(error)["error"]["message"]).replace("to_block=", "--to-block ")
-        except (ValueError, LookupError, TypeError):
-            return f"{api_url} answered HTTP {error.code}, and is not a chainfill API server."
+def _describe_refusal(api_url: str, response: HTTPResponse) -> str:
+    if response.status == HTTPStatus.UNAUTHORIZED:
+        return f"{api_url} answered HTTP 401. Pass --api-key with a key from `chainfill keys create`."
+    try:
+        return str(json.load(response)["error"]["message"]).replace("to_block=", "--to-block ")
+    except (ValueError, LookupError, TypeError):
+        return f"{api_url} answered HTTP {response.status}, and is not a chainfill API server."
