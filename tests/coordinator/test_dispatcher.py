@@ -8,7 +8,7 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 
 from chainfill.config import parse_config
-from chainfill.coordinator import dispatcher as dispatcher_module
+from chainfill.coordinator import task_assigner
 from chainfill.coordinator.chain_leader import ChainLeader
 from chainfill.coordinator.dispatcher import Dispatcher
 from chainfill.metadata.chain_state import ChainState
@@ -95,7 +95,7 @@ class Leader:
 
 @pytest.fixture
 async def leader(monkeypatch):
-    monkeypatch.setattr(dispatcher_module, "SAVE_TIMEOUT_SECONDS", 0.1)
+    monkeypatch.setattr(task_assigner, "SAVE_TIMEOUT_SECONDS", 0.1)
     monkeypatch.setattr(rate_limiter, "INITIAL_RATE", 1000)
     leader = Leader()
     yield leader
@@ -161,7 +161,7 @@ async def test_busy_worker_learns_that_the_cluster_has_grown(leader):
 
 
 async def test_child_records_for_new_workers_are_spread_over_ticks(leader, monkeypatch):
-    monkeypatch.setattr(dispatcher_module, "MAX_CHILD_RECORDS_PER_TICK", 1)
+    monkeypatch.setattr(task_assigner, "MAX_CHILD_RECORDS_PER_TICK", 1)
     record = build_record(
         RecordKind.CHILDREN, CHILD_SOURCES, logs=InlineBlob(b"logs"), children=InlineBlob(b"children")
     )

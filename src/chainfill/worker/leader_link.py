@@ -187,6 +187,7 @@ class LeaderLink:
             )
         self._channel = channel = Channel(socket, LEADER_DECODER)
         self._must_reconnect = False
+        self._spares = SparePermits()  # This session could not revoke those of an earlier one.
         try:
             for greeting in self._start_session():
                 channel.send(greeting)
