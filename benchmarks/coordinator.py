@@ -190,7 +190,7 @@ async def measure_leader(indexer, counters, seconds):
         print(f"calls per second:    {(count_calls() - start_calls) / elapsed:.0f}")
         print(f"leader CPU:          {(sum(process.cpu_times()[:2]) - start_cpu) / elapsed:.2f} cores")
         print(f"leader memory:       {process.memory_info().rss >> 20} MiB")
-        print(f"leader term:         {leader.term}")
+        print(f"leader term:         {(await get_leader(store)).term}")
 
         start_time = time.monotonic()
         await replica.synchronize()

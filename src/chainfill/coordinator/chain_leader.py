@@ -44,6 +44,8 @@ logger = logging.getLogger(__name__)
 
 MAINTENANCE_SECONDS = 0.25
 MERGE_INTERVAL_SECONDS = 5.0
+MERGE_SCAN_RECORDS_PER_SECOND = 4000
+"""The search for a merge visits every record, so its interval grows in a large store."""
 MERGE_DELAY_SECONDS = 15.0
 """Objects are merged only this long after the last backfill task."""
 MAX_CONCURRENT_MERGES = 4
@@ -120,7 +122,8 @@ class ChainLeader:
         merge_count = sum(len(lease.task.replaces) > 1 for lease in self.scheduler.leases.values())
         if merge_count < len(self.scheduler.leases):
             self._backfill_time = now
-        if now - self._merge_time < MERGE_INTERVAL_SECONDS or merge_count >= MAX_CONCURRENT_MERGES:
+        interval = max(MERGE_INTERVAL_SECONDS, len(self.state.records) / MERGE_SCAN_RECORDS_PER_SECOND)
+        if now - self._merge_time < interval or merge_count >= MAX_CONCURRENT_MERGES:
             return None
         records = plan_merge(
             self.state, self.scheduler.is_busy, now - self._backfill_time < MERGE_DELAY_SECONDS

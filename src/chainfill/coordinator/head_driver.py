@@ -326,7 +326,7 @@ class HeadDriver:
     async def _load_children(self) -> None:
         try:
             for definition in self._state.definitions:
-                await self._children.synchronize(self._state.get_snapshot(definition))
+                await self._children.synchronize(self._state.build_child_snapshot(definition))
         except (MissingObjectError, CorruptObjectError) as error:
             await self._replica.report_damage(error.key)
             raise

@@ -119,7 +119,7 @@ class Coordinator:
                 for replica, children in map(self._get_chain, self._active.config.chains.values()):
                     await replica.synchronize()
                     for definition in replica.state.definitions:
-                        await children.synchronize(replica.state.get_snapshot(definition))
+                        await children.synchronize(replica.state.build_child_snapshot(definition))
             await asyncio.sleep(STANDBY_INTERVAL_SECONDS)
 
     async def _end_term_on_config_change(self) -> None:

@@ -186,21 +186,28 @@ class ChainState:
     def get_snapshot(self, definition: ChainDefinition) -> Snapshot:
         """Return the view under `definition`. It is the same object until the records change."""
         if definition.cache_key not in self._snapshots:
-            fingerprints = {part.fingerprint for part in definition.parts.sources}
-            keys = [key for key in self.layers if not fingerprints.isdisjoint(key[1])]
-            watermark = self.get_watermark(definition)
-            self._snapshots[definition.cache_key] = Snapshot(
-                definition=definition,
-                watermark=watermark,
-                watermark_hash=None if watermark is None else self.get_watermark_hash(watermark),
-                finalized_block=self.get_finalized_block(watermark),
-                discovery_frontier=self._get_prefix_end(definition, [RecordKind.CHILDREN]),
-                branch_epoch=self.branch_epoch,
-                rollbacks=self.rollbacks,
-                layers={key: tuple(self.layers[key]) for key in keys},
-                row_counts={key: dict(self._row_counts[key]) for key in keys},
-            )
+            self._snapshots[definition.cache_key] = self._build_snapshot(definition, *RecordKind)
         return self._snapshots[definition.cache_key]
+
+    def build_child_snapshot(self, definition: ChainDefinition) -> Snapshot:
+        """Return a view without the records of events, which are most of a snapshot's cost."""
+        return self._build_snapshot(definition, RecordKind.CHILDREN)
+
+    def _build_snapshot(self, definition: ChainDefinition, *kinds: RecordKind) -> Snapshot:
+        fingerprints = {part.fingerprint for part in definition.parts.sources}
+        keys = [key for key in self.layers if key[0] in kinds and not fingerprints.isdisjoint(key[1])]
+        watermark = self.get_watermark(definition)
+        return Snapshot(
+            definition=definition,
+            watermark=watermark,
+            watermark_hash=None if watermark is None else self.get_watermark_hash(watermark),
+            finalized_block=self.get_finalized_block(watermark),
+            discovery_frontier=self._get_prefix_end(definition, [RecordKind.CHILDREN]),
+            branch_epoch=self.branch_epoch,
+            rollbacks=self.rollbacks,
+            layers={key: tuple(self.layers[key]) for key in keys},
+            row_counts={key: dict(self._row_counts[key]) for key in keys},
+        )
 
     def get_counted_block(self, definition: ChainDefinition) -> int:
         return find_counted_block(self.get_snapshot(definition), self._get_tally(definition.version))
