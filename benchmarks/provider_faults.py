@@ -1,7 +1,8 @@
 """Run `chainfill run` against random combinations of provider faults, and compare every digest.
 
 A seed determines the chain, the dialect, the endpoints, and the faults that start or end during the backfill
-and at the head. Faults that leave no way to progress are lifted at the end; the others stay.
+and at the head. A fault of all backends ends after 2 s, and the others stay. A run is `slow` if it
+reaches the head only once they are all lifted.
 
     python benchmarks/provider_faults.py --runs 100 --jobs 4
 """
@@ -26,6 +27,7 @@ from chainfill.testbed.http import request_json
 from chainfill.testbed.indexer import Indexer
 from chainfill.testbed.simulator import Simulator
 from chainfill.testbed.verification import GroundTruthMismatchError, split_blocks, verify_ranges
+from chainfill.testbed.waiting import WaitTimeoutError
 
 BLOCK_COUNT = 60_000
 SHARES = (0.02, 0.1, 0.3, 0.5, 1)
@@ -126,6 +128,18 @@ def apply_changes(indexer, chain, changes, timeout):
             change_provider(chain, change.endpoint_index, lifted)
 
 
+def run_faults(indexer, chain, scenario, timeout):
+    initial_settings = change_provider(chain, 0, {"outage": "none"})
+    try:
+        apply_changes(indexer.start(wait=False), chain, scenario.changes, timeout)
+        indexer.wait_for_paused_head(chain, timeout)
+    except WaitTimeoutError as error:
+        print(f"slow: {error}\n  {json.dumps(asdict(scenario))}", flush=True)
+        change_provider(chain, None, initial_settings)
+        return "slow"
+    return "exact"
+
+
 def run_scenario(seed, timeout, output_directory):
     """Return the outcome, the number of events and the number of injected faults."""
     scenario = draw_scenario(seed)
@@ -139,7 +153,7 @@ def run_scenario(seed, timeout, output_directory):
     ):
         chain = simulator.chain
         try:
-            apply_changes(indexer.start(wait=False), chain, scenario.changes, timeout)
+            outcome = run_faults(indexer, chain, scenario, timeout)
             watermark = indexer.wait_for_paused_head(chain, timeout)["watermark"]
             event_count = verify_ranges([indexer.api], [chain], split_blocks(0, watermark, 30), 1)
         except ChainfillError as error:
@@ -153,7 +167,7 @@ def run_scenario(seed, timeout, output_directory):
                     ignore=shutil.ignore_patterns("data"),
                 )
             return outcome, 0, 0
-        return "exact", event_count, chain.get("counters")["faults_injected"]
+        return outcome, event_count, chain.get("counters")["faults_injected"]
 
 
 def main():

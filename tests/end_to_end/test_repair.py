@@ -18,6 +18,7 @@ from tests.harness.ground_truth import assert_matches_ground_truth
 from tests.harness.scripted_chain import RpcError, build_address, build_log
 
 FACTORY, CHILD, LATE_CHILD = map(build_address, range(3))
+CONTRACT_SOURCE = f'[sources.Contract]\nevents = ["Ping()"]\nchains.main = {{ addresses = ["{CHILD}"] }}\n'
 CONFIG = """
 [chains.main]
 chain_id = 424242
@@ -150,13 +151,32 @@ def test_first_omission_of_an_endpoint_repairs_the_ranges_that_had_only_two_vote
         return [log for log in get_logs(log_filter) if log not in omitted_logs]
 
     chain._eth_getlogs = get_capped_logs
-    source = f'[sources.Contract]\nevents = ["Ping()"]\nchains.main = {{ addresses = ["{CHILD}"] }}\n'
-    indexer = testbed.start_indexer(testbed.write_config(chain.format_config("main") + source))
+    indexer = testbed.start_indexer(testbed.write_config(chain.format_config("main") + CONTRACT_SOURCE))
     indexer.wait_for_watermark(20_000)
     assert len(indexer.api.list_events(to_block=19_990, timeout=10)) == 2
 
-    omitted_logs[:] = [chain.add_log(20_001, build_log(CHILD, "Ping()"))]
-    chain.head_block += 1
+    omitted_logs[:] = logs  # The next task's checks fail.
+    chain.head_block += 10_000
+    indexer.wait_for_status(lambda status: status["stall_reason"], "a stall")
+    omitted_logs.clear()
 
-    indexer.wait_for_watermark(20_001)
-    wait_until(lambda: len(indexer.api.list_events(timeout=10)) == 4, "the omitted events")
+    wait_until(lambda: len(indexer.api.list_events(to_block=19_990, timeout=10)) == 3, "the omitted event")
+
+
+def test_second_head_block_at_a_new_hidden_cap_repairs_the_first(testbed):
+    chain = testbed.start_scripted_chain(head_block=200, finality_depth=10)
+    for block_number in [*range(1, 190), *[201] * 60, *[202] * 45]:
+        chain.add_log(block_number, build_log(CHILD, "Ping()"))
+    indexer = testbed.start_indexer(testbed.write_config(chain.format_config("main") + CONTRACT_SOURCE))
+    indexer.wait_for_watermark(200)
+    get_logs = chain._eth_getlogs
+    chain._eth_getlogs = lambda log_filter: get_logs(log_filter)[:37]
+
+    for head_block in 201, 202:
+        chain.head_block = head_block
+        indexer.wait_for_watermark(head_block)
+
+    wait_until(
+        lambda: len(indexer.api.list_events(from_block=201, to_block=202, timeout=10)) == 105,
+        "the omitted events",
+    )

@@ -1,12 +1,13 @@
-"""Faults that begin once an endpoint has a long clean record, on chains where no log witnesses most gaps."""
+"""Faults that begin after many right answers, on chains where no log witnesses most gaps."""
 
 import asyncio
+import itertools
 import random
 
 import pytest
 
 from chainfill.rpc.endpoint_trust import MIN_ANSWERS
-from tests.rpc.fake_provider import FakeProvider, open_client
+from tests.rpc.fake_provider import FakeProvider, RefusalError, open_client
 from tests.worker.test_wrong_answers import fetch_keys
 
 MAX_RANGE = 100
@@ -40,7 +41,7 @@ def start_fault(provider, fault, share):
             provider.corrupt = lambda logs, *_: logs[: len(logs) - len(prune(logs)) * is_faulty()]
 
 
-async def build_clean_record(client, permits):
+async def report_clean_answers(client, permits):
     await client.get_finalized_header(1)
     for _ in range(1_000):
         client.report(log_count=1)
@@ -50,7 +51,7 @@ async def build_clean_record(client, permits):
 async def is_exact_after_fault(fault, share, logs_per_range, seed):
     provider = create_provider(logs_per_range, seed)
     async with open_client(provider) as (client, permits):
-        await build_clean_record(client, permits)
+        await report_clean_answers(client, permits)
         start_fault(provider, fault, share)
         return await fetch_keys(client, FIRST_BLOCK, LAST_BLOCK) == provider.list_keys(
             FIRST_BLOCK, LAST_BLOCK
@@ -70,7 +71,7 @@ async def test_first_faults_of_some_backends_lose_no_log(fault, logs_per_range):
 async def test_fault_of_all_backends_is_waited_out(fault, logs_per_range):
     provider = create_provider(logs_per_range, seed=1)
     async with open_client(provider) as (client, permits):
-        await build_clean_record(client, permits)
+        await report_clean_answers(client, permits)
         start_fault(provider, fault, share=1)
         task = asyncio.create_task(fetch_keys(client, FIRST_BLOCK, LAST_BLOCK))
         while permits.describe_endpoints("test")[0].omission_count < 20 and not task.done():
@@ -83,7 +84,7 @@ async def test_new_hidden_cap_below_the_log_count_of_one_block_loses_no_log():
     provider = FakeProvider([*range(1, 1_000), *[1_500] * 60, 1_600], HEAD_BLOCK)
     async with open_client(provider) as (client, permits):
         assert await fetch_keys(client, 0, 999) == provider.list_keys(0, 999)
-        await build_clean_record(client, permits)
+        await report_clean_answers(client, permits)
         provider.corrupt = provider.corrupt_block = lambda logs, *_: logs[:37]
         assert await fetch_keys(client, 1_400, 1_999) == provider.list_keys(1_400, 1_999)
 
@@ -91,6 +92,53 @@ async def test_new_hidden_cap_below_the_log_count_of_one_block_loses_no_log():
 async def test_blocks_beyond_the_task_that_empty_every_answer_lose_no_log():
     provider = FakeProvider([1, 1_990], HEAD_BLOCK)
     async with open_client(provider) as (client, permits):
-        await build_clean_record(client, permits)
+        await report_clean_answers(client, permits)
         provider.corrupt = lambda logs, _, last_block: logs if last_block < 2_000 else []
         assert await fetch_keys(client, 1_400, 1_999) == provider.list_keys(1_400, 1_999)
+
+
+@pytest.mark.parametrize("cap", [137, 291])
+async def test_stray_logs_do_not_bridge_the_cut_of_a_new_hidden_cap(cap):
+    provider = FakeProvider([*range(1, 1_000), *list(range(1_100, 1_160)) * 5], HEAD_BLOCK)
+    [stray_log] = provider._list_logs(1, 1)
+
+    def truncate_logs(logs, _, last_block):
+        return [stray_log, *logs[:cap], *provider._list_logs(last_block, last_block)[:2]]
+
+    async with open_client(provider) as (client, permits):
+        assert await fetch_keys(client, 0, 999) == provider.list_keys(0, 999)
+        await report_clean_answers(client, permits)
+        provider.corrupt, provider.max_range = truncate_logs, 60
+        assert await fetch_keys(client, 1_100, 1_199) == provider.list_keys(1_100, 1_199)
+
+
+async def test_empty_answers_do_not_outvote_refusals_for_too_many_results():
+    def refuse_or_omit(logs, *_):
+        if len(logs) > 20 and next(is_refused):
+            raise RefusalError("query returned more than 20 results")
+        return logs if len(logs) <= 20 else []
+
+    is_refused = itertools.cycle([False, False, True])
+    provider = FakeProvider([1, *[1_003] * 30], HEAD_BLOCK)
+    async with open_client(provider) as (client, permits):
+        await report_clean_answers(client, permits)
+        provider.corrupt = refuse_or_omit
+        assert await fetch_keys(client, 1_000, 1_999) == provider.list_keys(1_000, 1_999)
+
+
+@pytest.mark.parametrize("message", ["query returned more than 20 results", "internal error"])
+async def test_canary_whose_block_is_always_refused_does_not_stall(message):
+    provider = FakeProvider([1, *[500] * 30, 1_500], HEAD_BLOCK)
+    provider.max_range = MAX_RANGE
+
+    def refuse_many(logs, first_block, last_block):
+        if len(logs) > 20:
+            raise RefusalError("query returned more than 20 results")
+        if first_block == last_block == 1:
+            raise RefusalError(message)
+        return logs
+
+    async with open_client(provider) as (client, permits):
+        await report_clean_answers(client, permits)
+        provider.corrupt = refuse_many
+        assert await fetch_keys(client, 400, 1_999) == provider.list_keys(400, 1_999)

@@ -1,4 +1,4 @@
-"""Decides which endpoint to believe when their heads differ. No I/O and no clock.
+"""Decides which endpoint to follow when their heads differ. No I/O and no clock.
 
 An endpoint that has stopped advancing can neither confirm a branch nor force a rollback against one
 that advances. Among those that advance, the higher head wins.

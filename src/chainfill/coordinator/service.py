@@ -163,7 +163,7 @@ class Coordinator:
                         await self._publish_progress(leadership, chains, dispatcher, permits)
                         for name, chain_leader in chains.items():
                             await repair_suspect_ranges(
-                                self._store, chain_leader.state, permits.list_trust_records(name)
+                                self._store, chain_leader.state, permits.list_trust_states(name)
                             )
                         await self._update_repairs(chains)
         finally:

@@ -1,4 +1,4 @@
-"""Fetches again what was accepted on the strength of an endpoint's clean record, once it omits a log."""
+"""Requests the repair of an endpoint's unconfirmed ranges once it has omitted a log."""
 
 from collections.abc import Sequence
 
@@ -9,13 +9,13 @@ from chainfill.rpc.endpoint_trust import EndpointTrust
 
 
 async def repair_suspect_ranges(
-    store: MetadataStore, state: ChainState, records: Sequence[EndpointTrust]
+    store: MetadataStore, state: ChainState, trust_states: Sequence[EndpointTrust]
 ) -> None:
     """Raises `MetadataUnavailableError`."""
-    for trust in records:
+    for trust in trust_states:
         for blocks in trust.list_suspect_ranges():
             # A repair replaces only the records that exist, and a running task may hold some of the blocks.
             missing = (state.coverage.find_missing_blocks(definition) for definition in state.definitions)
             if state.definition is not None and not any(entry.overlaps(*blocks) for entry in missing):
                 await submit_repair_request(store, RepairRequest(state.definition.key, None, *blocks))
-                trust.discard_suspect_range(blocks)
+                trust.unconfirmed_ranges.discard_range(blocks)

@@ -1,6 +1,7 @@
 """The complete logs of blocks with known hashes, whatever the endpoint's caps."""
 
 import asyncio
+import math
 from collections.abc import Sequence
 from dataclasses import replace
 
@@ -10,6 +11,7 @@ from chainfill.logs import LogBatch
 from chainfill.rpc.block_query import (
     check_block_hash_support,
     fetch_receipt_logs,
+    fetch_transaction_logs,
     query_block,
     validate_block_logs,
 )
@@ -18,6 +20,7 @@ from chainfill.rpc.errors import OversizedBlockError, RpcError
 from chainfill.rpc.headers import BlockHeader
 from chainfill.rpc.log_filter import LogFilter
 from chainfill.rpc.validation import (
+    MIN_HIDDEN_CAP,
     drop_stray_logs,
     is_possibly_truncated,
     is_sequential,
@@ -60,9 +63,9 @@ async def _fetch_each_block(
             if not batches or not isinstance(result, RpcError):
                 raise result
             failed_headers.append(header)
-    return (
-        batches + await _fetch_each_block(client, failed_headers, log_filter) if failed_headers else batches
-    )
+    if failed_headers:
+        batches += await _fetch_each_block(client, failed_headers, log_filter)
+    return batches
 
 
 async def _fetch_witnessed_blocks(
@@ -83,42 +86,47 @@ async def _fetch_witnessed_blocks(
     hashes = np.frombuffer(b"".join(header.hash for header in headers), np.uint8).reshape(-1, 32)
     if not is_sequential(received, requested, client.limits):
         return LogBatch.empty()
-    fork_block = requested.block_number[(requested.block_hash != hashes[indexes]).any(axis=1)].min(
-        initial=last_block + 1
-    )
+    is_other_branch = (requested.block_hash != hashes[indexes]).any(axis=1)
+    fork_block = int(requested.block_number[is_other_branch].min(initial=last_block + 1))
     timestamps = np.array([header.timestamp for header in headers], np.int64)
-    return replace(requested, block_timestamp=timestamps[indexes]).slice_blocks(
-        first_block, int(fork_block) - 1
-    )
+    return replace(requested, block_timestamp=timestamps[indexes]).slice_blocks(first_block, fork_block - 1)
 
 
 async def fetch_whole_block(
-    client: EndpointClient, header: BlockHeader, log_filter: LogFilter, is_cap_suspected: bool = False
+    client: EndpointClient, header: BlockHeader, log_filter: LogFilter, suspect_count: float = math.inf
 ) -> LogBatch:
-    """Return the sorted logs of one block, with timestamps. Raises `RpcError`."""
-    logs = await _fetch_untruncated(client, header, log_filter, is_cap_suspected)
+    """Return the sorted logs of one block, with timestamps. Raises `RpcError`.
+
+    A response with `suspect_count` logs or more counts as truncated, whatever earlier ones had.
+    """
+    logs = await _fetch_untruncated(client, header, log_filter, suspect_count)
     return replace(logs, block_timestamp=np.full(len(logs), header.timestamp, np.int64))
 
 
 async def _fetch_untruncated(
-    client: EndpointClient, header: BlockHeader, log_filter: LogFilter, is_cap_suspected: bool = False
+    client: EndpointClient, header: BlockHeader, log_filter: LogFilter, suspect_count: float = math.inf
 ) -> LogBatch:
-    result = None
+    result = earlier_block = None
     partial = LogBatch.empty()
     if _is_filter_allowed(client, log_filter):
         result = await query_block(client, header, log_filter)
         if result.logs is not None:
             partial = validate_block_logs(client, result.logs, header, log_filter)
+            if len(partial) >= MIN_HIDDEN_CAP:
+                earlier_block = client.peak_counts.record_count(header.number, len(partial))
+            is_suspect = earlier_block is not None or len(partial) >= suspect_count
             counts = len(partial), len(result.logs)
-            if not (is_cap_suspected or any(is_possibly_truncated(count, client.limits) for count in counts)):
+            if not (is_suspect or any(is_possibly_truncated(count, client.limits) for count in counts)):
                 client.report(log_count=len(partial))
                 return partial
 
     receipt_logs = await fetch_receipt_logs(client, header)
+    if receipt_logs is None and log_filter.addresses is None and client.limits.requires_address:
+        receipt_logs = await fetch_transaction_logs(client, header) if header.has_transactions else partial
     if receipt_logs is not None and (len(receipt_logs) or not len(partial)):
         parts = [drop_stray_logs(receipt_logs, log_filter, header.number, header.number)]
     elif halves := log_filter.split():
-        parts = [await _fetch_untruncated(client, header, half) for half in halves]
+        parts = [await _fetch_untruncated(client, header, half, len(partial) or math.inf) for half in halves]
     elif len(partial) and await _is_below_cap(client, header, log_filter, len(partial)):
         parts = []
     else:
@@ -137,6 +145,8 @@ async def _fetch_untruncated(
         client.report(
             log_count=len(partial), truncation_count=len(partial) if len(logs) > len(partial) else None
         )
+    if earlier_block is not None and len(logs) > len(partial):
+        client.report(omission_count=1, unconfirmed_blocks=(earlier_block, earlier_block))
     return logs
 
 

@@ -32,7 +32,7 @@ _ENDPOINT_FAILURES = (
     Outcome.UNKNOWN_BLOCK,
     Outcome.PRUNED,
 )
-"""Failures that another way of asking would not cure."""
+"""Failures that another way of asking would not avoid."""
 
 
 class MissingLogsError(RpcError):
@@ -51,10 +51,11 @@ async def check_block_hash_support(client: EndpointClient) -> None:
 
 async def query_block(client: EndpointClient, header: BlockHeader, log_filter: LogFilter) -> CallResult:
     """Return logs for `validate_block_logs`, or a refusal of the filter. Raises `RpcError`."""
-    answer_count = client.limits.required_answers if client.limits.has_omitted_logs else 1
     if header.logs_bloom is None and not header.has_transactions:
         # Some chains add logs outside of transactions, which neither the bloom nor receipts show.
-        return await _repeat_query(client, header, log_filter, answer_count)
+        return await _repeat_query(
+            client, header, log_filter, ANSWERS_WITHOUT_RECEIPTS if _has_omitted_logs(client) else 1
+        )
     result = await _request_logs(client, header, log_filter)
     is_ruled_out = header.logs_bloom is not None and not log_filter.may_match_bloom(header.logs_bloom)
     if result.logs is None or is_ruled_out or len(_select_logs(result.logs, header, log_filter)):
@@ -62,9 +63,10 @@ async def query_block(client: EndpointClient, header: BlockHeader, log_filter: L
     if (all_logs := await _fetch_all_logs(client, header)) is not None:
         result = CallResult(logs=_select_logs(all_logs, header, log_filter))
     else:
-        result = await _repeat_query(client, header, log_filter, max(answer_count, ANSWERS_WITHOUT_RECEIPTS))
-    if result.logs:
-        client.report(omission_count=1)
+        result = await _repeat_query(
+            client, header, log_filter, ANSWERS_WITHOUT_RECEIPTS * (1 + _has_omitted_logs(client))
+        )
+    client.has_omitted_block_logs |= bool(result.logs)
     return result
 
 
@@ -82,8 +84,8 @@ async def fetch_receipt_logs(client: EndpointClient, header: BlockHeader) -> Log
     _check_endpoint_failure(client, result)
     if (logs := result.logs) is None:
         return None
-    if not logs and header.has_transactions and (header.logs_bloom or client.limits.has_omitted_logs):
-        logs = await _fetch_transaction_logs(client, header) or logs
+    if not logs and header.has_transactions and (header.logs_bloom or _has_omitted_logs(client)):
+        logs = await fetch_transaction_logs(client, header) or logs
     return validate_block_logs(client, logs, header, UNFILTERED)
 
 
@@ -123,10 +125,10 @@ async def _fetch_all_logs(client: EndpointClient, header: BlockHeader) -> LogBat
         if logs and not any(is_possibly_truncated(len(batch), client.limits) for batch in (logs, received)):
             return logs
     receipt_logs = await fetch_receipt_logs(client, header)
-    return await _fetch_transaction_logs(client, header) if receipt_logs is None else receipt_logs
+    return await fetch_transaction_logs(client, header) if receipt_logs is None else receipt_logs
 
 
-async def _fetch_transaction_logs(client: EndpointClient, header: BlockHeader) -> LogBatch | None:
+async def fetch_transaction_logs(client: EndpointClient, header: BlockHeader) -> LogBatch | None:
     """Unlike an empty `eth_getBlockReceipts` result, this shows that the transactions have no logs."""
     [block] = await _call_until_found(client, [build_header_call(header.number)])
     if _has_hash(block.value, "hash", header):
@@ -190,6 +192,10 @@ def _check_logs_result(client: EndpointClient, result: CallResult, header: Block
         raise client.build_error(f"eth_getLogs returned no array for block {header.number}")
     if _has_outcome(result, Outcome.ADDRESS_REQUIRED):
         client.report(requires_address=True)
+
+
+def _has_omitted_logs(client: EndpointClient) -> bool:
+    return client.has_omitted_block_logs or client.limits.has_omitted_logs
 
 
 def _has_other_blocks(result: CallResult, header: BlockHeader) -> bool:

@@ -18,6 +18,7 @@ from chainfill.rpc.headers import (
     parse_quantity,
 )
 from chainfill.rpc.hedging import Hedger
+from chainfill.rpc.peak_counts import PeakCounts
 from chainfill.rpc.permits import (
     HEAD_PRIORITY,
     CallReport,
@@ -66,6 +67,9 @@ class EndpointClient:
         """Of the last response, without the wait for its permit."""
         self.supports_block_hash: bool | None = None
         """Whether `blockHash` filters work. None until `block_query` has checked."""
+        self.has_omitted_block_logs = False
+        """Logs that trail a new header say nothing about finalized ranges, so the pool is not told."""
+        self.peak_counts = PeakCounts()
         self._definition = chain.definition
         self._transport = transport
         self._permits = permits

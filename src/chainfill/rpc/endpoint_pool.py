@@ -206,7 +206,7 @@ class EndpointPool:
     def allows_topic_scans(self, chain_name: str) -> bool:
         return not all(state.caps.values.requires_address for state in self._get_usable_endpoints(chain_name))
 
-    def list_trust_records(self, chain_name: str) -> list[EndpointTrust]:
+    def list_trust_states(self, chain_name: str) -> list[EndpointTrust]:
         return [state.trust for state in self._chains[chain_name].endpoints]
 
     def describe_endpoints(self, chain_name: str) -> list[EndpointStatus]:

@@ -1,11 +1,11 @@
-"""How far the answers of one endpoint can be believed: its omissions, its lag and its history."""
+"""How far the answers of one endpoint can be trusted: its omissions, its lag and its history."""
 
 import math
-from bisect import insort
 
 from msgspec import Struct
 
 from chainfill.rpc.permits import CallReport, Canary
+from chainfill.rpc.unconfirmed_ranges import BlockRange, UnconfirmedRanges
 
 ACCEPTED_RISK = 1e-9
 """The chance that all answers about one range omit its logs, once the endpoint is known to omit."""
@@ -21,10 +21,6 @@ many answers with a probability below 1e-4.
 EMPTY_ANSWERS_PER_EVIDENCE = 16
 RECENT_WEIGHT = 1 / 32
 LAG_MEMORY_SECONDS = 600.0
-MAX_WINDOW_RANGE_COUNT = 64
-
-BlockRange = tuple[int, int]
-"""First and last block, inclusive."""
 
 
 class SavedTrust(Struct):
@@ -34,7 +30,7 @@ class SavedTrust(Struct):
     truncation_count: int | None = None
     canary: Canary | None = None
     history_checksum: int | None = None
-    window_ranges: list[BlockRange] = []
+    unconfirmed_ranges: list[BlockRange] = []
 
 
 class EndpointTrust:
@@ -51,8 +47,7 @@ class EndpointTrust:
         self.canary: Canary | None = None
         self.recent_canary: Canary | None = None
         self.history_checksum: int | None = None
-        self._window_ranges: list[BlockRange] = []
-        """Sorted and disjoint. They are fetched again if the endpoint ever omits a log."""
+        self.unconfirmed_ranges = UnconfirmedRanges()
         self._nonempty_count = 0
         self._empty_count = 0
         self._recent_omission_share = 0.0
@@ -69,7 +64,7 @@ class EndpointTrust:
             self.truncation_count,
             self.canary,
             self.history_checksum,
-            self._window_ranges,
+            self.unconfirmed_ranges.list_ranges(),
         )
 
     def import_state(self, saved: SavedTrust) -> None:
@@ -77,14 +72,11 @@ class EndpointTrust:
         self.omission_count = int(saved.has_omitted_logs)
         self.truncation_count = saved.truncation_count
         self.canary, self.history_checksum = saved.canary, saved.history_checksum
-        self._window_ranges = saved.window_ranges
+        self.unconfirmed_ranges = UnconfirmedRanges(saved.unconfirmed_ranges)
 
     def list_suspect_ranges(self) -> list[BlockRange]:
-        """Return the ranges that were accepted because the record was clean, if it no longer is."""
-        return list(self._window_ranges) if self.omission_count else []
-
-    def discard_suspect_range(self, blocks: BlockRange) -> None:
-        self._window_ranges = [entry for entry in self._window_ranges if entry != blocks]
+        """Return the unconfirmed ranges, once the endpoint has omitted a log."""
+        return self.unconfirmed_ranges.list_ranges() if self.omission_count else []
 
     def get_required_answers(self) -> int:
         if not self.omission_count:
@@ -103,6 +95,8 @@ class EndpointTrust:
         nonempty_count = (report.log_count > 0) + report.canary_count
         self._nonempty_count += nonempty_count
         self._recent_omission_share *= (1 - RECENT_WEIGHT) ** nonempty_count
+        if not self.omission_count:
+            self.unconfirmed_ranges.record_clean_answers(nonempty_count)
         self.has_sent_stray_logs |= report.has_stray_logs
         self._empty_count += report.is_empty
         # A probe's finding has no permit. It replaces even a lower canary, which may have been pruned.
@@ -114,8 +108,8 @@ class EndpointTrust:
             self.recent_canary = report.recent_canary
         if report.history_checksum is not None:
             self.history_checksum = report.history_checksum
-        if report.window_blocks is not None:
-            self._add_window_range(report.window_blocks)
+        if report.unconfirmed_blocks is not None:
+            self.unconfirmed_ranges.add_range(report.unconfirmed_blocks)
         if report.is_anchored:
             self.max_anchored_log_count = max(self.max_anchored_log_count, report.log_count)
         if report.lowest_log_block is not None and (
@@ -136,17 +130,6 @@ class EndpointTrust:
             self._record_lag(self.head_block - report.head_block, now)
         if report.missing_block is not None and self.head_block is not None:
             self._record_lag(max(0, self.head_block - report.missing_block + 1), now)
-
-    def _add_window_range(self, blocks: BlockRange) -> None:
-        """Merge the nearest ranges while they touch or number more than `MAX_WINDOW_RANGE_COUNT`."""
-        ranges = self._window_ranges
-        insort(ranges, blocks)
-        while len(ranges) > 1:
-            distance, index = min((ranges[i][0] - ranges[i - 1][1], i) for i in range(1, len(ranges)))
-            if distance > 1 and len(ranges) <= MAX_WINDOW_RANGE_COUNT:
-                break
-            (first_block, last_block), (_, next_last_block) = ranges[index - 1], ranges.pop(index)
-            ranges[index - 1] = first_block, max(last_block, next_last_block)
 
     def _record_lag(self, lag: int, now: float) -> None:
         if lag >= self._lag or now - self._lag_time > LAG_MEMORY_SECONDS:

@@ -88,8 +88,8 @@ class LocalPermitSource:
     def get_stall_reason(self, chain: str) -> str | None:
         return self._pool.get_stall_reason(chain, self._loop.time())
 
-    def list_trust_records(self, chain: str) -> list[EndpointTrust]:
-        return self._pool.list_trust_records(chain)
+    def list_trust_states(self, chain: str) -> list[EndpointTrust]:
+        return self._pool.list_trust_states(chain)
 
     def describe_endpoints(self, chain: str) -> list[EndpointStatus]:
         return self._pool.describe_endpoints(chain)

@@ -170,8 +170,8 @@ class CallReport(Struct, omit_defaults=True):
     missing_block: int | None = None
     """A block below the head that a backend did not have."""
     may_be_pruned: bool = False
-    window_blocks: tuple[int, int] | None = None
-    """The first and last block of ranges that may be accepted after only `MIN_ANSWERS` votes."""
+    unconfirmed_blocks: tuple[int, int] | None = None
+    """The first and last block of a range to fetch again if the endpoint proves to omit logs."""
     history_checksum: int | None = None
 
     is_probe: bool = False

@@ -1,15 +1,19 @@
 """Finds a log near the finalized block. A node that is syncing has headers before it has their logs."""
 
 import asyncio
+from collections.abc import Sequence
 
+from chainfill.logs import LogBatch
 from chainfill.rpc.block_query import MissingLogsError, fetch_receipt_logs, query_block, validate_block_logs
 from chainfill.rpc.canary import build_canary
 from chainfill.rpc.endpoint_client import EndpointClient
 from chainfill.rpc.errors import RpcError
 from chainfill.rpc.headers import BlockHeader
-from chainfill.rpc.log_scan import UNFILTERED, WINDOW_BLOCKS, scan_blocks
+from chainfill.rpc.log_scan import UNFILTERED, is_conclusive
 from chainfill.rpc.permits import Canary
+from chainfill.rpc.validation import drop_stray_logs
 
+SCAN_BLOCK_COUNTS = (16, 64, 256, 1_024, 4_096)
 SAFE_DEPTH = 256
 """Below the head of an endpoint without a `finalized` tag. A reorg would remove the log."""
 
@@ -29,14 +33,26 @@ async def find_recent_log(
 
 
 async def _find_log_through(client: EndpointClient, header: BlockHeader) -> Canary | None:
-    logs = None
-    if header.logs_bloom is not None or header.has_transactions:
-        received = (await query_block(client, header, UNFILTERED)).logs
-        if received is None:
-            logs = await fetch_receipt_logs(client, header)
-        else:
-            logs = validate_block_logs(client, received, header, UNFILTERED)
-    for block_count in (WINDOW_BLOCKS // 64, WINDOW_BLOCKS):
-        first_block = max(0, header.number - block_count)
-        logs = logs or (await scan_blocks(client, first_block, header.number - 1, block_count)).logs
+    logs = await _fetch_some_logs(client, [header])
+    for block_count in SCAN_BLOCK_COUNTS:
+        if logs:
+            break
+        blocks = max(0, header.number - block_count), header.number
+        [result] = await client.call([UNFILTERED.build_range_call(*blocks)], is_conclusive)
+        if result.logs is not None:
+            logs = drop_stray_logs(result.logs, UNFILTERED, *blocks)
+    if not logs:
+        numbers = range(header.number - 1, -1, -1)[: SCAN_BLOCK_COUNTS[0]]
+        logs = await _fetch_some_logs(client, await client.get_headers(numbers))
     return build_canary(logs, int(logs.block_number.argmax())) if logs else None
+
+
+async def _fetch_some_logs(client: EndpointClient, headers: Sequence[BlockHeader | None]) -> LogBatch | None:
+    """Return logs of the first of `headers` that has a bloom or transactions."""
+    for header in filter(None, headers):
+        if header.logs_bloom is not None or header.has_transactions:
+            received = (await query_block(client, header, UNFILTERED)).logs
+            if received is None:
+                return await fetch_receipt_logs(client, header)
+            return validate_block_logs(client, received, header, UNFILTERED)
+    return None

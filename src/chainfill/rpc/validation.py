@@ -55,12 +55,17 @@ def is_sequential(received: LogBatch, requested: LogBatch, limits: EndpointLimit
     blocks = requested.block_number
     if (blocks[1:] < blocks[:-1]).any():
         return False
-    # Before the endpoint is known for that, such a log shows as one of a few after a long gap.
+    return limits.required_answers == MIN_ANSWERS or not has_outlying_tail(requested)
+
+
+def has_outlying_tail(logs: LogBatch) -> bool:
+    """Whether a few of the sorted `logs` follow a long gap, as stray logs from beyond a cut do."""
+    blocks = logs.block_number
     body, tail = blocks[:-MAX_STRAY_LOG_COUNT], blocks[-MAX_STRAY_LOG_COUNT - 1 :]
-    if len(body) < MIN_HIDDEN_CAP or limits.required_answers == MIN_ANSWERS:
-        return True
+    if len(body) < MIN_HIDDEN_CAP:
+        return False
     density = len(body) / (body[-1] - body[0] + 1)
-    return bool((np.diff(tail).max() - 1) * density < SURPRISING_GAP_LOG_COUNT)
+    return bool((np.diff(tail).max() - 1) * density >= SURPRISING_GAP_LOG_COUNT)
 
 
 def is_possibly_truncated(log_count: int, limits: EndpointLimits, margin: float = 0.25) -> bool:

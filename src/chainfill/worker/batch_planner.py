@@ -1,19 +1,16 @@
 """Chooses the ranges and the checks that a filter's proof needs next. No I/O and no clock."""
 
 import math
+from collections import Counter
 from collections.abc import Callable, Sequence
-from typing import NamedTuple
 
 from chainfill.logs import LogBatch
-from chainfill.rpc.canary import build_canary_call, has_canary
 from chainfill.rpc.endpoint_trust import MIN_ANSWERS
-from chainfill.rpc.exchange import Call, CallResult
-from chainfill.rpc.headers import build_header_call, is_block_missing
 from chainfill.rpc.log_filter import LogFilter
 from chainfill.rpc.permits import Canary, EndpointLimits, QueryShape
+from chainfill.worker.batch import Batch, CheckResult, CheckTarget
 from chainfill.worker.gap_checks import (
     Check,
-    CheckResult,
     choose_vote_count,
     count_required_checks,
     get_accepted_risk,
@@ -28,40 +25,15 @@ MAX_CAPPED_OVERLAP_SHARE = 1 / 2
 MIN_MARGIN_LIMIT = 64
 MARGIN_GROWTH = 4
 MAX_MARGIN_ANSWERS = 2
-SPARSE_LOG_COUNT = 8
-"""With fewer logs in a range, gaps that no response can span are frequent."""
+MAX_CANARY_ERRORS = 3
+MAX_ERRORS_AFTER_ANSWER = 16
+"""In a row. Random errors must not replace a canary that shows a fault."""
 MAX_WINDOW_RANGES = 128
 """A longer window would share its checks among more ranges, but the watermark waits for its first votes."""
+GAP_COST_RANGES = 8
+"""An isolated gap costs as many extra calls as a window of this many ranges."""
 MIN_BATCH_RANGES = 4
 MAX_BATCH_RANGES = 32
-
-
-class Batch(NamedTuple):
-    log_filter: LogFilter
-    queries: list[QueryShape]
-    checks: list[tuple[Check, Canary | int]]
-    """Each asks for a known log, or for the header of a block."""
-
-    def build_calls(self) -> list[Call]:
-        calls = [
-            self.log_filter.build_range_call(query.first_block, query.last_block) for query in self.queries
-        ]
-        for _, target in self.checks:
-            calls.append(build_header_call(target) if isinstance(target, int) else build_canary_call(target))
-        return calls
-
-    def evaluate_checks(self, results: Sequence[CallResult]) -> list[CheckResult]:
-        """A check that draws an unrelated error neither passes nor fails."""
-        evaluated = []
-        for (check, target), result in zip(self.checks, results[len(self.queries) :], strict=True):
-            if result.logs is not None and isinstance(target, Canary):
-                evaluated.append(
-                    CheckResult(check, has_canary(result.logs, target), target.block_number, True)
-                )
-            elif result.failure is None or is_block_missing(result):
-                block_number = target if isinstance(target, int) else target.block_number
-                evaluated.append(CheckResult(check, not is_block_missing(result), block_number, False))
-        return evaluated
 
 
 class BatchPlanner:
@@ -81,8 +53,7 @@ class BatchPlanner:
         """No overlap reaches below this block."""
         self.has_missed_block = False
         """A backend lacked a block of the last batch."""
-        self.avoids_recent_canary = False
-        """Its block may be what makes the batches hang or fail."""
+        self._error_counts: Counter[CheckTarget] = Counter()
         self._answer_count = 0
         """Since the proof last completed a block."""
         self._proof = proof
@@ -94,6 +65,10 @@ class BatchPlanner:
         """The first block of each of its ranges."""
         self._voted_count = 0
         """Of the window's ranges."""
+        self._steady_count = 0
+        """The window's last ranges in a row that are not sparse."""
+        self._gap_block = proof.next_block
+        """Where the last gap that took votes ended."""
         self._shared_check_count = 0
         """Of each kind, since the window's last first vote."""
 
@@ -120,19 +95,12 @@ class BatchPlanner:
             max_count = max(1, (call_count - 1) // len(Check))
             counts = self._count_checks(limits)
             counts = {check: min(count, max_count) for check, count in counts.items()}
-        if canary is None or canary.block_number < limits.history_start:
-            canary = limits.canary
-        targets = {Check.UPPER: self._choose_upper_target(ranges[-1][1], limits), Check.LOWER: canary}
+        targets = self._choose_targets(ranges[-1][1], canary, limits)
         log_filter = self.log_filter
         return Batch(
             log_filter,
             [QueryShape(*blocks, log_filter.address_count, log_filter.checksum) for blocks in ranges],
-            [
-                (check, target)
-                for check, target in targets.items()
-                if target is not None
-                for _ in range(counts[check])
-            ],
+            [(check, target) for check, target in targets.items() for _ in range(counts[check])],
         )
 
     def record_answers(self, batch: Batch, responses: Sequence[LogBatch]) -> None:
@@ -143,11 +111,25 @@ class BatchPlanner:
         if batch.queries[0].first_block in self._window[self._voted_count : self._voted_count + 1]:
             self._voted_count += len(responses)
             self._shared_check_count = check_count
-            if sum(map(is_sparse, responses)) <= len(responses) / 2:
-                self.close_window()
+            for logs in responses:
+                self._steady_count = 0 if is_sparse(logs) else self._steady_count + 1
+            if self._steady_count >= MIN_BATCH_RANGES:
+                # Requests from log to log join a few ranges at less cost than the window's checks.
+                self._window = (
+                    self._window[: self._voted_count] if self._voted_count > GAP_COST_RANGES else range(0)
+                )
+
+    def record_checks(self, batch: Batch, results: Sequence[CheckResult]) -> None:
+        """The other checks of `batch` drew an error or no response, perhaps because of their own blocks."""
+        self._error_counts.update({target for _, target in batch.checks})
+        for result in results:
+            self._error_counts[result.target] = MAX_CANARY_ERRORS - MAX_ERRORS_AFTER_ANSWER
 
     def record_progress(self) -> None:
-        self._answer_count, self.avoids_recent_canary = 0, False
+        if self._answer_count > MIN_ANSWERS or self.is_in_window:
+            self._gap_block = self._proof.next_block
+        self._answer_count = 0
+        self._error_counts.clear()
 
     def close_window(self) -> None:
         """End the window after the ranges that have their first vote."""
@@ -156,10 +138,16 @@ class BatchPlanner:
     def _open_window(self, limits: EndpointLimits) -> None:
         first_block = self._proof.last_claimed_block + 1
         block_count = self._sizer.get_block_count(self._proof.next_block, limits)
-        has_few_logs = (self._sizer.forecast.density or 0) * block_count < SPARSE_LOG_COUNT
-        if block_count == limits.max_range and has_few_logs and self._proof.vote_count:
+        is_near_gap = self._proof.next_block - self._gap_block < GAP_COST_RANGES * block_count
+        if (
+            block_count == limits.max_range
+            and is_near_gap
+            and self._proof.vote_count
+            and self._proof.next_log_block is None
+        ):
             end_block = min(first_block + MAX_WINDOW_RANGES * block_count, self._get_last_block() + 1)
             self._window, self._voted_count = range(first_block, end_block, block_count), 0
+            self._steady_count = 0
 
     def _list_unvoted_ranges(self) -> list[tuple[int, int]]:
         # Batches grow gradually, since each is refetched in part if it reaches dense blocks.
@@ -184,37 +172,41 @@ class BatchPlanner:
         else:  # Any vote may show a log that makes further checks unnecessary.
             batch_count = max(1, vote_count - self._proof.vote_count)
             counts = {check: math.ceil(count / batch_count) for check, count in counts.items()}
-        if limits.required_answers > MIN_ANSWERS and not limits.has_omitted_logs:
-            # Canaries lengthen a new endpoint's record, after which it needs fewer votes.
+        if limits.canary and limits.required_answers > MIN_ANSWERS and not limits.has_omitted_logs:
+            # Canaries add evidence about a new endpoint, which then needs fewer votes.
             counts[Check.LOWER] = max(counts[Check.LOWER], 1, range_count // 8)
         return counts
 
-    def _choose_upper_target(self, last_block: int, limits: EndpointLimits) -> Canary | int:
+    def _choose_targets(
+        self, last_block: int, own_canary: Canary | None, limits: EndpointLimits
+    ) -> dict[Check, CheckTarget]:
         # Some backends answer `[]` for the whole range if they lack `last_block`.
-        block_number = max(last_block, self._proof.last_claimed_block)
-        canary = None if self.avoids_recent_canary else limits.recent_canary
+        header_block = max(last_block, self._proof.last_claimed_block)
+
+        def choose_target(lowest_block: int, *canaries: Canary | None) -> CheckTarget:
+            for canary in filter(None, canaries):
+                if canary.block_number >= lowest_block and self._error_counts[canary] < MAX_CANARY_ERRORS:
+                    return canary
+            return header_block
+
         # A backend that lags by a known distance still serves the blocks below its head.
-        return (
-            canary if canary and block_number <= canary.block_number <= limits.lowest_head else block_number
-        )
+        recent = limits.recent_canary
+        recent = recent if recent and recent.block_number <= limits.lowest_head else None
+        return {
+            Check.UPPER: choose_target(header_block, recent),
+            Check.LOWER: choose_target(limits.history_start, own_canary, limits.canary, recent),
+        }
 
     def _choose_range(self, limits: EndpointLimits) -> tuple[int, int]:
         """Where it is cheap, start and end at blocks with logs: they prove what lies between them."""
-        proof, sizer = self._proof, self._sizer
-        first_block, task_end = proof.next_block, self._get_last_block()
-        block_count = sizer.get_block_count(first_block, limits)
-        margin = min(sizer.get_witness_margin(), self._max_margin) * (
-            MARGIN_GROWTH if self._answer_count and proof.vote_count else 1
-        )
-        next_log_block = None if self.is_in_window else proof.next_log_block
-        spare_count = first_block + block_count - 1 - (next_log_block or task_end + margin)
-        if proof.anchor_block is None:
-            share = MAX_CAPPED_OVERLAP_SHARE if block_count == limits.max_range else MAX_OVERLAP_SHARE
-            overlap = min(margin, max(spare_count, int(block_count * share)))
-        else:
-            overlap = first_block - proof.anchor_block
-            overlap *= overlap <= max(spare_count, block_count * MAX_OVERLAP_SHARE)
+        first_block, task_end = self._proof.next_block, self._get_last_block()
+        block_count = self._sizer.get_block_count(first_block, limits)
+        margin = self._get_margin() * (MARGIN_GROWTH if self._answer_count else 1)
+        next_log_block = None
         if not self.is_in_window:
+            next_log_block = self._proof.next_log_block
+            spare_count = first_block + block_count - 1 - (next_log_block or task_end + margin)
+            overlap = self._choose_overlap(block_count, spare_count, limits)
             first_block = min(
                 first_block, max(first_block - overlap, limits.history_start, self.lowest_block)
             )
@@ -230,3 +222,18 @@ class BatchPlanner:
                 ceiling = min(ceiling, limits.lowest_head)
             last_block = max(task_end, min(last_block, task_end + margin, ceiling))
         return first_block, last_block
+
+    def _choose_overlap(self, block_count: int, spare_count: int, limits: EndpointLimits) -> int:
+        """Return the blocks to repeat below the frontier. `spare_count` of `block_count` cost nothing."""
+        if (anchor_block := self._proof.anchor_block) is not None:
+            overlap = self._proof.next_block - anchor_block
+            return overlap if overlap <= max(spare_count, block_count * MAX_OVERLAP_SHARE) else 0
+        if self._sizer.forecast.density is None:
+            return 0
+        share = MAX_CAPPED_OVERLAP_SHARE if block_count == limits.max_range else MAX_OVERLAP_SHARE
+        return min(
+            self._get_margin() * max(1, self._proof.vote_count), max(spare_count, int(block_count * share))
+        )
+
+    def _get_margin(self) -> int:
+        return min(self._sizer.get_witness_margin(), self._max_margin)

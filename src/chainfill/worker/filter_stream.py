@@ -18,9 +18,17 @@ from chainfill.rpc.failures import Failure
 from chainfill.rpc.log_filter import LogFilter
 from chainfill.rpc.permits import Canary, EndpointLimits, Outcome, QueryShape
 from chainfill.rpc.stall_tracker import StallTracker
-from chainfill.rpc.validation import drop_stray_logs, is_possibly_truncated, is_sequential, sort_logs
-from chainfill.worker.batch_planner import Batch, BatchPlanner
-from chainfill.worker.range_proof import Answer, RangeProof, may_be_truncated
+from chainfill.rpc.validation import (
+    MIN_HIDDEN_CAP,
+    drop_stray_logs,
+    is_possibly_truncated,
+    is_sequential,
+    sort_logs,
+)
+from chainfill.worker.answers import Answer, drop_sparse_last_block, may_be_truncated
+from chainfill.worker.batch import Batch
+from chainfill.worker.batch_planner import BatchPlanner
+from chainfill.worker.range_proof import RangeProof
 from chainfill.worker.range_sizer import FAILURES_BEFORE_SHRINKING, WITNESS_LOG_COUNT, RangeSizer
 from chainfill.worker.witnesses import MIN_REMAINING_RANGES, WitnessSet, fetch_sample
 
@@ -78,7 +86,7 @@ class FilterStream:
         self._hedge_count = 0
         self._rejected_count = 0
         self._wakeup = asyncio.Event()
-        self._in_flight: tuple[Exchange, QueryShape] | None = None
+        self._in_flight: tuple[Exchange, Batch] | None = None
         self._witnesses = WitnessSet(log_filter)
         self._endpoint_index = 0
         """Of the last answer."""
@@ -162,9 +170,10 @@ class FilterStream:
 
     def _record_overdue_request(self) -> None:
         self._hedge_count += 1
-        self._planner.avoids_recent_canary = True
         if self._in_flight is not None:
-            exchange, query = self._in_flight
+            exchange, batch = self._in_flight
+            query = batch.queries[0]
+            self._planner.record_checks(batch, ())
             self._record_failure(exchange, query, "no response")
             if self._hedge_count > 1:
                 self.sizer.limit_block_count(query.block_count // 2)
@@ -219,7 +228,7 @@ class FilterStream:
     async def _send_batch(self, exchange: Exchange, batch: Batch, is_fallback: bool) -> _Step:
         planner = self._planner
         query = exchange.report.query = batch.queries[0]
-        self._in_flight = exchange, query
+        self._in_flight = exchange, batch
         planner.has_missed_block = False
         hedge_delay = exchange.limits.hedge_delay * min(2**self._hedge_count, MAX_HEDGE_GROWTH)
         self._hedge_time = asyncio.get_running_loop().time() + hedge_delay
@@ -233,6 +242,8 @@ class FilterStream:
             return self._handle_failure(exchange, query, results[0].failure)
         answered = list(takewhile(lambda result: result.failure is None, results[: len(batch.queries)]))
         queries = batch.queries[: len(answered)]
+        if exchange.report.outcome in (*_FILTER_REFUSALS, Outcome.UNKNOWN_ERROR):
+            exchange.report.query = None  # Another call drew the error, so no cap may be inferred.
         try:
             steps = [
                 self._record_answer(exchange, entry, result, is_fallback)
@@ -244,12 +255,14 @@ class FilterStream:
             return self._handle_failure(exchange, query, failure)
         planner.record_answers(batch, [result.logs or LogBatch.empty() for result in answered])
         if planner.is_in_window and not exchange.limits.has_omitted_logs:
-            exchange.report.window_blocks = query.first_block, queries[-1].last_block
+            exchange.report.unconfirmed_blocks = query.first_block, queries[-1].last_block
         return steps[0]
 
     def _record_checks(self, exchange: Exchange, batch: Batch, results: list[CallResult]) -> None:
         checks, query = batch.evaluate_checks(results), batch.queries[0]
-        self._proof.start_batch(checks)
+        self._proof.start_batch([(result.check, result.has_passed) for result in checks])
+        if not exchange.report.refused_count:
+            self._planner.record_checks(batch, checks)
         failed = next((check for check in checks if not check.has_passed), None)
         is_omission = failed is not None
         if failed is not None and not failed.has_log_array:
@@ -260,7 +273,6 @@ class FilterStream:
         elif is_omission:
             self._record_failure(exchange, query, "its responses omit logs")
         elif len(checks) < len(batch.checks):
-            self._planner.avoids_recent_canary |= not exchange.report.refused_count
             self._record_failure(exchange, query, exchange.report.error)
         if is_omission:
             self._planner.close_window()
@@ -291,6 +303,8 @@ class FilterStream:
             is_sequential(result.logs, requested, exchange.limits),
             is_fallback,
         )
+        if not answer.is_sequential:
+            answer = drop_sparse_last_block(answer, query.last_block)
         exchange.report.has_stray_logs |= len(requested) < len(result.logs)
         start_block, vote_count = self._proof.next_block, self._proof.vote_count
         self._prove(exchange, query, answer)
@@ -379,6 +393,8 @@ class FilterStream:
             self._record_failure(exchange, query, failure.message)
         if not is_too_large:
             return _Step.BACK_OFF
+        if failure.outcome is not Outcome.RANGE_TOO_WIDE:
+            self._proof.discard_votes(query.first_block, query.last_block)
         return _Step.FETCH_SINGLE_BLOCK if query.block_count == 1 else _Step.CONTINUE
 
     def _record_failure(self, exchange: Exchange, query: QueryShape, cause: str) -> None:
@@ -397,7 +413,7 @@ class FilterStream:
             [header] = await client.get_headers([block_number])
             if header is None:
                 raise client.build_error(f"it does not have block {block_number}")
-            logs = await fetch_whole_block(client, header, self.log_filter, is_cap_suspected=True)
+            logs = await fetch_whole_block(client, header, self.log_filter, suspect_count=MIN_HIDDEN_CAP)
             if len(logs) < len(self._pending.slice_blocks(block_number, block_number)):
                 raise client.build_error("its responses omit logs")
             self._merge_pending(logs)

@@ -1,6 +1,6 @@
 """How many checks must pass before the votes on a gap are accepted. No I/O and no clock.
 
-A fault may begin at any time and hit any share p of the calls, so an endpoint's record proves nothing. But
+A fault may begin at any time and hit any share p of the calls, so earlier answers prove nothing. But
 k votes are all wrong while n checks between them all pass with a probability of p^k (1 - p)^n, which is
 small for every p. See journal/sudden-faults.md.
 """
@@ -24,14 +24,6 @@ class Check(Enum):
     """A known log, or else a header, above the gap, which a backend that lags does not have."""
     LOWER = 1
     """A known log below the gap, which a backend that is pruned or answers `[]` does not return."""
-
-
-class CheckResult(NamedTuple):
-    check: Check
-    has_passed: bool
-    block_number: int
-    has_log_array: bool
-    """False for a header, and for an error about a missing block."""
 
 
 class CheckCounts(NamedTuple):

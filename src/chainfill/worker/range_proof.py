@@ -5,7 +5,7 @@ A faulty provider returns a contiguous part of the true result: a prefix, a suff
 - A response proves the *span* from its first log to its last. Spans that share a log join.
 - About the rest of its range a response only *claims* that there are no logs. A claim that may come from
   a hidden cap, or whose batch failed a check, counts for nothing. The others are *votes*.
-- A gap needs the votes that the endpoint's record calls for, and checks between them (`gap_checks`).
+- A gap needs the endpoint's `required_answers` votes, and checks between them (`gap_checks`).
   A log after the gap in a vote replaces the upper checks, and a log before it the lower checks.
 - A log inside a claim refutes it, and counts against the endpoint.
 
@@ -21,16 +21,10 @@ from typing import NamedTuple
 from chainfill.logs import LogBatch
 from chainfill.rpc.endpoint_trust import MIN_ANSWERS
 from chainfill.rpc.permits import EndpointLimits
-from chainfill.rpc.validation import (
-    MAX_STRAY_LOG_COUNT,
-    MIN_HIDDEN_CAP,
-    is_possibly_truncated,
-    is_suspicious_count,
-)
+from chainfill.worker.answers import Answer, has_suspect_count, is_arbitrary_subset, may_be_truncated
 from chainfill.worker.gap_checks import (
     Check,
     CheckInterval,
-    CheckResult,
     count_missing_checks,
     get_accepted_risk,
 )
@@ -40,18 +34,6 @@ MAX_CLAIM_COUNT = 1_024
 
 _BLOCK_SHIFT = 65
 """A position orders the start of a block before its logs, and its logs by transaction index and log index."""
-
-
-class Answer(NamedTuple):
-    logs: LogBatch
-    """Sorted, unique and within the request."""
-    first_block: int
-    last_block: int
-    endpoint_index: int
-    raw_log_count: int
-    is_sequential: bool
-    is_fallback: bool
-    """No other healthy endpoint was left to ask."""
 
 
 class Refutation(NamedTuple):
@@ -135,10 +117,10 @@ class RangeProof:
         votes = self._list_votes()
         return self._count_missing_checks(check, votes, max(1, vote_count - len(votes))) if votes else 1
 
-    def start_batch(self, results: Sequence[CheckResult]) -> None:
-        """Record the checks in the batch of the answers that follow."""
+    def start_batch(self, outcomes: Sequence[tuple[Check, bool]]) -> None:
+        """Record which checks have passed in the batch of the answers that follow."""
         self._checks = {
-            check: interval.build_next([result.has_passed for result in results if result.check is check])
+            check: interval.build_next([has_passed for kind, has_passed in outcomes if kind is check])
             for check, interval in self._checks.items()
         }
 
@@ -151,16 +133,22 @@ class RangeProof:
         ]
         if len(logs):
             first, last = _get_position(logs, 0), _get_position(logs, -1)
-            is_contiguous = not _is_arbitrary_subset(answer, limits)
+            is_contiguous = not is_arbitrary_subset(answer, limits)
             self._spans += [(first, last)] if is_contiguous else [(first, first), (last, last)]
         refutations = self._remove_refuted_claims()
         self._refutation_counts.update(refutation.endpoint_index for refutation in refutations)
-        if any(refutation.truncation_count is None for refutation in refutations):
-            # The other votes may be as wrong, and the limits learn of the omission only with the next permit.
-            self._advance(accepts_votes=False)
-        else:
-            self._advance()
+        # After an omission the other votes may be as wrong, and only the next permit's limits will say so.
+        self._advance(
+            accepts_votes=all(refutation.truncation_count is not None for refutation in refutations)
+        )
         return refutations
+
+    def discard_votes(self, first_block: int, last_block: int) -> None:
+        """Where right answers are refused for their size, only wrong ones would be left to vote."""
+        start, end = _get_block_start(first_block), _get_block_start(last_block + 1)
+        self._claims = [
+            claim for claim in self._claims if not (claim.is_vote and start < claim.end and claim.start < end)
+        ]
 
     def accept_block(self, block_number: int) -> None:
         """Record that the block at the frontier was fetched whole in another way."""
@@ -177,8 +165,8 @@ class RangeProof:
         if not log_count:
             return [_Claim(start, end, True, True, *origin, is_before_history)]
 
-        is_head_vote = not _is_arbitrary_subset(answer, limits) and (
-            not _has_suspect_count(answer, limits)
+        is_head_vote = not is_arbitrary_subset(answer, limits) and (
+            not has_suspect_count(answer, limits)
             or (log_count < 0.75 * limits.max_anchored_log_count and limits.truncation_count is None)
         )
         return [
@@ -269,30 +257,6 @@ class RangeProof:
         limits = self._limits[vote.answer.endpoint_index]
         # With a log after the gap, the response is neither a random `[]` nor from a backend that lags.
         return 1 / (limits.required_answers if vote.is_tail or limits.has_omitted_logs else MIN_ANSWERS)
-
-
-def may_be_truncated(answer: Answer, limits: EndpointLimits) -> bool:
-    blocks = answer.logs.block_number
-    # A new cap shows when the next request resumes at the cut, unless one block has more logs than it allows.
-    is_single_block = len(blocks) >= MIN_HIDDEN_CAP and blocks[0] == blocks[-1]
-    return is_single_block or _has_suspect_count(answer, limits) or _is_arbitrary_subset(answer, limits)
-
-
-def _has_suspect_count(answer: Answer, limits: EndpointLimits) -> bool:
-    return any(is_possibly_truncated(count, limits) for count in (len(answer.logs), answer.raw_log_count))
-
-
-def _is_arbitrary_subset(answer: Answer, limits: EndpointLimits) -> bool:
-    """A response that is not sequential and was cut proves no span."""
-    if answer.is_sequential:
-        return False
-    log_count = len(answer.logs)
-    margin = max(0.02, MAX_STRAY_LOG_COUNT / max(limits.max_log_count, 1))
-    if limits.truncation_count is not None and log_count >= limits.truncation_count - MAX_STRAY_LOG_COUNT > 0:
-        return True
-    return is_possibly_truncated(log_count, limits, margin) or is_suspicious_count(
-        answer.raw_log_count, limits
-    )
 
 
 def _get_block_start(block_number: int) -> int:
