@@ -13,8 +13,8 @@ from chainfill.logs import LogBatch
 from chainfill.logs.batch import ROW_COLUMNS
 from chainfill.matching import ChildSet, Matcher
 from chainfill.query.index_runs import Run, RunLocation, RunProber, write_merged_run, write_run
-from chainfill.segments import SegmentWriter
 from chainfill.segments.keys import Clause
+from chainfill.segments.layout import FOOTER_HEADER, SEGMENT_FORMAT_VERSION
 from chainfill.segments.segment_index import SegmentIndex, mark_row_groups
 from chainfill.segments.whole_segment import decode_segment
 
@@ -28,8 +28,8 @@ def build_zero_log() -> LogBatch:
 
 
 def _warm_up_decoding() -> None:
-    segment = SegmentWriter().finish()
-    list(decode_segment("warm-up", segment.data, segment.footer_size))
+    empty_segment = FOOTER_HEADER.pack(SEGMENT_FORMAT_VERSION, *[0] * 6)
+    list(decode_segment("warm-up", empty_segment, len(empty_segment)))
 
 
 def _warm_up_rendering() -> None:
