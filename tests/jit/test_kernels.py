@@ -33,7 +33,7 @@ def compute_value(value):
 """,
 }
 IMPORTS = "from chainfill.jit import forbid_compilation; from chainfill.sample import compute_value\n"
-PRINT_RESULT = "print(compute_value(10), sum(compute_value.stats.cache_misses.values()))"
+PRINT_RESULT = "print(compute_value(10), 'loaded' if compute_value.stats.cache_hits else 'compiled')"
 
 
 @pytest.fixture
@@ -60,17 +60,17 @@ def read_output(process):
 
 def test_one_of_several_concurrent_processes_compiles(package_directory):
     processes = [start_script(package_directory) for _ in range(3)]
-    assert sorted(map(read_output, processes)) == ["22 0", "22 0", "22 1"]
+    assert sorted(map(read_output, processes)) == ["22 compiled", "22 loaded", "22 loaded"]
 
 
 def test_changed_constant_in_another_file_invalidates_the_kernel(package_directory):
-    assert read_output(start_script(package_directory)) == "22 1"
+    assert read_output(start_script(package_directory)) == "22 compiled"
     (package_directory / "constants.py").write_text("FACTOR = 3\n")
-    assert read_output(start_script(package_directory)) == "33 1"
+    assert read_output(start_script(package_directory)) == "33 compiled"
 
 
 def test_forbid_compilation_allows_only_cached_kernels(package_directory):
     script = f"with forbid_compilation(): {PRINT_RESULT}"
     assert read_output(start_script(package_directory, script)).endswith("CacheMissError: compute_value")
     read_output(start_script(package_directory))
-    assert read_output(start_script(package_directory, script)) == "22 0"
+    assert read_output(start_script(package_directory, script)) == "22 loaded"

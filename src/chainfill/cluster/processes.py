@@ -19,6 +19,7 @@ import msgspec
 from chainfill.cluster.topology import Role
 from chainfill.errors import ChainfillError
 from chainfill.files import create_directory, write_file
+from chainfill.rpc.heap import MMAP_THRESHOLD_BYTES, TRIM_THRESHOLD_BYTES
 
 logger = logging.getLogger(__name__)
 
@@ -28,10 +29,8 @@ STABLE_LIFETIME_SECONDS = 10.0
 STOP_TIMEOUT_SECONDS = 3.0
 MAX_LOG_BYTES = 16 << 20
 MALLOC_ENVIRONMENT = {
-    # By default glibc maps and unmaps each multi-megabyte buffer, and the page faults cost ten times
-    # the copy. 32 MiB is the highest threshold that it accepts.
-    "MALLOC_MMAP_THRESHOLD_": str(32 << 20),
-    "MALLOC_TRIM_THRESHOLD_": str(128 << 20),
+    "MALLOC_MMAP_THRESHOLD_": str(MMAP_THRESHOLD_BYTES),
+    "MALLOC_TRIM_THRESHOLD_": str(TRIM_THRESHOLD_BYTES),
     "MALLOC_ARENA_MAX": "2",
 }
 

@@ -2,8 +2,8 @@
 
 import contextlib
 import fcntl
-import os
 from collections.abc import Callable, Iterator
+from pathlib import Path
 from typing import Any, TypeVar, cast
 
 from numba.core import event
@@ -29,7 +29,6 @@ class _KernelCache(FunctionCache):  # type: ignore[misc]
 
     def __init__(self, function: Callable[..., Any]) -> None:
         super().__init__(function)
-        self.lock_path = os.path.join(self.cache_path, f"{self._impl.filename_base}.lock")
         self._cache_file = IndexDataCacheFile(
             self.cache_path, self._impl.filename_base, hash_sources(function.__code__.co_filename)
         )
@@ -39,6 +38,15 @@ class _KernelCache(FunctionCache):  # type: ignore[misc]
         rtsys.initialize(target_context)
         return self._load_overload(signature, target_context)
 
+    @contextlib.contextmanager
+    def lock_entry(self) -> Iterator[None]:
+        """Let one process compile while the others wait for its result, if the file system has locks."""
+        with contextlib.ExitStack() as stack:
+            with contextlib.suppress(OSError):
+                lock_path = Path(self.cache_path, f"{self._impl.filename_base}.lock")
+                fcntl.lockf(stack.enter_context(lock_path.open("ab")), fcntl.LOCK_EX)
+            yield
+
 
 class _Kernel(CPUDispatcher):  # type: ignore[misc]
     def __init__(self, function: Callable[..., Any], allocates: bool) -> None:
@@ -46,15 +54,12 @@ class _Kernel(CPUDispatcher):  # type: ignore[misc]
         self._cache = _KernelCache(function)
 
     def compile(self, signature: Any) -> Any:
-        """Lock the kernel, so that one process compiles it and the others load the result.
-
-        Two unlocked processes could also save different signatures under the same file name.
-        """
-        os.makedirs(self._cache.cache_path, exist_ok=True)
-        # A `lockf` lock belongs to the process: children don't inherit it, and threads need another lock.
-        with global_compiler_lock, open(self._cache.lock_path, "ab") as lock_file:
-            fcntl.lockf(lock_file, fcntl.LOCK_EX)
-            return super().compile(signature)
+        """Loading takes no file lock, so a paused process can delay only a first start."""
+        with global_compiler_lock:
+            with contextlib.suppress(CacheMissError), forbid_compilation():
+                return super().compile(signature)
+            with self._cache.lock_entry():
+                return super().compile(signature)
 
 
 class _CompilationGuard(event.Listener):  # type: ignore[misc]

@@ -87,7 +87,7 @@ class EndpointClient:
     async def call(
         self, calls: Sequence[Call], is_final: Callable[[CallResult], bool] = lambda result: False
     ) -> list[CallResult]:
-        """Send `calls` in batches. A failure remains if retries did not cure it or `is_final` accepts it."""
+        """Send `calls` in batches. A failure remains if it outlasts the retries or satisfies `is_final`."""
         results = [CallResult()] * len(calls)
         pending = list(range(len(calls)))
         failure_count = timeout_count = 0
@@ -211,7 +211,7 @@ class EndpointClient:
 
 
 def _is_tag_unsupported(result: CallResult) -> bool:
-    """Nodes that predate the tag refuse it as an invalid parameter, in many different words."""
+    """Nodes that predate the tag refuse it as an invalid parameter, with many different messages."""
     if result.failure is None:
         return result.value is None
     return result.failure.outcome not in (

@@ -93,7 +93,7 @@ class Exchange:
             results = _match_replies(await self._transport.post(self.endpoint.url, body, timeout), len(calls))
         except TransportError as error:
             results = [CallResult(failure=error.failure)] * len(calls)
-        # Whatever its words, an error that every member of a batch draws may be about batching.
+        # An unrecognized error for every call of a batch may mean that the endpoint refuses this batch size.
         outcomes = {result.failure and result.failure.outcome for result in results}
         is_batch_refused = len(calls) > self.limits.accepted_batch_size and outcomes <= {
             Outcome.UNKNOWN_ERROR,

@@ -13,6 +13,10 @@ TRIM_INTERVAL_BYTES = 4 << 20
 COLLECTION_INTERVAL_BYTES = 512 << 20
 """Python schedules its full collections by object count, and a few objects in a cycle can hold megabytes."""
 
+MMAP_THRESHOLD_BYTES = 32 << 20
+"""glibc's maximum. By default it maps each large buffer anew, and the page faults cost ten times the copy."""
+TRIM_THRESHOLD_BYTES = 128 << 20
+
 _M_TRIM_THRESHOLD = -1
 _M_MMAP_THRESHOLD = -3
 
@@ -26,8 +30,8 @@ class Heap:
         self._process = psutil.Process()
         self._libc = ctypes.CDLL(None) if platform.libc_ver()[0] == "glibc" else None
         if self._libc is not None:
-            self._libc.mallopt(_M_MMAP_THRESHOLD, 32 << 20)
-            self._libc.mallopt(_M_TRIM_THRESHOLD, 128 << 20)
+            self._libc.mallopt(_M_MMAP_THRESHOLD, MMAP_THRESHOLD_BYTES)
+            self._libc.mallopt(_M_TRIM_THRESHOLD, TRIM_THRESHOLD_BYTES)
 
     def record_parsed_bytes(self, byte_count: int) -> None:
         """Free memory at intervals of the work done."""

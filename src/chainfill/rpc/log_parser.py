@@ -86,7 +86,7 @@ class ResponseParser:
         if self.size - self._cut_size < self._scan_size:
             return
         text = b"".join(self._parts)
-        self._scan_text(text)  # `finish` meets the same failure again, unless more text cures it.
+        self._scan_text(text)  # A failure recurs in `finish`, unless its cause is that `text` is incomplete.
         start, end, _, _ = self._output.checkpoint.tolist()
         self._output.checkpoint[CUT_END] = start
         self._parts = [text[:start], text[end:]]

@@ -17,7 +17,6 @@ MAX_PAGE_OFFSET = 0xFFFF
 MAX_ENTRY_COUNT = 160_000
 """Bounds a writer's memory and the size of a download. A segment that needs more starts another."""
 
-
 _SLOT_BITS = 18
 _SLOT_MASK = (1 << _SLOT_BITS) - 1
 _ENTRY_SIZE = WORD_SIZE + 4
@@ -97,7 +96,7 @@ class DictionaryBuilder:
         self._resize(MAX_ENTRY_COUNT // 16)
 
     def grow(self) -> bool:
-        """Make room after `find_references` failed. Returns False if the dictionary is at its limits."""
+        """Raise the capacity after `find_references` failed. Returns False at the dictionary's limits."""
         capacity = int(self.state[_ENTRY_CAPACITY // 4])
         if self.state[_ENTRY_COUNT // 4] < capacity or capacity == MAX_ENTRY_COUNT:
             return False

@@ -54,13 +54,13 @@ class SinkPool:
         self._upload_bytes = 0
         self._window = Budget(MAX_WINDOW_BYTES)
         self._has_filled = False
-        self._has_room = asyncio.Event()
-        self._has_room.set()
+        self._has_capacity = asyncio.Event()
+        self._has_capacity.set()
         self._error: tuple[float, str] | None = None
 
     @property
     def is_full(self) -> bool:
-        return not self._has_room.is_set()
+        return not self._has_capacity.is_set()
 
     def has_filled(self) -> bool:
         """Tell whether pending uploads have stopped the fetching since the last call."""
@@ -75,9 +75,9 @@ class SinkPool:
             logger.warning("Cannot use the store: %s", error)
         self._error = (time.monotonic(), str(error))
 
-    async def wait_for_room(self) -> None:
+    async def wait_for_capacity(self) -> None:
         while self.is_full:
-            await self._has_room.wait()
+            await self._has_capacity.wait()
 
     def flush_due(self, awaited_blocks: Mapping[str, Collection[tuple[RecordKind, int]]]) -> None:
         now = time.monotonic()
@@ -92,10 +92,10 @@ class SinkPool:
     def add_upload_bytes(self, size: int) -> None:
         self._upload_bytes += size
         if self._upload_bytes > UPLOAD_BYTES:
-            self._has_room.clear()
+            self._has_capacity.clear()
             self._has_filled = True
         else:
-            self._has_room.set()
+            self._has_capacity.set()
 
     async def save_record(self, builder: RecordBuilder, target: SinkTarget) -> None:
         if builder.last_block_hash is None:
@@ -171,7 +171,7 @@ class RecordSink:
         ):
             self.flush()
         self._pool.limit_open_bytes()
-        await self._pool.wait_for_room()
+        await self._pool.wait_for_capacity()
 
     def is_due(self, now: float, awaited_blocks: Collection[tuple[RecordKind, int]]) -> bool:
         builder = self._builder
