@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 from chainfill.abi.decoder import Bytes, Integers
 from chainfill.abi.text import read_magnitude
 from chainfill.abi.types import WORD_SIZE
-from chainfill.jit import nonallocating_kernel
+from chainfill.jit import kernel
 from chainfill.logs.memory import count_leading_zeros, get_address, store64, swap_bytes
 
 BIGNUM = pa.opaque(pa.binary(), "bignum", "DuckDB")
@@ -26,7 +26,7 @@ def build_bignum_array(words: Bytes, token_indexes: Integers, signed: bool) -> p
     return pa.Array.from_buffers(BIGNUM, len(token_indexes), buffers)
 
 
-@nonallocating_kernel
+@kernel
 def _write_bignums(
     values: Bytes, offsets: NDArray[np.int32], words: Bytes, token_indexes: Integers, signed: bool
 ) -> None:

@@ -14,7 +14,7 @@ from chainfill.abi.model import Event, Parameter
 from chainfill.abi.program import compile_events
 from chainfill.abi.text import MAX_WORD_TEXT_SIZE, OUTPUT_SLACK, write_hex, write_value
 from chainfill.abi.types import WORD_SIZE, get_integer_format, is_hashed, split_array
-from chainfill.jit import nonallocating_kernel
+from chainfill.jit import kernel
 from chainfill.logs import LogBatch
 from chainfill.logs.memory import get_address
 
@@ -136,7 +136,7 @@ def build_hex_array(
     return build_text_array(offsets, text[: offsets[-1]], validity)
 
 
-@nonallocating_kernel
+@kernel
 def _write_hex_values(
     text: Bytes, offsets: Integers, source: Bytes, starts: Integers, sizes: Integers
 ) -> None:
@@ -146,7 +146,7 @@ def _write_hex_values(
         offsets[index + 1] = output - get_address(text)
 
 
-@nonallocating_kernel
+@kernel
 def _write_values(
     text: Bytes,
     offsets: Integers,

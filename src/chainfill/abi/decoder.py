@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 from chainfill.abi import program as layout
 from chainfill.abi.program import Program
 from chainfill.abi.types import MAX_TYPE_DEPTH, WORD_SIZE
-from chainfill.jit import inline_subroutine, nonallocating_kernel, subroutine
+from chainfill.jit import inline_subroutine, kernel, subroutine
 from chainfill.logs import MAX_TOPIC_COUNT, LogBatch
 from chainfill.logs.memory import (
     Address,
@@ -96,7 +96,7 @@ def get_writable(array: Bytes) -> Bytes:
     return array if array.flags.writeable else array.copy()
 
 
-@nonallocating_kernel
+@kernel
 def _decode_rows(
     tables: tuple[Integers, Integers, Integers],
     columns: tuple[Bytes, Bytes, Integers, Bytes],

@@ -16,7 +16,7 @@ from chainfill.abi.text import (
     write_text,
 )
 from chainfill.abi.types import WORD_SIZE
-from chainfill.jit import nonallocating_kernel, subroutine
+from chainfill.jit import kernel, subroutine
 from chainfill.logs import LogBatch
 from chainfill.logs.memory import Address, get_address, load64
 
@@ -97,7 +97,7 @@ def _allocate_output(program: Program, tokens: Tokens, extra_size: int) -> Bytes
     return np.empty(size + extra_size + OUTPUT_SLACK, np.uint8)
 
 
-@nonallocating_kernel
+@kernel
 def _measure_tokens(steps: Integers, token_steps: Integers, words: Bytes) -> int:
     size = 0
     for token in range(len(token_steps)):
@@ -105,7 +105,7 @@ def _measure_tokens(steps: Integers, token_steps: Integers, words: Bytes) -> int
     return size
 
 
-@nonallocating_kernel
+@kernel
 def _write_argument_objects(
     text: Bytes,
     offsets: Integers,
@@ -131,7 +131,7 @@ def _write_fragment(output: Address, fragments: tuple[Address, Address], index: 
     return write_text(output, text + start, load64(offsets + 8 * index + 8) - start)
 
 
-@nonallocating_kernel
+@kernel
 def _write_events(
     text: Bytes,
     fragment_arrays: tuple[Bytes, Integers],

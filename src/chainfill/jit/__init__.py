@@ -1,6 +1,6 @@
 """The decorators that compile functions with Numba. Python calls kernels, and kernels call subroutines."""
 
-from chainfill.jit.kernels import CacheMissError, forbid_compilation, kernel, nonallocating_kernel
+from chainfill.jit.kernels import CacheMissError, forbid_compilation, kernel
 from chainfill.jit.subroutines import inline_subroutine, kernel_part, prevent_inlining, subroutine
 
 __all__ = [
@@ -9,7 +9,6 @@ __all__ = [
     "inline_subroutine",
     "kernel",
     "kernel_part",
-    "nonallocating_kernel",
     "prevent_inlining",
     "subroutine",
 ]

@@ -17,7 +17,7 @@ from chainfill.jit.source_hash import hash_sources
 Function = TypeVar("Function", bound=Callable[..., Any])
 
 # Without the Numba runtime a function cannot allocate, and using an array costs no atomic reference count.
-NONALLOCATING_OPTIONS = {"nopython": True, "error_model": "numpy", "no_cfunc_wrapper": True, "_nrt": False}
+COMMON_OPTIONS = {"nopython": True, "error_model": "numpy", "no_cfunc_wrapper": True, "_nrt": False}
 
 
 class CacheMissError(Exception):
@@ -49,8 +49,8 @@ class _KernelCache(FunctionCache):  # type: ignore[misc]
 
 
 class _Kernel(CPUDispatcher):  # type: ignore[misc]
-    def __init__(self, function: Callable[..., Any], allocates: bool) -> None:
-        super().__init__(function, targetoptions=NONALLOCATING_OPTIONS | {"nogil": True, "_nrt": allocates})
+    def __init__(self, function: Callable[..., Any]) -> None:
+        super().__init__(function, targetoptions=COMMON_OPTIONS | {"nogil": True})
         self._cache = _KernelCache(function)
 
     def compile(self, signature: Any) -> Any:
@@ -71,12 +71,8 @@ class _CompilationGuard(event.Listener):  # type: ignore[misc]
 
 
 def kernel(function: Function) -> Function:
-    return cast(Function, _Kernel(function, allocates=True))
-
-
-def nonallocating_kernel(function: Function) -> Function:
-    """Like `kernel`, for a `function` that creates no arrays."""
-    return cast(Function, _Kernel(function, allocates=False))
+    """`function` cannot create arrays: its caller allocates the output."""
+    return cast(Function, _Kernel(function))
 
 
 @contextlib.contextmanager

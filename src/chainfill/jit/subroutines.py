@@ -14,7 +14,7 @@ from numba.core.compiler import Compiler
 from numba.core.registry import CPUDispatcher
 from numba.extending import intrinsic
 
-from chainfill.jit.kernels import NONALLOCATING_OPTIONS, Function
+from chainfill.jit.kernels import COMMON_OPTIONS, Function
 
 
 class _IrLibrary(JITCodeLibrary):  # type: ignore[misc]
@@ -38,9 +38,7 @@ class _SubroutineCompiler(Compiler):  # type: ignore[misc]
 class _Subroutine(CPUDispatcher):  # type: ignore[misc]
     def __init__(self, function: Callable[..., Any], is_inlined: bool) -> None:
         options = {"no_cpython_wrapper": True, "no_rewrites": True, "forceinline": is_inlined}
-        super().__init__(
-            function, targetoptions=NONALLOCATING_OPTIONS | options, pipeline_class=_SubroutineCompiler
-        )
+        super().__init__(function, targetoptions=COMMON_OPTIONS | options, pipeline_class=_SubroutineCompiler)
 
     def __call__(self, *arguments: Any) -> Any:
         """A call from Python is interpreted."""

@@ -8,7 +8,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from chainfill.jit import inline_subroutine, nonallocating_kernel, subroutine
+from chainfill.jit import inline_subroutine, kernel, subroutine
 from chainfill.logs.batch import ROW_COLUMNS, ROW_SIZES
 from chainfill.logs.memory import copy_bytes, get_address, load8, load32, load64, prefetch, store64
 
@@ -23,7 +23,7 @@ _PREFETCH_BYTES = 1024
 _ENTRY_SIZE = 24
 
 
-@nonallocating_kernel
+@kernel
 def describe_columns(table: NDArray[np.int64], index: int, columns: tuple[Any, ...]) -> bool:
     """Fill `table[index]` from the contiguous `columns`. Returns whether their sizes agree."""
     row_count = len(columns[0])
@@ -50,7 +50,7 @@ def _describe_column(table: NDArray[np.int64], index: int, column: int, array: A
     return bool(array.nbytes == size)
 
 
-@nonallocating_kernel
+@kernel
 def locate_rows(
     table: NDArray[np.int64],
     starts: NDArray[np.int64],
@@ -79,7 +79,7 @@ def locate_rows(
     return True
 
 
-@nonallocating_kernel
+@kernel
 def copy_rows(table: NDArray[np.int64], locations: NDArray[np.int32]) -> None:
     """Copy the rows at `locations` into the last batch of `table`, whose `data_offsets` are set."""
     # A constant size turns each copy into a few moves.
@@ -112,7 +112,7 @@ def _copy_column(table: NDArray[np.int64], locations: NDArray[np.int32], column:
         target = copy_bytes(target, source, size)
 
 
-@nonallocating_kernel
+@kernel
 def is_strictly_sorted(
     block_number: NDArray[np.int64], transaction_index: NDArray[np.uint32], log_index: NDArray[np.uint32]
 ) -> bool:
@@ -129,7 +129,7 @@ def is_strictly_sorted(
     return is_sorted
 
 
-@nonallocating_kernel
+@kernel
 def sort_rows(
     table: NDArray[np.int64], entries: NDArray[np.int64], runs: NDArray[np.int64], drops_unmatched: bool
 ) -> tuple[int, int]:
@@ -177,7 +177,7 @@ def _is_before(entry: int, other: int) -> bool:
     return (load64(entry) < load64(other)) | is_same_block & (load64(entry + 8) < load64(other + 8))
 
 
-@nonallocating_kernel
+@kernel
 def drop_copies(entries: NDArray[np.int64], order: NDArray[np.int64], copies: NDArray[np.int64]) -> int:
     """Write the index of the first of `entries` with each key to `order`, and return how many there are.
 
@@ -193,7 +193,7 @@ def drop_copies(entries: NDArray[np.int64], order: NDArray[np.int64], copies: ND
     return count
 
 
-@nonallocating_kernel
+@kernel
 def merge_copies(
     table: NDArray[np.int64], starts: NDArray[np.int64], copies: NDArray[np.int64]
 ) -> tuple[int, int]:

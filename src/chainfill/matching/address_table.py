@@ -14,7 +14,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from chainfill.jit import inline_subroutine, nonallocating_kernel
+from chainfill.jit import inline_subroutine, kernel
 from chainfill.logs.memory import prefetch_row
 
 ABSENT = -1
@@ -92,7 +92,7 @@ def _set_entry(table: AddressTable, slot_index: int, address_hash: int, entry: i
     table.slots[slot_index] = address_hash >> 31 & -len(table.slots) | entry + 1
 
 
-@nonallocating_kernel
+@kernel
 def find_values(
     table: AddressTable,
     addresses: AddressWords,
@@ -117,7 +117,7 @@ def find_values(
             values[index] = default if entry == ABSENT else table.values[entry]
 
 
-@nonallocating_kernel
+@kernel
 def insert_minimum(
     table: AddressTable, entry_count: int, addresses: AddressWords, values: NDArray[np.int64]
 ) -> int:
@@ -137,7 +137,7 @@ def insert_minimum(
     return entry_count
 
 
-@nonallocating_kernel
+@kernel
 def remove_above(table: AddressTable, entry_count: int, max_value: int) -> int:
     """Remove the entries whose value exceeds `max_value`, and return the entry count."""
     mask = len(table.slots) - 1

@@ -7,7 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from chainfill.config.model import Source
-from chainfill.jit import nonallocating_kernel
+from chainfill.jit import kernel
 from chainfill.logs import MAX_TOPIC_COUNT
 from chainfill.logs.memory import prefetch_row
 
@@ -54,7 +54,7 @@ def build_event_table(sources: Sequence[Source]) -> EventTable:
     return EventTable(slots, topics, source_masks)
 
 
-@nonallocating_kernel
+@kernel
 def match_events(
     table: EventTable, topics: NDArray[np.uint64], topic_count: NDArray[np.uint8], masks: NDArray[np.uint64]
 ) -> None:
@@ -73,7 +73,7 @@ def match_events(
         masks[row] = table.source_masks[table.slots[slot_index], min(topic_count[row], MAX_TOPIC_COUNT)]
 
 
-@nonallocating_kernel
+@kernel
 def match_topic_prefixes(
     prefixes: NDArray[np.uint64], topics: NDArray[np.uint64], is_match: NDArray[np.bool_]
 ) -> None:

@@ -17,7 +17,7 @@ from numpy.typing import NDArray
 from chainfill import abi
 from chainfill.abi.model import Event
 from chainfill.config.model import MAX_BLOCK, ChainDefinition, Source
-from chainfill.jit import nonallocating_kernel
+from chainfill.jit import kernel
 from chainfill.logs import MAX_TOPIC_COUNT, LogBatch
 from chainfill.matching.address_table import (
     ABSENT,
@@ -120,7 +120,7 @@ def _build_address_table(sources: Sequence[Source]) -> AddressTable:
     return table
 
 
-@nonallocating_kernel
+@kernel
 def _add_declared_matches(
     rows: NDArray[np.int64],
     candidates: NDArray[np.uint64],
@@ -131,7 +131,7 @@ def _add_declared_matches(
         matches[rows[index]] |= candidates[rows[index]] & address_masks[index]
 
 
-@nonallocating_kernel
+@kernel
 def _add_child_matches(
     rows: NDArray[np.int64],
     block_number: NDArray[np.int64],
@@ -149,7 +149,7 @@ def _find_rows(masks: NDArray[np.uint64], source_mask: int) -> NDArray[np.int64]
     return rows[: _list_rows(masks, np.uint64(source_mask), rows)]
 
 
-@nonallocating_kernel
+@kernel
 def _list_rows(masks: NDArray[np.uint64], source_mask: np.uint64, rows: NDArray[np.int64]) -> int:
     count = 0
     for row in range(len(masks)):

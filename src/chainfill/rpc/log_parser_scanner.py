@@ -10,7 +10,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from chainfill.jit import inline_subroutine, kernel_part, nonallocating_kernel, prevent_inlining, subroutine
+from chainfill.jit import inline_subroutine, kernel, kernel_part, prevent_inlining, subroutine
 from chainfill.logs import MAX_TOPIC_COUNT
 from chainfill.rpc import log_parser_json as json
 from chainfill.rpc.log_parser_json import (
@@ -281,7 +281,7 @@ def _read_result(text: Span, position: int, depth: int, is_receipts: bool, outpu
     return position
 
 
-@nonallocating_kernel
+@kernel
 def scan_response(body: NDArray[np.uint8], output: Output) -> int:
     """Fill `output` from one reply or a batch of them. Return a failure, or the length of `body`."""
     text = get_span(body)

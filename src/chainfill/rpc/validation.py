@@ -3,7 +3,7 @@
 import numpy as np
 from numpy.typing import NDArray
 
-from chainfill.jit import nonallocating_kernel
+from chainfill.jit import kernel
 from chainfill.logs import ConflictingLogsError, LogBatch
 from chainfill.logs.memory import WORD_SIZE, compare_words, get_address
 from chainfill.rpc.endpoint_trust import MIN_ANSWERS
@@ -35,7 +35,7 @@ def sort_logs(*batches: LogBatch, drops_unmatched: bool = False) -> LogBatch:
     return logs
 
 
-@nonallocating_kernel
+@kernel
 def _find_hash_conflict(block_number: NDArray[np.int64], block_hash: NDArray[np.uint8]) -> int:
     """Return the first row with the previous row's `block_number` and another `block_hash`, or -1."""
     for row in range(1, len(block_number)):
