@@ -266,3 +266,27 @@ async def test_error_that_header_calls_draw_too_counts_against_the_rate_and_keep
         endpoint = permits.describe_endpoints("test")[0]
     assert endpoint.refused_count > refused_count
     assert endpoint.limits.supports_receipts
+
+
+async def test_gap_before_a_block_over_a_suffix_cap_takes_few_calls():
+    provider = FakeProvider([1, 17_025, *[18_695] * 70], HEAD_BLOCK)
+    provider.corrupt = provider.corrupt_block = lambda logs, *_: logs[-50:]
+    async with open_client(provider) as (client, _):
+        assert await fetch_keys(client, 15_000, 19_999) == provider.list_keys(15_000, 19_999)
+    assert provider.call_count < 300
+
+
+async def test_head_range_over_the_result_cap_is_halved():
+    def refuse_many(logs, *_):
+        if len(logs) > 40:
+            raise RefusalError("query returned more than 40 results")
+        return logs
+
+    provider = FakeProvider(range(64), 63)
+    provider.corrupt = refuse_many
+    async with open_client(provider) as (client, _):
+        headers = await client.get_headers(range(64), 0)
+        provider.call_count = 0
+        logs = await client.get_block_logs(headers, build_head_filter(DEFINITION.sources), 0)
+    assert list_batch_keys(logs) == provider.list_keys(0, 63)
+    assert provider.call_count < 12

@@ -19,6 +19,7 @@ from chainfill.rpc.endpoint_client import EndpointClient
 from chainfill.rpc.errors import OversizedBlockError, RpcError
 from chainfill.rpc.headers import BlockHeader
 from chainfill.rpc.log_filter import LogFilter
+from chainfill.rpc.permits import Outcome
 from chainfill.rpc.validation import (
     MIN_HIDDEN_CAP,
     drop_stray_logs,
@@ -37,8 +38,10 @@ async def fetch_block_logs(
 ) -> LogBatch:
     """Return the sorted logs of consecutive `headers`, with timestamps. Raises `RpcError`."""
     await check_block_hash_support(client)
-    batches = [await _fetch_witnessed_blocks(client, headers, log_filter)]
-    witnessed = batches[0].block_number
+    if (logs := await _fetch_witnessed_blocks(client, headers, log_filter)) is None:
+        halves = headers[: len(headers) // 2], headers[len(headers) // 2 :]
+        return LogBatch.concatenate([await fetch_block_logs(client, half, log_filter) for half in halves])
+    batches, witnessed = [logs], logs.block_number
     if len(witnessed):
         # Its first and last blocks may be cut, so they are fetched again.
         headers = [header for header in headers if not witnessed[0] < header.number < witnessed[-1]]
@@ -70,16 +73,19 @@ async def _fetch_each_block(
 
 async def _fetch_witnessed_blocks(
     client: EndpointClient, headers: Sequence[BlockHeader], log_filter: LogFilter
-) -> LogBatch:
+) -> LogBatch | None:
     """Try one range query for many blocks. Return no logs unless it proves all between its first and last.
 
     A log with the hash of its header shows that the node was on this branch up to that block.
+    None means that the query has too many results.
     """
     block_count = min(len(headers), client.limits.max_range or len(headers))
     if block_count < MIN_RANGE_QUERY_BLOCKS or not _is_filter_allowed(client, log_filter):
         return LogBatch.empty()
     first_block, last_block = headers[0].number, headers[block_count - 1].number
     [result] = await client.call([log_filter.build_range_call(first_block, last_block)])
+    if result.failure is not None and result.failure.outcome is Outcome.TOO_MANY_RESULTS:
+        return None
     received = result.logs or LogBatch.empty()
     requested = drop_stray_logs(received, log_filter, first_block, last_block)
     indexes = requested.block_number - first_block

@@ -51,6 +51,8 @@ class BatchPlanner:
         self.log_filter = log_filter
         self.lowest_block = lowest_block
         """No overlap reaches below this block."""
+        self.capped_block: int | None = None
+        """Its logs alone fill a response, so they prove nothing about the blocks before it."""
         self.has_missed_block = False
         """A backend lacked a block of the last batch."""
         self._error_counts: Counter[CheckTarget] = Counter()
@@ -213,7 +215,8 @@ class BatchPlanner:
 
         last_block = first_block + block_count - 1
         if next_log_block is not None:
-            last_block = min(last_block, next_log_block)
+            is_excluded = self._proof.next_block < next_log_block == self.capped_block
+            last_block = min(last_block, next_log_block - is_excluded)
         if last_block > task_end:
             # The blocks of a margin that has shown no log may be the very cause of an empty answer.
             is_margin_useless = self.has_missed_block or self._answer_count >= MAX_MARGIN_ANSWERS

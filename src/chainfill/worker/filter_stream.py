@@ -318,6 +318,8 @@ class FilterStream:
             # The response may be truncated and is not even a vote, so the same request must not be repeated.
             if logs.block_number[-1] <= start_block:
                 return _Step.FETCH_SINGLE_BLOCK
+            if logs.block_number[0] == logs.block_number[-1]:
+                self._planner.capped_block = int(logs.block_number[0])
             self.sizer.limit_block_count(query.block_count // 2)
         self._rejected_count = 0 if is_vote else self._rejected_count + 1
         exchange.report.may_be_pruned = self._rejected_count > MAX_PROMPT_RETRIES
@@ -432,6 +434,7 @@ class FilterStream:
         else:
             self._proof.accept_block(block_number)
             self._planner.lowest_block = block_number + 1
-            # A count that stays high would send every later block here before the refusal is understood.
-            self.sizer.failure_count = 0
-            self.sizer.limit_block_count(2)
+            if self.sizer.failure_count:
+                # A count that stays high would send every later block here before the refusal is understood.
+                self.sizer.failure_count = 0
+                self.sizer.limit_block_count(2)
