@@ -3,11 +3,13 @@
     python benchmarks/kernels.py [--libraries] [--children 2000000] [--logs 1000]
 
 The responses imitate Uniswap V2 pairs, with a few pairs far busier than the rest. Each step's result is
-checked against the generated values. Exits with status 1 if a step misses its target.
+checked against the generated values. Exits with status 1 if a step misses its target, as
+match + select does: see docs/performance.md.
 """
 
 import argparse
 import asyncio
+import copy
 import json
 import resource
 import secrets
@@ -205,6 +207,7 @@ def main() -> int:
     parse_ns = measure_step("parse", parse_logs, bodies, log_count)
     measure_step("parse + match + select", lambda body: match_and_select(parse_logs(body)), bodies, log_count)
     measure_step("match", lambda logs: matcher.match(logs, 0b11), bodies, log_count, parse_logs)
+    measure_step("copy the rows (roofline)", copy.deepcopy, bodies, log_count, parse_logs)
     match_and_select_ns = measure_step("match + select", match_and_select, bodies, log_count, parse_logs)
     measure_step("sort_unique (sorted input)", LogBatch.sort_unique, bodies, log_count, parse_logs)
     for response in responses:
@@ -219,8 +222,14 @@ def main() -> int:
         )
         measure_step("msgspec into columns", parse_with_msgspec, bodies, log_count, repeat_count=3)
 
-    print(f"targets: parse {PARSE_TARGET_NS} ns, match + select {MATCH_AND_SELECT_TARGET_NS} ns")
-    return int(parse_ns > PARSE_TARGET_NS or match_and_select_ns > MATCH_AND_SELECT_TARGET_NS)
+    results = {
+        "parse": (parse_ns, PARSE_TARGET_NS),
+        "match + select": (match_and_select_ns, MATCH_AND_SELECT_TARGET_NS),
+    }
+    for name, (measured_ns, target_ns) in results.items():
+        verdict = "meets" if measured_ns <= target_ns else "MISSES"
+        print(f"{name}: {measured_ns:.0f} ns {verdict} its target of {target_ns} ns")
+    return int(any(measured_ns > target_ns for measured_ns, target_ns in results.values()))
 
 
 if __name__ == "__main__":

@@ -56,6 +56,7 @@ def main():
     add("--later-starts", type=int, default=10, help="starts with a filled kernel cache")
     add("--cores", type=parse_cores, default=[], help="pin the indexer, for example 0-7")
     add("--simulator-cores", type=parse_cores, default=[], help="pin the simulator, for example 8-11")
+    add("--set", action="append", default=[], metavar="KEY=JSON", help="simulator setting")
     options = parser.parse_args()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     with (
@@ -67,6 +68,7 @@ def main():
             scale=0.02,
             node_count=4,
             cores=options.simulator_cores,
+            arguments=[f"--set={setting}" for setting in options.set],
         ) as simulator,
     ):
         first_start, *later_starts = [

@@ -49,8 +49,14 @@ The first commit of `chainfill run` came after 2.6 to 4.3 s, against a target of
   together.
 - `PYTHONDONTWRITEBYTECODE` was set where these figures were taken, so a checkout without `compileall` compiles all its modules at
   each start, and later commits have more of them. `make install` runs `compileall`.
-- Not taken: Numba loads its whole compiler before it reads a cached kernel. Skipping that saves 0.08 to 0.15 s, but means replacing
-  a private method.
+- Numba imports its whole compiler before it reads a cached kernel. Our cache class skips that. On an idle machine, over 24 starts
+  each, the median first status went from 1.65-1.80 s (6c52695) to 1.47-1.55 s (2303157), and the first commit from 2.14-2.23 s to
+  1.92-2.02 s. The later commit has other changes too.
+- 5 and 3 of those 24 starts took over 3 s. About 14 calls are in a row, so 13% of the starts meet one of the provider's slow responses.
+  Not taken: hedging those calls after a few tenths of a second. Nothing is known about the provider yet, so a slow one would get
+  them all twice.
+
+The first start after an installation is in [kernel-compilation.md](kernel-compilation.md).
 
 ## Installing etcd and Garage
 

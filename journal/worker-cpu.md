@@ -74,6 +74,44 @@ Later changes, in the whole worker:
 | [Parse as the body arrives](receiving-responses.md), CPU s | 73.6, 79.5, 77.4 | 65.4, 65.8, 65.1 | Idle machine, 40 million events |
 | Drop decoys inside the merge, ns per event; up to 40 MiB more memory | 1,733, 2,110, 1,864, 1,702 | 1,641, 1,951, 1,814, 1,688 | Each pair at the same time, busy machine |
 
+The next rows are ns per event of 2 workers on 12 million events. The variants of a row ran at the same time on one seed, on a busy
+machine. Such pairs differ by up to 3% without any change.
+
+| Change | Before | After | Taken |
+|---|---|---|---|
+| The heap on huge pages (`glibc.malloc.hugetlb=1`); up to 28 MiB more memory | 1,850, 1,725, 1,722, 1,706, 1,743, 1,670 | 1,745, 1,567, 1,680, 1,710, 1,684, 1,538 | Yes |
+| Then three fewer reads of `/proc` per response, the check of block hashes in a kernel, and batches built without dictionaries (each under 1% of the profile, so timed together) | 1,710, 1,684, 1,538 | 1,667, 1,632, 1,503 | Yes |
+| The inherited Python objects on huge pages too (`MADV_COLLAPSE`) | 1,745, 1,567, 1,680 | 1,771, 1,577, 1,661 | No |
+| 64 entries per bin in malloc's thread cache | 1,740, 1,770 | 1,740, 1,805 | No |
+| A finished response waits while others arrive, so that several share the interpreter's cache misses | 1,798, 1,825, 1,810 | 1,724, 1,791, 1,736 | No: it adds latency |
+| No optional filters, so no merge | 2,006, 1,872 | 1,922, 1,809 | No: 14 to 20% more calls |
+| Scan every second chunk | 1,740, 1,770 | 1,719, 1,812 | No |
+| Socket reads of 100 KiB, not 250 | 1,555, 1,580 | 1,638, 1,675 | No |
+| Of 1 MiB | 1,555, 1,580, 1,742, 1,641 | 1,479, 1,487, 1,737, 1,625 | No: 4 to 47 MiB more memory |
+| Of 8 MiB | 1,742, 1,641 | 1,939, 1,832 | No |
+
+On an idle machine with 8 workers the first two rows gain little: 69.8, 66.8 and 64.6 CPU-seconds (6c52695) against 68.8, 64.7 and
+64.4 (2303157). That explains why an earlier trial of huge pages there, listed below, showed nothing.
+
+After them, `perf` puts 34% of a worker in the interpreter and NumPy, 26% in Numba kernels, 27% in Linux and 10% in copies and `malloc`.
+Over half of Linux's share is the zeroing of new pages, which is slow on this virtual machine: 11% of the worker for the page cache
+and up to 6% for the growth of the heap. A response takes 4,300 Python calls.
+
+## Bytes per event with 180,000 children
+
+One run each, by the Parquet metadata of all segments:
+
+| | `full`, 20 million events | `dense`, 600 ms of latency, 10 million |
+|---|---|---|
+| Rows of the average event's segment | 362,000 | 87,000 |
+| Data and hashes | 38.3 | 37.7 |
+| Dictionaries | 7.9 | 10.3 |
+| References, positions, index and metadata | 13.7 | 14.0 |
+| Discovery: the creation events and the children, 21 to 23 MB whatever the event count | 1.1 | 2.1 |
+| Sum | 61.0 | 64.0 |
+
+The format has under 1 byte of known waste left (segment-format.md), so it was not changed.
+
 ## Wall time
 
 On 8 idle cores, 40 million events took 15 s where the workers' CPU time explained 9.3. The rest was 2.6 s to the first
