@@ -1,5 +1,6 @@
 import asyncio
 
+import pytest
 from aiohttp import web
 
 from chainfill.rpc import endpoint_client
@@ -32,8 +33,9 @@ async def poll_head(monkeypatch, *handlers):
         return permits.describe_endpoints("test")[0]
 
 
-async def test_second_request_answers_for_one_that_hangs(monkeypatch):
-    assert (await poll_head(monkeypatch, asyncio.Event().wait)).error_count == 0
+@pytest.mark.parametrize("hanging_count", [1, 3])
+async def test_later_request_answers_for_those_that_hang(monkeypatch, hanging_count):
+    assert (await poll_head(monkeypatch, *[asyncio.Event().wait] * hanging_count)).error_count == 0
 
 
 async def test_failure_of_the_second_request_does_not_end_the_first(monkeypatch):

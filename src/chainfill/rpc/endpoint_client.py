@@ -75,8 +75,8 @@ class EndpointClient:
         self._permits = permits
         self._endpoint_index = endpoint_index
         self._priority = priority
-        self._hedgers: defaultdict[str, Hedger] = defaultdict(Hedger)
-        """By method."""
+        self._hedgers: defaultdict[tuple[str, bool], Hedger] = defaultdict(Hedger)
+        """By method, and whether the batch has more than `MIN_HEADER_BATCH` calls."""
 
     def report(self, **findings: Any) -> None:
         self._permits.report(CallReport(self._definition.name, self._endpoint_index, **findings))
@@ -97,9 +97,12 @@ class EndpointClient:
             batch = [calls[index] for index in indexes]
             timeout = max(FIRST_TIMEOUT, permit.limits.hedge_delay) * TIMEOUT_GROWTH**timeout_count
             request = self._send_batch(permit, batch, timeout, is_final)
-            if self._priority == HEAD_PRIORITY and len(batch) <= MIN_HEADER_BATCH:
+            if self._priority == HEAD_PRIORITY:
+                hedger = self._hedgers[batch[0].method, len(batch) > MIN_HEADER_BATCH]
                 repeat_request = partial(self._repeat_batch, batch, timeout, is_final)
-                request = self._hedgers[batch[0].method].run_request(request, repeat_request)
+                request = hedger.run_request(
+                    request, repeat_request, lambda reply: reply[1] is Outcome.SUCCESS
+                )
             batch_results, outcome = await request
             retried = []
             for index, result in zip(indexes, batch_results, strict=True):
@@ -143,11 +146,17 @@ class EndpointClient:
 
     async def _repeat_batch(
         self, calls: Sequence[Call], timeout: float, is_final: Callable[[CallResult], bool]
-    ) -> tuple[list[CallResult], Outcome] | None:
-        """Return None unless all of `calls` succeed."""
-        permit = await self._acquire_permit(len(calls))
-        results, outcome = await self._send_batch(permit, calls[: permit.call_count], timeout, is_final)
-        return (results, outcome) if outcome is Outcome.SUCCESS and len(results) == len(calls) else None
+    ) -> tuple[list[CallResult], Outcome]:
+        """The results are complete only if the outcome is `SUCCESS`."""
+        results: list[CallResult] = []
+        outcome = Outcome.SUCCESS
+        while (pending := calls[len(results) :]) and outcome is Outcome.SUCCESS:
+            permit = await self._acquire_permit(len(pending))
+            batch_results, outcome = await self._send_batch(
+                permit, pending[: permit.call_count], timeout, is_final
+            )
+            results += batch_results
+        return results, outcome
 
     async def check_chain_id(self) -> None:
         [result] = await self.call([Call("eth_chainId", ())])

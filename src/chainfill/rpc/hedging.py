@@ -1,7 +1,7 @@
 """Repeats a request that takes far longer than similar ones, and takes the first answer."""
 
 import asyncio
-import statistics
+import contextlib
 import time
 from collections import deque
 from collections.abc import Callable, Coroutine
@@ -14,6 +14,10 @@ MAX_SAMPLE_COUNT = 64
 MIN_DELAY_SECONDS = 0.1
 DELAY_FACTOR = 2
 """Times the 90th percentile of the latency, so that fewer than a tenth of the requests are repeated."""
+MIN_UNMEASURED_DELAY_SECONDS = 2.0
+"""With fewer than `MIN_SAMPLE_COUNT` latencies."""
+MAX_BACKOFF_SECONDS = 1.0
+"""Requests that were sent into an outage never answer, so only a new one can find its end."""
 
 
 class Hedger:
@@ -25,31 +29,40 @@ class Hedger:
     async def run_request(
         self,
         request: Coroutine[Any, Any, Result],
-        repeat_request: Callable[[], Coroutine[Any, Any, Result | None]],
+        repeat_request: Callable[[], Coroutine[Any, Any, Result]],
+        is_success: Callable[[Result], bool],
     ) -> Result:
-        """Return the result of `request`, or an earlier one of `repeat_request` that is not None."""
+        """Return the result of `request`, or an earlier success of `repeat_request`."""
 
-        async def run_hedge(timeout: asyncio.Timeout) -> Result | None:
-            if len(self._latencies) < MIN_SAMPLE_COUNT:
-                return None
-            slow_latency = statistics.quantiles(self._latencies, n=10, method="inclusive")[-1]
-            await asyncio.sleep(max(MIN_DELAY_SECONDS, DELAY_FACTOR * slow_latency))
-            if (hedged_result := await repeat_request()) is not None:
-                timeout.reschedule(0)
-            return hedged_result
+        async def run_hedges(request_timeout: asyncio.Timeout) -> Result:
+            """Each hedge replaces the one before it."""
+            delay = self._get_delay()
+            await asyncio.sleep(delay)
+            while True:
+                delay = max(delay, min(2 * delay, MAX_BACKOFF_SECONDS))
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(delay):
+                        if is_success(hedged_result := await repeat_request()):
+                            request_timeout.reschedule(0)
+                            return hedged_result
+                        await asyncio.sleep(delay)
 
         start_time = time.monotonic()
-        result: Result | None
         try:
             async with asyncio.timeout(None) as timeout:
-                hedge = asyncio.create_task(run_hedge(timeout))
+                hedges = asyncio.create_task(run_hedges(timeout))
                 result = await request
         except TimeoutError:
             if not timeout.expired():
                 raise
-            result = hedge.result()
+            result = hedges.result()
         finally:
-            hedge.cancel()
-        self._latencies.append(time.monotonic() - start_time)
-        assert result is not None
+            hedges.cancel()
+        if is_success(result):
+            self._latencies.append(time.monotonic() - start_time)
         return result
+
+    def _get_delay(self) -> float:
+        latencies = sorted(self._latencies) or [0.0]
+        min_delay = MIN_DELAY_SECONDS if len(latencies) >= MIN_SAMPLE_COUNT else MIN_UNMEASURED_DELAY_SECONDS
+        return max(min_delay, DELAY_FACTOR * latencies[int(0.9 * len(latencies))])
