@@ -46,6 +46,10 @@ EXPORT_PARAMETERS = {
 TABLE_READERS = {"parquet": read_parquet_rows, "csv": read_csv_rows}
 
 
+def get_headers(api_key):
+    return {"Authorization": f"Bearer {api_key}"} if api_key else {}
+
+
 def decode_body(body):
     try:
         return msgspec.json.decode(body)
@@ -56,7 +60,9 @@ def decode_body(body):
 class RecordingClient:
     """`request` is always in the terms of /events, whatever the interface."""
 
-    def __init__(self, http, api_urls, chain, history):
+    def __init__(self, http, api_urls, chain, history, api_key=None):
+        """`api_key` is for the commands. `http` must send it too."""
+        self._api_key = api_key
         self._http = http
         self._chain = chain
         self._history = history
@@ -159,6 +165,8 @@ class RecordingClient:
         exchange = Exchange("export command", f"{file_format} file", server, request, time.time())
         options = [f"--{name.replace('_', '-')}={value}" for name, value in request.items()]
         options.append(f"--chain={self._chain}")
+        if self._api_key:
+            options.append(f"--api-key={self._api_key}")
         with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as directory:
             path = Path(directory) / f"events.{file_format}"
             command = ["-m", "chainfill", "export", path, "--url", self.api_urls[server], *options]

@@ -1,6 +1,7 @@
 """A simulator and three `chainfill node` commands on this machine."""
 
 import contextlib
+import itertools
 import json
 import os
 import subprocess
@@ -10,11 +11,14 @@ from pathlib import Path
 
 from chainfill.testbed.ports import PortRange
 from chainfill.testbed.simulator import Simulator
+from chainfill.testbed.waiting import wait_until
 from tests.promises.node import CLUSTER_SIZE, Node
 
 PLANTED_BUGS_DIRECTORY = Path(__file__).with_name("planted_bugs")
 REPOSITORY_DIRECTORY = Path(__file__).parents[2]
 SECRET = "promise-checker-cluster-secret-0123456789"
+START_TIMEOUT_SECONDS = 300
+"""Includes the first compilation of the kernels and the installation of etcd and Garage."""
 SUBNET = "192.168.231"
 UNUSED_LINK_ADDRESS = "02:00:00:00:00:ff"
 
@@ -84,6 +88,7 @@ class Deployment:
         planted_bug=None,
         changes_config=False,
         endpoints=(),
+        is_public=True,
     ):
         """`settings` and `endpoints` are the simulator's. planted_bugs/sitecustomize.py has `planted_bug`."""
         self.machines = IsolatedMachines(cleanups) if is_isolated else None
@@ -93,7 +98,7 @@ class Deployment:
             Simulator(directory, "small,nested", settings, seed=seed, arguments=arguments)
         )
         with self.simulator.config_path.open("a") as config_file:
-            config_file.write("\n[api]\npublic = true\n")
+            config_file.write(f"\n[api]\npublic = {json.dumps(is_public)}\n")
         ports = cleanups.enter_context(contextlib.ExitStack())
         port_range = PortRange()
         ports.callback(port_range.release)
@@ -135,3 +140,11 @@ class Deployment:
             cleanups.callback(node.kill)
             node.start()
             self.nodes.append(node)
+        self.api_key = None if is_public else self._create_api_key()
+
+    def _create_api_key(self):
+        # An attempt that fails may still have taken its name.
+        names = (f"checker{index}" for index in itertools.count())
+        return wait_until(
+            lambda: self.nodes[0].create_api_key(next(names)), "an API key", START_TIMEOUT_SECONDS
+        )

@@ -93,11 +93,20 @@ class Node:
             )
         (self._state_directory / "pid").write_text(str(process.pid))
 
+    def _build_command(self, *arguments):
+        command = self._settings["command"]
+        return [*command[: command.index("node")], *arguments, "--data-dir", self._data_directory]
+
+    def create_api_key(self, name):
+        """Return an empty string while the cluster has not formed."""
+        command = self._build_command("keys", "create", name, "--rate", "100000")
+        return subprocess.run(command, capture_output=True, text=True, check=False).stdout.strip()
+
     def apply_config(self, variant, seed):
         """Return whether `chainfill apply` confirmed the change. If not, it may still take effect."""
-        path, command = self._state_directory / "applied.toml", self._settings["command"]
+        path = self._state_directory / "applied.toml"
         path.write_text(create_config(self._settings["full_config"], variant, seed))
-        command = [*command[: command.index("node")], "apply", path, "--data-dir", self._data_directory]
+        command = self._build_command("apply", path)
         with (self._state_directory / "apply.log").open("ab") as log_file:
             try:
                 subprocess.run(

@@ -11,7 +11,7 @@ import aiohttp
 import msgspec
 
 from tests.promises.chain_driver import ChainDriver, SimulatorControl
-from tests.promises.client import RecordingClient
+from tests.promises.client import RecordingClient, get_headers
 from tests.promises.history import Audit, HistoryWriter
 from tests.promises.promises import Promise
 from tests.promises.readers import Readers
@@ -30,9 +30,9 @@ class Workload:
 
 
 class Recorder:
-    def __init__(self, http, history, api_urls, simulator_url, workload):
+    def __init__(self, http, history, api_urls, simulator_url, workload, api_key):
         self.history = history
-        self.client = RecordingClient(http, api_urls, workload.chain, history)
+        self.client = RecordingClient(http, api_urls, workload.chain, history, api_key)
         control = SimulatorControl(http, simulator_url, workload.chain)
         self.chain = ChainDriver(control, history, random.Random(workload.seed))
         self._servers = range(len(api_urls))
@@ -104,11 +104,13 @@ class Recorder:
 
 
 @contextlib.asynccontextmanager
-async def record_history(directory, api_urls, simulator_url, workload):
+async def record_history(directory, api_urls, simulator_url, workload, api_key=None):
     """Record while the body runs, then audit the final state and save the ground truth."""
-    async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0)) as http:
+    async with aiohttp.ClientSession(
+        connector=aiohttp.TCPConnector(limit=0), headers=get_headers(api_key)
+    ) as http:
         with contextlib.closing(HistoryWriter(directory)) as history:
-            recorder = Recorder(http, history, api_urls, simulator_url, workload)
+            recorder = Recorder(http, history, api_urls, simulator_url, workload, api_key)
             await recorder.chain.take_sample()
             readers = Readers(recorder.client, recorder.chain, workload.pause_seconds)
             async with asyncio.TaskGroup() as group:

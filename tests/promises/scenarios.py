@@ -8,15 +8,14 @@ import time
 
 import aiohttp
 
+from tests.promises.client import get_headers
 from tests.promises.configs import CONFIG_VARIANTS
-from tests.promises.deployment import Deployment
+from tests.promises.deployment import START_TIMEOUT_SECONDS, Deployment
 from tests.promises.history import Audit, Fault
 from tests.promises.node import ALL_NODES, FAULT_SECONDS, draw_nodes, list_node_faults
 from tests.promises.promises import STALENESS_LIMIT_SECONDS, Promise
 from tests.promises.recorder import Workload, record_history
 
-START_TIMEOUT_SECONDS = 300
-"""Includes the first compilation of the kernels and the installation of etcd and Garage."""
 CONFIG_INTERVAL_SECONDS = 15
 CHAIN_SETTINGS = {
     "chain.block_count": 20_000,
@@ -52,7 +51,9 @@ class Scenario:
     async def find_leader(self):
         """The index of the node that most servers name, or a random one if none answers."""
         leaders, names = [], [node.name for node in self.deployment.nodes]
-        async with aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(total=1)) as http:
+        async with aiohttp.ClientSession(
+            headers=get_headers(self.deployment.api_key), timeout=aiohttp.ClientTimeout(total=1)
+        ) as http:
             for url in self.deployment.api_urls:
                 with contextlib.suppress(aiohttp.ClientError, TimeoutError, KeyError, ValueError):
                     async with http.get(f"{url}/v1/cluster") as response:
@@ -241,7 +242,7 @@ async def start_scenario(directory, workload, settings, **options):
     with contextlib.ExitStack() as cleanups:
         deployment = Deployment(cleanups, directory, workload.seed, CHAIN_SETTINGS | settings, **options)
         async with record_history(
-            directory, deployment.api_urls, deployment.simulator.url, workload
+            directory, deployment.api_urls, deployment.simulator.url, workload, deployment.api_key
         ) as recorder:
             assert await recorder.wait_for_status(bool, START_TIMEOUT_SECONDS), "the nodes did not start"
             assert deployment.marker_path.exists() == ("planted_bug" in options), f"cannot plant {options}"
@@ -253,7 +254,7 @@ async def run_random_faults(directory, seed, fault_count, settings, **options):
     """A rate limit stretches the backfill. It ends after a third of the faults."""
     settings = {"chain.event_count": 5_000 * fault_count, "provider.requests_per_second": 30} | settings
     async with start_scenario(
-        directory, Workload(seed), settings, changes_config=True, **options
+        directory, Workload(seed), settings, changes_config=True, is_public=False, **options
     ) as scenario:
         faults, stop = [], asyncio.Event()
         config_changes = asyncio.create_task(
