@@ -47,3 +47,6 @@ What remains is Numba's own Python: type inference and lowering, with no functio
 Numba checks only the file that defines a kernel. After an upgrade that changed a subroutine or a format constant in another file,
 the old machine code kept running. The cache entry now has a hash of all modules of the package that the kernel's file imports,
 directly or not.
+
+Numba also writes a new index before the data file that it names, and reuses the old file's name. A full disk between the two
+writes made the old code valid again. Outdated data files are now deleted first.

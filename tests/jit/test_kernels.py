@@ -74,3 +74,12 @@ def test_forbid_compilation_allows_only_cached_kernels(package_directory):
     assert read_output(start_script(package_directory, script)).endswith("CacheMissError: compute_value")
     read_output(start_script(package_directory))
     assert read_output(start_script(package_directory, script)) == "22 loaded"
+
+
+def test_failed_save_does_not_revive_the_previous_code(package_directory):
+    assert read_output(start_script(package_directory)) == "22 compiled"
+    (package_directory / "constants.py").write_text("FACTOR = 3\n")
+    # The cache's index fits in this file size limit, and the machine code does not.
+    script = f"import resource; resource.setrlimit(resource.RLIMIT_FSIZE, (4096, 4096)); {PRINT_RESULT}"
+    assert "File too large" in read_output(start_script(package_directory, script))
+    assert read_output(start_script(package_directory)) == "33 compiled"

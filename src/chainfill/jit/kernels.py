@@ -38,6 +38,13 @@ class _KernelCache(FunctionCache):  # type: ignore[misc]
         rtsys.initialize(target_context)
         return self._load_overload(signature, target_context)
 
+    def save_overload(self, signature: Any, result: Any) -> None:
+        """Numba writes the index first, and reuses the names of outdated data files, so delete those."""
+        if not self._cache_file._load_index():
+            for path in Path(self.cache_path).glob(f"{self._impl.filename_base}.*.nbc"):
+                path.unlink(missing_ok=True)
+        super().save_overload(signature, result)
+
     @contextlib.contextmanager
     def lock_entry(self) -> Iterator[None]:
         """Let one process compile while the others wait for its result, if the file system has locks."""
