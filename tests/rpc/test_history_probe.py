@@ -26,6 +26,12 @@ async def probe_history(provider, start_block=0):
         return await find_history_start(endpoint, DEFINITION.sources, start_block, provider.head_block)
 
 
+def refuse_range(logs, first_block, last_block):
+    if not logs or last_block > first_block:
+        raise RefusalError("please specify an address")
+    return logs
+
+
 def check_history_start(provider, history_start):
     """It must lie above every pruned log, and leave the endpoint most of its retained blocks."""
     last_pruned_block = provider.list_keys(0, provider.pruned_before - 1)[-1][0]
@@ -61,11 +67,6 @@ async def test_one_pruned_block_above_the_start_block_is_found(seed):
 @pytest.mark.parametrize("seed", range(3))
 async def test_pruned_history_is_found_without_unfiltered_ranges(seed):
     provider = create_provider(300, seed)
-
-    def refuse_range(logs, first_block, last_block):
-        if not logs or last_block > first_block:
-            raise RefusalError("please specify an address")
-        return logs
 
     provider.corrupt = refuse_range
     assert await probe_history(provider) == 0
@@ -131,3 +132,24 @@ async def test_next_leader_reads_the_headers_again_only_after_a_change(change):
         await client.get_finalized_header(HEAD_BLOCK)
     assert (provider.call_count < 10) == (change == "none")
     assert (client.limits[0].history_start > provider.blocks[0]) == (change == "pruning")
+
+
+@pytest.mark.parametrize("accepts_ranges", [True, False])
+async def test_pruned_history_is_found_if_no_sampled_block_has_a_log(accepts_ranges):
+    provider = FakeProvider([20_004, 30_006], 50_000)
+    provider.pruned_before = 25_000
+    if not accepts_ranges:
+        provider.corrupt = refuse_range
+    assert await probe_history(provider) > 20_004
+
+
+async def test_quiet_blocks_after_one_over_the_result_cap_are_not_scanned_one_by_one():
+    def refuse_many(logs, *_):
+        if len(logs) > 50:
+            raise RefusalError("query returned more than 50 results")
+        return logs
+
+    provider = FakeProvider([10, *[20] * 60], HEAD_BLOCK)
+    provider.corrupt = refuse_many
+    assert await probe_history(provider) == 0
+    assert provider.call_count < 100

@@ -25,7 +25,8 @@ from chainfill.rpc.client import ChainClient, RpcTransport
 from chainfill.rpc.errors import RpcError
 from chainfill.rpc.local_permits import LocalPermitSource
 from chainfill.rpc.preflight import check_endpoints
-from chainfill.worker.verification import BlockRange, VerificationReport, Verifier
+from chainfill.rpc.unconfirmed_ranges import BlockRange
+from chainfill.worker.verification import VerificationReport, Verifier
 
 CHILDREN_PAGE_SIZE = 10_000
 POLL_INTERVAL_SECONDS = 0.5

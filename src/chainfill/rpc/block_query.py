@@ -15,7 +15,7 @@ from chainfill.rpc.exchange import Call, CallResult
 from chainfill.rpc.headers import BlockHeader, build_header_call
 from chainfill.rpc.log_filter import LogFilter, pack_addresses
 from chainfill.rpc.log_parser import MalformedResponseError, parse_response
-from chainfill.rpc.log_scan import UNFILTERED
+from chainfill.rpc.log_scan import ENDPOINT_FAILURES, UNFILTERED
 from chainfill.rpc.permits import Outcome
 from chainfill.rpc.validation import drop_stray_logs, is_possibly_truncated, sort_logs
 
@@ -24,14 +24,7 @@ ATTEMPTS_PER_ANSWER = 4
 
 _UNKNOWN_HASH = bytes(range(32))
 _PARAMETER_REFUSALS = (Outcome.UNKNOWN_ERROR, Outcome.UNSUPPORTED_METHOD, Outcome.RANGE_TOO_WIDE)
-_ENDPOINT_FAILURES = (
-    Outcome.RATE_LIMITED,
-    Outcome.QUOTA_EXCEEDED,
-    Outcome.UNAVAILABLE,
-    Outcome.TIMEOUT,
-    Outcome.UNKNOWN_BLOCK,
-    Outcome.PRUNED,
-)
+_BLOCK_FAILURES = (*ENDPOINT_FAILURES, Outcome.UNKNOWN_BLOCK, Outcome.PRUNED)
 """Failures that another way of asking would not avoid."""
 
 
@@ -219,5 +212,5 @@ def _is_unsupported(result: CallResult) -> bool:
 
 
 def _check_endpoint_failure(client: EndpointClient, result: CallResult) -> None:
-    if result.failure is not None and result.failure.outcome in _ENDPOINT_FAILURES:
+    if result.failure is not None and result.failure.outcome in _BLOCK_FAILURES:
         raise client.build_error(result.failure.message)

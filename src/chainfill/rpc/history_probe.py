@@ -10,6 +10,7 @@ import logging
 import zlib
 from collections.abc import Sequence
 from enum import Enum
+from itertools import islice
 
 from chainfill.config.model import Source
 from chainfill.logs import LogBatch
@@ -36,7 +37,9 @@ SAMPLE_COUNT = 16
 MIN_HEADER_COUNT = 4
 MAX_HEADER_COUNT = 280_000
 SAMPLED_HEADER_COUNT = 12_000
-"""Without unfiltered ranges the spacing of the logs is unknown, so evenly spread headers are read."""
+"""Without unfiltered ranges the spacing of the logs is unknown, so at least this many headers are read."""
+MAX_UNCHECKED_BLOCK_COUNT = 20_000
+"""After this many blocks with transactions and no bloom, the headers are taken to have no blooms at all."""
 MAX_HEADER_BATCH = 100
 DEPLOYMENT_PROBE_CALLS = 64
 EMPTY_ANSWER_COUNT = 12
@@ -62,12 +65,12 @@ async def find_history_start(
     start_block = max(start_block, 1)  # The genesis block has no transactions.
     if start_block > head_block:
         return 0
-    canary, checksum = client.limits.canary, client.limits.history_checksum
-    is_checked = canary is not None and checksum == _compute_checksum(
-        sources, start_block, canary.block_number
-    )
-    if canary is not None and is_checked and await _examine_canary(client, canary) is _ProbeResult.RETAINED:
-        return 0
+    if (canary := client.limits.canary) is not None:
+        is_checked = client.limits.history_checksum == _compute_checksum(
+            sources, start_block, canary.block_number
+        )
+        if is_checked and await _examine_canary(client, canary) is _ProbeResult.RETAINED:
+            return 0
     scan = await scan_blocks(client, start_block, min(start_block + WINDOW_BLOCKS, head_block), width=1)
     if scan.logs is not None:
         status, block = await _examine_filtered(client, scan.logs), scan.blocks[0]
@@ -104,10 +107,13 @@ async def _search_below(
 ) -> tuple[_ProbeResult, int]:
     """Return `PRUNED` and such a block, or `UNKNOWN` and the lowest block that shows logs."""
     deployment_block = None
+    accepts_scans = first_scan.next_block > start_block
+    sample_count, longest_search = MAX_HEADER_COUNT if lowest_block > head_block else SAMPLED_HEADER_COUNT, 0
     while lowest_block > start_block:
-        numbers = range(start_block, lowest_block, 1 + (lowest_block - start_block) // SAMPLED_HEADER_COUNT)
-        accepts_scans = first_scan.next_block > start_block
-        if accepts_scans and len(numbers) > MIN_HEADER_COUNT:
+        numbers: Sequence[int] = range(start_block, lowest_block)
+        if not accepts_scans:
+            numbers = _spread_blocks(numbers, sample_count)
+        elif len(numbers) > MIN_HEADER_COUNT:
             lowest_block, spacing = await find_lowest_log(
                 client, first_scan.next_block, lowest_block, head_block
             )
@@ -136,8 +142,15 @@ async def _search_below(
             return status, block
         if status is _ProbeResult.UNKNOWN:
             break
-        lowest_block = block
+        lowest_block, longest_search = block, max(longest_search, numbers.index(block))
+        sample_count = min(SAMPLED_HEADER_COUNT + 2 * EXPECTED_BLOCK_COUNT * longest_search, MAX_HEADER_COUNT)
     return _ProbeResult.UNKNOWN, lowest_block
+
+
+def _spread_blocks(blocks: Sequence[int], count: int) -> list[int]:
+    """Return up to `count` of `blocks`, in passes that each span all of them."""
+    step = 1 + len(blocks) // SAMPLED_HEADER_COUNT
+    return list(islice((block for offset in range(step) for block in blocks[offset::step]), count))
 
 
 async def _bisect_history_start(client: EndpointClient, pruned_block: int, head_block: int) -> int:
@@ -173,8 +186,8 @@ async def _examine_blocks(
 
     At most `receipt_budget` blocks with transactions and without a bloom are judged by their receipts.
     """
-    start = 0
-    while start < len(numbers):
+    start = unchecked_count = 0
+    while start < len(numbers) and unchecked_count < MAX_UNCHECKED_BLOCK_COUNT:
         stop = start + min(max(MIN_HEADER_COUNT, start // 4), MAX_HEADER_BATCH)
         for header in filter(None, await client.get_headers(numbers[start:stop])):
             status = _ProbeResult.UNKNOWN
@@ -185,6 +198,8 @@ async def _examine_blocks(
                 receipt_budget -= (
                     receipt_budget if status is _ProbeResult.NO_RECEIPTS else header.has_transactions
                 )
+            else:
+                unchecked_count += header.has_transactions
             if status in (_ProbeResult.RETAINED, _ProbeResult.PRUNED):
                 return status, header.number
             if status is _ProbeResult.NO_RECEIPTS and header.logs_bloom is not None and start > SAMPLE_COUNT:

@@ -23,7 +23,7 @@ SPACING_SAMPLE_COUNT = 16
 EXPECTED_BLOCK_COUNT = 14
 """A range that should hold this many blocks with logs is not empty by chance."""
 
-_ENDPOINT_FAILURES = (Outcome.RATE_LIMITED, Outcome.QUOTA_EXCEEDED, Outcome.UNAVAILABLE, Outcome.TIMEOUT)
+ENDPOINT_FAILURES = (Outcome.RATE_LIMITED, Outcome.QUOTA_EXCEEDED, Outcome.UNAVAILABLE, Outcome.TIMEOUT)
 _FINAL_FAILURES = (Outcome.ADDRESS_REQUIRED, Outcome.PRUNED, Outcome.UNSUPPORTED_METHOD)
 
 
@@ -38,7 +38,7 @@ class Scan(NamedTuple):
 async def call_endpoint(client: EndpointClient, call: Call) -> CallResult:
     """Raises `RpcError` for a failure that says nothing about the call."""
     [result] = await client.call([call])
-    if result.failure is not None and result.failure.outcome in _ENDPOINT_FAILURES:
+    if result.failure is not None and result.failure.outcome in ENDPOINT_FAILURES:
         raise client.build_error(result.failure.message)
     return result
 
@@ -73,11 +73,13 @@ async def scan_blocks(
         elif width == 1 and result.failure.outcome is Outcome.TOO_MANY_RESULTS:
             blocks.append(first_block)
             first_block += 1
-        else:
-            range_cap = (
-                result.failure.stated_limit if result.failure.outcome is Outcome.RANGE_TOO_WIDE else None
-            )
+        elif result.failure.outcome is Outcome.RANGE_TOO_WIDE:
+            range_cap = result.failure.stated_limit
             width, growth = range_cap if range_cap and range_cap < width else (width + 2) // 4, 1
+        else:
+            # Quiet blocks may follow the dense ones, but an unrecognized error may be a range cap.
+            width = (width + 2) // 4
+            growth = 2 if result.failure.outcome is Outcome.TOO_MANY_RESULTS else 1
     return Scan(blocks, first_block, first_logs)
 
 
@@ -114,12 +116,14 @@ async def _bisect_lowest_log(client: EndpointClient, start_block: int, known_blo
 async def _measure_spacing(client: EndpointClient, log_block: int, head_block: int) -> int:
     """Return the mean distance from a block after `log_block` to the next log.
 
-    Unlike the inverse of the density, a burst of logs hardly lowers it.
+    Unlike the inverse of the density, a burst of logs hardly lowers it. From few logs it is overestimated.
     """
     scan = await scan_blocks(client, log_block + 1, head_block, WINDOW_BLOCKS, SPACING_SAMPLE_COUNT)
     gaps = np.diff([log_block, *scan.blocks, scan.next_block]).astype(float)
-    spacing = math.ceil((gaps * (gaps + 1)).sum() / (2 * gaps.sum()))
-    return spacing if len(scan.blocks) >= SPACING_SAMPLE_COUNT else max(spacing, WINDOW_BLOCKS)
+    spacing: int = math.ceil((gaps * (gaps + 1)).sum() / (2 * gaps.sum()))
+    if len(scan.blocks) >= SPACING_SAMPLE_COUNT:
+        return spacing
+    return max(spacing, WINDOW_BLOCKS) * SPACING_SAMPLE_COUNT // len(gaps)
 
 
 async def is_visible_from(client: EndpointClient, start_block: int, log_block: int) -> bool:

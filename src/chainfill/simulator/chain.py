@@ -96,7 +96,7 @@ class BranchView:
         """Which of `rows` an indexer with the written config must store."""
         return _label_rows(rows, self._first_matching_blocks)
 
-    def generate(
+    def generate_blocks(
         self, first_block: int, last_block: int, selection: Selection, limit: int
     ) -> tuple[Rows, int]:
         """As many whole blocks as have at most `limit` selected logs, and the first block left out."""
@@ -125,8 +125,8 @@ class BranchView:
     def iterate_rows(self, first_block: int, last_block: int, selection: Selection) -> Iterator[Rows]:
         limit = max(self.chain.max_block_rows, 32_768)
         while first_block <= last_block:
-            rows, first_block = self.generate(first_block, last_block, selection, limit)
+            rows, first_block = self.generate_blocks(first_block, last_block, selection, limit)
             yield rows
 
     def generate_block(self, block: int) -> Rows:
-        return self.generate(block, block, self.chain.everything, self.chain.max_block_rows)[0]
+        return self.generate_blocks(block, block, self.chain.everything, self.chain.max_block_rows)[0]

@@ -77,10 +77,10 @@ class LogFilter:
     def select_rows(
         self, view: BranchView, first_block: int, last_block: int, limit: int
     ) -> tuple[Rows, int]:
-        """Like `BranchView.generate`."""
+        """Like `BranchView.generate_blocks`."""
         if not self.argument_topics:
-            return view.generate(first_block, last_block, self.selection, limit)
-        parts = [view.generate(1, 0, self.selection, 0)[0]]
+            return view.generate_blocks(first_block, last_block, self.selection, limit)
+        parts = [view.generate_blocks(1, 0, self.selection, 0)[0]]
         for rows in view.iterate_rows(first_block, last_block, self.selection):
             parts.append(self._match_arguments(view.chain.seed, rows))
             if sum(map(len, parts)) > limit:

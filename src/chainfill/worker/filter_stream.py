@@ -240,6 +240,7 @@ class FilterStream:
         self._record_checks(exchange, batch, results)
         if results[0].failure is not None:
             return self._handle_failure(exchange, query, results[0].failure)
+        self._hedge_count = 0  # Otherwise the hedges of a gap's many votes would shrink its range.
         answered = list(takewhile(lambda result: result.failure is None, results[: len(batch.queries)]))
         queries = batch.queries[: len(answered)]
         if exchange.report.outcome in (*_FILTER_REFUSALS, Outcome.UNKNOWN_ERROR):

@@ -15,6 +15,7 @@ from chainfill.rpc.block_query import fetch_receipt_logs
 from chainfill.rpc.client import BlockHeader, ChainClient
 from chainfill.rpc.errors import RpcError
 from chainfill.rpc.exchange import wait_before_retry
+from chainfill.rpc.unconfirmed_ranges import BlockRange
 from chainfill.worker.merge_memory import MergeBudget
 from chainfill.worker.planner import FetchHint
 from chainfill.worker.range_fetcher import FetchedRange, RangeFetcher
@@ -25,8 +26,6 @@ MAX_RECEIPT_ATTEMPTS = 12
 MAX_LISTED_DIFFERENCES = 100
 MAX_REPAIR_GAP = 1_000
 _FIELDS = ("block_hash", "transaction_hash", "address", "topics", "data", "block_timestamp")
-
-BlockRange = tuple[int, int]
 
 
 class Difference(NamedTuple):
