@@ -350,13 +350,25 @@ async def test_an_ungated_scan_ends_where_decoys_cost_more_than_discovery(testbe
         driver.check_digest(digest, 0, fetcher.last_block)
 
 
-@pytest.mark.parametrize("profiles", ["random-empty", "hidden-cap,duplicates", "lagging,cut-bodies"])
-async def test_responses_beyond_the_memory_of_their_filters_are_spilled(
-    provider, monkeypatch, tmp_path, profiles
-):
+@pytest.fixture
+def forced_spilling(monkeypatch):
     monkeypatch.setattr("chainfill.worker.merge_memory.UNRESERVED_LOGS", 150)
-    provider.configure(require_address=True, max_addresses=200, **get_settings(profiles))
     monkeypatch.setattr("chainfill.rpc.rate_limiter.RateLimiter.has_limit", True)
+
+
+@pytest.mark.usefixtures("forced_spilling")
+async def test_responses_shrink_if_they_cannot_be_spilled(provider, tmp_path, caplog):
+    provider.configure(require_address=True, max_addresses=200)
+    async with provider.open_driver() as driver:
+        driver.merge_budget = MergeBudget(1_000, tmp_path / "absent")
+        driver.check_digest(await driver.backfill(16_000, task_blocks=20_000), 16_000)
+    assert "spilling to disk failed" in caplog.text
+
+
+@pytest.mark.usefixtures("forced_spilling")
+@pytest.mark.parametrize("profiles", ["random-empty", "hidden-cap,duplicates", "lagging,cut-bodies"])
+async def test_responses_beyond_the_memory_of_their_filters_are_spilled(provider, tmp_path, profiles):
+    provider.configure(require_address=True, max_addresses=200, **get_settings(profiles))
     async with provider.open_driver() as driver:
         driver.merge_budget = MergeBudget(1_000, tmp_path)
         fetcher, digest, has_spilled = driver.create_fetcher(7_000, driver.finalized_block), Digest(), False

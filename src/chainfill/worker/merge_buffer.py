@@ -10,6 +10,10 @@ from numpy.typing import NDArray
 from chainfill.logs import LogBatch
 
 
+class SpillError(Exception):
+    """A response could not be written to disk, so the buffer lacks some of its logs."""
+
+
 class _SpilledBatch(NamedTuple):
     block_number: NDArray[np.int64]
     path: Path
@@ -28,16 +32,20 @@ class MergeBuffer:
             self._spilled_batches.pop().path.unlink(missing_ok=True)
 
     def append_logs(self, logs: LogBatch, max_bytes: float) -> None:
-        """`logs` is sorted, not empty and above all earlier logs. Two spilled parts fit `max_bytes`."""
+        """`logs` is sorted, not empty and above all earlier logs. Raises `SpillError`."""
         if logs.nbytes <= max_bytes:
             self._batches.append(logs)
             return
+        # At a part's last block, the next part is in memory too.
         row_count = max(1, int(len(logs) * max_bytes / logs.nbytes) // 2)
         for start in range(0, len(logs), row_count):
             part = logs.slice(start, start + row_count)
-            with tempfile.NamedTemporaryFile(dir=self._directory, delete=False) as file:
-                self._spilled_batches.append(_SpilledBatch(part.block_number.copy(), Path(file.name)))
-                file.write(part.to_bytes())
+            try:
+                with tempfile.NamedTemporaryFile(dir=self._directory, delete=False) as file:
+                    self._spilled_batches.append(_SpilledBatch(part.block_number.copy(), Path(file.name)))
+                    file.write(part.to_bytes())
+            except OSError as error:
+                raise SpillError(str(error)) from error
 
     def list_block_numbers(self) -> list[NDArray[np.int64]]:
         batches: list[LogBatch | _SpilledBatch] = [*self._batches, *self._spilled_batches]

@@ -8,30 +8,19 @@ import time
 from pathlib import Path
 from typing import NamedTuple, Self
 
-from chainfill.rpc.permits import EndpointLimits
-from chainfill.worker.plans import Plan
-
 MERGE_BUDGET_LOGS = 320_000
 UNRESERVED_LOGS = 11_000
 """Every task may hold one response under the most common result cap, so one filter never has to wait."""
 MIN_TASK_COUNT = 4
 """A task that stalls keeps its share, so it leaves room for others that have yet to start."""
 MAX_OVERDRAFT = 1.5
-MAX_SPILL_RATIO = 8
-"""A response may be this many times the memory of its filter. See `MergeBuffer`."""
 
 
-def get_filter_memory(available_log_count: int, plan: Plan) -> int:
+def get_filter_memory(available_log_count: int, filter_count: int) -> int:
     """Filters that the provider's caps require get full responses, even if the task must wait for them."""
-    filter_count = max(1, plan.filter_count)
+    filter_count = max(1, filter_count)
     max_log_count = (MERGE_BUDGET_LOGS + UNRESERVED_LOGS) // filter_count
     return min(max(UNRESERVED_LOGS, available_log_count // filter_count), max_log_count)
-
-
-def get_response_limit(available_log_count: int, plan: Plan, limits: EndpointLimits) -> int:
-    """Spilling trades CPU time for calls, which pays only under a rate limit and for required filters."""
-    may_spill = limits.has_rate_limit and plan.filter_count > 1 and not plan.has_optional_filters
-    return get_filter_memory(available_log_count, plan) * (MAX_SPILL_RATIO if may_spill else 1)
 
 
 class _Waiter(NamedTuple):

@@ -16,7 +16,7 @@ from chainfill.worker.density_forecast import DensityForecast
 from chainfill.worker.density_profile import DensityProfile
 from chainfill.worker.filter_stream import FilterStream
 from chainfill.worker.merge_buffer import MergeBuffer
-from chainfill.worker.merge_memory import MergeReservation, get_filter_memory, get_response_limit
+from chainfill.worker.merge_memory import MergeReservation, get_filter_memory
 from chainfill.worker.planner import Planner
 from chainfill.worker.plans import Group, Plan
 from chainfill.worker.range_sizer import TYPICAL_LOG_BYTES, RangeSizer
@@ -26,7 +26,7 @@ CONCURRENT_FILTER_SHARE = 0.25
 RESULT_CAP_MARGIN = 1.25
 """Responses may exceed the largest one so far by this factor, so that a higher cap is found."""
 SPILL_MARGIN = 1.25
-"""A response is spilled if it exceeds the memory of its filter by this factor, which forecasts rarely do."""
+"""A response stays in memory unless it exceeds the memory of its filter by this factor."""
 DENSITY_MARGIN = 3
 """Where responses are not expected to fill, this many times the expected logs are reserved."""
 MAX_RANGE_LOGS = 48_000
@@ -42,6 +42,8 @@ class _FilterState:
     group: Group
     stream: FilterStream
     buffer: MergeBuffer
+    next_block: int
+    """All logs below it are in `buffer`. `stream` is further if buffering its response has failed."""
     due_block: int
     """It asks again once all filters have reached this block, shortly before it would hold them up."""
     first_sibling: "_FilterState | None" = None
@@ -68,7 +70,7 @@ class PlanRunner:
         self._get_last_block = get_last_block
         self._get_limits = get_limits
         self._create_stream = create_stream
-        self._response_limit = self._filter_memory = get_filter_memory(0, plan)
+        self._response_limit = self._filter_memory = get_filter_memory(0, plan.filter_count)
         self._filters = [state for group in plan.groups for state in self._build_filters(group)]
 
     async def aclose(self) -> None:
@@ -102,7 +104,7 @@ class PlanRunner:
         return complete_block
 
     def get_complete_block(self) -> int:
-        return min([self._get_last_block(), *(state.stream.next_block - 1 for state in self._filters)])
+        return min([self._get_last_block(), *(state.next_block - 1 for state in self._filters)])
 
     def choose_range_ends(self, complete_block: int) -> list[int]:
         """Merging copies the logs, so doing it for all filters at once would double their memory."""
@@ -142,7 +144,9 @@ class PlanRunner:
             sizer = RangeSizer(forecast, lambda: TYPICAL_LOG_BYTES * self._response_limit)
             stream = self._create_stream(group, log_filter, sizer)
             buffer = MergeBuffer(self._reservation.spill_directory)
-            filters.append(_FilterState(group, stream, buffer, first_block, filters[0] if filters else None))
+            filters.append(
+                _FilterState(group, stream, buffer, first_block, first_block, filters[0] if filters else None)
+            )
         return filters
 
     def _select_due_filters(self, complete_block: int) -> list[_FilterState]:
@@ -179,9 +183,10 @@ class PlanRunner:
             self._planner.meter.record_decoys(state.group, stream.log_filter, logs, masks, block_count)
         if masks.any():
             # The merge drops the other rows, which saves a copy.
-            state.buffer.append_logs(
-                replace(logs, source_mask=masks), SPILL_MARGIN * TYPICAL_LOG_BYTES * self._filter_memory
-            )
+            may_spill = self._response_limit > self._filter_memory
+            max_bytes = SPILL_MARGIN * TYPICAL_LOG_BYTES * self._filter_memory if may_spill else math.inf
+            state.buffer.append_logs(replace(logs, source_mask=masks), max_bytes)
+        state.next_block = stream.next_block
 
     async def _reserve_memory(self) -> None:
         """Reserve one response for each filter, once the first response has shown the density."""
@@ -193,9 +198,10 @@ class PlanRunner:
         max_log_count = MAX_RESULTS if limits.uncapped_range else RESULT_CAP_MARGIN * limits.max_results
         full_response = math.ceil(relative_log_size * max_log_count)
         available_count = self._reservation.get_available_logs()
-        filter_memory = min(get_filter_memory(available_count, self._plan), full_response)
+        filter_memory = min(get_filter_memory(available_count, len(sizers)), full_response)
         block_count = min(self._get_last_block() - self._next_block + 1, limits.max_range or math.inf)
         log_count = relative_log_size * block_count * sum(sizer.forecast.density or 0.0 for sizer in sizers)
         await self._reservation.resize(int(min(len(sizers) * filter_memory, DENSITY_MARGIN * log_count)))
         self._filter_memory = filter_memory
-        self._response_limit = min(get_response_limit(available_count, self._plan, limits), full_response)
+        spill_ratio = self._planner.get_spill_ratio(self._plan, limits)
+        self._response_limit = min(spill_ratio * filter_memory, full_response)

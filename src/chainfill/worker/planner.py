@@ -20,7 +20,7 @@ from chainfill.rpc.permits import EndpointLimits
 from chainfill.worker.demands import Demand, build_demands
 from chainfill.worker.density_forecast import estimate_call_ratio
 from chainfill.worker.log_statistics import LogMeter, LogStatistics
-from chainfill.worker.merge_memory import MergeReservation, get_response_limit
+from chainfill.worker.merge_memory import MergeReservation, get_filter_memory
 from chainfill.worker.plans import Group, Plan, build_plan, divide_group
 
 SCAN_PENALTY = 1.05
@@ -34,6 +34,7 @@ SHARE_ERROR = 0.05
 """Of a filter's share of the logs, which was measured on earlier blocks."""
 MAX_FIRST_PLAN_COST = 3.0
 """Relative to the cheapest plan."""
+MAX_SPILL_RATIO = 8
 LONG_BLOCK_COUNT = 1 << 40
 """Over this many blocks, the fixed costs of a plan vanish."""
 
@@ -66,6 +67,7 @@ class Planner:
         creation_only: bool,
         reservation: MergeReservation,
     ) -> None:
+        self.may_spill = True
         self._reservation = reservation
         self._source_mask = source_mask
         self._matcher = matcher
@@ -109,7 +111,8 @@ class Planner:
 
     def estimate_calls(self, plan: Plan, block_count: int, limits: EndpointLimits) -> float:
         range_calls = max(1.0, block_count / (limits.max_range or math.inf))
-        response_limit = get_response_limit(self._reservation.get_fair_logs(), plan, limits)
+        filter_memory = get_filter_memory(self._reservation.get_fair_logs(), plan.filter_count)
+        response_limit = self.get_spill_ratio(plan, limits) * filter_memory
         call_count = 0.0
         for group in plan.groups:
             list_density = (self.statistics.estimate_density(group) or 0.0) / group.list_count
@@ -124,6 +127,12 @@ class Planner:
                 group_calls += group.list_count * max(block_count * density / logs_per_call, range_calls)
             call_count += group_calls * (SCAN_PENALTY if group.is_scan else 1.0)
         return call_count
+
+    def get_spill_ratio(self, plan: Plan, limits: EndpointLimits) -> int:
+        """Return how many times the memory of its filter a response may take. See `MergeBuffer`."""
+        # Spilling trades CPU time for calls, which pays only under a rate limit and for required filters.
+        is_useful = limits.has_rate_limit and plan.filter_count > 1 and not plan.has_optional_filters
+        return MAX_SPILL_RATIO if is_useful and self.may_spill else 1
 
     def estimate_discovery_gain(self, last_block: int, limits: EndpointLimits) -> float:
         """Estimate the calls per block that address lists save, once the children are known in advance."""

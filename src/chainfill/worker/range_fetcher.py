@@ -18,6 +18,7 @@ from chainfill.rpc.log_filter import LogFilter
 from chainfill.rpc.permits import EndpointLimits
 from chainfill.rpc.stall_tracker import StallTracker
 from chainfill.worker.filter_stream import FilterRefusedError, FilterStream
+from chainfill.worker.merge_buffer import SpillError
 from chainfill.worker.merge_memory import MergeBudget, MergeReservation
 from chainfill.worker.plan_runner import MemoryContentionError, PlanRunner
 from chainfill.worker.planner import FetchHint, Planner
@@ -156,6 +157,9 @@ class RangeFetcher:
                     self._needs_addresses |= error.needs_addresses
                 except MemoryContentionError:
                     self._stall_timeout *= 2  # The provider may only be slow.
+                except SpillError as error:
+                    logger.warning("Requesting smaller responses, since spilling to disk failed: %s", error)
+                    self._planner.may_spill = False
                 except InvalidResponseError as error:
                     logger.warning("Fetching from block %d again: %s", self._next_block, error)
                     endpoint = self._client.chain.endpoints[0]
