@@ -92,3 +92,14 @@ async def test_block_whose_logs_are_not_indexed_yet_is_read_from_its_receipts():
             await fetch_keys(client, [header])
         provider.corrupt = provider.corrupt_block = lambda *_: []
         assert await fetch_keys(client, [last]) == provider.list_keys(150, 150)
+
+
+async def test_endpoint_that_answers_null_for_all_receipts_serves_a_block_without_logs():
+    provider = FakeProvider([], head_block=100)
+    get_result, format_header = provider._get_result, provider._format_header
+    provider._get_result = lambda method, *parameters: (
+        None if "Receipt" in method else get_result(method, *parameters)
+    )
+    provider._format_header = lambda *arguments: format_header(*arguments) | {"transactions": ["0x01"]}
+    async with open_client(provider) as (client, _):
+        assert await fetch_keys(client, await client.get_headers([50], 0)) == []

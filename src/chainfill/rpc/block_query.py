@@ -77,6 +77,7 @@ async def fetch_receipt_logs(client: EndpointClient, header: BlockHeader) -> Log
     _check_endpoint_failure(client, result)
     if (logs := result.logs) is None:
         return None
+    client.has_served_receipts |= bool(logs)
     if not logs and header.has_transactions and (header.logs_bloom or _has_omitted_logs(client)):
         logs = await fetch_transaction_logs(client, header) or logs
     return validate_block_logs(client, logs, header, UNFILTERED)
@@ -130,7 +131,10 @@ async def fetch_transaction_logs(client: EndpointClient, header: BlockHeader) ->
         results = await _call_until_found(
             client, [Call("eth_getTransactionReceipt", (value,)) for value in hashes]
         )
-        if all(_has_outcome(result, *_PARAMETER_REFUSALS) for result in results):
+        client.has_served_receipts |= any(result.value for result in results)
+        # A gateway may answer null for a method that it lacks. Only a bloom shows that logs are missing.
+        may_lack_method = not client.has_served_receipts and header.logs_bloom is None
+        if may_lack_method or all(_has_outcome(result, *_PARAMETER_REFUSALS) for result in results):
             return None
         if all(_has_hash(result.value, "blockHash", header) for result in results):
             with contextlib.suppress(MalformedResponseError):

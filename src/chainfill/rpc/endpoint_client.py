@@ -69,6 +69,7 @@ class EndpointClient:
         """Whether `blockHash` filters work. None until `block_query` has checked."""
         self.has_omitted_block_logs = False
         """Logs that trail a new header say nothing about finalized ranges, so the pool is not told."""
+        self.has_served_receipts = False
         self.peak_counts = PeakCounts()
         self._definition = chain.definition
         self._transport = transport
