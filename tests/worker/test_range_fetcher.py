@@ -380,3 +380,17 @@ async def test_responses_beyond_the_memory_of_their_filters_are_spilled(provider
 
         assert has_spilled and not any(tmp_path.iterdir())
         driver.check_digest(digest, 7_000, fetched.last_block)
+
+
+@pytest.mark.parametrize(("max_addresses", "needs_split"), [(200, True), (5_000, False)])
+async def test_a_task_is_split_where_later_children_add_lists(provider, max_addresses, needs_split):
+    provider.configure(require_address=True, max_addresses=max_addresses, max_block_range=200)
+    async with provider.open_driver() as driver:
+        fetcher, digest = driver.create_fetcher(0, driver.finalized_block), Digest()
+        async for fetched in fetcher:
+            digest += digest_logs(fetched.logs)
+            if fetcher.needs_split:
+                fetcher.split()
+
+        assert (fetcher.last_block < driver.finalized_block) == needs_split
+        driver.check_digest(digest, 0, fetcher.last_block)

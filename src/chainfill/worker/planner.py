@@ -136,13 +136,17 @@ class Planner:
 
     def estimate_discovery_gain(self, last_block: int, limits: EndpointLimits) -> float:
         """Estimate the calls per block that address lists save, once the children are known in advance."""
+        scan_cost = self._estimate_calls_per_block(self._source_mask, last_block, limits)
+        return scan_cost - DISCOVERY_PENALTY * self._estimate_calls_per_block(0, last_block, limits)
 
-        def estimate_min_calls(ungated_mask: int) -> float:
-            plans = self._list_plans(self._build_demands(ungated_mask, last_block), limits)
-            return min(self.estimate_calls(plan, LONG_BLOCK_COUNT, limits) for plan in plans)
-
-        saved_calls = estimate_min_calls(self._source_mask) - DISCOVERY_PENALTY * estimate_min_calls(0)
-        return saved_calls / LONG_BLOCK_COUNT
+    def estimate_split_gain(self, first_block: int, last_block: int, limits: EndpointLimits) -> float:
+        """Estimate the calls that the lower half saves if its lists omit the children of the upper half."""
+        middle = (first_block + last_block) // 2
+        whole_cost, half_cost = (
+            self._estimate_calls_per_block(self._ungated_mask, block, limits)
+            for block in (last_block, middle)
+        )
+        return (whole_cost - half_cost) * (middle - first_block)
 
     def build_filters(self, group: Group) -> list[PlannedFilter]:
         """Return the filters of `group`, smallest share first. No log satisfies two of them."""
@@ -171,6 +175,11 @@ class Planner:
         if self._ungated_mask:
             masks |= self._matcher.match_events(logs, self._ungated_mask)
         return masks
+
+    def _estimate_calls_per_block(self, ungated_mask: int, last_block: int, limits: EndpointLimits) -> float:
+        """Of the cheapest plan for a task with this `ungated_mask` and `last_block`."""
+        plans = self._list_plans(self._build_demands(ungated_mask, last_block), limits)
+        return min(self.estimate_calls(plan, LONG_BLOCK_COUNT, limits) for plan in plans) / LONG_BLOCK_COUNT
 
     def _list_plans(self, demands: Sequence[Demand], limits: EndpointLimits) -> Iterator[Plan]:
         optional = [demand for demand in demands if demand.address_count is not None]

@@ -76,6 +76,8 @@ class RangeFetcher:
         self.last_block = last_block
         self.discovery_gain = 0.0
         """Under a range cap, the calls per block that are saved when the children are known in advance."""
+        self.needs_split = False
+        """Under a range cap, whether the children of the upper half make the lower half more expensive."""
         self._excess_scan_calls = 0.0
         self._counted_block = first_block - 1
         """The last block that `_excess_scan_calls` includes."""
@@ -120,13 +122,14 @@ class RangeFetcher:
         had_measured = self.has_measured
         self._planner.meter.record_ungated_decoys(logs, masks)
         if not had_measured:
-            self._update_discovery_gain()
+            self._update_gains()
 
     def split(self) -> tuple[int, int] | None:
         """Give up the upper half of the unfetched blocks, if that is worth the extra calls.
 
         A task that is too short for that lets more of its filters ask at the same time.
         """
+        self.needs_split = False
         fetched_block = self._runner.get_complete_block() + 1 if self._runner else self._next_block
         middle = (fetched_block + self.last_block) // 2
         is_long_enough = self.remaining_calls >= MIN_SPLIT_CALLS_PER_FILTER * max(1, self._plan.filter_count)
@@ -202,9 +205,11 @@ class RangeFetcher:
         if min(self._excess_scan_calls, remaining_excess) > MAX_EXCESS_SCAN_CALLS:
             self.last_block = complete_block
 
-    def _update_discovery_gain(self) -> None:
+    def _update_gains(self) -> None:
         if self.has_measured and not self._creation_only and (limits := self._get_limits()).max_range:
             self.discovery_gain = self._planner.estimate_discovery_gain(self.last_block, limits)
+            split_gain = self._planner.estimate_split_gain(self._next_block, self.last_block, limits)
+            self.needs_split = split_gain > MIN_SPLIT_CALLS_PER_FILTER * (self._plan.filter_count + 1)
 
     def _create_stream(self, group: Group, log_filter: LogFilter, sizer: RangeSizer) -> FilterStream:
         return FilterStream(
@@ -226,7 +231,7 @@ class RangeFetcher:
         self._range_count += 1
         if self._range_count < REPLAN_INTERVAL or self._range_count % REPLAN_INTERVAL == 0:
             self._review_plan()
-            self._update_discovery_gain()
+            self._update_gains()
         has_hash = len(logs) and logs.block_number[-1] == last_block
         return FetchedRange(
             logs, first_block, last_block, logs.block_hash[-1].tobytes() if has_hash else None

@@ -167,6 +167,8 @@ class TaskRunner:
                     self._fetch_timeout = None
                 self._next_block = fetched.last_block + 1
                 self.task = msgspec.structs.replace(self.task, last_block=fetcher.last_block)
+                if fetcher.needs_split:
+                    self.split()
                 self._resources.link.send_later(self.get_status())
                 yield fetched
                 del fetched
