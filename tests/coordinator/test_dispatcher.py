@@ -2,13 +2,14 @@
 
 import asyncio
 import math
+import time
 from pathlib import Path
 from unittest.mock import AsyncMock, Mock
 
 import pytest
 
 from chainfill.config import parse_config
-from chainfill.coordinator import task_assigner
+from chainfill.coordinator import dispatcher, task_assigner
 from chainfill.coordinator.chain_leader import ChainLeader
 from chainfill.coordinator.dispatcher import Dispatcher
 from chainfill.metadata.chain_state import ChainState
@@ -46,7 +47,7 @@ CHILD_SOURCES = 0b110
 
 
 class ScriptedChannel:
-    """The leader's end of the connection to a worker that is never silent."""
+    """The leader's end of the connection to a worker."""
 
     receive_time = send_time = math.inf
 
@@ -96,11 +97,13 @@ class Leader:
 @pytest.fixture
 async def leader(monkeypatch):
     monkeypatch.setattr(task_assigner, "SAVE_TIMEOUT_SECONDS", 0.1)
+    monkeypatch.setattr(dispatcher, "LEASE_GRACE_SECONDS", math.inf)
     monkeypatch.setattr(rate_limiter, "INITIAL_RATE", 1000)
     leader = Leader()
     yield leader
+    assert not leader.tasks[0].done()
     for task in leader.tasks:
-        assert task.cancel()
+        task.cancel()
     await asyncio.wait(leader.tasks)
     leader.permits.close()
 
@@ -158,6 +161,17 @@ async def test_busy_worker_learns_that_the_cluster_has_grown(leader):
     first.sent_messages.clear()
     leader.connect_worker()
     assert (await first.wait_for_message(LeaderHeartbeat)).worker_count == 2
+
+
+async def test_worker_whose_frame_waits_for_an_overloaded_leader_is_not_silent(leader, monkeypatch):
+    monkeypatch.setattr(dispatcher, "LEASE_GRACE_SECONDS", 0)
+    monkeypatch.setattr(leader.permits, "report", lambda _: time.sleep(0.002))
+    channels = [leader.connect_worker(ReportCall(CallReport("test", 0))) for _ in range(1000)]
+    channels[-1].receive_time = time.monotonic()
+
+    await channels[-1].wait_for_message(LeaderHeartbeat)
+
+    assert not leader.tasks[-1].done()
 
 
 async def test_child_records_for_new_workers_are_spread_over_ticks(leader, monkeypatch):

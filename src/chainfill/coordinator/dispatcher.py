@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import math
 import time
 from collections import Counter
 from functools import partial
@@ -120,7 +121,7 @@ class Dispatcher:
         self, session: WorkerSession | None, channel: Channel[WorkerMessage], messages: list[WorkerMessage]
     ) -> WorkerSession | None:
         """Return the connection's session. `messages` are freed here, while still in the CPU cache."""
-        await self._wait_for_turn()
+        await self._wait_for_turn(channel)
         for message in messages:
             if isinstance(message, Hello):
                 session = self._open_session(message, channel)
@@ -128,8 +129,11 @@ class Dispatcher:
                 self._handle_message(session, message)
         return session
 
-    async def _wait_for_turn(self) -> None:
+    async def _wait_for_turn(self, channel: Channel[WorkerMessage]) -> None:
+        """`channel` is not read meanwhile, so the wait does not count as its silence."""
+        channel.receive_time = math.inf
         await self._frame_slots.acquire()
+        channel.receive_time = time.monotonic()
         self._frame_count += 1
         if self._frame_count % FRAMES_PER_ITERATION == 0:
             asyncio.get_running_loop().call_soon(self._release_frame_slots)
