@@ -156,6 +156,8 @@ class CancelTask(Struct, frozen=True, tag=11):
 
 class SplitTask(Struct, frozen=True, tag=12):
     task_id: str
+    is_forced: bool = False
+    """Split the task however few calls it expects to have left."""
 
 
 class OfferResult(Struct, frozen=True, tag=13):

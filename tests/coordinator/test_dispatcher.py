@@ -9,7 +9,7 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 
 from chainfill.config import parse_config
-from chainfill.coordinator import dispatcher, task_assigner
+from chainfill.coordinator import dispatcher, scheduler, task_assigner
 from chainfill.coordinator.chain_leader import ChainLeader
 from chainfill.coordinator.dispatcher import Dispatcher
 from chainfill.metadata.chain_state import ChainState
@@ -33,6 +33,7 @@ from chainfill.protocol import (
     LeaderHeartbeat,
     ReportCall,
     RevokeSpares,
+    SplitTask,
     Task,
     TaskStatus,
 )
@@ -142,6 +143,15 @@ async def test_repair_is_not_moved_for_the_gap_of_another_source(leader):
     await connect_fetching_worker(leader, 0b010).wait_for_message(CancelTask)
 
     assert repairing.list_messages(CancelTask) == []
+
+
+async def test_task_that_hangs_before_its_first_estimate_is_split_for_an_idle_worker(leader, monkeypatch):
+    monkeypatch.setattr(scheduler, "STALLED_SPLIT_SECONDS", 0.2)
+    task = Task("hanging", DEFINITION.key, DEFINITION.version, 0, 0, LAST_BLOCK, 0b111, CHILD_SOURCES)
+    hanging = leader.connect_worker(running_tasks=[task])
+    leader.connect_worker(Heartbeat(1, None))
+
+    assert await hanging.wait_for_message(SplitTask) == SplitTask(task.id, is_forced=True)
 
 
 async def test_omission_revokes_the_spare_permits_of_other_workers(leader):

@@ -86,3 +86,17 @@ def test_memory_grows_when_read_ahead_stays_in_memory(testbed):
 def test_requests_overflow_when_addresses_are_not_split(testbed):
     with pytest.raises(RequestOverflowError):
         run_scenario(testbed, "f2,address-required", planted_bug="remove_address_cap")
+
+
+def test_blocks_above_a_hanging_first_request_are_saved(testbed):
+    """The second task starts at block 50,000 and covers the rest of this sparse chain."""
+    stall = {"first_block": 60_000, "last_block": 99_999, "seconds": 600, "target": "events"}
+    settings = {"chain.block_count": 800_000, "chain.event_count": 5_000, "provider.stalls": [stall]}
+    indexer = testbed.start_indexer(testbed.start_simulator("small", settings).config_path)
+
+    def has_saved_upper_blocks(_):
+        saved_ranges = indexer.api.get("activity")["saved_ranges"]
+        return any(first <= 500_000 and last >= 790_000 for first, last in saved_ranges)
+
+    status = indexer.wait_for_status(has_saved_upper_blocks, "the upper blocks to be saved")
+    assert (status["watermark"] or 0) < stall["first_block"]

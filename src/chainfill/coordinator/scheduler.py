@@ -42,6 +42,7 @@ FREE_SPLIT_COUNT = 8
 """A split costs two or three calls. Beyond the free ones, each must be earned by `CALLS_PER_SPLIT` calls."""
 MAX_SHARED_FILTER_COUNT = 16
 """A worker has no memory for two tasks with more filters, so the second would only wait."""
+STALLED_SPLIT_SECONDS = 10.0
 UNMEASURED_TASK_LIMIT = 4
 MIN_BACKLOG_BLOCKS = 10_000
 """A task this long counts as a backlog until it reports its remaining calls."""
@@ -61,6 +62,8 @@ class Lease:
     definition: ChainDefinition
     status: TaskStatus
     is_splitting: bool = False
+    stall_time: float | None = None
+    """When `choose_stalled_tasks` first saw the task at its current block."""
 
 
 class _Measurements:
@@ -179,7 +182,7 @@ class Scheduler:
         self.waiting_bytes += status.waiting_bytes - lease.status.waiting_bytes
         # A refused split is not requested again until the task has moved.
         if status.next_block != lease.status.next_block or status.last_block != lease.status.last_block:
-            lease.is_splitting = False
+            lease.is_splitting, lease.stall_time = False, None
         lease.status = status
         if status.hint is not None:
             self._get_measurements(lease.task.event_mask).add(status)
@@ -256,6 +259,20 @@ class Scheduler:
             min(idle_slot_count, allowance), candidates, key=lambda lease: lease.status.remaining_calls
         )
         return _start_splits(chosen)
+
+    def choose_stalled_tasks(self, now: float) -> list[str]:
+        """Return the stalled tasks of more than a chunk. They can't estimate the blocks that they hold up."""
+        task_ids = []
+        for lease in self.leases.values():
+            block_count = lease.status.last_block - lease.status.next_block + 1
+            if block_count <= lease.definition.chunk_size or lease.task.replaces:
+                continue
+            if lease.stall_time is None:
+                lease.stall_time = now
+            elif now - lease.stall_time >= STALLED_SPLIT_SECONDS:
+                lease.stall_time = now
+                task_ids.append(lease.task.id)
+        return task_ids
 
     def _list_served_definitions(self) -> list[ChainDefinition]:
         """An active definition that has never been live is not worth finishing beside its successor."""

@@ -156,6 +156,7 @@ class TaskAssigner:
                     self._growth_time = now
                     has_empty_worker = not any(session.fetching_tasks.values())
                     self._request_splits(scheduler.choose_splits(len(self.idle_sessions), has_empty_worker))
+                    self._request_splits(scheduler.choose_stalled_tasks(now), is_forced=True)
                 return False
             if scheduler.is_rate_limited:
                 self._growth_time, is_growth_due = now, False
@@ -175,9 +176,9 @@ class TaskAssigner:
         # A record needs the header of its last block.
         return not self._owners[lease.task.id].permits.is_waiting(self.chain.name, fetched_blocks)
 
-    def _request_splits(self, task_ids: list[str]) -> None:
+    def _request_splits(self, task_ids: list[str], is_forced: bool = False) -> None:
         for task_id in task_ids:
-            self._owners[task_id].channel.send(SplitTask(task_id))
+            self._owners[task_id].channel.send(SplitTask(task_id, is_forced))
 
     def _assign_task(self, session: WorkerSession, task: Task) -> int:
         """Return the number of child records sent with `task`."""

@@ -124,8 +124,8 @@ class RangeFetcher:
         if not had_measured:
             self._update_gains()
 
-    def split(self) -> tuple[int, int] | None:
-        """Give up the upper half of the unfetched blocks, if that is worth the extra calls.
+    def split(self, is_forced: bool = False) -> tuple[int, int] | None:
+        """Give up the upper half of the unfetched blocks, if `is_forced` or that is worth the extra calls.
 
         A task that is too short for that lets more of its filters ask at the same time.
         """
@@ -133,7 +133,7 @@ class RangeFetcher:
         fetched_block = self._runner.get_complete_block() + 1 if self._runner else self._next_block
         middle = (fetched_block + self.last_block) // 2
         is_long_enough = self.remaining_calls >= MIN_SPLIT_CALLS_PER_FILTER * max(1, self._plan.filter_count)
-        if not is_long_enough or not fetched_block <= middle < self.last_block:
+        if not (is_long_enough or is_forced) or not fetched_block <= middle < self.last_block:
             if self._runner is not None:
                 self._runner.concurrent_share = 1.0
             return None

@@ -161,9 +161,9 @@ class Worker:
                 self._start_task(task)
             case CancelTask(task_id) if task_id in self._runners:
                 self._runners.pop(task_id)[1].cancel()
-            case SplitTask(task_id) if task_id in self._runners:
+            case SplitTask(task_id, is_forced) if task_id in self._runners:
                 runner = self._runners[task_id][0]
-                runner.split()
+                runner.split(is_forced)
                 self._link.send(runner.get_status())
             case ShedTasks(chain_key, count) if self._is_saturated:
                 self._shed_tasks(chain_key, count)

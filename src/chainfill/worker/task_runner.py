@@ -92,9 +92,9 @@ class TaskRunner:
             for spool in self._spools:
                 spool.close()
 
-    def split(self) -> bool:
+    def split(self, is_forced: bool = False) -> bool:
         """Give the upper half of the unfetched blocks back."""
-        upper_half = None if self._fetcher is None or self.task.replaces else self._fetcher.split()
+        upper_half = None if self._fetcher is None or self.task.replaces else self._fetcher.split(is_forced)
         if upper_half is not None:
             self.task = msgspec.structs.replace(self.task, last_block=upper_half[0] - 1)
         return upper_half is not None
