@@ -369,8 +369,7 @@ class Scheduler:
         return running_count < 1 << measurements.finished_count
 
     def _choose_end(self, measurements: _Measurements, definition: ChainDefinition, first_block: int) -> int:
-        growth = SPAN_GROWTH * (RATE_LIMITED_TASK_SCALE if self.is_rate_limited else 1)
-        span = max(definition.chunk_size, growth * measurements.longest_span)
+        span = max(definition.chunk_size, SPAN_GROWTH * measurements.longest_span)
         nearest = measurements.find_nearest(first_block)
         if nearest is not None and nearest.calls_per_block > 0:
             span = min(span, max(1, int(self._get_task_calls(nearest) / nearest.calls_per_block)))
