@@ -139,6 +139,15 @@ def test_a_long_task_is_a_backlog_before_its_first_status(last_block, has_backlo
     assert scheduler.has_backlog(DEFINITION) == has_backlog
 
 
+@pytest.mark.parametrize("is_rate_limited", [False, True])
+def test_a_long_task_with_a_sparse_start_is_a_backlog_under_a_rate_limit(is_rate_limited):
+    _, scheduler = create_scheduler()
+    assert scheduler.adopt_task(Task("all", "test", DEFINITION.version, 0, 0, 50_000, 0b111, 0b110))
+    scheduler.is_rate_limited = is_rate_limited
+    scheduler.update_task(TaskStatus("all", 1, 50_000, remaining_calls=5))
+    assert scheduler.has_backlog(DEFINITION) == is_rate_limited
+
+
 def test_a_data_task_stops_at_a_moving_frontier_only_while_the_rate_is_spare():
     state, scheduler = create_scheduler()
     assert scheduler.adopt_task(Task("discovery", "test", DEFINITION.version, 0, 0, 1000, 0, 0b110))

@@ -45,7 +45,7 @@ MAX_SHARED_FILTER_COUNT = 16
 STALLED_SPLIT_SECONDS = 10.0
 UNMEASURED_TASK_LIMIT = 4
 MIN_BACKLOG_BLOCKS = 10_000
-"""A task this long counts as a backlog until it reports its remaining calls."""
+"""This many blocks may need far more calls than their task has estimated so far."""
 HINT_BUCKET_BITS = 10
 
 
@@ -121,9 +121,7 @@ class Scheduler:
     def has_backlog(self, definition: ChainDefinition) -> bool:
         """Whether the backfill is so far from its end that calls for the head would be wasted."""
         return self.has_unleased_blocks(definition) or any(
-            lease.status.remaining_calls
-            > (TASK_CALLS if self.is_rate_limited else self._get_task_calls(lease.status))
-            or lease.status.next_block == lease.task.first_block <= lease.task.last_block - MIN_BACKLOG_BLOCKS
+            self._is_far_from_end(lease)
             for lease in self.leases.values()
             if lease.definition.version == definition.version and not lease.task.replaces
         )
@@ -452,6 +450,14 @@ class Scheduler:
     def _get_min_split_calls(self, status: TaskStatus) -> float:
         """Each filter starts anew after a split, and a task with more filters makes more calls at once."""
         return max(MIN_SPLIT_CALLS, status.calls_per_task**2 / 3 if self.is_rate_limited else 0)
+
+    def _is_far_from_end(self, lease: Lease) -> bool:
+        status = lease.status
+        has_many_blocks = status.last_block - status.next_block >= MIN_BACKLOG_BLOCKS
+        if self.is_rate_limited:
+            return has_many_blocks or status.remaining_calls > TASK_CALLS
+        is_unmeasured = status.next_block == lease.task.first_block
+        return has_many_blocks if is_unmeasured else status.remaining_calls > self._get_task_calls(status)
 
     def _is_oversized(self, lease: Lease) -> bool:
         max_calls = MAX_TASK_OVERSIZE * self._get_task_calls(lease.status)
