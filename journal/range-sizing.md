@@ -78,3 +78,16 @@ A refusal is charged as 2 calls. On the dense chain, charges of 1, 1.5 and 2 gav
 A filter that had been empty for a while kept a share near zero. Its first logs then read as a vast burst, and its siblings asked
 for 4 blocks instead of 200: 1.62 on a synthetic chain, against 1.24 now. A response with under 100 logs no longer changes the share,
 and the filter's next one counts only after its share has been measured again.
+
+Two more guards were removed one at a time, on the synthetic chains of `tests/worker/test_density_forecast.py`, four seeds:
+
+| Guard | Chain | Without | With |
+|---|---|---|---|
+| A long gap at either end of a response is left out of the profile | One filter is active in a quarter of the blocks | 1.93 | 1.64 |
+| A residual beyond 4 deviations resets the share | One filter's share jumps 6-fold and back | 1.53 | 1.23 |
+
+## A cap on bytes
+
+Under proxyd's 10 MiB a response holds 10,000 large logs or 17,000 small ones, but the endpoint has one learned cap. Each filter
+lowered its own after three refusals in a row and regained 1% a response, so 184 of 1,127 calls were refused (`demo,proxyd` at
+scale 2, no range cap). It now lowers it when two refusals come within 8 responses, and regains 0.2%: 100 of 1,069.

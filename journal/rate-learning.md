@@ -43,3 +43,6 @@ the real pool granted 52, 557, 3,337 and 3,982 permits in its first four seconds
   the quick retest of an imprecise estimate, so three refused batches at the start left the rate at 3 of 8 calls a second for 30 s.
   A delay under 1 s now counts as none. In the model, the worst of 24 seeds rose from 0.74, 0.88 and 0.90 to 0.96, 0.98 and 0.99
   at 4, 8 and 12 calls a second. Counting half of a refused batch as available added 0.005 at most, with more refusals, and is not used.
+- **Resuming closer to the refused rate**, at 96 or 98% of it instead of 92%. A fixed window gained 1 to 4 points and a small bucket
+  at most 2, but a token bucket with `Retry-After` refused up to 2.7% of the calls instead of 0.7%. Not used. A bucket with 0.1 s of
+  burst stays the weakest case: at 4 to 25 calls a second, 65 to 80% of the limit is used.
