@@ -25,6 +25,8 @@ from chainfill.segments import BlobStore
 
 RECORDS_PER_STEP = 16
 """For each layer. Bounds the reads that a failover or a merge makes useless."""
+MAX_UNFINALIZED_BLOCKS_PER_STEP = 8192
+"""Each may have a `DuplicateRange`, and a step has to fit in a log entry while finality stalls."""
 
 
 class _Comparison(NamedTuple):
@@ -90,7 +92,9 @@ class EventCounter:
 
     async def _plan_step(self, first_block: int) -> tuple[int, list[_Comparison]]:
         """Return the step's last block and the records that may have duplicates."""
-        last_block, comparisons = self._watermark, []
+        unfinalized_start = max(first_block, self._snapshot.finalized_block or 0)
+        last_block = min(self._watermark, unfinalized_start + MAX_UNFINALIZED_BLOCKS_PER_STEP)
+        comparisons = []
         for index, layer in enumerate(self._layers):
             larger_layers = [
                 other for other in self._layers[index + 1 :] if list_part_pairs(self._parts, layer, other)
