@@ -26,7 +26,7 @@ Seconds to the first status of `chainfill run`, from `benchmarks/start_up.py` on
 
 - **Subroutines stay IR.** Numba optimizes every function and generates its machine code, and then does both again in each
   caller, so code that is five calls deep was compiled six times. Now only kernels are. Encoding, decoding and parsing run as fast as
-  before, within the noise of alternating runs. The price is subclasses of Numba's dispatcher, cache and code library, and
+  before, with old and new sharing one core. The price is subclasses of Numba's dispatcher, cache and code library, and
   therefore an upper bound on its version.
 - **Parallel steps.** The fork server first loads with compilation forbidden, so a later start forks nothing. After a miss it runs the
   warm-up steps of all its roles in a process pool. A lock per kernel lets steps share a kernel without compiling it twice.

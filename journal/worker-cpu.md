@@ -75,7 +75,7 @@ Later changes, in the whole worker:
 | Drop decoys inside the merge, ns per event; up to 40 MiB more memory | 1,733, 2,110, 1,864, 1,702 | 1,641, 1,951, 1,814, 1,688 | Each pair at the same time, busy machine |
 
 The next rows are ns per event of 2 workers on 12 million events. The variants of a row ran at the same time on one seed, on a busy
-machine. Such pairs differ by up to 3% without any change.
+machine. Differences of 3% are within the noise.
 
 | Change | Before | After | Taken |
 |---|---|---|---|
@@ -90,8 +90,10 @@ machine. Such pairs differ by up to 3% without any change.
 | Of 1 MiB | 1,555, 1,580, 1,742, 1,641 | 1,479, 1,487, 1,737, 1,625 | No: 4 to 47 MiB more memory |
 | Of 8 MiB | 1,742, 1,641 | 1,939, 1,832 | No |
 
-On an idle machine with 8 workers the first two rows gain little: 69.8, 66.8 and 64.6 CPU-seconds (6c52695) against 68.8, 64.7 and
-64.4 (2303157). That explains why an earlier trial of huge pages there, listed below, showed nothing.
+Repeats shrank the gain of the first two rows. Eight later triples averaged 1,813 ns for 6c52695, 1,815 for a commit with the second
+row and with unrelated changes, and 1,769 with huge pages too. Six other pairs of the first and the last averaged 1,798 and 1,797. On an
+idle machine with 8 workers, 69.8, 66.8 and 64.6 CPU-seconds (6c52695) became 68.8, 64.7 and 64.4 (2303157). So the gain is about 2%,
+not the 8% of the table, and the earlier trial of huge pages, listed below, could not see it.
 
 After them, `perf` puts 34% of a worker in the interpreter and NumPy, 26% in Numba kernels, 27% in Linux and 10% in copies and `malloc`.
 Over half of Linux's share is the zeroing of new pages, which is slow on this virtual machine: 11% of the worker for the page cache
