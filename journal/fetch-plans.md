@@ -45,6 +45,34 @@ what it has fetched ahead, so that one chain's dead provider does not keep the m
 The price is calls where the cap is high and the provider slow. With a cap of 50,000, 600 ms of latency and no rate limit, one
 worker runs 32 tasks with responses of 21,000 logs, and makes 3 times the floor's calls.
 
+The budget was granted in order of arrival, so the task that the watermark waited for could queue behind higher ones for about
+100 s. Now the lowest block of a chain goes first, and higher tasks give way once a lower one has waited 15 s. Chains still go by
+arrival, since their block numbers cannot be compared.
+
+### Spilling
+
+Under a rate limit, small responses cost time too. There a response may be 8 times the memory of its list: it is written to the
+scratch directory in parts, which are read back as the merge reaches them. All rows use `dense` at scale 2 with 80% decoys; cells
+are `eth_getLogs` over the floor and a worker's peak MiB, single runs.
+
+| Children, caps | Shrinking | Spilling |
+|---|---|---|
+| 100,000; 1,000 addresses | 2.66, 347 | 1.34, 365 |
+| 100,000; 40,000 results | 3.74, 260 | 1.40, 394 |
+| 180,000; 50,000 results, 600 ms of latency, one worker | 4.90, 466 | 1.74, 364 |
+
+It takes about half of the worker's CPU time, mostly to compress the parts. So it is used only under a rate limit, and never for
+filters that merely improve the forecast.
+
+- Spilling without a rate limit too (34024a3) cut the calls of the last row's chain with 20% decoys from 3.23 to 1.81, but took
+  155 s instead of 47: one task of lists replaced 32 tasks that scan.
+- Fewer requests in flight, to make up for their size, took 220 s instead of 135 in the last row and saved 21 MiB.
+- **The first version could lose logs**, as a review showed. A filter counted as complete once its response had arrived. If the last
+  spill of a task then failed while the consumer was busy, nothing looked at the error. A filter now advances after buffering.
+- Going on without spilling after such a failure first looped forever, since a response that overshot its forecast was still spilled.
+- Sorting the addresses into hot and cold lists, with more memory for the hot ones, was not built. For 180 lists with Zipf activity,
+  a calculation gives 1.8 times the floor at best.
+
 ## What failed
 
 - All lists of a task started at once from the same stale density, and all were refused: 13 calls for one mistake. One list now

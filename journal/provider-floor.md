@@ -111,3 +111,38 @@ more than the total.
   They should be split first, not the longest tasks. Not built.
 - **Serving the longest task first near the end**, so that all end together, might save 1%. It would hold the watermark back, and
   was not built.
+
+## Providers that no benchmark had
+
+Running every dialect and combinations of caps found larger gaps than any left in the table. The fixes are in rate-learning.md (low
+limits), discovery-pass-or-gate.md (decoys under a range cap), fetch-plans.md (more lists than memory) and range-sizing.md (a cap on
+bytes).
+
+What is left on short backfills is the head. On the sparse chain, calls other than `eth_getLogs` fell from 145 to about 110, and the
+last 1% of the events from 6.3% of the time to 4.6%. The first two changes were also removed one at a time, on that chain with 8
+million events and two seeds:
+
+| Change | Gain |
+|---|---|
+| The first poll after the backfill prefetches all unfinalized blocks | Last 1%: 8.0 and 7.2% to 7.3 and 6.7% |
+| During a backfill the base rises every 512 blocks, and again at the end, not every 32 | None outside the noise in these runs of 88 s. It spares up to 32 headers at the end, and two tasks for each step |
+| A poll stops fetching the ancestors of a head that a reorg has abandoned | In one run such a poll fetched 148 headers for 64 blocks |
+| A task with 10,000 blocks to go is a backlog, whatever it estimates | In one run of eight, a sparse start made the follower spend about 60 calls too early |
+
+### What failed
+
+- **More requests at once within a task**, so that a slow provider needs fewer tasks. `full` with 12 million events and a cap of
+  3,000, two seeds, `eth_getLogs` over the floor. The number of tasks hardly fell, since most start before the first refusal shows
+  the limit, or at the end:
+
+  | Filters that may ask at once | 30 ms of latency | 400 ms |
+  |---|---|---|
+  | A quarter | 1.168, 1.166 | 1.214, 1.216 |
+  | All that have a quarter of their last response left | 1.172, 1.165 | 1.230, 1.224 |
+  | All that have 45% left | 1.170, 1.167 | 1.244, 1.232 |
+
+- **Spans that grow 192-fold under a rate limit** (35c0cfe). One task fewer, but its first ranges were sized from blocks far
+  below: 1.192 and 1.216 on the sparse chain against 1.180 and 1.206.
+- **Not built:** taking the unfinalized blocks' hashes from their logs would save most of the 64 headers, and 600 on a rollup, but
+  only headers prove that the blocks link. Skipping the tip's hash check in polls during a backfill would save 0.7% on the sparse
+  chain, and leave an endpoint on a fork in use for longer.
