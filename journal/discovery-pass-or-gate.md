@@ -54,3 +54,4 @@ Cells are `eth_getLogs` over the floor, seed 1, single runs:
 |---|---|---|
 | While the rate is in use, a data task waits until the frontier has passed its end. Before, tasks followed it in pieces of a few calls | First row, two seeds: 1.85, 1.63, with 24 tasks | 1.83, 1.56, with 10 |
 | A task is split where the children of its upper half add lists, each of which costs a call per range | `demo,infura,address-required` with 20,000 children: 1.59. `decoys` at scale 2 with 60,000 and a 10,000-block cap: 1.53 | 1.41; 1.47 |
+| The planner counts a cap that truncates silently, as it does one that refuses | `decoys,nested,hidden-cap,stray-logs,item-errors,reorgs` at scale 0.15 with a 1,000-block cap, two seeds: 4,927 and 2,471 `eth_getLogs` calls | 2,030 and 2,041 |

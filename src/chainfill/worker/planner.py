@@ -113,6 +113,9 @@ class Planner:
         range_calls = max(1.0, block_count / (limits.max_range or math.inf))
         filter_memory = get_filter_memory(self._reservation.get_fair_logs(), plan.filter_count)
         response_limit = self.get_spill_ratio(plan, limits) * filter_memory
+        if limits.truncation_count is not None:
+            # Ranges are not sized for a cap that only truncates, but it costs the same calls.
+            response_limit = min(response_limit, max(limits.truncation_count, limits.max_log_count, 1))
         call_count = 0.0
         for group in plan.groups:
             list_density = (self.statistics.estimate_density(group) or 0.0) / group.list_count
