@@ -48,6 +48,75 @@ Below about 5 calls a second per worker, spares gain nothing, since heartbeats, 
 300 real workers the leader went from 0.72-0.79 cores at 43 to 47 million events a second to 0.52-0.57 at 35 to 39 million, which is
 about a tenth less for each event.
 
+## Why the leader lost its term
+
+In six of eight runs of the benchmark a standby had taken over before the measurement. The guess was that the fill's thousands of
+records a second overloaded etcd. A thread that sampled the main stack during each long iteration showed otherwise. The term ended
+*after* the fill, when hundreds of workers got their first task within a second. Each is sent all child records below that task, about
+1,000, and one tick assigned up to 200 tasks. Encoding them made iterations of 0.4 to 1.5 s, and a heartbeat's transaction, which takes
+many iterations, lasted 3.6 s. Garbage collections took at most 0.16 s, and a checkpoint 0.2 to 0.3 s of CPU.
+
+| Change | Reason |
+|---|---|
+| A tick sends at most 10,000 child records, without the fields that workers don't read | The cause |
+| The election has its own thread, loop and connection | Any other long iteration. A leader whose main loop is blocked for 3 s resigns |
+| The time that a frame waits for its turn is not silence | A profiler that slowed the leader down made it expire 900 healthy workers |
+
+Before, the term was lost on 4 shared cores. Afterwards it was kept on 2, where the longest iteration took 0.5 s. The changes were not
+run separately at this scale; each has a test.
+
+## Half a core
+
+Leader cores with 1,000 workers. Four benchmarks ran at once on an otherwise idle 32-core machine, each on 8 cores.
+
+| Commit | 1,000 calls a second | 5,000 |
+|---|---|---|
+| 6c52695 | 0.45 | 0.70 |
+| c5fd7e8: callbacks in place of a task per permit; spares that live 5 s and can be revoked; a faster estimate of the remaining calls | 0.40 | 0.63 |
+| 1f0b5ab: all below | 0.26 | 0.41 to 0.43 |
+
+Wrong guess: that permits were the cost, since sending frames was a fifth of the profile. Halving the frames sent gained a tenth.
+The profile is flat and every function is slow, probably because each wake-up touches objects that have left the CPU cache.
+So the gains came from doing things less often. Each is given as its share of the profile at 5,000 calls a second, on a busy machine.
+
+| Change | Share before | After |
+|---|---|---|
+| Only ungated leases are visited for each commit of children, and a worker that lacks nothing is skipped | 9.5% | 3% |
+| The remaining calls are estimated once per 400 leases and second | 6% | 2% |
+| The count driver finds its block without counting the rows above the watermark | 16% | under 2% |
+| Children are loaded from a snapshot without the 80,000 records of events | 15% | under 2% |
+| Leases are sorted by first block, so the awaited ones are found without a pass | 3% | under 2% |
+| The search for a merge is rarer in a large store | 3% | under 2% |
+| Workers batch for 2 s, not 0.75 s, and send only a task's last status; offers are committed every 0.15 s | With the estimate, 0.61 cores | 0.46 |
+
+The intervals grow with the number of workers, and hardly change up to 300. What is left at 5,000 calls a second is 7,500 messages, 750
+frames in, 500 out, 300 records and 100 tasks a second, none of them above a fifth of the time. Not tried: a plain TCP protocol in place
+of the WebSocket, and one summary of a worker's successful calls in place of a report for each.
+
+## 300 workers under one rate limit
+
+One run took 1.27 times the floor, with 2.4% of its calls refused and 10% of its logs served twice. Its seed and logs were not kept,
+and the cause was not found.
+
+| Hypothesis | Test | Result |
+|---|---|---|
+| Blocks are large against the cap of 2,000, and each request repeats one | Five of the seeds with the largest blocks among 49 | No: 1.12 to 1.16 times the calls, and 5 to 7% served twice. Ten other seeds had 1.13 to 1.16. One filter would lose 20%, but six repeat only their own share, and the floor grows too |
+| Hundreds of short tasks are leased before the limit shows | A delay of 0.6 s at each task's start | It happens: 75 tasks in 0.3 s. But a run with 100 such tasks had 1.15 times the calls. Limiting the growth by the current rate did not prevent it, since slow start overshoots |
+| The planner should count the repeated block as a cost | Added to its estimate | Worse: 1.12 to 1.21 times the calls, 2.0% refused, 9% served twice. It then scans some sources by topic, with a filter that has no siblings |
+
+The last row resembles the bad run, but the unchanged planner rarely if ever chose that plan. Two runs took 1.24 times the floor with
+1.14 and 1.15 times the calls, while the machine had 80 runnable processes on 32 cores.
+
+## Tasks and commands that only waited
+
+- At 4 calls a second `chainfill repair` ended with "no leader is running": one catch-up step of the follower took 32 s, and the
+  command allowed 30 s between commits. It now watches the election's heartbeat.
+- A task was moved if the block that the watermark waited for stayed unsaved for 15 s. That time no longer counts while the record's
+  header waits for a permit, and repairs, which save once at their end, are exempt.
+- A task that hung on its first request had no estimate of its calls, so it was never split, and held up 78% of a chain. A task of more
+  than a chunk is now halved after 10 s without progress. Cutting it to one chunk at once was rejected: a provider that takes 10 s for
+  each wide range would then get only narrow ones.
+
 ## Tasks per worker
 
 A worker takes more tasks while its CPU is idle. Measured by process time, it also looked idle when it was waiting
