@@ -121,13 +121,21 @@ def build_event_tests(
 ) -> dict[Event, EventTest]:
     """Return a test for each event that has all `arguments`, with types that can satisfy them."""
     tests = {event: EventTest(event, ()) for event in events}
+    # Each argument is validated against all events, so that the order of `arguments` does not matter.
+    selected_events = list(tests)
     for key, texts in arguments.items():
         name, _, suffix = key.rpartition(".")
         operator: Operator = (
             "gte" if name and suffix == "gte" else "lte" if name and suffix == "lte" else "eq"
         )
         name = key if operator == "eq" else name
-        paths = {event: path for event in tests if (path := abi.find_argument(event, name)) is not None}
+        paths = {
+            event: path for event in selected_events if (path := abi.find_argument(event, name)) is not None
+        }
+        if not paths:
+            raise InvalidFilterError(
+                f"args.{key[:80]}: no selected event has an argument named {name[:80]!r}"
+            )
         try:
             accepted = _list_accepted_texts(paths, operator, texts)
         except abi.ArgumentError as error:
@@ -137,10 +145,11 @@ def build_event_tests(
                 event, (*tests[event].arguments, ArgumentTest(paths[event], operator, tuple(values)))
             )
             for event, values in accepted.items()
+            if event in tests
         }
         if not tests:
             raise InvalidFilterError(
-                f"args.{key[:80]}: no selected event has an argument named {name[:80]!r}"
+                f"args.{key[:80]}: no selected event can satisfy it and the other args filters"
             )
     return tests
 
