@@ -11,6 +11,7 @@ from eth_abi.exceptions import DecodingError, NonEmptyPaddingBytes
 from chainfill.abi import EventRenderer, load_abi, parse_signature
 from chainfill.abi.columns import ColumnDecoder
 from tests.abi.generators import decode_with_reference, encode_log, generate_event, generate_event_log
+from tests.harness.reference_decoder import find_logs
 from tests.logs.builders import Log, build_batch
 
 ALICE, BOB = "0x" + "a1" * 20, "0x" + "0b" * 20
@@ -200,14 +201,6 @@ def test_unnamed_argument_is_named_by_its_position():
         "arg1": "-5",
         "result": {"ok": True, "note": "hi"},
     }
-
-
-def find_logs(document):
-    if isinstance(document, dict) and "logIndex" in document:
-        yield document
-    elif isinstance(document, dict | list):
-        for value in document.values() if isinstance(document, dict) else document:
-            yield from find_logs(value)
 
 
 def convert_log(log):

@@ -23,7 +23,7 @@ from chainfill.metadata.progress import PROGRESS_KEY, ChainProgress, Progress
 from chainfill.metadata.records import BlockId, InlineBlob, Record, RecordKind, RowCount
 from chainfill.rpc.permits import EndpointLimits, EndpointStatus
 from chainfill.segments import SegmentWriter
-from tests.logs.builders import Log, build_batch, stack_bytes
+from tests.logs.builders import Log, build_batch, format_hex, stack_bytes
 
 FACTORY, TOKEN, POOL_A, POOL_B, POOL_C = (bytes([value]) * 20 for value in (0xFA, 0x70, 0xAA, 0xBB, 0xCC))
 WALLETS = [bytes([value]) * 20 for value in (0x11, 0x22, 0x33)]
@@ -60,10 +60,6 @@ CREATIONS = {2: POOL_A, 10: POOL_B, 104: POOL_C}
 
 def build_config(extra_text=""):
     return parse_config(CONFIG_TEXT + extra_text, Path())
-
-
-def format_hex(value):
-    return f"0x{value.hex()}"
 
 
 def get_block_hash(number, branch):

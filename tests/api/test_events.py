@@ -24,9 +24,9 @@ from tests.api.scripted_leader import (
     TOKEN_SOURCE_TEXT,
     WALLETS,
     build_config,
-    format_hex,
     get_block_hash,
 )
+from tests.logs.builders import format_hex
 
 
 async def read_ndjson(server, **parameters):

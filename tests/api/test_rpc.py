@@ -20,10 +20,10 @@ from tests.api.scripted_leader import (
     TRANSFER_TOPIC,
     WALLETS,
     build_config,
-    format_hex,
     get_block_hash,
 )
 from tests.harness.anvil import install_npm_packages
+from tests.logs.builders import format_hex
 
 SWAP_ABI = {
     "type": "event",

@@ -15,9 +15,9 @@ from tests.api.scripted_leader import (
     TOKEN_SOURCE_TEXT,
     WALLETS,
     build_config,
-    format_hex,
 )
 from tests.harness.waiting import wait_until_async
+from tests.logs.builders import format_hex
 
 MAX_UINT256 = 2**256 - 1
 ENDLESS_QUERY = "SELECT max(hash(i)) FROM range(1000000000000000) AS r(i)"

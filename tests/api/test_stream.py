@@ -9,8 +9,9 @@ from chainfill.api import live_feed, responses, stream_routes
 from chainfill.metadata import records
 from chainfill.metadata.commit_log import CommitLog
 from chainfill.metadata.store import MetadataUnavailableError
-from tests.api.scripted_leader import POOL_B, WALLETS, format_hex
+from tests.api.scripted_leader import POOL_B, WALLETS
 from tests.harness.waiting import wait_until_async
+from tests.logs.builders import format_hex
 
 
 async def test_stream_runs_from_history_into_the_head_through_reorgs(server, leader, monkeypatch):

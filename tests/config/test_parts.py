@@ -17,8 +17,8 @@ from chainfill.query.child_index import ChildIndex
 from chainfill.query.children import ChildLister, build_child_filter
 from chainfill.query.filters import build_event_filter
 from chainfill.query.positions import ScanRange
-from tests.logs.builders import Log, build_batch
-from tests.query.stored_chain import StoredChain, encode_word, format_hex, parse_definition
+from tests.logs.builders import Log, build_batch, format_hex
+from tests.query.stored_chain import StoredChain, encode_word, parse_definition
 
 LAST_BLOCK = 59
 ALL_BLOCKS = ScanRange(0, LAST_BLOCK)

@@ -1,4 +1,4 @@
-"""Which endpoint the head follower believes, and when it confirms a branch."""
+"""Which endpoint the head follower selects, and when it confirms a branch."""
 
 import copy
 from pathlib import Path
@@ -93,7 +93,7 @@ def test_stopped_endpoint_cannot_confirm_a_branch_that_the_other_has_left(poller
     assert poller.is_on(new)
 
 
-def test_lagging_backend_on_the_abandoned_branch_is_believed_only_if_it_insists(poller):
+def test_lagging_backend_on_the_abandoned_branch_is_followed_only_if_the_conflict_persists(poller):
     old = poller.world.chain.blocks
     new = poller.fork(old, 3, 4)
     poller.poll(0, new)

@@ -10,6 +10,7 @@ from chainfill.testbed.http import open_response
 from tests.harness.reference_decoder import (
     POSITION_KEYS,
     decode_arguments,
+    find_logs,
     get_layout,
     get_log_position,
     select_keys,
@@ -77,14 +78,6 @@ chains.recorded = {{ addresses = ["{address}"], start_block = {start_block} }}
 abi = "{abi_directory}/Uniswap{version}{child}.json"
 factories = [{{ source = "Factory", event = "{child}Created", parameter = "{parameter}" }}]
 """
-
-
-def find_logs(value):
-    if isinstance(value, dict) and "logIndex" in value:
-        yield value
-    elif isinstance(value, dict | list):
-        for item in value.values() if isinstance(value, dict) else value:
-            yield from find_logs(item)
 
 
 def read_json_lines(path):

@@ -74,3 +74,11 @@ def decode_arguments(event_abi, log):
         for (name, parameter), value in zip(parameters, values, strict=True):
             arguments[name] = format_value(parameter, value)
     return arguments
+
+
+def find_logs(document):
+    if isinstance(document, dict) and "logIndex" in document:
+        yield document
+    elif isinstance(document, dict | list):
+        for value in document.values() if isinstance(document, dict) else document:
+            yield from find_logs(value)

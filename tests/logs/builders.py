@@ -54,3 +54,7 @@ def generate_log(random):
         transaction_hash=random.choice([random.randbytes(32)] * 4 + [bytes(32)]),
         block_timestamp=random.choice([0, random.getrandbits(31)]),
     )
+
+
+def format_hex(value):
+    return f"0x{value.hex()}"

@@ -19,8 +19,8 @@ from chainfill.metadata.records import (
     SetFinalized,
 )
 from chainfill.segments.record_builder import RecordBuilder, list_fingerprints
-from tests.logs.builders import Log, build_batch
-from tests.query.stored_chain import StoredChain, format_hex, parse_definition
+from tests.logs.builders import Log, build_batch, format_hex
+from tests.query.stored_chain import StoredChain, parse_definition
 
 LAST_BLOCK = 59
 CONTRACTS = [bytes([value]) * 20 for value in range(1, 5)]

@@ -36,10 +36,6 @@ def encode_word(value):
     return value.rjust(32, b"\0") if isinstance(value, bytes) else value.to_bytes(32, signed=value < 0)
 
 
-def format_hex(value):
-    return "0x" + value.hex()
-
-
 class RemoteDirectoryStore(DirectoryStore):
     """Hides that its files are local, so that reads take the path through the cache, and counts them."""
 

@@ -11,8 +11,8 @@ from chainfill.query.child_index import ChildIndex
 from chainfill.query.children import ChildLister, build_child_filter
 from chainfill.query.filters import InvalidFilterError
 from chainfill.query.positions import ScanRange
-from tests.logs.builders import Log, build_batch, stack_bytes
-from tests.query.stored_chain import StoredChain, encode_word, format_hex, parse_definition
+from tests.logs.builders import Log, build_batch, format_hex, stack_bytes
+from tests.query.stored_chain import StoredChain, encode_word, parse_definition
 
 FACTORIES = [b"\x11" * 20, b"\x22" * 20]
 DEFINITION = parse_definition(f"""

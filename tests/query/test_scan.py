@@ -17,8 +17,8 @@ from chainfill.query.positions import ScanRange
 from chainfill.query.scan import Scanner
 from chainfill.segments import BlobStore, CorruptObjectError, MissingObjectError
 from chainfill.segments.reader import SegmentReader
-from tests.logs.builders import Log, build_batch
-from tests.query.stored_chain import StoredChain, encode_word, format_hex, parse_definition
+from tests.logs.builders import Log, build_batch, format_hex
+from tests.query.stored_chain import StoredChain, encode_word, parse_definition
 
 TRANSFER = "Transfer(address indexed from, address indexed to, uint256 amount)"
 SOURCES = f"""

@@ -1,4 +1,4 @@
-"""Each fault changes the honest answer in exactly the way that it claims."""
+"""Each fault changes the correct answer in exactly the way that it claims."""
 
 import json
 import time

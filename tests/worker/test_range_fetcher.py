@@ -239,7 +239,7 @@ async def test_block_logs_by_hash_are_exact(provider, profiles):
 
 @pytest.mark.parametrize("profile", ["block-hash-error", "block-hash-ignored"])
 @pytest.mark.parametrize("empty_share", [0.5, 1])
-async def test_an_empty_answer_by_block_number_is_not_believed(provider, profile, empty_share):
+async def test_an_empty_answer_by_block_number_is_not_trusted(provider, profile, empty_share):
     provider.configure(**get_settings(f"{profile},no-receipts,zero-bloom"), empty_share=empty_share)
     async with provider.open_driver() as driver:
         first_block, last_block = driver.finalized_block - 4, driver.finalized_block

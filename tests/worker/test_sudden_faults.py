@@ -8,7 +8,7 @@ import pytest
 
 from chainfill.rpc.endpoint_trust import MIN_ANSWERS
 from tests.rpc.fake_provider import FakeProvider, RefusalError, open_client
-from tests.worker.test_wrong_answers import fetch_keys
+from tests.worker.fake_backfill import fetch_keys
 
 MAX_RANGE = 100
 FIRST_BLOCK, FAULT_BLOCK, LAST_BLOCK = 1_000, 2_050, 2_999

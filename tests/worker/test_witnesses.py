@@ -6,7 +6,7 @@ import random
 import pytest
 
 from tests.rpc.fake_provider import FakeProvider, RefusalError, open_client
-from tests.worker.test_wrong_answers import HEAD_BLOCK, check_backfill, corrupt, fetch_keys
+from tests.worker.fake_backfill import HEAD_BLOCK, check_backfill, corrupt, fetch_keys
 
 MAX_RANGE = 100
 RANGE_COUNT = HEAD_BLOCK // MAX_RANGE

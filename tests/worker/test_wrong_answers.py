@@ -2,7 +2,6 @@
 
 import asyncio
 import random
-from contextlib import aclosing
 
 import msgspec
 import pytest
@@ -19,9 +18,7 @@ from tests.rpc.fake_provider import (
     list_batch_keys,
     open_client,
 )
-
-HEAD_BLOCK = 60_000
-TASK_BLOCKS = 12_000
+from tests.worker.fake_backfill import HEAD_BLOCK, check_backfill, corrupt, fetch_keys
 
 
 def create_provider(log_count, seed):
@@ -31,37 +28,6 @@ def create_provider(log_count, seed):
     blocks = [generator.randrange(HEAD_BLOCK + 1) for _ in range(log_count // 2)]
     blocks += [generator.choice(bursts) + int(50 * generator.random() ** 4) for _ in range(log_count // 2)]
     return FakeProvider(blocks, HEAD_BLOCK, seed)
-
-
-async def fetch_keys(client, first_block, last_block, definition=DEFINITION, hint=None):
-    fetcher = RangeFetcher(client, Matcher(definition, {}), 1, 0, first_block, last_block, HEAD_BLOCK, hint)
-    async with aclosing(aiter(fetcher)) as ranges:
-        return [key async for fetched in ranges for key in list_batch_keys(fetched.logs)]
-
-
-async def check_backfill(provider):
-    async with open_client(provider) as (client, _):
-        starts = range(0, HEAD_BLOCK, TASK_BLOCKS)
-        parts = await asyncio.gather(
-            *(fetch_keys(client, start, start + TASK_BLOCKS - 1) for start in starts)
-        )
-    assert [key for part in parts for key in part] == provider.list_keys(0, HEAD_BLOCK - 1)
-
-
-def corrupt(fault, logs, generator, cap=137):
-    match fault:
-        case "prefix":
-            return logs[:cap]
-        case "suffix":
-            return logs[-cap:]
-        case "shuffled subset":
-            return generator.sample(logs, min(len(logs), cap))
-        case "cap on one backend":
-            return logs[: min(cap, 100)] if generator.random() < 0.5 else logs
-        case "random prefix":
-            return logs[: generator.randrange(len(logs) + 1)] if generator.random() < 0.3 else logs
-        case "empty":
-            return [] if generator.random() < 0.4 else logs
 
 
 @pytest.mark.parametrize("max_range", [None, 3_000])
@@ -93,7 +59,7 @@ async def test_partial_responses_leave_no_gap(fault, log_count, max_range, seed=
         ("random prefix", 400, 1),
     ],
 )
-async def test_an_endpoint_is_not_believed_after_a_few_lucky_answers(fault, log_count, seed):
+async def test_an_endpoint_is_not_trusted_after_a_few_correct_answers(fault, log_count, seed):
     await test_partial_responses_leave_no_gap(fault, log_count, 3_000, seed)
 
 
