@@ -174,7 +174,9 @@ class RecordingClient:
                 sys.executable, *command, stderr=asyncio.subprocess.PIPE
             )
             try:
-                message = (await asyncio.wait_for(process.communicate(), COMMAND_TIMEOUT_SECONDS))[1].decode()
+                # In Python 3.11, `asyncio.wait_for` loses a cancellation that arrives as the process exits.
+                async with asyncio.timeout(COMMAND_TIMEOUT_SECONDS):
+                    message = (await process.communicate())[1].decode()
             except TimeoutError:
                 message = COMMAND_TIMEOUT_FAILURE
             finally:
