@@ -203,6 +203,15 @@ async def test_dense_scans_share_one_download(
     assert is_whole_object == ([True] if is_filled else [False, False])
 
 
+async def test_scan_reads_ranges_when_the_index_fills_the_cache(cached_blobs, prefix, logs, tmp_path):
+    blob = await cached_blobs.put_segment(prefix, encode_segment(logs))
+    blobs = BlobStore(cached_blobs.objects, tmp_path, 40 * blob.size, serves_scans=True)
+    blobs.cache.index_directory.mkdir()
+    (blobs.cache.index_directory / "run").write_bytes(Random(1).randbytes(10 * blob.size))
+    await read_row_groups(blobs, blob, range(8))
+    assert not blobs.cache.has_whole_object(blob)
+
+
 async def test_scan_passes_a_paused_download(cached_blobs, prefix, logs, tmp_path, monkeypatch):
     monkeypatch.setattr(cache_fills, "FILL_TIMEOUT_SECONDS", 0.1)
     segment = encode_segment(logs)

@@ -51,7 +51,7 @@ class CacheFills:
 
     async def wait_for_object(self, blob: ObjectBlob) -> None:
         """Cache all of `blob`, or wait for the process that is doing so. It may still be missing after."""
-        if MIN_CACHED_OBJECTS * blob.size > self._cache.capacity:
+        if MIN_CACHED_OBJECTS * blob.size > self._cache.capacity - self._cache.index_bytes:
             return
         deadline = time.monotonic() + FILL_TIMEOUT_SECONDS
         with suppress(CorruptObjectError, OSError):

@@ -48,6 +48,8 @@ class DiskCache:
         self._object_prefix = f"{self._object_directory}/"
         self.used_bytes = 0
         """As of the last eviction, plus the objects that this process has written since."""
+        self.index_bytes = 0
+        """The part of `used_bytes` in `index_directory`."""
         self.capacity = self._measure_capacity()
         self._bytes_until_sweep = 0
         self._counter_lock = threading.Lock()
@@ -136,7 +138,8 @@ class DiskCache:
     def evict(self) -> None:
         """Delete the least recently used objects until there is room for the next writes."""
         files = sorted(measure_directory(self._object_directory))
-        used_bytes = sum(size for _, size, _ in [*files, *measure_directory(self.index_directory)])
+        self.index_bytes = sum(size for _, size, _ in measure_directory(self.index_directory))
+        used_bytes = self.index_bytes + sum(size for _, size, _ in files)
         self.used_bytes = used_bytes
         self.capacity = self._measure_capacity()
         for _, size, path in files:
