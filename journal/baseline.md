@@ -6,6 +6,22 @@ recovery and anvil. Earlier commits were not tested.
 
 ## Figures
 
+Alternating runs against 5514023, under the conditions of the next table. The virtual CPUs waited for the host's during the first pair,
+and probably during the baseline's second run.
+
+| | `run`, baseline | `run`, 5514023 | `cluster`, baseline | `cluster`, 5514023 |
+|---|---|---|---|---|
+| Wall time, s | 18.3, 21.0, 18.2 | 16.1, 13.9, 13.7 | 67.2, 60.6, 42.4 | 24.6, 21.3, 22.9 |
+| Thousand events per CPU-second | 384, 357, 407 | 517, 617, 635 | 105, 122, 166 | 295, 349, 304 |
+| Workers, CPU s | 96, 103, 92 | 72, 61, 59 | 147, 133, 103 | 67, 58, 69 |
+| Garage, CPU s | | | 171, 140, 101 | 52, 44, 48 |
+| Peak MiB of a worker | 376, 323, 336 | 384, 394, 385 | 901, 716, 735 | 444, 425, 405 |
+| Bytes per event | 57.5, 56.0, 56.4 | 57.0, 55.3, 55.4 | 83.8, 82.4, 70.2 | 57.5, 55.3, 55.9 |
+| First commit, s | 3.10, 3.18, 2.56 | 2.55, 1.83, 1.83 | 5.40, 5.11, 4.53 | 4.54, 4.10, 4.23 |
+| Last 1% of the events, % of the time | 1.3, 4.6, 2.7 | 0.8, 1.7, 0.9 | 7.1, 8.5, 11.1 | 3.5, 1.1, 1.1 |
+
+## Earlier figures
+
 Alternating runs against 9af8b96, on the machine and with the command given below. Each pair shared a fresh seed, every digest was
 exact, and both checkouts had their bytecode compiled. During the first pair the virtual CPUs waited 37 and 50 s for the host's, and
 at most 2 s in the others.
@@ -25,8 +41,6 @@ at most 2 s in the others.
 
 The workers take no less CPU time than at 420a3c5, although dropping decoys inside the merge came in between. So did more filters
 per task, which save calls and cost merging, forecasts and memory. The two commits were not timed on one machine.
-
-## Earlier figures
 
 Alternating runs against 87c95be on an otherwise idle AMD EPYC virtual machine with 32 cores, in the order run. Each had
 a fresh seed, 40.3 to 40.8 million events and an exact digest. Each commit ran its own benchmark and simulator.
