@@ -7,7 +7,7 @@ import random
 import pytest
 
 from chainfill.rpc.endpoint_trust import MIN_ANSWERS
-from tests.rpc.fake_provider import FakeProvider, RefusalError, open_client
+from tests.rpc.fake_provider import FakeProvider, RefusalError, format_hash, open_client
 from tests.worker.fake_backfill import fetch_keys
 
 MAX_RANGE = 100
@@ -142,3 +142,64 @@ async def test_canary_whose_block_is_always_refused_does_not_stall(message):
         await report_clean_answers(client, permits)
         provider.corrupt = refuse_many
         assert await fetch_keys(client, 400, 1_999) == provider.list_keys(400, 1_999)
+
+
+@pytest.mark.parametrize("logs_per_block", [1, 60])
+@pytest.mark.parametrize("kept_rows", [slice(37), slice(-37, None)], ids=["prefix", "suffix"])
+async def test_repeated_response_at_a_new_hidden_cap_is_no_vote(kept_rows, logs_per_block):
+    blocks = [2_930 + row // logs_per_block for row in range(60)]
+    provider = FakeProvider([1, *blocks, HEAD_BLOCK - 50], HEAD_BLOCK)
+    provider.max_range = MAX_RANGE
+    async with open_client(provider) as (client, permits):
+        await report_clean_answers(client, permits)
+        provider.blocks = sorted([*provider.blocks, *list(range(100, 500)) * 3])
+        assert await fetch_keys(client, 0, 499) == provider.list_keys(0, 499)
+        provider.corrupt = provider.corrupt_block = lambda logs, *_: logs[kept_rows]
+        assert await fetch_keys(client, FIRST_BLOCK, LAST_BLOCK) == provider.list_keys(
+            FIRST_BLOCK, LAST_BLOCK
+        )
+
+
+@pytest.mark.parametrize("unrequested_count", [0, 1])
+async def test_stray_logs_of_both_ends_do_not_span_an_omitted_range(unrequested_count):
+    def omit_inner_blocks(logs, first_block, last_block):
+        if provider.random.random() < 0.4:
+            logs = [log for log in logs if int(log["blockNumber"], 16) in (first_block, last_block)]
+        return [*provider._list_logs(1, unrequested_count), *logs]
+
+    provider = FakeProvider(range(1, 2 * LAST_BLOCK), HEAD_BLOCK)
+    provider.max_range = MAX_RANGE
+    async with open_client(provider) as (client, permits):
+        await report_clean_answers(client, permits)
+        provider.corrupt = omit_inner_blocks
+        assert await fetch_keys(client, FIRST_BLOCK, LAST_BLOCK) == provider.list_keys(
+            FIRST_BLOCK, LAST_BLOCK
+        )
+
+
+async def test_reorg_that_removes_the_recent_canary_is_no_omission():
+    provider = create_provider(0.3, seed=1)
+    async with open_client(provider) as (client, permits):
+        await report_clean_answers(client, permits)
+        provider.blocks.pop()
+        format_header = provider._format_header
+        provider._format_header = lambda *arguments: format_header(*arguments) | {"hash": format_hash(0)}
+        assert await fetch_keys(client, FIRST_BLOCK, LAST_BLOCK) == provider.list_keys(
+            FIRST_BLOCK, LAST_BLOCK
+        )
+        assert permits.describe_endpoints("test")[0].omission_count == 0
+
+
+async def test_new_probe_keeps_a_recent_canary_that_the_endpoint_omits(monkeypatch):
+    monkeypatch.setattr("chainfill.rpc.endpoint_pool.HISTORY_PROBE_INTERVAL", 0)
+    monkeypatch.setattr("chainfill.worker.filter_stream.MAX_PROMPT_RETRIES", 12)
+    await test_fault_of_all_backends_is_waited_out("index lag", 0.3)
+
+
+async def test_padded_overlap_leaves_room_for_the_first_block_of_the_task():
+    provider = FakeProvider([1, FIRST_BLOCK], HEAD_BLOCK)
+    provider.max_range = MAX_RANGE
+    async with open_client(provider) as (client, permits):
+        await report_clean_answers(client, permits)
+        client.report(has_stray_logs=True)
+        assert await fetch_keys(client, FIRST_BLOCK, 1_399) == provider.list_keys(FIRST_BLOCK, 1_399)

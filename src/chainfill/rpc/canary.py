@@ -8,7 +8,10 @@ from chainfill.rpc.permits import Canary
 
 def build_canary(logs: LogBatch, row: int) -> Canary:
     return Canary(
-        int(logs.block_number[row]), logs.address[row].tobytes(), next(iter(logs.get_topics(row)), None)
+        int(logs.block_number[row]),
+        logs.address[row].tobytes(),
+        next(iter(logs.get_topics(row)), None),
+        logs.block_hash[row].tobytes(),
     )
 
 

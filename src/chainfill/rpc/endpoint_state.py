@@ -126,7 +126,7 @@ class EndpointState:
 
     def record_findings(self, report: CallReport, now: float) -> None:
         self.trust.record_report(report, now)
-        self.needs_history_probe |= report.may_be_pruned
+        self.needs_history_probe |= report.needs_probe
         if report.is_truncation_disruptive:
             self.caps.limit_results(report.truncation_count)
         if report.requires_address:

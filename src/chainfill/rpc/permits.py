@@ -56,6 +56,7 @@ class Canary(Struct, frozen=True, array_like=True):
     block_number: int
     address: bytes
     topic: bytes | None
+    block_hash: bytes = b""
 
 
 class EndpointLimits(Struct, frozen=True, omit_defaults=True):
@@ -169,7 +170,7 @@ class CallReport(Struct, omit_defaults=True):
     finalized_block: int | None = None
     missing_block: int | None = None
     """A block below the head that a backend did not have."""
-    may_be_pruned: bool = False
+    needs_probe: bool = False
     unconfirmed_blocks: tuple[int, int] | None = None
     """The first and last block of a range to fetch again if the endpoint proves to omit logs."""
     history_checksum: int | None = None

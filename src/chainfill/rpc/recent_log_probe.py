@@ -22,14 +22,20 @@ async def find_recent_log(
     client: EndpointClient, head_block: int, finalized: BlockHeader | None
 ) -> Canary | None:
     """Raises `MissingLogsError`. Other failures of the newest blocks must not hold up the older ones."""
+    previous = client.limits.recent_canary
     try:
         header = finalized or (await client.get_headers([max(0, head_block - SAFE_DEPTH)]))[0]
         async with asyncio.timeout(client.limits.hedge_delay):
-            return None if header is None else await _find_log_through(client, header)
+            canary = None if header is None else await _find_log_through(client, header)
+            if previous is not None and (canary is None or canary.block_number < previous.block_number):
+                # Unless a reorg has removed it, the endpoint now omits that log.
+                [header] = await client.get_headers([previous.block_number])
+                return canary if header is not None and header.hash != previous.block_hash else previous
+            return canary
     except MissingLogsError:
         raise
     except (RpcError, TimeoutError):
-        return None
+        return previous
 
 
 async def _find_log_through(client: EndpointClient, header: BlockHeader) -> Canary | None:

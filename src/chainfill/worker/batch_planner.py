@@ -8,6 +8,7 @@ from chainfill.logs import LogBatch
 from chainfill.rpc.endpoint_trust import MIN_ANSWERS
 from chainfill.rpc.log_filter import LogFilter
 from chainfill.rpc.permits import Canary, EndpointLimits, QueryShape
+from chainfill.rpc.validation import MIN_HIDDEN_CAP
 from chainfill.worker.batch import Batch, CheckResult, CheckTarget
 from chainfill.worker.gap_checks import (
     Check,
@@ -22,6 +23,7 @@ from chainfill.worker.witnesses import is_sparse
 MAX_OVERLAP_SHARE = 1 / 16
 MAX_CAPPED_OVERLAP_SHARE = 1 / 2
 """Of a task's first range under a range cap. A gap without a log before it would cost about ten calls."""
+MIN_PADDED_BLOCKS = 4
 MIN_MARGIN_LIMIT = 64
 MARGIN_GROWTH = 4
 MAX_MARGIN_ANSWERS = 2
@@ -58,6 +60,8 @@ class BatchPlanner:
         self._error_counts: Counter[CheckTarget] = Counter()
         self._answer_count = 0
         """Since the proof last completed a block."""
+        self._has_large_answer = False
+        """One of those had too many logs to be a vote."""
         self._proof = proof
         self._sizer = sizer
         self._get_last_block = get_last_block
@@ -108,6 +112,7 @@ class BatchPlanner:
     def record_answers(self, batch: Batch, responses: Sequence[LogBatch]) -> None:
         """`responses` are those of the batch's first queries, up to any that failed."""
         self._answer_count += 1
+        self._has_large_answer |= len(responses[0]) >= MIN_HIDDEN_CAP
         check_count = sum(check is Check.UPPER for check, _ in batch.checks)
         self._shared_check_count += check_count
         if batch.queries[0].first_block in self._window[self._voted_count : self._voted_count + 1]:
@@ -130,7 +135,7 @@ class BatchPlanner:
     def record_progress(self) -> None:
         if self._answer_count > MIN_ANSWERS or self.is_in_window:
             self._gap_block = self._proof.next_block
-        self._answer_count = 0
+        self._answer_count, self._has_large_answer = 0, False
         self._error_counts.clear()
 
     def close_window(self) -> None:
@@ -204,11 +209,13 @@ class BatchPlanner:
         first_block, task_end = self._proof.next_block, self._get_last_block()
         block_count = self._sizer.get_block_count(first_block, limits)
         margin = self._get_margin() * (MARGIN_GROWTH if self._answer_count else 1)
+        # Stray logs come from a range's first and last block, so the logs that join spans must lie inside.
+        padding = int(limits.has_sent_stray_logs and block_count >= MIN_PADDED_BLOCKS)
         next_log_block = None
-        if not self.is_in_window:
+        if self._has_large_answer or not self.is_in_window:
             next_log_block = self._proof.next_log_block
             spare_count = first_block + block_count - 1 - (next_log_block or task_end + margin)
-            overlap = self._choose_overlap(block_count, spare_count, limits)
+            overlap = self._choose_overlap(block_count, spare_count - 1 - padding, limits) + padding
             first_block = min(
                 first_block, max(first_block - overlap, limits.history_start, self.lowest_block)
             )
@@ -216,7 +223,7 @@ class BatchPlanner:
         last_block = first_block + block_count - 1
         if next_log_block is not None:
             is_excluded = self._proof.next_block < next_log_block == self.capped_block
-            last_block = min(last_block, next_log_block - is_excluded)
+            last_block = min(last_block, next_log_block - 1 if is_excluded else next_log_block + 1)
         if last_block > task_end:
             # The blocks of a margin that has shown no log may be the very cause of an empty answer.
             is_margin_useless = self.has_missed_block or self._answer_count >= MAX_MARGIN_ANSWERS

@@ -1,6 +1,7 @@
 """Fetches the logs of one filter in block order, with retries and hedges, until they are proven complete."""
 
 import asyncio
+import contextlib
 import math
 from collections.abc import Callable
 from enum import Enum
@@ -26,7 +27,7 @@ from chainfill.rpc.validation import (
     sort_logs,
 )
 from chainfill.worker.answers import Answer, drop_sparse_last_block, may_be_truncated
-from chainfill.worker.batch import Batch
+from chainfill.worker.batch import Batch, CheckResult
 from chainfill.worker.batch_planner import BatchPlanner
 from chainfill.worker.range_proof import RangeProof
 from chainfill.worker.range_sizer import FAILURES_BEFORE_SHRINKING, WITNESS_LOG_COUNT, RangeSizer
@@ -234,10 +235,11 @@ class FilterStream:
         self._hedge_time = asyncio.get_running_loop().time() + hedge_delay
         self._wakeup.set()
         results = await exchange.send(batch.build_calls(), REQUEST_TIMEOUT)
+        checks = await self._drop_orphaned_checks(exchange, batch.evaluate_checks(results))
 
         if planner is not self._planner:
             return _Step.CONTINUE
-        self._record_checks(exchange, batch, results)
+        self._record_checks(exchange, batch, checks)
         if results[0].failure is not None:
             return self._handle_failure(exchange, query, results[0].failure)
         self._hedge_count = 0  # Otherwise the hedges of a gap's many votes would shrink its range.
@@ -259,8 +261,20 @@ class FilterStream:
             exchange.report.unconfirmed_blocks = query.first_block, queries[-1].last_block
         return steps[0]
 
-    def _record_checks(self, exchange: Exchange, batch: Batch, results: list[CallResult]) -> None:
-        checks, query = batch.evaluate_checks(results), batch.queries[0]
+    async def _drop_orphaned_checks(self, exchange: Exchange, checks: list[CheckResult]) -> list[CheckResult]:
+        """A reorg below finality may have removed the recent canary. A new probe then finds another."""
+        canary = exchange.limits.recent_canary
+        if canary is not None and any(check.target == canary and not check.has_passed for check in checks):
+            with contextlib.suppress(RpcError):
+                client = self._select_endpoint(exchange.permit.endpoint_index)
+                [header] = await client.get_headers([canary.block_number])
+                if header is not None and header.hash != canary.block_hash:
+                    exchange.report.needs_probe = True
+                    return [check for check in checks if check.target != canary]
+        return checks
+
+    def _record_checks(self, exchange: Exchange, batch: Batch, checks: list[CheckResult]) -> None:
+        query = batch.queries[0]
         self._proof.start_batch([(result.check, result.has_passed) for result in checks])
         if not exchange.report.refused_count:
             self._planner.record_checks(batch, checks)
@@ -295,18 +309,20 @@ class FilterStream:
         self._witnesses.record_response(logs, len(own_logs), exchange.limits)
         self._merge_pending(own_logs)
         endpoint_index = self._endpoint_index = exchange.permit.endpoint_index
+        exchange.report.has_stray_logs |= len(requested) < len(result.logs)
         answer = Answer(
             logs,
             query.first_block,
             min(query.last_block, self._get_last_block()),
+            query.last_block,
             endpoint_index,
             len(result.logs),
             is_sequential(result.logs, requested, exchange.limits),
+            exchange.report.has_stray_logs or exchange.limits.has_sent_stray_logs,
             is_fallback,
         )
         if not answer.is_sequential:
-            answer = drop_sparse_last_block(answer, query.last_block)
-        exchange.report.has_stray_logs |= len(requested) < len(result.logs)
+            answer = drop_sparse_last_block(answer)
         start_block, vote_count = self._proof.next_block, self._proof.vote_count
         self._prove(exchange, query, answer)
         has_progressed = self._proof.next_block > start_block
@@ -315,7 +331,11 @@ class FilterStream:
         if has_progressed or query.first_block > start_block:
             return _Step.CONTINUE
         is_vote = vote_count < self._proof.vote_count < MAX_PROMPT_VOTES
-        if len(logs) and not is_vote and may_be_truncated(answer, exchange.limits):
+        if (
+            len(logs)
+            and not is_vote
+            and (len(logs) >= MIN_HIDDEN_CAP or may_be_truncated(answer, exchange.limits))
+        ):
             # The response may be truncated and is not even a vote, so the same request must not be repeated.
             if logs.block_number[-1] <= start_block:
                 return _Step.FETCH_SINGLE_BLOCK
@@ -323,8 +343,10 @@ class FilterStream:
                 self._planner.capped_block = int(logs.block_number[0])
             self.sizer.limit_block_count(query.block_count // 2)
         self._rejected_count = 0 if is_vote else self._rejected_count + 1
-        exchange.report.may_be_pruned = self._rejected_count > MAX_PROMPT_RETRIES
-        return _Step.BACK_OFF if exchange.report.may_be_pruned else _Step.CONTINUE
+        if self._rejected_count <= MAX_PROMPT_RETRIES:
+            return _Step.CONTINUE
+        exchange.report.needs_probe = True
+        return _Step.BACK_OFF
 
     def _prove(self, exchange: Exchange, query: QueryShape, answer: Answer) -> None:
         """Add `answer` to the proof, and tell the pool what it shows about the endpoints."""

@@ -21,7 +21,14 @@ from typing import NamedTuple
 from chainfill.logs import LogBatch
 from chainfill.rpc.endpoint_trust import MIN_ANSWERS
 from chainfill.rpc.permits import EndpointLimits
-from chainfill.worker.answers import Answer, has_suspect_count, is_arbitrary_subset, may_be_truncated
+from chainfill.rpc.validation import MIN_HIDDEN_CAP
+from chainfill.worker.answers import (
+    Answer,
+    find_inner_rows,
+    is_arbitrary_subset,
+    may_be_truncated,
+    may_lack_start,
+)
 from chainfill.worker.gap_checks import (
     Check,
     CheckInterval,
@@ -49,14 +56,20 @@ class _Claim:
 
     start: int
     end: int
-    is_vote: bool
+    is_cap_suspected: bool
     is_tail: bool
+    """No log of the response, other than a possibly stray one, follows the claim."""
     answer: Answer
     """Without its logs."""
     log_count: int
     lowest_log_block: int | None
     checks: Mapping[Check, CheckInterval]
     is_before_known_history: bool
+
+    @property
+    def is_vote(self) -> bool:
+        """A cap that begins at any time cuts every repetition of a larger response alike."""
+        return not self.is_cap_suspected and self.log_count < MIN_HIDDEN_CAP
 
 
 class RangeProof:
@@ -126,15 +139,17 @@ class RangeProof:
 
     def add_answer(self, answer: Answer) -> list[Refutation]:
         logs, limits = answer.logs, self._limits[answer.endpoint_index]
+        inner = find_inner_rows(answer)
+        runs = [rows for rows in (range(inner.start), inner, range(inner.stop, len(logs))) if rows]
+        spans = [(_get_position(logs, rows[0]), _get_position(logs, rows[-1])) for rows in runs]
         self._claims += [
             claim
-            for claim in self._build_claims(answer, limits)
+            for claim in self._build_claims(answer, spans, runs.index(inner) if inner else None)
             if all(self._replaces_check(claim, check) for check in Check if self._checks[check].has_failed)
         ]
-        if len(logs):
-            first, last = _get_position(logs, 0), _get_position(logs, -1)
-            is_contiguous = not is_arbitrary_subset(answer, limits)
-            self._spans += [(first, last)] if is_contiguous else [(first, first), (last, last)]
+        if spans and is_arbitrary_subset(answer, limits):
+            spans = [(position, position) for span in spans for position in span]
+        self._spans += spans
         refutations = self._remove_refuted_claims()
         self._refutation_counts.update(refutation.endpoint_index for refutation in refutations)
         # After an omission the other votes may be as wrong, and only the next permit's limits will say so.
@@ -156,23 +171,25 @@ class RangeProof:
             self._frontier = _get_block_start(block_number + 1)
             self._advance()
 
-    def _build_claims(self, answer: Answer, limits: EndpointLimits) -> list[_Claim]:
-        logs, log_count = answer.logs, len(answer.logs)
-        start, end = _get_block_start(answer.first_block), _get_block_start(answer.last_block + 1)
+    def _build_claims(
+        self, answer: Answer, spans: list[tuple[int, int]], inner_index: int | None
+    ) -> list[_Claim]:
+        """Return the claims around `spans`. Only the span at `inner_index` certainly has no stray logs."""
+        limits, log_count = self._limits[answer.endpoint_index], len(answer.logs)
+        starts = [_get_block_start(answer.first_block), *(end for _, end in spans)]
+        ends = [*(start for start, _ in spans), _get_block_start(answer.last_block + 1)]
         is_before_history = limits.lowest_log_block is None or answer.first_block < limits.lowest_log_block
-        lowest_block = int(logs.block_number[0]) if log_count else None
+        lowest_block = None if inner_index is None else spans[inner_index][0] >> _BLOCK_SHIFT
         origin = answer._replace(logs=_NO_LOGS), log_count, lowest_block, self._checks
-        if not log_count:
-            return [_Claim(start, end, True, True, *origin, is_before_history)]
-
-        is_head_vote = not is_arbitrary_subset(answer, limits) and (
-            not has_suspect_count(answer, limits)
-            or (log_count < 0.75 * limits.max_anchored_log_count and limits.truncation_count is None)
-        )
-        return [
-            _Claim(start, _get_position(logs, 0), is_head_vote, False, *origin, is_before_history),
-            _Claim(_get_position(logs, -1), end, not may_be_truncated(answer, limits), True, *origin, False),
-        ]
+        claims = []
+        for index, (start, end) in enumerate(zip(starts, ends, strict=True)):
+            is_tail = inner_index is None or index > inner_index
+            may_be_cut = may_be_truncated if is_tail else may_lack_start
+            is_cap_suspected = log_count > 0 and may_be_cut(answer, limits)
+            claims.append(
+                _Claim(start, end, is_cap_suspected, is_tail, *origin, is_before_history and index == 0)
+            )
+        return claims
 
     def _list_votes(self) -> list[_Claim]:
         return [
@@ -216,7 +233,7 @@ class RangeProof:
         kept = []
         for claim in self._claims:
             if bisect_right(positions, claim.start) < bisect_left(positions, claim.end):
-                truncation_count = None if claim.is_vote else claim.log_count
+                truncation_count = claim.log_count if claim.is_cap_suspected else None
                 is_prefix = claim.is_tail and claim.answer.is_sequential
                 refutations[id(claim.answer)] = Refutation(
                     claim.answer.endpoint_index, truncation_count, is_prefix
