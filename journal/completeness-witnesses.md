@@ -2,7 +2,7 @@
 
 Providers answer HTTP 200 with nothing, a prefix or a suffix. The question was how to notice that at almost no cost in calls.
 Call ratios are against the simulator's floor, for the fetcher alone with known children (`tests/worker/fetch_driver.py`),
-seed 1, single runs.
+seed 1, single runs. [sudden-faults.md](sudden-faults.md) later replaced "two answers and a header", and the rule for sparse tails.
 
 ## The model
 

@@ -46,11 +46,33 @@ A review found a third gap (2ec6109). The probe's result serves all tasks of a c
 that ran it. A contract added by a pending definition, deployed earlier and pruned, was activated with no events. The probe now takes
 the sources of every definition.
 
+## Sparser chains, and the cost for each leader
+
+The limit of 12,000 headers missed pruning on sparser chains, and a first log near genesis was believed without any headers.
+Both are gone: the limit is 280,000. 20 seeds each, 60 blocks with logs, a random pruning point:
+
+| Missed, of 20, at 1 block in 10,000 | No cap | 500-block cap | No unfiltered ranges |
+|---|---|---|---|
+| The higher limit alone | 5 | 6 | 9 |
+| A spacing from fewer than 16 logs is scaled up, and evenly spread headers are read in several passes | 0 | 0 | 0 |
+| Median calls then | 7,100 | 20,000 | 11,100 |
+
+At 1 block in 1,000 and in 3,000 neither version missed. The higher limit alone failed because the probe saw no log at all, and
+guessed a spacing of 1,024. No limit at all was rejected: an honest chain with a handful of logs in 40 million blocks would
+never start.
+
+| Cost on an honest chain whose first half has no logs, without historical state | Calls |
+|---|---|
+| 1 block in 1,000, headers only | about 12,000 |
+| The same, where idle blocks keep their state root: a bisection skips them | under 80 |
+| A new leader with the same sources: it checks that the lowest log is still served | under 10 |
+
+The state root had been rejected, since block rewards change it and a constant placeholder would pass. The first only costs two
+calls. The second is ruled out by requiring that the block with the lowest log changes the root.
+
 ## Rejected
 
 - **Receipts without logs as proof of retention.** On a rollup every block has a transaction, so one call would do. But a
   provider's log index can be shorter than its receipts.
-- **An unchanged `stateRoot` as proof of no transactions.** Block rewards and system calls change it in every block, and a
-  constant placeholder would pass.
 - **`gasUsed`.** It says no more than the transaction list.
 - **A creation log that must precede a child's.** Without that log, the child's events look like any other contract's.

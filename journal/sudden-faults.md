@@ -6,7 +6,14 @@ nothing more. That is sound against a fault that has always been there. A load b
 `is_exact_after_fault` in `tests/worker/test_sudden_faults.py` starts a fault after 1,000 right answers, and then fetches 20 ranges
 with 0.3 or 3 logs each. The fault's boundary lies between two close logs, the worst place.
 
-ONSET
+| Runs of 100 that lost logs before, by the fault's share of the calls | 2% | 10% | 40% |
+|---|---|---|---|
+| Lag, with split batches | 0 | 8 | 37 |
+| `[]` | 0 | 4 | 31 |
+| Pruning | 0 | 6 | 34 |
+| Logs that trail the headers | 0 | 13 | 58 |
+
+With the rule below, none of the same 1,200 runs loses a log.
 
 ## The rule
 
@@ -65,3 +72,10 @@ dependence on chance.
 | The probe waited for a log near the head, so a hanging range there held up all others | `test_crash_recovery.py` | It gives up after the hedge delay |
 | A single gap opened a window, or took a window's checks: up to 46 calls | Call traces | A window opens at the second gap within 8 ranges |
 | Logs that trail a new header counted as an omission, which would raise every later gap's cost | A review | Only the head's client remembers it |
+| Repeats of a response that a new hidden cap had cut were votes for the blocks beyond the cut | The campaign | A response with 16 logs or more is never a vote |
+| Stray logs of the first and the last block spanned the omitted blocks between them | The campaign | They end no span, and requests reach one block past the logs that they join |
+| That extra block could push the frontier out of the request, for good | The campaign | It comes out of the overlap |
+| A reorg below finality removed the upper check's log, so an honest provider counted as omitting | The promise checker | Its block's hash is compared first |
+
+The campaign is `benchmarks/provider_faults.py`. On 6c52695, 8 of 100 runs were wrong. A clean campaign is weak evidence: after
+800 runs in a row without a wrong result, 2 of the next 450 were wrong (5514023).
