@@ -256,3 +256,10 @@ async def test_head_range_over_the_result_cap_is_halved():
         logs = await client.get_block_logs(headers, build_head_filter(DEFINITION.sources), 0)
     assert list_batch_keys(logs) == provider.list_keys(0, 63)
     assert provider.call_count < 12
+
+
+async def test_block_with_a_round_log_count_needs_no_block_receipts():
+    provider = FakeProvider([1, *[1_500] * 100, 50_000], HEAD_BLOCK)
+    provider.receipts_refusal = "method not found"
+    async with open_client(provider) as (client, _), asyncio.timeout(60):
+        assert await fetch_keys(client, 1_000, 1_999) == provider.list_keys(1_000, 1_999)

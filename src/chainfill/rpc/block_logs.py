@@ -135,6 +135,8 @@ async def _fetch_untruncated(
         parts = [await _fetch_untruncated(client, header, half, len(partial) or math.inf) for half in halves]
     elif len(partial) and await _is_below_cap(client, header, log_filter, len(partial)):
         parts = []
+    elif transaction_logs := await fetch_transaction_logs(client, header):
+        parts = [drop_stray_logs(transaction_logs, log_filter, header.number, header.number)]
     else:
         cause = (
             result.failure.message
