@@ -95,17 +95,29 @@ of the WebSocket, and one summary of a worker's successful calls in place of a r
 
 ## 300 workers under one rate limit
 
-One run took 1.27 times the floor, with 2.4% of its calls refused and 10% of its logs served twice. Its seed and logs were not kept,
-and the cause was not found.
+One run took 1.27 times the floor, with 2.4% of its calls refused and 10% of its logs served twice. Its seed and logs were not kept.
 
 | Hypothesis | Test | Result |
 |---|---|---|
 | Blocks are large against the cap of 2,000, and each request repeats one | Five of the seeds with the largest blocks among 49 | No: 1.12 to 1.16 times the calls, and 5 to 7% served twice. Ten other seeds had 1.13 to 1.16. One filter would lose 20%, but six repeat only their own share, and the floor grows too |
-| Hundreds of short tasks are leased before the limit shows | A delay of 0.6 s at each task's start | It happens: 75 tasks in 0.3 s. But a run with 100 such tasks had 1.15 times the calls. Limiting the growth by the current rate did not prevent it, since slow start overshoots |
+| Hundreds of short tasks are leased before the limit shows | A delay of 0.6 s at each task's start | It happens: 75 tasks in 0.3 s. Wrongly dismissed, because a run with 100 such tasks had only 1.15 times the calls. Limiting the growth by the current rate did not prevent it, since slow start overshoots |
 | The planner should count the repeated block as a cost | Added to its estimate | Worse: 1.12 to 1.21 times the calls, 2.0% refused, 9% served twice. It then scans some sources by topic, with a filter that has no siblings |
 
 The last row resembles the bad run, but the unchanged planner rarely if ever chose that plan. Two runs took 1.24 times the floor with
 1.14 and 1.15 times the calls, while the machine had 80 runnable processes on 32 cores.
+
+Those tests had at most 150 workers, but for one. With 300 on 8 busy cores, seed 728944838 took 1.29 times the floor. It had saved 660
+segments after 43 s, and its watermark then stood still for 100 s, probably because no gap is leased while the permit queue is long.
+Commit 5514023 reproduces it with 200 workers and a delay of 1.5 s at each task's start during the first 14 s. One run each:
+
+| Limit on new tasks | Tasks | Time over the floor | Calls over the floor | Refused |
+|---|---|---|---|---|
+| None | 726 | 1.38 | 1.31 | 3.3% |
+| At most 32 leases, plus one for each 8 calls made | 363 | 1.30 | 1.22 | 1.9% |
+| At most 12 leases, or a third of all, that have not fetched their first range | 68 | 1.20 | 1.14 | 1.0% |
+
+The last is not in the code. Its cost to the ramp-up of a large cluster without a rate limit has yet to be measured, and it needs a
+timeout, so that tasks that never start can't block all others.
 
 ## Tasks and commands that only waited
 
