@@ -28,3 +28,12 @@ exact digests:
 | Seconds, mostly bound by the one verifying client | 27, 27, 24 | 25, 23, 22 |
 
 Lookups and selective scans still read ranges, since they need a small part of each segment.
+
+## What it did not fix
+
+The first version compared the segment with the cache's whole capacity. On five machines whose 1 GiB caches were full of the merged index,
+verification still read only about 0.5 million events a second and machine. We inferred that segments were evicted before their partitions had
+read them, and the rule now subtracts the index.
+
+On the full store, with 1.5 GiB caches and no index, 12 of 135 clients had finished after 67 s, where all had taken 141 to 164 s. That run
+was stopped there, with the machines' CPUs about two thirds busy. So the gain at full scale is not known, and neither is the remaining bottleneck.

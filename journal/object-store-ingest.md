@@ -117,6 +117,9 @@ pace: a group in which the host took a third of one machine's CPU time reached 2
 A quarter of Garage's CPU time on these machines is the kernel's zeroing of fresh page cache, by `perf`. That cost is particular to
 virtual machines whose memory is backed on demand, so we left it.
 
+At 4b5a795, 30 workers reached 5.6 million events a second instead of 4.8, while 300 stayed at 36 to 38 million. So the share of linear
+fell from 77% to 64%. The two pairs ran on different machines.
+
 ## The tail and the first lookup
 
 | Symptom | Cause | Fix | Gain |
@@ -124,7 +127,8 @@ virtual machines whose memory is backed on demand, so we left it.
 | 11 to 13 s to the first commit, even with 5 machines | The test machines had bytecode caching turned off | None in the product | The first commit with 47 machines at 9 to 17 s |
 | The first lookup came 26 s after the watermark, at half scale | An index read waits 0.5 to 0.8 s behind the writes, so 48 in flight merged 60 of 170 segments a second | See [indexes.md](indexes.md) | 0.6 s |
 | The last 1% took 14 s in one run and over 30 s in another, with one or two workers busy on a few machines | A worker that waited for memory looked idle and took up to 32 tasks, each too short to split | Waiting for memory counts as busy. At the end, a saturated worker stops half of its tasks early if other workers are empty | 2.0 s, for both together |
-| With a storage machine cut off, the first lookup came 28 s after the watermark | Probably index reads that wait 10 s for the lost replica | A lookup shares the merge's downloads | None: 31 s in the next run. Reading indexes from two replicas at once has not been tried |
+| With a storage machine cut off, the first lookup came 28 s after the watermark | Probably index reads that wait 10 s for the lost replica | A lookup shares the merge's downloads | None: 31 s in the next run |
+| The same | Garage kept calling the lost node for 78 s | [Disconnect it](garage-supervision.md#disconnecting-a-silent-node). All 45 others did so after 5 to 6 s, and none disconnected a healthy node | 0.3 s. The run with faults went from 1.52 to 1.24 times the clean one |
 
 ## Adding storage under load
 
