@@ -6,6 +6,22 @@ recovery and anvil. Earlier commits were not tested.
 
 ## Figures
 
+Alternating runs against f2ff3d9, on the machine and with the command given below. Each pair shared a fresh seed, and every digest was exact.
+
+| | `run`, baseline | `run`, f2ff3d9 | `cluster`, baseline | `cluster`, f2ff3d9 |
+|---|---|---|---|---|
+| Wall time, s | 18.7, 19.3, 16.6 | 15.9, 15.1, 15.1 | 50.3, 49.6, 41.7 | 24.1, 22.5, 23.4 |
+| Thousand events per CPU-second | 379, 377, 461 | 543, 583, 552 | 130, 143, 167 | 296, 310, 302 |
+| Workers, CPU s | 97, 98, 81 | 69, 64, 68 | 128, 120, 107 | 70, 66, 71 |
+| Garage, CPU s | | | 131, 114, 97 | 49, 49, 47 |
+| Calls over the floor | 1.26, 1.25, 1.24 | 1.27, 1.26, 1.22 | 1.64, 1.57, 1.46 | 1.22, 1.24, 1.20 |
+| Peak MiB of a worker | 330, 318, 336 | 389, 381, 381 | 711, 723, 696 | 416, 414, 415 |
+| Bytes per event | 56.0, 57.7, 54.7 | 55.3, 57.4, 53.3 | 76.3, 78.1, 68.6 | 55.5, 57.8, 54.1 |
+| First commit, s | 2.67, 2.67, 2.14 | 1.94, 2.25, 2.06 | 4.55, 6.12, 4.22 | 4.30, 4.28, 4.52 |
+| Last 1% of the events, % of the time | 2.1, 3.8, 4.0 | 11.1, 6.9, 2.1 | 7.6, 10.3, 8.6 | 3.9, 0.9, 0.5 |
+
+## Earlier figures
+
 Alternating runs against 5514023, under the conditions of the next table. The virtual CPUs waited for the host's during the first pair,
 and probably during the baseline's second run.
 
@@ -19,8 +35,6 @@ and probably during the baseline's second run.
 | Bytes per event | 57.5, 56.0, 56.4 | 57.0, 55.3, 55.4 | 83.8, 82.4, 70.2 | 57.5, 55.3, 55.9 |
 | First commit, s | 3.10, 3.18, 2.56 | 2.55, 1.83, 1.83 | 5.40, 5.11, 4.53 | 4.54, 4.10, 4.23 |
 | Last 1% of the events, % of the time | 1.3, 4.6, 2.7 | 0.8, 1.7, 0.9 | 7.1, 8.5, 11.1 | 3.5, 1.1, 1.1 |
-
-## Earlier figures
 
 Alternating runs against 9af8b96, on the machine and with the command given below. Each pair shared a fresh seed, every digest was
 exact, and both checkouts had their bytecode compiled. During the first pair the virtual CPUs waited 37 and 50 s for the host's, and
