@@ -71,9 +71,61 @@ but the counters are by block, so that was not confirmed.
 
 Three deployments on separate machines recorded for 25 minutes each at commit 2ec6109. The check of a 3-minute rehearsal
 had taken 19 s. These had not finished after 4 minutes, when the machines were released with the histories on them.
-The likely cause is the lookup of a block on a branch, which walked every ancestor branch and cached each pair. It now
-bisects, which is 4 times as fast at 600 branches and caches one list a branch; it has not been timed on a history of that
-length. Copy the history off the machine, or read the verdict, before releasing it.
+Copy the history off the machine, or read the verdict, before releasing it.
 
-The repeat used five short runs in parallel, and each check took 10 to 20 s. It reported three statuses with a null
-`event_count`. The check was left as it is.
+| Change | Gain |
+|---|---|
+| Bisect a branch's lineage | That lookup is 4 times as fast at 600 branches |
+| Keep each branch's canonical time spans, instead of scanning all reorgs for each answer | 29.8 to 27.4 CPU s on a 6-minute history with 124 reorgs. The removed term grows with the square of the length |
+| Bisect time filters, and filter the branches that an answer's candidate chains share only once | 27.4 to 18.2 s on the same history |
+
+The guess was that the scan of reorgs dominated. The profile showed filters over the whole chain. A 14-minute history
+of about 100,000 answers and 300 reorgs now takes 14 to 73 s.
+
+## One schedule can't cover every phase
+
+With a fault every 4 s, faults overlap, which finds bugs in recovery. But such a deployment answers only 1 to 30% of its
+head reads. With a fault every 14 s, a live one answers 62 to 84%. The count by phase also showed that a run on one
+machine, whose rate limit was meant to stretch the backfill over a third of its faults, had 1 of 47 there.
+
+| Option | Verdict |
+|---|---|
+| One deployment passes through all phases | The switch lasts about a second and happens once. |
+| The injector waits for the head after each fault | Needs agreement between machines that are being cut off, and hides slow recoveries. Not built. |
+| One deployment for each phase, on fixed schedules | Chosen. A rate limit holds one in the backfill. In another, a burst of blocks precedes each fault, which puts 36 to 52 of 57 at a switch. |
+
+## Repairs hid lost segments
+
+A power loss that destroyed a saved segment would have passed: the first read gets a documented 503, and the blocks are
+fetched again. Likewise a lost commit could hide behind the next rise of the branch epoch, which comes every few seconds.
+The recorder now stops the provider whenever all nodes are down, and the finalized block may fall only with a new `last_error`.
+
+| Planted bug | Violations |
+|---|---|
+| Garage's `data_fsync` and `metadata_fsync` are off, under power losses of all nodes | 2 of 2 audits |
+| `anchor_block` is ignored (one minute, seed 704) | 8 |
+| CSV omits the first row of each batch (the same run) | 5 of 6 files |
+
+## The long runs
+
+Each had 9 to 11 deployments of four virtual machines, for 14 minutes.
+
+| Commit | Faults | Reorgs | Answers | Violations |
+|---|---|---|---|---|
+| Shortly after f260e1a | 821 | 2,860 | 900,023 | None |
+| a187fd7 | 888 | 3,207 | 1,033,484 | 1: a valid query got 400. Whether a value was in range depended on the order of the `args` filters |
+| 5514023 | 882 | 3,197 | 1,023,421 | 1: a backfill reached the head about 127 s after the faults, where 120 s are allowed |
+| cd7bff3, with the same seeds and one more deployment | 935 | 3,478 | 1,090,526 | None |
+
+They and the short runs between them also found:
+
+| Finding | How it showed |
+|---|---|
+| A query was answered under the old config 15 ms after that node's status had shown the new one | A new check, with two API processes on the node. The system was changed, and the check has no allowance. |
+| A provider that was silent for 5 s stopped the head for 20 s | The longest gaps between head reads. It is now under 1 s after the outage. |
+| `chainfill export` hung when its server lost power | One history had no exported file. A command that hangs is now a violation. |
+| A lagging endpoint beside a failing one stopped the watermark for 18 s | The longest gaps between head reads. |
+| An honest endpoint was marked as omitting logs, so ranges were asked up to six times | The stall reason at a187fd7, where that backfill passed with 40 s to spare; the violation at 5514023. It has not recurred since the recent canary is compared by block hash. |
+| A nearly empty chain under a 200-block cap and 20 calls a second saves little between faults 14 s apart | Its watermark was at 11 to 29% of 2 million blocks after 14 minutes in the first three runs. At cd7bff3 it took 69,000 to 80,000 calls in its last term, where one pass is 10,000. Not solved. |
+
+The recorder itself hung once: in Python 3.11, `asyncio.wait_for` drops a cancellation that arrives with the result.
