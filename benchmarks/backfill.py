@@ -18,7 +18,7 @@ import time
 from collections import Counter
 from pathlib import Path
 
-from chainfill.errors import ChainfillError
+from chainfill.runtime.errors import ChainfillError
 from chainfill.testbed.indexer import Indexer
 from chainfill.testbed.resources import ResourceMonitor
 from chainfill.testbed.simulator import Simulator

@@ -21,13 +21,12 @@ import numpy as np
 import psutil
 import uvloop
 
-from chainfill.cluster.data_directory import read_process_token, read_store_locations
-from chainfill.matching import Children
-from chainfill.metadata.connect import open_metadata_store
-from chainfill.metadata.election import get_leader
-from chainfill.metadata.object_keys import build_object_key
-from chainfill.metadata.records import ObjectBlob, Record, RecordKind, RowCount
-from chainfill.metadata.replica import ChainReplica
+from chainfill.metastore.connect import open_metadata_store
+from chainfill.metastore.election import get_leader
+from chainfill.metastore.manifest import ObjectBlob, Record, RecordKind, RowCount
+from chainfill.metastore.object_keys import build_object_key
+from chainfill.metastore.replica import ChainReplica
+from chainfill.model.matching import Children
 from chainfill.protocol import (
     AssignTask,
     ChainUpdate,
@@ -38,13 +37,14 @@ from chainfill.protocol import (
     TaskFinished,
     TaskStatus,
 )
-from chainfill.rpc.permits import CallReport, PermitRequest, QueryShape
-from chainfill.segments import BlobStore, ObjectStore
-from chainfill.segments.record_builder import create_id, list_fingerprints
+from chainfill.rpc.endpoints.permits import CallReport, PermitRequest, QueryShape
+from chainfill.storage import BlobStore, ObjectStore
+from chainfill.storage.record_builder import create_id, list_fingerprints
+from chainfill.supervisor.data_directory import read_process_token, read_store_locations
 from chainfill.testbed.indexer import Indexer
 from chainfill.testbed.simulator import Simulator
-from chainfill.worker.leader_link import LeaderLink
-from chainfill.worker.sinks import SEGMENT_AGE_SECONDS
+from chainfill.worker.coordinator_client import LeaderLink
+from chainfill.worker.tasks.sinks import SEGMENT_AGE_SECONDS
 
 BLOCK_COUNT = 200_000_000
 EVENTS_PER_BLOCK = 168

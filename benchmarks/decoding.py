@@ -7,9 +7,9 @@ import time
 import eth_abi
 import numpy as np
 
-from chainfill import abi
-from chainfill.abi.columns import ColumnDecoder
-from chainfill.logs import LogBatch
+from chainfill.model import abi
+from chainfill.model.abi.columns import ColumnDecoder
+from chainfill.model.logs import LogBatch
 
 SWAP = abi.parse_signature(
     "Swap(address indexed sender, address indexed recipient, int256 amount0, int256 amount1, "

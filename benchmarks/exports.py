@@ -6,7 +6,7 @@ import time
 import numpy as np
 import pyarrow.parquet
 
-from chainfill.errors import ChainfillError
+from chainfill.runtime.errors import ChainfillError
 from chainfill.testbed.http import open_response, request_json
 from chainfill.testbed.processes import CHAINFILL_COMMAND
 

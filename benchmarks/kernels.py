@@ -23,12 +23,12 @@ from typing import Any
 import msgspec
 import numpy as np
 
-from chainfill.abi import parse_signature
-from chainfill.config.model import ChainDefinition, FactoryRule, Source
-from chainfill.logs import LogBatch
-from chainfill.matching import ChildSet, Matcher
-from chainfill.rpc.log_parser import parse_response
-from chainfill.rpc.transport import RpcTransport
+from chainfill.model.abi import parse_signature
+from chainfill.model.config.model import ChainDefinition, FactoryRule, Source
+from chainfill.model.logs import LogBatch
+from chainfill.model.matching import ChildSet, Matcher
+from chainfill.rpc.parser.responses import parse_response
+from chainfill.rpc.transport.http import RpcTransport
 
 PARSE_TARGET_NS = 150
 MATCH_AND_SELECT_TARGET_NS = 40

@@ -24,16 +24,16 @@ import msgspec
 import numpy as np
 from simulated_logs import SimulatedLogs
 
-from chainfill.logs import LogBatch
-from chainfill.metadata.chain_state import ChainState
-from chainfill.metadata.records import AddRecord, BlockId, Record, RecordKind, RowCount, SetBase
-from chainfill.metadata.snapshot import Snapshot
+from chainfill.metastore.chain_state import ChainState
+from chainfill.metastore.manifest import AddRecord, BlockId, Record, RecordKind, RowCount, SetBase
+from chainfill.metastore.snapshot import Snapshot
+from chainfill.model.logs import LogBatch
 from chainfill.query.filters import build_event_filter
 from chainfill.query.positions import ScanRange
-from chainfill.query.scan import Scanner
+from chainfill.query.scan.scanner import Scanner
 from chainfill.query.warm_up import warm_up
-from chainfill.segments import BlobStore, ObjectStore, SegmentWriter
 from chainfill.settings import DirectoryLocation, ObjectStoreLocation
+from chainfill.storage import BlobStore, ObjectStore, SegmentWriter
 
 SEGMENT_ROWS = 250_000
 BLOCKS_PER_TASK = 50_000

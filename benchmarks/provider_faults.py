@@ -21,7 +21,7 @@ from dataclasses import asdict, dataclass
 from functools import partial
 from pathlib import Path
 
-from chainfill.errors import ChainfillError
+from chainfill.runtime.errors import ChainfillError
 from chainfill.simulator.profiles import DIALECT_PROFILES, FAULT_PROFILES
 from chainfill.testbed.http import request_json
 from chainfill.testbed.indexer import Indexer

@@ -22,7 +22,7 @@ from pathlib import Path
 
 from remote_lookups import measure_lookups
 
-from chainfill.errors import ChainfillError
+from chainfill.runtime.errors import ChainfillError
 from chainfill.testbed.api_client import ApiClient
 from chainfill.testbed.simulator import SimulatorClient, list_simulated_chains
 from chainfill.testbed.timeline import ChainTimeline, follow_backfill

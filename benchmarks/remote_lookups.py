@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 from serving_lookups import WINDOW_BLOCKS, check_sample
 
-from chainfill.errors import ChainfillError
+from chainfill.runtime.errors import ChainfillError
 from chainfill.testbed.http import HttpError, open_response
 from chainfill.testbed.waiting import wait_until
 

@@ -23,11 +23,12 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 from simulated_logs import SimulatedLogs
 
-from chainfill.logs import LogBatch
-from chainfill.rpc.log_parser import parse_response
-from chainfill.segments import EncodedSegment, SegmentWriter, layout, whole_segment
-from chainfill.segments.decoder import RowDecoder
-from chainfill.segments.keys import Clause
+from chainfill.model.logs import LogBatch
+from chainfill.rpc.parser.responses import parse_response
+from chainfill.storage import EncodedSegment, SegmentWriter
+from chainfill.storage.format import layout, whole_segment
+from chainfill.storage.format.decoder import RowDecoder
+from chainfill.storage.index.keys import Clause
 
 ENCODE_TARGET_NS = 400
 SIZE_TARGET_BYTES = 60

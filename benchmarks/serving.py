@@ -30,8 +30,8 @@ from serving_requests import measure_requests
 from serving_streams import run_subscribers
 from sql import measure_queries, repeat_top_pools_query
 
-from chainfill.errors import ChainfillError
-from chainfill.segments.disk_cache import measure_directory
+from chainfill.runtime.errors import ChainfillError
+from chainfill.storage.cache.disk import measure_directory
 from chainfill.testbed.api_client import ApiClient
 from chainfill.testbed.indexer import Indexer
 from chainfill.testbed.simulator import Simulator, SimulatorClient

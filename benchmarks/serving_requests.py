@@ -8,7 +8,7 @@ from functools import partial
 import msgspec
 from eth_hash.auto import keccak
 
-from chainfill.errors import ChainfillError
+from chainfill.runtime.errors import ChainfillError
 from chainfill.testbed.http import open_response
 
 SYNC_TOPIC = f"0x{keccak(b'Sync(uint112,uint112)').hex()}"

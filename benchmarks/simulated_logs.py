@@ -5,8 +5,8 @@ from pathlib import Path
 
 import numpy as np
 
-from chainfill.config import parse_config
-from chainfill.logs import LogBatch
+from chainfill.model.config import parse_config
+from chainfill.model.logs import LogBatch
 from chainfill.simulator.catalog import EVENT_KINDS, Kind
 from chainfill.simulator.chain import Chain
 from chainfill.simulator.columns import compute_columns

@@ -1,14 +1,14 @@
 # Proving a range complete
 
 Providers answer HTTP 200 with nothing, a prefix or a suffix. The question was how to notice that at almost no cost in calls.
-Call ratios are against the simulator's floor, for the fetcher alone with known children (`tests/worker/fetch_driver.py`),
+Call ratios are against the simulator's floor, for the fetcher alone with known children (`tests/ingest/fetch_driver.py`),
 seed 1, single runs. [sudden-faults.md](sudden-faults.md) later replaced "two answers and a header", and the rule for sparse tails.
 
 ## The model
 
 A response is taken to be a contiguous part of the truth. It proves the span from its first log to its last, and only claims
 that the rest of its range is empty. Spans join where they share a log, claims are votes, and a log inside a claim refutes it
-(`worker/range_proof.py`). One structure then covers hidden caps at either end, lag, random `[]` and pruning.
+(`ingest/sources/get_logs/range_proof.py`). One structure then covers hidden caps at either end, lag, random `[]` and pruning.
 
 | Chain, honest provider | Calls / floor | Headers |
 |---|---|---|
@@ -33,7 +33,7 @@ token transfers for each other operation.
 | | Active chain | Chain with almost no logs |
 |---|---|---|
 | Two answers and a header | 2.07 | 2.05 |
-| Witnesses: other contracts' events in the filter (`worker/witnesses.py`) | 1.47 | 2.10 |
+| Witnesses: other contracts' events in the filter (`ingest/sources/get_logs/sentinel_events.py`) | 1.47 | 2.10 |
 | No header while witnesses are steady. The forecast, which sees only the filter's own logs, had kept asking for one | 1.19 | |
 | A confirmation's batch also holds the first answers for up to 10 more ranges, and one header for all | 1.19 | 1.78 |
 
@@ -59,7 +59,7 @@ review found it; a response with only witnesses no longer qualifies. The runs be
 
 | Test | Runs |
 |---|---|
-| `tests/worker/test_witnesses.py`'s chain: 9 faults, `[]` at 0.5%, 2% and 40% among them, at 3 densities of witnesses, 20 seeds | 540 |
+| `tests/ingest/test_sentinel_events.py`'s chain: 9 faults, `[]` at 0.5%, 2% and 40% among them, at 3 densities of witnesses, 20 seeds | 540 |
 | The simulator under a range cap: 12 fault and dialect profiles, both chains, 15 seeds | 360 |
 
 ## What failed

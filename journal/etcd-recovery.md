@@ -63,7 +63,7 @@ Reading the rules again for states that nothing leaves found two more:
 - etcd does not sync its commit index, so a restarted member can still list the old id of a node that is by now a
   learner. That node was the first lagging member in line, and refused to start because it was a learner.
 
-`tests/cluster/test_etcd_start_order.py` runs the real supervisor code over a model of etcd's start in seeded
+`tests/supervisor/test_etcd_start_order.py` runs the real supervisor code over a model of etcd's start in seeded
 interleavings. Without the announcement it fails for five and seven members.
 
 A throwaway soak test then ran 584 rounds of overlapping SIGKILLs on 3, 4 and 5 real members, the last 200 with pauses and

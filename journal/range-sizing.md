@@ -79,7 +79,7 @@ A filter that had been empty for a while kept a share near zero. Its first logs 
 for 4 blocks instead of 200: 1.62 on a synthetic chain, against 1.24 now. A response with under 100 logs no longer changes the share,
 and the filter's next one counts only after its share has been measured again.
 
-Two more guards were removed one at a time, on the synthetic chains of `tests/worker/test_density_forecast.py`, four seeds:
+Two more guards were removed one at a time, on the synthetic chains of `tests/ingest/test_density_forecast.py`, four seeds:
 
 | Guard | Chain | Without | With |
 |---|---|---|---|

@@ -3,7 +3,7 @@
 A gap used to need two answers and a header once the endpoint had given 128 right answers, and a sparse response's tail needed
 nothing more. That is sound against a fault that has always been there. A load balancer can gain a bad backend at any time.
 
-`is_exact_after_fault` in `tests/worker/test_sudden_faults.py` starts a fault after 1,000 right answers, and then fetches 20 ranges
+`is_exact_after_fault` in `tests/ingest/test_sudden_faults.py` starts a fault after 1,000 right answers, and then fetches 20 ranges
 with 0.3 or 3 logs each. The fault's boundary lies between two close logs, the worst place.
 
 | Runs of 100 that lost logs before, by the fault's share of the calls | 2% | 10% | 40% |

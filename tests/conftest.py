@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from chainfill.cluster.plans import get_default_worker_count
+from chainfill.supervisor.plans import get_default_worker_count
 from tests.harness.testbed import Harness
 
 REAL_DATA_DIRECTORY = Path(__file__).resolve().parents[2] / "shared" / "data"

@@ -22,7 +22,7 @@ from installation import install_peer
 from runners import RUNNERS, Run
 from workload import PROFILE, SETTINGS, Workload
 
-from chainfill.errors import ChainfillError
+from chainfill.runtime.errors import ChainfillError
 from chainfill.testbed.simulator import Simulator
 
 DEFAULT_ENTRIES = [("chainfill", 1), ("cryo", 1), ("envio", 1), ("ponder", 0.01)]

@@ -7,7 +7,7 @@ import subprocess
 import sys
 from pathlib import Path
 
-from chainfill.cluster.binaries import get_cache_directory, install_package
+from chainfill.supervisor.binaries import get_cache_directory, install_package
 
 SOURCE_DIRECTORY = Path(__file__).parent
 PEER_DIRECTORY = get_cache_directory() / "peers"

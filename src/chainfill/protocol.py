@@ -14,9 +14,9 @@ import msgspec
 from aiohttp import web
 from msgspec import Struct
 
-from chainfill.config.model import ChainDefinition
-from chainfill.metadata.records import Record, RecordKind
-from chainfill.rpc.permits import CallReport, Permit, PermitRequest
+from chainfill.metastore.manifest import Record, RecordKind
+from chainfill.model.config.model import ChainDefinition
+from chainfill.rpc.endpoints.permits import CallReport, Permit, PermitRequest
 
 WORKER_PATH = "/v1/worker"
 MIN_IDLE_SECONDS = 0.75

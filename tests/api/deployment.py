@@ -10,9 +10,9 @@ import aiohttp
 import psutil
 
 from chainfill.api.server import run_api
-from chainfill.metadata.connect import open_metadata_store
-from chainfill.segments import BlobStore, ObjectStore
+from chainfill.metastore.connect import open_metadata_store
 from chainfill.settings import DirectoryLocation, ProcessSettings, SqliteLocation
+from chainfill.storage import BlobStore, ObjectStore
 from tests.api.scripted_leader import ScriptedLeader, build_config
 from tests.harness.waiting import wait_until_async
 

@@ -12,18 +12,18 @@ import msgspec
 import numpy as np
 from eth_abi import encode
 
-from chainfill.abi import parse_signature
-from chainfill.config import parse_config
-from chainfill.matching import Children
-from chainfill.metadata import records
-from chainfill.metadata.chain_state import ChainState
-from chainfill.metadata.commit_log import CommitLog
-from chainfill.metadata.election import acquire_leadership
-from chainfill.metadata.progress import PROGRESS_KEY, ChainProgress, Progress
-from chainfill.metadata.records import BlockId, InlineBlob, Record, RecordKind, RowCount
-from chainfill.rpc.permits import EndpointLimits, EndpointStatus
-from chainfill.segments import SegmentWriter
-from tests.logs.builders import Log, build_batch, format_hex, stack_bytes
+from chainfill.metastore import manifest as records
+from chainfill.metastore.chain_state import ChainState
+from chainfill.metastore.commit_log import CommitLog
+from chainfill.metastore.election import acquire_leadership
+from chainfill.metastore.manifest import BlockId, InlineBlob, Record, RecordKind, RowCount
+from chainfill.metastore.progress import PROGRESS_KEY, ChainProgress, Progress
+from chainfill.model.abi import parse_signature
+from chainfill.model.config import parse_config
+from chainfill.model.matching import Children
+from chainfill.rpc.endpoints.permits import EndpointLimits, EndpointStatus
+from chainfill.storage import SegmentWriter
+from tests.model.logs.builders import Log, build_batch, format_hex, stack_bytes
 
 FACTORY, TOKEN, POOL_A, POOL_B, POOL_C = (bytes([value]) * 20 for value in (0xFA, 0x70, 0xAA, 0xBB, 0xCC))
 WALLETS = [bytes([value]) * 20 for value in (0x11, 0x22, 0x33)]

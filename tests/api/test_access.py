@@ -5,10 +5,10 @@ import aiohttp
 import pytest
 from aiohttp.test_utils import make_mocked_request
 
-from chainfill.api import keys
-from chainfill.api.access import AccessControl, QuotaTable
+from chainfill.api.auth import keys
+from chainfill.api.auth.access import AccessControl, QuotaTable
 from chainfill.api.responses import RateLimitedError, UnauthorizedError
-from chainfill.config.model import ApiConfig
+from chainfill.model.config.model import ApiConfig
 from chainfill.settings import ProcessSettings
 from tests.api.deployment import SECRET
 from tests.api.scripted_leader import build_config
@@ -122,7 +122,7 @@ async def test_cors_follows_keys_and_config(deployment):
 
 
 async def test_waiting_requests_are_limited_for_each_client(server, leader, monkeypatch):
-    monkeypatch.setattr("chainfill.api.access.MAX_OPEN_REQUESTS_PER_CLIENT", 2)
+    monkeypatch.setattr("chainfill.api.auth.access.MAX_OPEN_REQUESTS_PER_CLIENT", 2)
     subscriber = await server.subscribe()
 
     async def get_status_code():

@@ -23,7 +23,7 @@ from tests.harness.waiting import wait_until_async
 def use_readers_after_one_batch(monkeypatch):
     monkeypatch.setattr(launcher, "LARGE_CHAIN_EVENTS", 0)
     monkeypatch.setattr(export, "DENSE_BATCH_ROWS", 1)
-    monkeypatch.setattr("chainfill.query.scan.BATCH_ROWS", 1)
+    monkeypatch.setattr("chainfill.query.scan.scanner.BATCH_ROWS", 1)
 
 
 @pytest.fixture

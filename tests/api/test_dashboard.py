@@ -6,8 +6,8 @@ import shutil
 import pytest
 from playwright.async_api import async_playwright, expect
 
-from chainfill.api import keys
-from chainfill.metadata import records
+from chainfill.api.auth import keys
+from chainfill.metastore import manifest as records
 from tests.api.scripted_leader import POOL_NAME
 
 BROWSER_PATH = next(filter(None, map(shutil.which, ["chromium", "chromium-browser", "google-chrome"])), None)

@@ -6,12 +6,12 @@ import aiohttp
 import pyarrow
 import pytest
 
-from chainfill.metadata import records
-from chainfill.metadata.active_config import apply_config
-from chainfill.metadata.commit_log import CommitLog
-from chainfill.metadata.repair_requests import list_repair_requests
-from chainfill.metadata.store import MetadataUnavailableError
-from chainfill.query.scan import Scanner
+from chainfill.metastore import manifest as records
+from chainfill.metastore.active_config import apply_config
+from chainfill.metastore.commit_log import CommitLog
+from chainfill.metastore.repair_requests import list_repair_requests
+from chainfill.metastore.store import MetadataUnavailableError
+from chainfill.query.scan.scanner import Scanner
 from tests.api.deployment import SECRET
 from tests.api.scripted_leader import (
     FACTORY,
@@ -26,7 +26,7 @@ from tests.api.scripted_leader import (
     build_config,
     get_block_hash,
 )
-from tests.logs.builders import format_hex
+from tests.model.logs.builders import format_hex
 
 
 async def read_ndjson(server, **parameters):

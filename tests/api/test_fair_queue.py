@@ -3,8 +3,13 @@ import asyncio
 import pytest
 
 from chainfill.api import context
-from chainfill.api.fair_queue import MAX_QUEUE_LENGTH, MIN_SHED_LENGTH, STARTS_PER_ITERATION, FairQueue
-from chainfill.query.refusals import UnavailableError
+from chainfill.api.admission.fair_queue import (
+    MAX_QUEUE_LENGTH,
+    MIN_SHED_LENGTH,
+    STARTS_PER_ITERATION,
+    FairQueue,
+)
+from chainfill.query.errors import UnavailableError
 
 
 async def hold_slot(queue, client, release):

@@ -4,8 +4,8 @@ from unittest.mock import AsyncMock
 
 from prometheus_client.parser import text_string_to_metric_families
 
-from chainfill.metadata.commit_log import CommitLog
-from chainfill.metadata.store import MetadataUnavailableError
+from chainfill.metastore.commit_log import CommitLog
+from chainfill.metastore.store import MetadataUnavailableError
 from tests.harness.waiting import wait_until_async
 
 ALERT_RULES_PATH = Path(__file__).parents[2] / "deploy" / "alerts.yml"

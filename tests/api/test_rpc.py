@@ -6,8 +6,8 @@ import pytest
 from web3 import Web3
 from web3.exceptions import Web3RPCError
 
-from chainfill.api import rpc_routes
-from chainfill.api.rpc_coverage import RpcFilter, UncoveredFilterError, check_coverage
+from chainfill.api.jsonrpc import routes as rpc_routes
+from chainfill.api.jsonrpc.coverage import RpcFilter, UncoveredFilterError, check_coverage
 from tests.api.scripted_leader import (
     CREATED_TOPIC,
     FACTORY,
@@ -23,7 +23,7 @@ from tests.api.scripted_leader import (
     get_block_hash,
 )
 from tests.harness.anvil import install_npm_packages
-from tests.logs.builders import format_hex
+from tests.model.logs.builders import format_hex
 
 SWAP_ABI = {
     "type": "event",

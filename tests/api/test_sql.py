@@ -5,7 +5,7 @@ from datetime import UTC, datetime
 
 import pytest
 
-from chainfill.api.sql_routes import find_references
+from chainfill.api.routes.sql import find_references
 from tests.api.deployment import find_bulk_service
 from tests.api.scripted_leader import (
     GENESIS_TIME,
@@ -17,7 +17,7 @@ from tests.api.scripted_leader import (
     build_config,
 )
 from tests.harness.waiting import wait_until_async
-from tests.logs.builders import format_hex
+from tests.model.logs.builders import format_hex
 
 MAX_UINT256 = 2**256 - 1
 ENDLESS_QUERY = "SELECT max(hash(i)) FROM range(1000000000000000) AS r(i)"

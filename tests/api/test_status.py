@@ -1,13 +1,13 @@
 import shutil
 
-from chainfill.config import parse_config
-from chainfill.coordinator.event_counter import EventCounter
-from chainfill.metadata.active_config import apply_config
-from chainfill.metadata.commit_log import CommitLog
-from chainfill.metadata.records import ActivateDefinition
-from chainfill.metadata.store import MetadataUnavailableError
-from chainfill.query.child_index import ChildIndex
-from chainfill.segments import BlobStore, ObjectStore
+from chainfill.coordinator.maintenance.event_counter import EventCounter
+from chainfill.metastore.active_config import apply_config
+from chainfill.metastore.commit_log import CommitLog
+from chainfill.metastore.manifest import ActivateDefinition
+from chainfill.metastore.store import MetadataUnavailableError
+from chainfill.model.config import parse_config
+from chainfill.storage import BlobStore, ObjectStore
+from chainfill.storage.child_index import ChildIndex
 from tests.api.deployment import SECRET
 from tests.api.scripted_leader import CONFIG_TEXT, TOKEN
 

@@ -5,7 +5,7 @@ import logging
 import pytest
 from rich.console import Console
 
-from chainfill.api import keys
+from chainfill.api.auth import keys
 from chainfill.cli import progress
 from chainfill.cli.api_requests import ApiRequestError
 from chainfill.cli.status import show_status

@@ -5,13 +5,14 @@ from unittest.mock import AsyncMock
 import aiohttp
 import pytest
 
-from chainfill.api import live_feed, responses, stream_routes
-from chainfill.metadata import records
-from chainfill.metadata.commit_log import CommitLog
-from chainfill.metadata.store import MetadataUnavailableError
+from chainfill.api import live_feed, responses
+from chainfill.api.routes import stream as stream_routes
+from chainfill.metastore import manifest as records
+from chainfill.metastore.commit_log import CommitLog
+from chainfill.metastore.store import MetadataUnavailableError
 from tests.api.scripted_leader import POOL_B, WALLETS
 from tests.harness.waiting import wait_until_async
-from tests.logs.builders import format_hex
+from tests.model.logs.builders import format_hex
 
 
 async def test_stream_runs_from_history_into_the_head_through_reorgs(server, leader, monkeypatch):

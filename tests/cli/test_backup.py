@@ -5,7 +5,7 @@ import shutil
 import pytest
 
 from chainfill.cli.backup import back_up_metadata, restore_metadata
-from chainfill.errors import ChainfillError
+from chainfill.runtime.errors import ChainfillError
 from tests.harness.ground_truth import assert_matches_ground_truth
 
 

@@ -12,8 +12,8 @@ from typer.testing import CliRunner
 
 from chainfill.cli.main import app
 from chainfill.cli.sql import format_table
-from chainfill.errors import ChainfillError
 from chainfill.query.bulk import partitions
+from chainfill.runtime.errors import ChainfillError
 from tests.api.conftest import deployment, leader, server  # noqa: F401
 
 # ruff: noqa: F811

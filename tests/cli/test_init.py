@@ -4,11 +4,11 @@ import socket
 import pytest
 from typer.testing import CliRunner
 
-from chainfill.abi import load_abi
 from chainfill.cli.main import app
-from chainfill.config import load_config
-from chainfill.config.template import find_creation_candidates
-from chainfill.errors import ChainfillError
+from chainfill.model.abi import load_abi
+from chainfill.model.config import load_config
+from chainfill.model.config.template import find_creation_candidates
+from chainfill.runtime.errors import ChainfillError
 
 ADDRESS = "0x33128a8fC17869897dcE68Ed026d694621f6FDfD"
 FACTORY_ABI = [

@@ -4,11 +4,11 @@ import msgspec
 import pytest
 
 from chainfill.cli import store_access
-from chainfill.errors import ChainfillError
-from chainfill.metadata.connect import create_metadata_store
-from chainfill.metadata.election import HEARTBEAT_KEY, acquire_leadership
-from chainfill.metadata.records import SetStallReason
-from chainfill.metadata.replica import ChainReplica
+from chainfill.metastore.connect import create_metadata_store
+from chainfill.metastore.election import HEARTBEAT_KEY, acquire_leadership
+from chainfill.metastore.manifest import SetStallReason
+from chainfill.metastore.replica import ChainReplica
+from chainfill.runtime.errors import ChainfillError
 from chainfill.settings import SqliteLocation
 
 

@@ -6,7 +6,7 @@ import pytest
 from typer.testing import CliRunner
 
 from chainfill.cli.main import app
-from chainfill.errors import ChainfillError
+from chainfill.runtime.errors import ChainfillError
 from chainfill.testbed.http import request_json
 
 

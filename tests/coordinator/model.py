@@ -8,21 +8,20 @@ from pathlib import Path
 
 import msgspec
 
-from chainfill.config import parse_config
 from chainfill.coordinator import commit_rules
-from chainfill.coordinator.compaction import plan_merge
-from chainfill.coordinator.finality import FinalityCheck
-from chainfill.coordinator.follower import (
+from chainfill.coordinator.head.finality import FinalityCheck
+from chainfill.coordinator.head.follower import (
     Commit,
     FetchHeaders,
     HeadFollower,
     IndexBlocks,
     Observation,
 )
-from chainfill.coordinator.scheduler import ProviderLimits, Scheduler
-from chainfill.metadata.chain_state import ChainState
-from chainfill.metadata.coverage import get_gate_mask, split_by_depth
-from chainfill.metadata.records import (
+from chainfill.coordinator.maintenance.compaction import plan_merge
+from chainfill.coordinator.scheduling.scheduler import ProviderLimits, Scheduler
+from chainfill.metastore.chain_state import ChainState
+from chainfill.metastore.coverage import get_gate_mask, split_by_depth
+from chainfill.metastore.manifest import (
     InlineBlob,
     Mutation,
     ProposeDefinition,
@@ -30,10 +29,11 @@ from chainfill.metadata.records import (
     RecordKind,
     RowCount,
 )
+from chainfill.model.config import parse_config
 from chainfill.protocol import Offer, TaskStatus
 from chainfill.rpc.client import BlockHeader
 from chainfill.rpc.errors import RpcError
-from chainfill.segments.record_builder import list_fingerprints
+from chainfill.storage.record_builder import list_fingerprints
 
 FINALITY_DEPTH = 8
 CONFIG = f"""

@@ -6,10 +6,10 @@ from unittest.mock import AsyncMock, Mock
 
 from msgspec.structs import replace
 
-from chainfill.config import parse_config
 from chainfill.coordinator.chain_leader import ChainLeader
-from chainfill.metadata.records import AddRecord, RecordKind, RemoveRecords
-from chainfill.metadata.repair_requests import RepairRequest
+from chainfill.metastore.manifest import AddRecord, RecordKind, RemoveRecords
+from chainfill.metastore.repair_requests import RepairRequest
+from chainfill.model.config import parse_config
 from tests.coordinator.model import CONFIG, World
 
 

@@ -8,12 +8,11 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
-from chainfill.config import parse_config
-from chainfill.coordinator import dispatcher, scheduler, task_assigner
 from chainfill.coordinator.chain_leader import ChainLeader
-from chainfill.coordinator.dispatcher import Dispatcher
-from chainfill.metadata.chain_state import ChainState
-from chainfill.metadata.records import (
+from chainfill.coordinator.scheduling import dispatcher, scheduler, task_assigner
+from chainfill.coordinator.scheduling.dispatcher import Dispatcher
+from chainfill.metastore.chain_state import ChainState
+from chainfill.metastore.manifest import (
     AddRecord,
     BlockId,
     InlineBlob,
@@ -23,6 +22,7 @@ from chainfill.metadata.records import (
     SetBase,
     SetFinalized,
 )
+from chainfill.model.config import parse_config
 from chainfill.protocol import (
     AcquirePermit,
     CancelTask,
@@ -37,10 +37,10 @@ from chainfill.protocol import (
     Task,
     TaskStatus,
 )
-from chainfill.rpc import rate_limiter
-from chainfill.rpc.local_permits import LocalPermitSource
-from chainfill.rpc.permits import CallReport, Outcome, PermitRequest
-from chainfill.segments.record_builder import list_fingerprints
+from chainfill.rpc.endpoints import rate_limiter
+from chainfill.rpc.endpoints.local_permits import LocalPermitSource
+from chainfill.rpc.endpoints.permits import CallReport, Outcome, PermitRequest
+from chainfill.storage.record_builder import list_fingerprints
 from tests.coordinator.model import CONFIG, DEFINITION
 
 LAST_BLOCK = 999_999

@@ -7,8 +7,8 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from chainfill.coordinator.election_thread import MAX_STALL_SECONDS, start_election_thread
-from chainfill.metadata.connect import create_metadata_store
-from chainfill.metadata.election import TAKEOVER_SECONDS, NotLeaderError, get_leader
+from chainfill.metastore.connect import create_metadata_store
+from chainfill.metastore.election import TAKEOVER_SECONDS, NotLeaderError, get_leader
 from chainfill.settings import SqliteLocation
 from chainfill.testbed.waiting import wait_until
 

@@ -6,10 +6,10 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from chainfill.config import parse_config
-from chainfill.coordinator.finality import DEFAULT_FINALITY_DEPTH, FinalityCheck
-from chainfill.coordinator.follower import HeadFollower, Observation
-from chainfill.metadata.records import ActivateDefinition, ProposeDefinition
+from chainfill.coordinator.head.finality import DEFAULT_FINALITY_DEPTH, FinalityCheck
+from chainfill.coordinator.head.follower import HeadFollower, Observation
+from chainfill.metastore.manifest import ActivateDefinition, ProposeDefinition
+from chainfill.model.config import parse_config
 from tests.coordinator.model import CONFIG, DEFINITION, World
 
 

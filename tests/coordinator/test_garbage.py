@@ -4,15 +4,15 @@ import pytest
 
 from chainfill.coordinator.commit_rules import check_objects
 from chainfill.coordinator.committer import Committer
-from chainfill.coordinator.garbage import GarbageCollector
-from chainfill.metadata.connect import open_metadata_store
-from chainfill.metadata.election import NotLeaderError, acquire_leadership
-from chainfill.metadata.object_keys import build_object_key
-from chainfill.metadata.records import AddRecord, ObjectBlob, Record, RecordKind, RemoveRecords
-from chainfill.metadata.replica import ChainReplica
+from chainfill.coordinator.maintenance.garbage_collection import GarbageCollector
+from chainfill.metastore.connect import open_metadata_store
+from chainfill.metastore.election import NotLeaderError, acquire_leadership
+from chainfill.metastore.manifest import AddRecord, ObjectBlob, Record, RecordKind, RemoveRecords
+from chainfill.metastore.object_keys import build_object_key
+from chainfill.metastore.replica import ChainReplica
 from chainfill.protocol import Offer
-from chainfill.segments import ObjectStore
 from chainfill.settings import DirectoryLocation, SqliteLocation
+from chainfill.storage import ObjectStore
 
 
 class Leader:

@@ -6,13 +6,13 @@ from contextlib import asynccontextmanager, closing
 
 import pytest
 
-from chainfill.coordinator.head_prefetcher import HeadPrefetcher
-from chainfill.coordinator.poll_schedule import PollSchedule
-from chainfill.metadata.chain_state import ChainState
-from chainfill.metadata.records import BlockId, SetBase
+from chainfill.coordinator.head.poll_schedule import PollSchedule
+from chainfill.coordinator.head.prefetcher import HeadPrefetcher
+from chainfill.metastore.chain_state import ChainState
+from chainfill.metastore.manifest import BlockId, SetBase
 from chainfill.rpc.errors import RpcError
 from chainfill.simulator.digest import digest_logs
-from tests.worker.fetch_driver import open_driver
+from tests.ingest.fetch_driver import open_driver
 
 TIP_DEPTH = 12
 

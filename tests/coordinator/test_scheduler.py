@@ -5,10 +5,9 @@ from pathlib import Path
 
 import pytest
 
-from chainfill.config import parse_config
-from chainfill.coordinator.scheduler import UNMEASURED_TASK_LIMIT, ProviderLimits, Scheduler
-from chainfill.metadata.chain_state import ChainState
-from chainfill.metadata.records import (
+from chainfill.coordinator.scheduling.scheduler import UNMEASURED_TASK_LIMIT, ProviderLimits, Scheduler
+from chainfill.metastore.chain_state import ChainState
+from chainfill.metastore.manifest import (
     AddRecord,
     BlockId,
     ProposeDefinition,
@@ -19,6 +18,7 @@ from chainfill.metadata.records import (
     SetBase,
     SetFinalized,
 )
+from chainfill.model.config import parse_config
 from chainfill.protocol import Task, TaskStatus
 from tests.coordinator.model import CONFIG, DEFINITION
 

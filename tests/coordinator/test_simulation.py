@@ -4,7 +4,8 @@ from collections import Counter
 
 import pytest
 
-from chainfill.coordinator import commit_rules, compaction
+from chainfill.coordinator import commit_rules
+from chainfill.coordinator.maintenance import compaction
 from tests.coordinator.model import World
 
 STEP_COUNT = 300

@@ -1,8 +1,12 @@
 import pytest
 
-from chainfill.coordinator.throughput import WINDOW_SECONDS, ThroughputMeter, estimate_remaining_calls
-from chainfill.metadata.chain_state import ChainState
-from chainfill.metadata.records import BlockId, ProposeDefinition, SetBase
+from chainfill.coordinator.scheduling.throughput import (
+    WINDOW_SECONDS,
+    ThroughputMeter,
+    estimate_remaining_calls,
+)
+from chainfill.metastore.chain_state import ChainState
+from chainfill.metastore.manifest import BlockId, ProposeDefinition, SetBase
 from chainfill.protocol import TaskStatus
 from tests.coordinator.model import DEFINITION
 

@@ -6,10 +6,10 @@ from http.client import IncompleteRead
 
 import pytest
 
-from chainfill.cluster.data_directory import read_store_locations
-from chainfill.metadata.connect import open_metadata_store
-from chainfill.metadata.records import ObjectBlob
-from chainfill.metadata.replica import ChainReplica
+from chainfill.metastore.connect import open_metadata_store
+from chainfill.metastore.manifest import ObjectBlob
+from chainfill.metastore.replica import ChainReplica
+from chainfill.supervisor.data_directory import read_store_locations
 from chainfill.testbed.http import HttpError
 from chainfill.testbed.processes import CHAINFILL_COMMAND
 from chainfill.testbed.verification import GroundTruthMismatchError

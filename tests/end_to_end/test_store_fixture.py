@@ -9,11 +9,11 @@ from pathlib import Path
 
 import pytest
 
-from chainfill.cluster.data_directory import get_embedded_locations
-from chainfill.metadata.commit_log import list_log_names
-from chainfill.metadata.connect import open_metadata_store
-from chainfill.metadata.records import FORMAT_VERSION, InlineBlob, ObjectBlob, RecordKind
-from chainfill.metadata.replica import ChainReplica
+from chainfill.metastore.commit_log import list_log_names
+from chainfill.metastore.connect import open_metadata_store
+from chainfill.metastore.manifest import FORMAT_VERSION, InlineBlob, ObjectBlob, RecordKind
+from chainfill.metastore.replica import ChainReplica
+from chainfill.supervisor.data_directory import get_embedded_locations
 from chainfill.testbed.timeline import strip_finalized_label
 
 FIXTURES_DIRECTORY = Path(__file__).parents[1] / "fixtures"

@@ -10,7 +10,7 @@ from pathlib import Path
 
 from web3 import Web3
 
-from chainfill.cluster.binaries import install_package
+from chainfill.supervisor.binaries import install_package
 from chainfill.testbed.ports import PortRange
 from chainfill.testbed.processes import BackgroundProcess
 from chainfill.testbed.waiting import wait_until

@@ -4,11 +4,9 @@ import secrets
 from dataclasses import replace
 from pathlib import Path
 
-from chainfill.config import parse_config
-from chainfill.coordinator.event_counter import EventCounter
-from chainfill.logs import LogBatch
-from chainfill.metadata.chain_state import ChainState
-from chainfill.metadata.records import (
+from chainfill.coordinator.maintenance.event_counter import EventCounter
+from chainfill.metastore.chain_state import ChainState
+from chainfill.metastore.manifest import (
     AddRecord,
     BlockId,
     InlineBlob,
@@ -18,13 +16,15 @@ from chainfill.metadata.records import (
     RowCount,
     SetBase,
 )
-from chainfill.query.child_index import ChildIndex
-from chainfill.query.scan import Scanner
-from chainfill.segments import BlobStore, ObjectStore
-from chainfill.segments.directory_store import DirectoryStore
+from chainfill.model.config import parse_config
+from chainfill.model.logs import LogBatch
+from chainfill.query.scan.scanner import Scanner
 from chainfill.settings import DirectoryLocation
-from tests.logs.builders import build_batch
-from tests.segments.builders import encode_segment
+from chainfill.storage import BlobStore, ObjectStore
+from chainfill.storage.child_index import ChildIndex
+from chainfill.storage.object_store.local import DirectoryStore
+from tests.model.logs.builders import build_batch
+from tests.storage.builders import encode_segment
 
 
 def parse_definition(sources, chain_options=""):

@@ -3,7 +3,7 @@ from random import Random
 import pytest
 
 from chainfill.query.cache_filler import fill_segments
-from chainfill.segments import BlobStore
+from chainfill.storage import BlobStore
 from tests.query.stored_chain import RemoteDirectoryStore
 
 OBJECT_SIZE = 100_000

@@ -4,14 +4,14 @@ from random import Random
 import numpy as np
 import pytest
 
-from chainfill.logs import LogBatch
-from chainfill.matching import Children
-from chainfill.metadata.records import InlineBlob, RecordKind
-from chainfill.query.child_index import ChildIndex
+from chainfill.metastore.manifest import InlineBlob, RecordKind
+from chainfill.model.logs import LogBatch
+from chainfill.model.matching import Children
 from chainfill.query.children import ChildLister, build_child_filter
 from chainfill.query.filters import InvalidFilterError
 from chainfill.query.positions import ScanRange
-from tests.logs.builders import Log, build_batch, format_hex, stack_bytes
+from chainfill.storage.child_index import ChildIndex
+from tests.model.logs.builders import Log, build_batch, format_hex, stack_bytes
 from tests.query.stored_chain import StoredChain, encode_word, parse_definition
 
 FACTORIES = [b"\x11" * 20, b"\x22" * 20]

@@ -2,7 +2,7 @@ from itertools import permutations
 
 import pytest
 
-from chainfill import abi
+from chainfill.model import abi
 from chainfill.query.filters import InvalidFilterError, build_event_tests
 
 MINT = abi.parse_signature("Mint(uint128 amount, uint256 amount0)")

@@ -9,15 +9,17 @@ from typing import NamedTuple
 
 import pytest
 
-from chainfill.logs import LogBatch
-from chainfill.metadata.records import RecordKind, RemoveRecords
-from chainfill.query import layer_scan, merged_index, scan, spans
+from chainfill.metastore.manifest import RecordKind, RemoveRecords
+from chainfill.model.logs import LogBatch
 from chainfill.query.filters import InvalidFilterError, build_event_filter
+from chainfill.query.planning import merged_index, spans
 from chainfill.query.positions import ScanRange
-from chainfill.query.scan import Scanner
-from chainfill.segments import BlobStore, CorruptObjectError, MissingObjectError
-from chainfill.segments.reader import SegmentReader
-from tests.logs.builders import Log, build_batch, format_hex
+from chainfill.query.scan import layer_scan
+from chainfill.query.scan import scanner as scan
+from chainfill.query.scan.scanner import Scanner
+from chainfill.storage import BlobStore, CorruptObjectError, MissingObjectError
+from chainfill.storage.reader import SegmentReader
+from tests.model.logs.builders import Log, build_batch, format_hex
 from tests.query.stored_chain import StoredChain, encode_word, parse_definition
 
 TRANSFER = "Transfer(address indexed from, address indexed to, uint256 amount)"

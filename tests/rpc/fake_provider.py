@@ -7,10 +7,10 @@ from contextlib import asynccontextmanager, closing
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
-from chainfill.abi import parse_signature
-from chainfill.config.model import ChainConfig, ChainDefinition, Endpoint, Source
+from chainfill.model.abi import parse_signature
+from chainfill.model.config.model import ChainConfig, ChainDefinition, Endpoint, Source
 from chainfill.rpc.client import ChainClient, RpcTransport
-from chainfill.rpc.local_permits import LocalPermitSource
+from chainfill.rpc.endpoints.local_permits import LocalPermitSource
 
 EVENT = parse_signature("Ping()")
 ADDRESS = bytes(range(1, 21))

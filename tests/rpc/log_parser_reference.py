@@ -7,9 +7,9 @@ from unittest import mock
 
 import pytest
 
-from chainfill.rpc import log_parser
-from chainfill.rpc.log_parser import MAX_DEPTH, MalformedResponseError, Reply, parse_response
-from tests.logs.builders import Log, build_batch, generate_log
+from chainfill.rpc.parser import responses as log_parser
+from chainfill.rpc.parser.responses import MAX_DEPTH, MalformedResponseError, Reply, parse_response
+from tests.model.logs.builders import Log, build_batch, generate_log
 
 REQUIRED_KEYS = {"address", "topics", "data", "blockHash", "blockNumber", "logIndex"}
 LOG_KEYS = REQUIRED_KEYS | {"transactionHash", "transactionIndex", "blockTimestamp", "removed"}

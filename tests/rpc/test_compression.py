@@ -2,7 +2,7 @@ from random import Random
 
 import pytest
 
-from chainfill.rpc.compression import SAMPLE_BYTES, EncodingChooser
+from chainfill.rpc.transport.compression import SAMPLE_BYTES, EncodingChooser
 
 
 def measure_gzip_share(chooser, get_link_rate, request_count=1000):

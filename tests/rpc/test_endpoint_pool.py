@@ -3,9 +3,9 @@
 import msgspec
 import pytest
 
-from chainfill.config.model import ChainConfig, Endpoint
-from chainfill.rpc.endpoint_pool import PERMIT_LIFETIME, PROBE_TIMEOUT, EndpointPool
-from chainfill.rpc.permits import HEAD_PRIORITY, CallReport, Outcome, PermitRequest, QueryShape
+from chainfill.model.config.model import ChainConfig, Endpoint
+from chainfill.rpc.endpoints.permits import HEAD_PRIORITY, CallReport, Outcome, PermitRequest, QueryShape
+from chainfill.rpc.endpoints.pool import PERMIT_LIFETIME, PROBE_TIMEOUT, EndpointPool
 from tests.rpc.fake_provider import DEFINITION
 
 

@@ -2,9 +2,9 @@
 
 import pytest
 
-from chainfill.rpc.exchange import redact_url_parts
+from chainfill.rpc.endpoints.permits import Outcome
 from chainfill.rpc.failures import classify_error, classify_http_error
-from chainfill.rpc.permits import Outcome
+from chainfill.rpc.request_context import redact_url_parts
 
 ALCHEMY_RESULTS = (
     "Log response size exceeded. You can make eth_getLogs requests with up to a 2K block range and no limit"

@@ -3,7 +3,7 @@ from random import Random
 import pytest
 
 from chainfill.rpc.log_filter import match_topics
-from tests.logs.builders import Log, build_batch
+from tests.model.logs.builders import Log, build_batch
 
 
 @pytest.mark.parametrize("topic_count", [0, 1, 2, 3, 7, 40])

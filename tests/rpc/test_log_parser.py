@@ -9,7 +9,7 @@ from random import Random
 
 import pytest
 
-from chainfill.rpc.log_parser import (
+from chainfill.rpc.parser.responses import (
     MAX_DEPTH,
     MAX_ENVELOPE_VALUE_COUNT,
     MAX_REPLY_COUNT,
@@ -18,7 +18,7 @@ from chainfill.rpc.log_parser import (
     ResponseParser,
     parse_response,
 )
-from tests.logs.builders import Log, build_batch, generate_log
+from tests.model.logs.builders import Log, build_batch, generate_log
 from tests.rpc.log_parser_reference import (
     REQUIRED_KEYS,
     ResponseGenerator,

@@ -2,7 +2,7 @@
 
 import pytest
 
-from chainfill.rpc.rate_limiter import RateLimiter
+from chainfill.rpc.endpoints.rate_limiter import RateLimiter
 from tests.rpc.rate_model import FixedWindow, TokenBucket, run_clients
 
 SECONDS = 120

@@ -20,13 +20,13 @@ from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat
 
-from chainfill.config.model import Config, Endpoint
-from chainfill.rpc import transport as transport_module
+from chainfill.model.config.model import Config, Endpoint
+from chainfill.rpc.endpoints.permits import Outcome
 from chainfill.rpc.errors import ChainIdMismatchError, RpcError
-from chainfill.rpc.permits import Outcome
 from chainfill.rpc.preflight import check_endpoints
-from chainfill.rpc.transport import RpcTransport, TransportError
-from tests.logs.builders import build_batch, generate_log
+from chainfill.rpc.transport import http as transport_module
+from chainfill.rpc.transport.http import RpcTransport, TransportError
+from tests.model.logs.builders import build_batch, generate_log
 from tests.rpc.fake_provider import API_KEY, FakeProvider, open_client
 from tests.rpc.log_parser_reference import format_log
 

@@ -5,12 +5,12 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from chainfill.abi import parse_signature
-from chainfill.config import parse_config
+from chainfill.model.abi import parse_signature
+from chainfill.model.config import parse_config
 from chainfill.protocol import LateChild, Task
 from chainfill.worker.chain_view import ChainView
-from chainfill.worker.task_runner import TaskError, TaskRunner
-from tests.logs.builders import Log, build_batch, stack_bytes
+from chainfill.worker.tasks.runner import TaskError, TaskRunner
+from tests.model.logs.builders import Log, build_batch, stack_bytes
 
 FACTORY, CHILD = b"\x11" * 20, b"\x22" * 20
 CREATED = parse_signature("event Created(address indexed child)")

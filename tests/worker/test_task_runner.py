@@ -3,13 +3,13 @@
 import asyncio
 
 from chainfill.protocol import ChainUpdate, Task
-from chainfill.segments import BlobStore, ObjectStore
 from chainfill.settings import DirectoryLocation
+from chainfill.storage import BlobStore, ObjectStore
 from chainfill.worker.chain_view import ChainView
-from chainfill.worker.sinks import SinkPool
-from chainfill.worker.spool import SpoolSpace
-from chainfill.worker.task_runner import TaskRunner, WorkerResources
-from tests.worker.fetch_driver import open_driver
+from chainfill.worker.tasks.runner import TaskRunner, WorkerResources
+from chainfill.worker.tasks.sinks import SinkPool
+from chainfill.worker.tasks.spool import SpoolSpace
+from tests.ingest.fetch_driver import open_driver
 
 STALLED_BLOCK = 12_000
 

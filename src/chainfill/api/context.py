@@ -9,27 +9,27 @@ from pathlib import Path
 
 from aiohttp import web
 
-from chainfill.abi import EventRenderer
-from chainfill.api.access import AccessControl, Client
-from chainfill.api.fair_queue import FairQueue
+from chainfill.api.admission.fair_queue import FairQueue
+from chainfill.api.auth.access import AccessControl, Client
 from chainfill.api.live_feed import LiveFeed
 from chainfill.api.progress_cache import ProgressCache
 from chainfill.api.replica_probe import ReplicaProbe
 from chainfill.api.reported_sequences import ReportedSequences
 from chainfill.api.request_metrics import RequestMetrics
-from chainfill.config.model import ApiConfig, ChainDefinition
-from chainfill.metadata.replica import ChainReplica
-from chainfill.metadata.store import MetadataStore
+from chainfill.metastore.replica import ChainReplica
+from chainfill.metastore.store import MetadataStore
+from chainfill.model.abi import EventRenderer
+from chainfill.model.config.model import ApiConfig, ChainDefinition
 from chainfill.query.bulk.launcher import BulkLauncher, count_readers
 from chainfill.query.bulk.parallel_scan import ReaderClient
 from chainfill.query.cache_filler import maintain_cache
-from chainfill.query.child_index import ChildIndex
 from chainfill.query.children import ChildLister
-from chainfill.query.refusals import UnavailableError, UnknownChainError
-from chainfill.query.scan import Scanner
+from chainfill.query.errors import UnavailableError, UnknownChainError
+from chainfill.query.scan.scanner import Scanner
 from chainfill.query.snapshots import ChainReader
-from chainfill.segments import BlobStore, ObjectStoreError
 from chainfill.settings import ProcessSettings
+from chainfill.storage import BlobStore, ObjectStoreError
+from chainfill.storage.child_index import ChildIndex
 
 LOOKUP_TIMEOUT_SECONDS = 30.0
 MIN_REBALANCED_QUEUE_LENGTH = 6

@@ -14,15 +14,15 @@ from aiohttp import HttpVersion11, web
 from chainfill.api.context import CLIENT, CONTEXT, Chain, Context
 from chainfill.api.parameters import Query
 from chainfill.api.responses import WRITE_TIMEOUT_SECONDS, abort_connection
-from chainfill.metadata.object_keys import MAX_SNAPSHOT_AGE_SECONDS
+from chainfill.metastore.object_keys import MAX_SNAPSHOT_AGE_SECONDS
 from chainfill.query.bulk.frames import Buffer
 from chainfill.query.bulk.launcher import is_large_chain
 from chainfill.query.bulk.parallel_scan import ParallelScan
 from chainfill.query.bulk.tasks import Partition, ScanTask
+from chainfill.query.errors import InvalidRequestError, RefusalError, ReorgError, UnavailableError
 from chainfill.query.export.formats import CONTENT_TYPES, ExportFormat, create_format
 from chainfill.query.filters import EventFilter
 from chainfill.query.positions import Position, get_position
-from chainfill.query.refusals import InvalidRequestError, RefusalError, ReorgError, UnavailableError
 from chainfill.query.selection import Selection
 from chainfill.query.snapshots import PinnedRange, RangeRequest
 

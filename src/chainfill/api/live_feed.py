@@ -6,12 +6,12 @@ import time
 from collections import OrderedDict, deque
 from dataclasses import dataclass, field
 
-from chainfill.logs import LogBatch
-from chainfill.metadata.replica import MAX_REPORT_AGE_SECONDS
-from chainfill.metadata.snapshot import Snapshot
+from chainfill.metastore.replica import MAX_REPORT_AGE_SECONDS
+from chainfill.metastore.snapshot import Snapshot
+from chainfill.model.logs import LogBatch
 from chainfill.query.filters import build_event_filter
 from chainfill.query.positions import Position, ScanRange
-from chainfill.query.scan import Scanner
+from chainfill.query.scan.scanner import Scanner
 from chainfill.query.snapshots import ChainReader
 
 HEARTBEAT_SECONDS = 1.0

@@ -6,11 +6,11 @@ import time
 from aiohttp import hdrs, web
 from aiohttp.typedefs import Handler
 
-from chainfill.abi import ArgumentError
 from chainfill.api.context import CLIENT, CONTEXT
 from chainfill.api.responses import create_error_response, create_refusal_response
+from chainfill.model.abi import ArgumentError
+from chainfill.query.errors import InvalidRequestError, RefusalError
 from chainfill.query.filters import InvalidFilterError
-from chainfill.query.refusals import InvalidRequestError, RefusalError
 
 logger = logging.getLogger(__name__)
 

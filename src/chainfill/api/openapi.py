@@ -12,7 +12,7 @@ from chainfill.api import models
 from chainfill.api.middleware import OPEN_ROUTES
 from chainfill.api.parameters import CHILD_PARAMETERS, EVENT_PARAMETERS, PARAMETERS, STREAM_PARAMETERS
 from chainfill.api.responses import create_json_response
-from chainfill.api.sql_routes import SqlRequest, SqlResponse
+from chainfill.api.routes.sql import SqlRequest, SqlResponse
 from chainfill.query.export.formats import CONTENT_TYPES
 
 Json = dict[str, Any]

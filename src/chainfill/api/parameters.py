@@ -9,12 +9,12 @@ from typing import Any, get_args
 import xxhash
 from aiohttp import web
 
-from chainfill.config.model import MAX_BLOCK, ChainDefinition
+from chainfill.model.config.model import MAX_BLOCK, ChainDefinition
 from chainfill.query.children import ChildFilter, build_child_filter
 from chainfill.query.cursors import Cursor, decode_cursor
+from chainfill.query.errors import InvalidRequestError
 from chainfill.query.export.formats import CONTENT_TYPES
 from chainfill.query.filters import EventFilter, build_event_filter
-from chainfill.query.refusals import InvalidRequestError
 from chainfill.query.selection import Selection
 from chainfill.query.snapshots import DEFAULT_TIMEOUT_SECONDS, Anchor, BlockTag, RangeRequest
 

@@ -4,8 +4,8 @@ import asyncio
 import contextlib
 import time
 
-from chainfill.metadata.progress import Progress, get_progress
-from chainfill.metadata.store import MetadataStore, MetadataUnavailableError
+from chainfill.metastore.progress import Progress, get_progress
+from chainfill.metastore.store import MetadataStore, MetadataUnavailableError
 
 REFRESH_INTERVAL_SECONDS = 0.5
 MAX_AGE_SECONDS = 10.0

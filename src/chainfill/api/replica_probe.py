@@ -6,8 +6,8 @@ from urllib.parse import urlsplit
 import aiohttp
 
 from chainfill.api.models import ReplicaHealth
-from chainfill.metadata.etcd_client import EtcdCallError, EtcdClient
-from chainfill.metadata.etcd_messages import NO_MEMBER_ID, StatusRequest
+from chainfill.metastore.backends.etcd.client import EtcdCallError, EtcdClient
+from chainfill.metastore.backends.etcd.messages import NO_MEMBER_ID, StatusRequest
 from chainfill.settings import EtcdLocation, ProcessSettings, S3Location
 
 PROBE_TIMEOUT_SECONDS = 1.0

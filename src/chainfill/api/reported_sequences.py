@@ -4,7 +4,7 @@ import time
 from pathlib import Path
 
 from chainfill.api.shared_memory import map_shared_file
-from chainfill.metadata.replica import ChainReplica
+from chainfill.metastore.replica import ChainReplica
 
 SLOT_COUNT = 64
 CATCH_UP_TIMEOUT_SECONDS = 1.0

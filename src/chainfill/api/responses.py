@@ -7,7 +7,7 @@ from collections.abc import Callable, Sequence
 import msgspec
 from aiohttp import web
 
-from chainfill.query.refusals import RefusalError
+from chainfill.query.errors import RefusalError
 
 ROWS_PER_SLICE = 256
 WRITE_TIMEOUT_SECONDS = 30.0

@@ -7,29 +7,27 @@ import socket
 
 from aiohttp import web
 
-from chainfill.api import (
-    dashboard_routes,
-    event_routes,
-    metrics_routes,
-    openapi,
-    rpc_routes,
-    sql_routes,
-    status_routes,
-    stream_routes,
-)
+from chainfill.api import openapi
 from chainfill.api.bulk_service import run_bulk_service
 from chainfill.api.context import CONTEXT, Chain, Context
+from chainfill.api.jsonrpc import routes as rpc_routes
 from chainfill.api.middleware import add_common_headers, handle_request
 from chainfill.api.request_metrics import PUBLISH_INTERVAL_SECONDS
+from chainfill.api.routes import dashboard as dashboard_routes
+from chainfill.api.routes import events as event_routes
+from chainfill.api.routes import metrics as metrics_routes
+from chainfill.api.routes import sql as sql_routes
+from chainfill.api.routes import status as status_routes
+from chainfill.api.routes import stream as stream_routes
 from chainfill.api.status import synchronize_chain
-from chainfill.config.model import Config
-from chainfill.errors import ChainfillError
-from chainfill.metadata.active_config import ActiveConfig
-from chainfill.metadata.connect import open_metadata_store
+from chainfill.metastore.active_config import ActiveConfig
+from chainfill.metastore.connect import open_metadata_store
+from chainfill.model.config.model import Config
 from chainfill.query.warm_up import warm_up as warm_up_scans
-from chainfill.segments import BlobStore, ObjectStore
-from chainfill.segments.blob_store import choose_max_downloads
+from chainfill.runtime.errors import ChainfillError
 from chainfill.settings import ProcessSettings
+from chainfill.storage import BlobStore, ObjectStore
+from chainfill.storage.blob_store import choose_max_downloads
 
 MAX_REQUEST_LINE_BYTES = 64 << 10
 """Room for 1,000 `address` parameters."""

@@ -5,18 +5,18 @@ import contextlib
 import math
 from collections.abc import AsyncIterator, Sequence
 
-from chainfill.abi import get_parameter
-from chainfill.abi.model import Parameter
 from chainfill.api import models
 from chainfill.api.context import Chain, Context
-from chainfill.config.model import MAX_BLOCK, ChainDefinition, FactoryRule, Source
-from chainfill.metadata.chain_state import ChainState
-from chainfill.metadata.coverage import BlockSet
-from chainfill.metadata.event_count import EventCount
-from chainfill.metadata.progress import ChainProgress
-from chainfill.metadata.records import REORG_REASON, RecordKind
-from chainfill.metadata.store import MetadataUnavailableError
-from chainfill.query.refusals import UnavailableError
+from chainfill.metastore.chain_state import ChainState
+from chainfill.metastore.coverage import BlockSet
+from chainfill.metastore.event_count import EventCount
+from chainfill.metastore.manifest import REORG_REASON, RecordKind
+from chainfill.metastore.progress import ChainProgress
+from chainfill.metastore.store import MetadataUnavailableError
+from chainfill.model.abi import get_parameter
+from chainfill.model.abi.model import Parameter
+from chainfill.model.config.model import MAX_BLOCK, ChainDefinition, FactoryRule, Source
+from chainfill.query.errors import UnavailableError
 from chainfill.query.sql.tables import EventTable, list_tables
 
 SYNCHRONIZE_TIMEOUT_SECONDS = 0.5

@@ -14,7 +14,7 @@ from urllib.parse import urlsplit
 
 import typer
 
-from chainfill.errors import ChainfillError
+from chainfill.runtime.errors import ChainfillError
 
 DEFAULT_API_URL = "http://127.0.0.1:8080"
 SILENCE_TIMEOUT_SECONDS = 1900

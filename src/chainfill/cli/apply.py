@@ -7,12 +7,12 @@ import typer
 
 from chainfill.cli.run import DEFAULT_DATA_DIRECTORY, ConfigArgument, DataDirectoryOption
 from chainfill.cli.store_access import run_on_store, wait_for_state
-from chainfill.errors import ChainfillError
+from chainfill.runtime.errors import ChainfillError
 
 if TYPE_CHECKING:
-    from chainfill.config.model import ChainDefinition
-    from chainfill.metadata.chain_state import ChainState
-    from chainfill.metadata.store import MetadataStore
+    from chainfill.metastore.chain_state import ChainState
+    from chainfill.metastore.store import MetadataStore
+    from chainfill.model.config.model import ChainDefinition
 
 
 def apply_config_file(
@@ -21,11 +21,11 @@ def apply_config_file(
     wait: Annotated[bool, typer.Option("--wait", help="Return only when the new config answers.")] = False,
 ) -> None:
     """Change the config of a running deployment. Only what is missing is fetched."""
-    from chainfill.cluster.data_directory import read_process_token
-    from chainfill.config import load_config
-    from chainfill.config.changes import describe_changes
-    from chainfill.metadata.active_config import apply_config, read_chains
+    from chainfill.metastore.active_config import apply_config, read_chains
+    from chainfill.model.config import load_config
+    from chainfill.model.config.changes import describe_changes
     from chainfill.rpc.preflight import check_endpoints
+    from chainfill.supervisor.data_directory import read_process_token
 
     config = load_config(config_path)
     token = read_process_token(data_directory)
@@ -45,7 +45,7 @@ def apply_config_file(
 async def _report_outcome(
     store: "MetadataStore", definition: "ChainDefinition", waits_for_switch: bool
 ) -> None:
-    from chainfill.metadata.replica import ChainReplica
+    from chainfill.metastore.replica import ChainReplica
 
     replica = ChainReplica(store, definition.key)
     subject = f"{definition.name}: config version {definition.version}"

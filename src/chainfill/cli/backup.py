@@ -7,7 +7,7 @@ import typer
 
 from chainfill.cli.run import DEFAULT_DATA_DIRECTORY, DataDirectoryOption
 from chainfill.cli.store_access import run_on_store
-from chainfill.errors import ChainfillError
+from chainfill.runtime.errors import ChainfillError
 
 BackupArgument = Annotated[Path, typer.Argument(metavar="FILE", dir_okay=False, help="The backup file.")]
 
@@ -16,8 +16,8 @@ def back_up_metadata(
     path: BackupArgument, data_directory: DataDirectoryOption = DEFAULT_DATA_DIRECTORY
 ) -> None:
     """Save the metadata of a running deployment to a file. Segments stay in the object store."""
-    from chainfill.files import write_file
-    from chainfill.metadata.backup import create_backup
+    from chainfill.metastore.backup import create_backup
+    from chainfill.runtime.files import write_file
 
     backup = run_on_store(data_directory, create_backup, must_exist=True)
     try:
@@ -30,7 +30,7 @@ def back_up_metadata(
 
 
 def _is_replaceable(path: Path) -> bool:
-    from chainfill.metadata.backup import Backup, BackupError
+    from chainfill.metastore.backup import Backup, BackupError
 
     try:
         return path.is_file() and (path.stat().st_size == 0 or bool(Backup.decode(path.read_bytes())))
@@ -44,13 +44,13 @@ def restore_metadata(
     """Load a backup into an empty metadata store. Start `cluster` or `node` with --stores-only first."""
     import asyncio
 
-    from chainfill.cluster.data_directory import (
+    from chainfill.metastore.backup import Backup, BackupError, restore_backup
+    from chainfill.metastore.connect import create_metadata_store
+    from chainfill.supervisor.data_directory import (
         OBJECTS_DIRECTORY,
         get_embedded_locations,
         read_store_locations,
     )
-    from chainfill.metadata.backup import Backup, BackupError, restore_backup
-    from chainfill.metadata.connect import create_metadata_store
 
     try:
         backup = Backup.decode(path.read_bytes())

@@ -90,7 +90,7 @@ def run_steps(
 def _compile_kernels() -> Iterator[None]:
     """Compile the indexer's kernels while the simulator compiles its own."""
     # An error recurs in the cluster, which reports it.
-    command = [sys.executable, "-P", "-m", "chainfill.cluster.kernel_loading"]
+    command = [sys.executable, "-P", "-m", "chainfill.supervisor.kernel_loading"]
     process = subprocess.Popen(command, stderr=subprocess.DEVNULL)
     try:
         yield

@@ -18,7 +18,7 @@ from chainfill.cli.api_requests import (
     request_json,
 )
 from chainfill.cli.sql import ToBlockOption
-from chainfill.errors import ChainfillError
+from chainfill.runtime.errors import ChainfillError
 
 COPY_BYTES = 1 << 20
 

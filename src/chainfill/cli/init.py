@@ -9,11 +9,11 @@ from typing import TYPE_CHECKING, Annotated, Any
 
 import typer
 
-from chainfill.errors import ChainfillError
+from chainfill.runtime.errors import ChainfillError
 
 if TYPE_CHECKING:
-    from chainfill.config import Endpoint
-    from chainfill.config.template import CreationCandidate
+    from chainfill.model.config import Endpoint
+    from chainfill.model.config.template import CreationCandidate
 
 RPC_TIMEOUT_SECONDS = 15
 RPC_ATTEMPTS = 3
@@ -35,12 +35,12 @@ def write_config(
     """Write a config from an RPC URL, a contract address and its ABI."""
     import asyncio
 
-    from chainfill.abi import load_abi
-    from chainfill.config import parse_config
-    from chainfill.config.endpoints import build_endpoints
-    from chainfill.config.loader import check_name
-    from chainfill.config.sources import parse_address
-    from chainfill.config.template import CHAIN_NAMES, ConfigTemplate, find_creation_candidates
+    from chainfill.model.abi import load_abi
+    from chainfill.model.config import parse_config
+    from chainfill.model.config.endpoints import build_endpoints
+    from chainfill.model.config.loader import check_name
+    from chainfill.model.config.sources import parse_address
+    from chainfill.model.config.template import CHAIN_NAMES, ConfigTemplate, find_creation_candidates
 
     if output.exists():
         raise ChainfillError(f"{output} exists. Choose another file with --output.")
@@ -108,7 +108,7 @@ def _derive_name(abi: Path) -> str:
 def _choose_creations(
     candidates: list["CreationCandidate"], factories: list[str] | None, child_abi: Path | None
 ) -> tuple[list["CreationCandidate"], Path | None]:
-    from chainfill.config.template import CreationCandidate
+    from chainfill.model.config.template import CreationCandidate
 
     if factories:
         if child_abi is None:

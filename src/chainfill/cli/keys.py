@@ -15,7 +15,7 @@ def _wait_for_servers() -> None:
     """Let the servers read the change, so that it applies when the command returns."""
     import time
 
-    from chainfill.api.keys import REFRESH_INTERVAL_SECONDS
+    from chainfill.api.auth.keys import REFRESH_INTERVAL_SECONDS
 
     time.sleep(3 * REFRESH_INTERVAL_SECONDS)
 
@@ -28,7 +28,7 @@ def create_key(
     streams: Annotated[int, typer.Option(min=0, max=10**6, help="Open streams on each API process.")] = 100,
 ) -> None:
     """Create a key and print it. It is stored hashed and cannot be shown again."""
-    from chainfill.api import keys
+    from chainfill.api.auth import keys
 
     token = run_on_store(data_directory, lambda store: keys.create_key(store, name, rate, streams))
     _wait_for_servers()
@@ -41,7 +41,7 @@ def list_keys(data_directory: DataDirectoryOption = DEFAULT_DATA_DIRECTORY) -> N
     from rich.console import Console
     from rich.table import Table
 
-    from chainfill.api import keys
+    from chainfill.api.auth import keys
 
     table = Table("Name", "Requests/s", "Streams", "Created (UTC)", "State", box=None)
     for key in run_on_store(data_directory, keys.list_keys):
@@ -55,7 +55,7 @@ def list_keys(data_directory: DataDirectoryOption = DEFAULT_DATA_DIRECTORY) -> N
 @app.command("revoke")
 def revoke_key(name: str, data_directory: DataDirectoryOption = DEFAULT_DATA_DIRECTORY) -> None:
     """Revoke a key and close its streams."""
-    from chainfill.api import keys
+    from chainfill.api.auth import keys
 
     run_on_store(data_directory, lambda store: keys.revoke_key(store, name))
     _wait_for_servers()

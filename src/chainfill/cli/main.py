@@ -7,7 +7,7 @@ from typing import Annotated
 import typer
 
 from chainfill.cli import apply, backup, demo, export, init, keys, repair, run, sql, status, verify
-from chainfill.errors import ChainfillError
+from chainfill.runtime.errors import ChainfillError
 from chainfill.simulator.command import simulate
 
 # Typer's own tracebacks can print local variables, which hold RPC URLs with API keys.

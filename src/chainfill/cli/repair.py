@@ -7,11 +7,11 @@ import typer
 
 from chainfill.cli.run import DEFAULT_DATA_DIRECTORY, DataDirectoryOption
 from chainfill.cli.store_access import run_on_store, wait_for_state
-from chainfill.errors import ChainfillError
+from chainfill.runtime.errors import ChainfillError
 
 if TYPE_CHECKING:
-    from chainfill.metadata.chain_state import ChainState
-    from chainfill.metadata.store import MetadataStore
+    from chainfill.metastore.chain_state import ChainState
+    from chainfill.metastore.store import MetadataStore
 
 
 def repair_range(
@@ -21,7 +21,7 @@ def repair_range(
     data_directory: DataDirectoryOption = DEFAULT_DATA_DIRECTORY,
 ) -> None:
     """Fetch a block range again and replace it, with all that depends on children found in it."""
-    from chainfill.cluster.data_directory import read_process_token
+    from chainfill.supervisor.data_directory import read_process_token
 
     if from_block > to_block:
         raise ChainfillError(f"--from-block {from_block} is above --to-block {to_block}")
@@ -35,9 +35,9 @@ async def _repair_range(
 ) -> None:
     import asyncio
 
-    from chainfill.metadata.active_config import read_chains
-    from chainfill.metadata.repair_requests import RepairRequest, submit_repair_request
-    from chainfill.metadata.replica import ChainReplica
+    from chainfill.metastore.active_config import read_chains
+    from chainfill.metastore.repair_requests import RepairRequest, submit_repair_request
+    from chainfill.metastore.replica import ChainReplica
 
     chains = await read_chains(store, token)
     if chain_name not in chains:

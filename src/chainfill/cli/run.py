@@ -8,10 +8,10 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from chainfill.cluster.topology import LOOPBACK_HOST, MAX_LOCAL_NODE_COUNT
+from chainfill.supervisor.topology import LOOPBACK_HOST, MAX_LOCAL_NODE_COUNT
 
 if TYPE_CHECKING:
-    from chainfill.cluster.plans import CommonOptions, Deployment
+    from chainfill.supervisor.plans import CommonOptions, Deployment
 
 DEFAULT_DATA_DIRECTORY = Path("chainfill-data")
 DEFAULT_PORT = 8080
@@ -66,7 +66,7 @@ def run_embedded(
     log_format: LogFormatOption = LogFormat.TEXT,
 ) -> None:
     """Index and serve on one machine, with SQLite and a directory as the stores."""
-    from chainfill.cluster.plans import CommonOptions, plan_embedded
+    from chainfill.supervisor.plans import CommonOptions, plan_embedded
 
     options = CommonOptions(
         data_directory.absolute(), port, worker_count, api_process_count, api_bind_host, cache_gib
@@ -89,7 +89,7 @@ def run_cluster(
     stores_only: StoresOnlyOption = False,
 ) -> None:
     """Run a whole replicated cluster on this machine, with etcd and Garage."""
-    from chainfill.cluster.plans import CommonOptions, plan_local_cluster
+    from chainfill.supervisor.plans import CommonOptions, plan_local_cluster
 
     options = CommonOptions(
         data_directory.absolute(), port, worker_count, api_process_count, api_bind_host, cache_gib
@@ -205,10 +205,10 @@ def run_node(
     ] = "us-east-1",
 ) -> None:
     """Run one machine of a cluster."""
-    from chainfill.cluster.credentials import read_secret
-    from chainfill.cluster.external_stores import locate_external_bucket, locate_external_etcd
-    from chainfill.cluster.plans import CommonOptions, NodeOptions, plan_node
-    from chainfill.cluster.topology import parse_peers, parse_roles
+    from chainfill.supervisor.credentials import read_secret
+    from chainfill.supervisor.external_stores import locate_external_bucket, locate_external_etcd
+    from chainfill.supervisor.plans import CommonOptions, NodeOptions, plan_node
+    from chainfill.supervisor.topology import parse_peers, parse_roles
 
     base_port = DEFAULT_PORT if port is None else port
     node = NodeOptions(
@@ -245,7 +245,7 @@ def _supervise_deployment(
     log_format: LogFormat,
     stores_only: bool,
 ) -> None:
-    from chainfill.cluster.supervisor import SupervisorOptions, run_supervisor
+    from chainfill.supervisor.supervisor import SupervisorOptions, run_supervisor
 
     async def show_progress(api_url: str, api_key: str) -> None:
         # Imported this late, it does not delay the start of the other processes.

@@ -4,12 +4,12 @@ from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import TYPE_CHECKING, TypeVar
 
-from chainfill.errors import ChainfillError
+from chainfill.runtime.errors import ChainfillError
 
 if TYPE_CHECKING:
-    from chainfill.metadata.chain_state import ChainState
-    from chainfill.metadata.replica import ChainReplica
-    from chainfill.metadata.store import MetadataStore
+    from chainfill.metastore.chain_state import ChainState
+    from chainfill.metastore.replica import ChainReplica
+    from chainfill.metastore.store import MetadataStore
 
 ResultT = TypeVar("ResultT")
 
@@ -21,9 +21,9 @@ def run_on_store(
 ) -> ResultT:
     import asyncio
 
-    from chainfill.cluster.data_directory import read_store_locations
-    from chainfill.metadata.connect import open_metadata_store
-    from chainfill.metadata.store import MetadataUnavailableError
+    from chainfill.metastore.connect import open_metadata_store
+    from chainfill.metastore.store import MetadataUnavailableError
+    from chainfill.supervisor.data_directory import read_store_locations
 
     async def run_action() -> ResultT:
         location = read_store_locations(data_directory).metadata
@@ -44,7 +44,7 @@ async def wait_for_state(
     """Wait for `predicate`, unless the chain has no leader or is stalled for `LEADER_TIMEOUT_SECONDS`."""
     import time
 
-    from chainfill.metadata.election import HEARTBEAT_KEY
+    from chainfill.metastore.election import HEARTBEAT_KEY
 
     previous_activity, activity_time = None, 0.0
     while True:

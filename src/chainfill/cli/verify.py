@@ -29,7 +29,7 @@ def verify_events(
     import asyncio
 
     from chainfill.cli import verify_steps as steps
-    from chainfill.worker.verification import draw_sample
+    from chainfill.ingest.verification import draw_sample
 
     reference = steps.load_reference_chain(config_path, chain, rpc_url)
     stored = steps.StoredChain(url, api_key, reference.definition)

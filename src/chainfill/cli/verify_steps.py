@@ -13,20 +13,20 @@ import pyarrow as pa
 from rich.console import Console
 from rich.progress import Progress
 
-from chainfill.abi.renderer import restore_logs
 from chainfill.cli.api_requests import open_response, request_json
-from chainfill.config import load_config
-from chainfill.config.endpoints import build_endpoints
-from chainfill.config.model import ChainConfig, ChainDefinition, Config
-from chainfill.errors import ChainfillError, get_first_error
-from chainfill.logs import LogBatch
-from chainfill.matching import ChildSet, Matcher
+from chainfill.ingest.verification import VerificationReport, Verifier
+from chainfill.model.abi.renderer import restore_logs
+from chainfill.model.config import load_config
+from chainfill.model.config.endpoints import build_endpoints
+from chainfill.model.config.model import ChainConfig, ChainDefinition, Config
+from chainfill.model.logs import LogBatch
+from chainfill.model.matching import ChildSet, Matcher
 from chainfill.rpc.client import ChainClient, RpcTransport
+from chainfill.rpc.endpoints.local_permits import LocalPermitSource
+from chainfill.rpc.endpoints.unconfirmed_ranges import BlockRange
 from chainfill.rpc.errors import RpcError
-from chainfill.rpc.local_permits import LocalPermitSource
 from chainfill.rpc.preflight import check_endpoints
-from chainfill.rpc.unconfirmed_ranges import BlockRange
-from chainfill.worker.verification import VerificationReport, Verifier
+from chainfill.runtime.errors import ChainfillError, get_first_error
 
 CHILDREN_PAGE_SIZE = 10_000
 POLL_INTERVAL_SECONDS = 0.5

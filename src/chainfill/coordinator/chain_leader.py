@@ -8,17 +8,15 @@ from itertools import pairwise
 
 import msgspec
 
-from chainfill.config.model import ChainConfig
 from chainfill.coordinator.committer import Committer
-from chainfill.coordinator.compaction import plan_merge
-from chainfill.coordinator.count_driver import CountDriver
-from chainfill.coordinator.garbage import GarbageCollector
-from chainfill.coordinator.head_driver import HeadDriver
-from chainfill.coordinator.scheduler import ProviderLimits, Scheduler
-from chainfill.coordinator.throughput import ThroughputMeter, estimate_remaining_calls
-from chainfill.metadata.election import Leadership
-from chainfill.metadata.progress import ChainProgress
-from chainfill.metadata.records import (
+from chainfill.coordinator.head.driver import HeadDriver
+from chainfill.coordinator.maintenance.compaction import plan_merge
+from chainfill.coordinator.maintenance.count_driver import CountDriver
+from chainfill.coordinator.maintenance.garbage_collection import GarbageCollector
+from chainfill.coordinator.scheduling.scheduler import ProviderLimits, Scheduler
+from chainfill.coordinator.scheduling.throughput import ThroughputMeter, estimate_remaining_calls
+from chainfill.metastore.election import Leadership
+from chainfill.metastore.manifest import (
     REORG_REASON,
     ActivateDefinition,
     AddRecord,
@@ -31,14 +29,16 @@ from chainfill.metadata.records import (
     Rollback,
     SetStallReason,
 )
-from chainfill.metadata.repair_requests import RepairRequest
-from chainfill.metadata.replica import ChainReplica
+from chainfill.metastore.progress import ChainProgress
+from chainfill.metastore.repair_requests import RepairRequest
+from chainfill.metastore.replica import ChainReplica
+from chainfill.model.config.model import ChainConfig
 from chainfill.protocol import LateChild, Task
-from chainfill.query.child_index import ChildIndex
 from chainfill.rpc.client import RpcTransport
-from chainfill.rpc.local_permits import LocalPermitSource
-from chainfill.segments import BlobStore, ObjectStore
-from chainfill.segments.record_builder import create_id
+from chainfill.rpc.endpoints.local_permits import LocalPermitSource
+from chainfill.storage import BlobStore, ObjectStore
+from chainfill.storage.child_index import ChildIndex
+from chainfill.storage.record_builder import create_id
 
 logger = logging.getLogger(__name__)
 

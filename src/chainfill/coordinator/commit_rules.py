@@ -1,9 +1,9 @@
 """Which offers the leader may commit. Every safeguard between a worker and the commit log is here."""
 
-from chainfill.metadata.chain_state import ChainState
-from chainfill.metadata.coverage import Coverage, get_gate_mask
-from chainfill.metadata.object_keys import get_object_generation
-from chainfill.metadata.records import AddRecord, Mutation, ObjectBlob, RemoveRecords
+from chainfill.metastore.chain_state import ChainState
+from chainfill.metastore.coverage import Coverage, get_gate_mask
+from chainfill.metastore.manifest import AddRecord, Mutation, ObjectBlob, RemoveRecords
+from chainfill.metastore.object_keys import get_object_generation
 from chainfill.protocol import Offer
 
 

@@ -7,11 +7,11 @@ from collections.abc import Callable
 import msgspec
 
 from chainfill.coordinator.commit_rules import review_offers
-from chainfill.metadata.chain_state import ChainState, count_inline_bytes
-from chainfill.metadata.commit_log import MAX_PAYLOAD_BYTES, CommitLog
-from chainfill.metadata.election import Leadership
-from chainfill.metadata.records import Mutation
-from chainfill.metadata.store import MetadataUnavailableError
+from chainfill.metastore.chain_state import ChainState, count_inline_bytes
+from chainfill.metastore.commit_log import MAX_PAYLOAD_BYTES, CommitLog
+from chainfill.metastore.election import Leadership
+from chainfill.metastore.manifest import Mutation
+from chainfill.metastore.store import MetadataUnavailableError
 from chainfill.protocol import Offer
 
 logger = logging.getLogger(__name__)

@@ -13,9 +13,9 @@ from typing import Any, TypeVar
 
 import uvloop
 
-from chainfill.metadata.connect import create_metadata_store
-from chainfill.metadata.election import Leadership, NotLeaderError, acquire_leadership
-from chainfill.metadata.store import MetadataStore
+from chainfill.metastore.connect import create_metadata_store
+from chainfill.metastore.election import Leadership, NotLeaderError, acquire_leadership
+from chainfill.metastore.store import MetadataStore
 from chainfill.settings import MetadataLocation
 
 logger = logging.getLogger(__name__)

@@ -10,25 +10,25 @@ import time
 import msgspec
 from aiohttp import web
 
-from chainfill.config.model import ChainConfig, Config
 from chainfill.coordinator.chain_leader import ChainLeader
-from chainfill.coordinator.dispatcher import Dispatcher
 from chainfill.coordinator.election_thread import ElectionThread, start_election_thread
-from chainfill.coordinator.suspect_ranges import repair_suspect_ranges
-from chainfill.errors import get_first_error
-from chainfill.metadata.active_config import ActiveConfig
-from chainfill.metadata.connect import open_metadata_store
-from chainfill.metadata.election import Leadership, NotLeaderError
-from chainfill.metadata.progress import PROGRESS_KEY, Progress
-from chainfill.metadata.repair_requests import delete_repair_request, list_repair_requests
-from chainfill.metadata.replica import ChainReplica
-from chainfill.metadata.store import MetadataStore, MetadataUnavailableError
+from chainfill.coordinator.maintenance.suspect_ranges import repair_suspect_ranges
+from chainfill.coordinator.scheduling.dispatcher import Dispatcher
+from chainfill.metastore.active_config import ActiveConfig
+from chainfill.metastore.connect import open_metadata_store
+from chainfill.metastore.election import Leadership, NotLeaderError
+from chainfill.metastore.progress import PROGRESS_KEY, Progress
+from chainfill.metastore.repair_requests import delete_repair_request, list_repair_requests
+from chainfill.metastore.replica import ChainReplica
+from chainfill.metastore.store import MetadataStore, MetadataUnavailableError
+from chainfill.model.config.model import ChainConfig, Config
 from chainfill.protocol import MAX_MESSAGE_BYTES, WORKER_DECODER, WORKER_PATH, Channel
-from chainfill.query.child_index import ChildIndex
 from chainfill.rpc.client import RpcTransport
-from chainfill.rpc.local_permits import LocalPermitSource
-from chainfill.segments import BlobStore, ObjectStore, ObjectStoreError
+from chainfill.rpc.endpoints.local_permits import LocalPermitSource
+from chainfill.runtime.errors import get_first_error
 from chainfill.settings import ProcessSettings
+from chainfill.storage import BlobStore, ObjectStore, ObjectStoreError
+from chainfill.storage.child_index import ChildIndex
 
 logger = logging.getLogger(__name__)
 

@@ -12,10 +12,10 @@ import random
 import time
 from collections.abc import Sequence
 
-from chainfill.metadata.records import ObjectBlob
-from chainfill.query.merged_index import list_segments, summarize_segments
+from chainfill.metastore.manifest import ObjectBlob
+from chainfill.query.planning.merged_index import list_segments, summarize_segments
 from chainfill.query.snapshots import ChainReader
-from chainfill.segments import BlobStore, CorruptObjectError, MissingObjectError, ObjectStoreError
+from chainfill.storage import BlobStore, CorruptObjectError, MissingObjectError, ObjectStoreError
 
 logger = logging.getLogger(__name__)
 

@@ -12,14 +12,14 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from chainfill import abi
-from chainfill.abi.model import Event
-from chainfill.config.model import ChainDefinition, FactoryRule
-from chainfill.logs import LogBatch
-from chainfill.matching import Matcher
-from chainfill.metadata.records import RecordKind
-from chainfill.metadata.snapshot import Snapshot
-from chainfill.query.child_index import ChildIndex
+from chainfill.metastore.manifest import RecordKind
+from chainfill.metastore.snapshot import Snapshot
+from chainfill.model import abi
+from chainfill.model.abi.model import Event
+from chainfill.model.config.model import ChainDefinition, FactoryRule
+from chainfill.model.logs import LogBatch
+from chainfill.model.matching import Matcher
+from chainfill.query.errors import UnavailableError
 from chainfill.query.filters import (
     ArgumentTest,
     EventFilter,
@@ -35,9 +35,9 @@ from chainfill.query.filters import (
     parse_hex_values,
 )
 from chainfill.query.positions import Position, ScanRange, get_block_end, get_block_start, get_position
-from chainfill.query.refusals import UnavailableError
-from chainfill.query.row_filter import match_logs
-from chainfill.query.scan import Scanner
+from chainfill.query.scan.row_filter import match_logs
+from chainfill.query.scan.scanner import Scanner
+from chainfill.storage.child_index import ChildIndex
 
 MAX_SCANS_PER_PAGE = 4
 MAX_PAGE_DATA_BYTES = 4 << 20

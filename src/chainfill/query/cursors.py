@@ -6,9 +6,9 @@ from typing import Annotated
 import msgspec
 from msgspec import Meta, Struct
 
-from chainfill.config.model import MAX_BLOCK
+from chainfill.model.config.model import MAX_BLOCK
+from chainfill.query.errors import InvalidRequestError
 from chainfill.query.positions import AFTER_LAST, Position
-from chainfill.query.refusals import InvalidRequestError
 
 _Block = Annotated[int, Meta(ge=-1, le=MAX_BLOCK + 1)]
 _Index = Annotated[int, Meta(ge=-1, le=AFTER_LAST)]

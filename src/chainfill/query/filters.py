@@ -8,14 +8,14 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from chainfill import abi
-from chainfill.abi.arguments import ArgumentPath, Operator
-from chainfill.abi.model import Event
-from chainfill.config.model import ChainDefinition
-from chainfill.errors import ChainfillError
-from chainfill.logs import MAX_TOPIC_COUNT, LogBatch
-from chainfill.segments import layout
-from chainfill.segments.keys import Clause, is_indexed_in_data
+from chainfill.model import abi
+from chainfill.model.abi.arguments import ArgumentPath, Operator
+from chainfill.model.abi.model import Event
+from chainfill.model.config.model import ChainDefinition
+from chainfill.model.logs import MAX_TOPIC_COUNT, LogBatch
+from chainfill.runtime.errors import ChainfillError
+from chainfill.storage.format import layout
+from chainfill.storage.index.keys import Clause, is_indexed_in_data
 
 ColumnValue = tuple[int, bytes]
 

@@ -5,8 +5,8 @@ from typing import NamedTuple
 
 import numpy as np
 
-from chainfill.logs import LogBatch
-from chainfill.segments.layout import AFTER_LAST as AFTER_LAST
+from chainfill.model.logs import LogBatch
+from chainfill.storage.format.layout import AFTER_LAST as AFTER_LAST
 
 
 class Position(NamedTuple):

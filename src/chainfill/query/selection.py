@@ -6,7 +6,7 @@ from typing import Generic, TypeVar
 
 import xxhash
 
-from chainfill.config.model import ChainDefinition
+from chainfill.model.config.model import ChainDefinition
 from chainfill.query.filters import InvalidFilterError, parse_hex_values
 
 FilterT = TypeVar("FilterT")

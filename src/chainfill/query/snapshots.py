@@ -17,14 +17,12 @@ from collections.abc import AsyncIterator, Awaitable, Callable
 from dataclasses import dataclass, field, replace
 from typing import Literal, NamedTuple, TypeVar
 
-from chainfill.config.model import ChainDefinition
-from chainfill.metadata.records import ReportHead
-from chainfill.metadata.replica import MAX_REPORT_AGE_SECONDS, ChainReplica
-from chainfill.metadata.snapshot import Snapshot
+from chainfill.metastore.manifest import ReportHead
+from chainfill.metastore.replica import MAX_REPORT_AGE_SECONDS, ChainReplica
+from chainfill.metastore.snapshot import Snapshot
+from chainfill.model.config.model import ChainDefinition
 from chainfill.query.cursors import Cursor, encode_cursor
-from chainfill.query.filters import InvalidFilterError
-from chainfill.query.positions import Position, ScanRange, get_block_end
-from chainfill.query.refusals import (
+from chainfill.query.errors import (
     IncompleteRangeError,
     InvalidRequestError,
     RefusalError,
@@ -32,8 +30,10 @@ from chainfill.query.refusals import (
     StaleHeadError,
     UnavailableError,
 )
+from chainfill.query.filters import InvalidFilterError
+from chainfill.query.positions import Position, ScanRange, get_block_end
 from chainfill.query.selection import FilterT, Selection
-from chainfill.segments import CorruptObjectError, MissingObjectError, ObjectStoreError
+from chainfill.storage import CorruptObjectError, MissingObjectError, ObjectStoreError
 
 DEFAULT_TIMEOUT_SECONDS = 2.0
 MAX_READ_ATTEMPTS = 3

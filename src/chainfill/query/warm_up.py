@@ -7,16 +7,16 @@ from pathlib import Path
 
 import numpy as np
 
-from chainfill import abi
-from chainfill.config.model import ChainDefinition, FactoryRule, Source
-from chainfill.logs import LogBatch
-from chainfill.logs.batch import ROW_COLUMNS
-from chainfill.matching import ChildSet, Matcher
-from chainfill.query.index_runs import Run, RunLocation, RunProber, write_merged_run, write_run
-from chainfill.segments.keys import Clause
-from chainfill.segments.layout import FOOTER_HEADER, SEGMENT_FORMAT_VERSION
-from chainfill.segments.segment_index import SegmentIndex, mark_row_groups
-from chainfill.segments.whole_segment import decode_segment
+from chainfill.model import abi
+from chainfill.model.config.model import ChainDefinition, FactoryRule, Source
+from chainfill.model.logs import LogBatch
+from chainfill.model.logs.batch import ROW_COLUMNS
+from chainfill.model.matching import ChildSet, Matcher
+from chainfill.query.planning.index_runs import Run, RunLocation, RunProber, write_merged_run, write_run
+from chainfill.storage.format.layout import FOOTER_HEADER, SEGMENT_FORMAT_VERSION
+from chainfill.storage.format.whole_segment import decode_segment
+from chainfill.storage.index.keys import Clause
+from chainfill.storage.index.segment_index import SegmentIndex, mark_row_groups
 
 Steps = tuple[Callable[[], None], ...]
 """Functions that call different kernels, so that they can compile in parallel. The slowest come first."""

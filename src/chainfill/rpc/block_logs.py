@@ -7,7 +7,7 @@ from dataclasses import replace
 
 import numpy as np
 
-from chainfill.logs import LogBatch
+from chainfill.model.logs import LogBatch
 from chainfill.rpc.block_query import (
     check_block_hash_support,
     fetch_receipt_logs,
@@ -16,10 +16,10 @@ from chainfill.rpc.block_query import (
     validate_block_logs,
 )
 from chainfill.rpc.endpoint_client import EndpointClient
+from chainfill.rpc.endpoints.permits import Outcome
 from chainfill.rpc.errors import OversizedBlockError, RpcError
 from chainfill.rpc.headers import BlockHeader
 from chainfill.rpc.log_filter import LogFilter
-from chainfill.rpc.permits import Outcome
 from chainfill.rpc.validation import (
     MIN_HIDDEN_CAP,
     drop_stray_logs,

@@ -8,15 +8,15 @@ import contextlib
 
 import msgspec
 
-from chainfill.logs import LogBatch
+from chainfill.model.logs import LogBatch
 from chainfill.rpc.endpoint_client import EndpointClient
+from chainfill.rpc.endpoints.permits import Outcome
 from chainfill.rpc.errors import RpcError
-from chainfill.rpc.exchange import Call, CallResult
 from chainfill.rpc.headers import BlockHeader, build_header_call
 from chainfill.rpc.log_filter import LogFilter, pack_addresses
-from chainfill.rpc.log_parser import MalformedResponseError, parse_response
 from chainfill.rpc.log_scan import ENDPOINT_FAILURES, UNFILTERED
-from chainfill.rpc.permits import Outcome
+from chainfill.rpc.parser.responses import MalformedResponseError, parse_response
+from chainfill.rpc.request_context import Call, CallResult
 from chainfill.rpc.validation import drop_stray_logs, is_possibly_truncated, sort_logs
 
 ANSWERS_WITHOUT_RECEIPTS = 5

@@ -1,9 +1,9 @@
 """Requests a log that an endpoint has served before, to test whether it omits logs."""
 
-from chainfill.logs import LogBatch
-from chainfill.rpc.exchange import Call
+from chainfill.model.logs import LogBatch
+from chainfill.rpc.endpoints.permits import Canary
 from chainfill.rpc.log_filter import LogFilter, pack_addresses
-from chainfill.rpc.permits import Canary
+from chainfill.rpc.request_context import Call
 
 
 def build_canary(logs: LogBatch, row: int) -> Canary:

@@ -5,17 +5,11 @@ import logging
 from collections.abc import Sequence
 from typing import Any, Literal
 
-from chainfill.config.model import ChainConfig, Source
-from chainfill.logs import LogBatch
+from chainfill.model.config.model import ChainConfig, Source
+from chainfill.model.logs import LogBatch
 from chainfill.rpc.block_logs import fetch_block_logs
 from chainfill.rpc.endpoint_client import EndpointClient
-from chainfill.rpc.errors import InvalidResponseError, RpcError
-from chainfill.rpc.exchange import Exchange, wait_before_retry
-from chainfill.rpc.failures import Failure
-from chainfill.rpc.headers import BlockHeader, build_header_call, is_block_missing, parse_header
-from chainfill.rpc.history_probe import find_history_start
-from chainfill.rpc.log_filter import LogFilter
-from chainfill.rpc.permits import (
+from chainfill.rpc.endpoints.permits import (
     HEAD_PRIORITY,
     CallReport,
     EndpointLimits,
@@ -25,9 +19,15 @@ from chainfill.rpc.permits import (
     PermitSource,
     build_release_report,
 )
+from chainfill.rpc.errors import InvalidResponseError, RpcError
+from chainfill.rpc.failures import Failure
+from chainfill.rpc.headers import BlockHeader, build_header_call, is_block_missing, parse_header
+from chainfill.rpc.history_probe import find_history_start
+from chainfill.rpc.log_filter import LogFilter
 from chainfill.rpc.recent_log_probe import find_recent_log
+from chainfill.rpc.request_context import Exchange, wait_before_retry
 from chainfill.rpc.stall_tracker import StallTracker
-from chainfill.rpc.transport import RpcTransport
+from chainfill.rpc.transport.http import RpcTransport
 
 __all__ = ["BlockHeader", "ChainClient", "RpcTransport"]
 

@@ -7,19 +7,9 @@ from collections.abc import Callable, Sequence
 from functools import partial
 from typing import Any, Literal
 
-from chainfill.config.model import ChainConfig
-from chainfill.rpc.errors import ChainIdMismatchError, RpcError
-from chainfill.rpc.exchange import Call, CallResult, Exchange, wait_before_retry
-from chainfill.rpc.headers import (
-    BlockHeader,
-    build_header_call,
-    is_block_missing,
-    parse_header,
-    parse_quantity,
-)
-from chainfill.rpc.hedging import Hedger
-from chainfill.rpc.peak_counts import PeakCounts
-from chainfill.rpc.permits import (
+from chainfill.model.config.model import ChainConfig
+from chainfill.rpc.endpoints.peak_counts import PeakCounts
+from chainfill.rpc.endpoints.permits import (
     HEAD_PRIORITY,
     CallReport,
     EndpointLimits,
@@ -28,7 +18,17 @@ from chainfill.rpc.permits import (
     PermitRequest,
     PermitSource,
 )
-from chainfill.rpc.transport import RpcTransport
+from chainfill.rpc.errors import ChainIdMismatchError, RpcError
+from chainfill.rpc.headers import (
+    BlockHeader,
+    build_header_call,
+    is_block_missing,
+    parse_header,
+    parse_quantity,
+)
+from chainfill.rpc.request_context import Call, CallResult, Exchange, wait_before_retry
+from chainfill.rpc.transport.http import RpcTransport
+from chainfill.runtime.hedging import Hedger
 
 MAX_ATTEMPTS = 4
 MAX_HOLE_RETRIES = 8

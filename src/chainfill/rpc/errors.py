@@ -1,6 +1,6 @@
 """Failures of provider calls."""
 
-from chainfill.errors import ChainfillError
+from chainfill.runtime.errors import ChainfillError
 
 
 class RpcError(ChainfillError):

@@ -11,7 +11,7 @@ from typing import Any
 
 import msgspec
 
-from chainfill.rpc.permits import Outcome
+from chainfill.rpc.endpoints.permits import Outcome
 
 MAX_MESSAGE_LENGTH = 400
 PRUNED_HISTORY_CODE = 4444

@@ -4,9 +4,9 @@ from typing import Any
 
 from msgspec import Struct
 
+from chainfill.rpc.endpoints.permits import Outcome
 from chainfill.rpc.errors import InvalidResponseError
-from chainfill.rpc.exchange import Call, CallResult
-from chainfill.rpc.permits import Outcome
+from chainfill.rpc.request_context import Call, CallResult
 
 BLOOM_BYTES = 256
 

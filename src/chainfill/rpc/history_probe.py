@@ -12,11 +12,11 @@ from collections.abc import Sequence
 from enum import Enum
 from itertools import islice
 
-from chainfill.config.model import Source
-from chainfill.logs import LogBatch
+from chainfill.model.config.model import Source
+from chainfill.model.logs import LogBatch
 from chainfill.rpc.canary import build_canary, build_canary_call, has_canary
 from chainfill.rpc.endpoint_client import EndpointClient
-from chainfill.rpc.exchange import Call
+from chainfill.rpc.endpoints.permits import Canary, Outcome
 from chainfill.rpc.headers import BlockHeader
 from chainfill.rpc.log_scan import (
     EXPECTED_BLOCK_COUNT,
@@ -28,7 +28,7 @@ from chainfill.rpc.log_scan import (
     is_visible_from,
     scan_blocks,
 )
-from chainfill.rpc.permits import Canary, Outcome
+from chainfill.rpc.request_context import Call
 from chainfill.rpc.state_probe import find_first_deployment, find_last_state_change
 
 logger = logging.getLogger(__name__)

@@ -11,12 +11,12 @@ import numpy as np
 from eth_hash.auto import keccak
 from numpy.typing import NDArray
 
-from chainfill.abi.model import Event
-from chainfill.config.model import Source
-from chainfill.logs import LogBatch
-from chainfill.matching import ChildSet
-from chainfill.matching.event_table import match_topic_prefixes
-from chainfill.rpc.exchange import Call
+from chainfill.model.abi.model import Event
+from chainfill.model.config.model import Source
+from chainfill.model.logs import LogBatch
+from chainfill.model.matching import ChildSet
+from chainfill.model.matching.event_table import match_topic_prefixes
+from chainfill.rpc.request_context import Call
 
 MAX_BLOOM_CHECKED_ADDRESSES = 64
 

@@ -5,11 +5,11 @@ from typing import NamedTuple
 
 import numpy as np
 
-from chainfill.logs import LogBatch
+from chainfill.model.logs import LogBatch
 from chainfill.rpc.endpoint_client import EndpointClient
-from chainfill.rpc.exchange import Call, CallResult
+from chainfill.rpc.endpoints.permits import Outcome
 from chainfill.rpc.log_filter import LogFilter
-from chainfill.rpc.permits import Outcome
+from chainfill.rpc.request_context import Call, CallResult
 from chainfill.rpc.validation import drop_stray_logs
 
 UNFILTERED = LogFilter(None, None)

@@ -4,11 +4,11 @@ import asyncio
 import logging
 from contextlib import closing
 
-from chainfill.config.model import Config
+from chainfill.model.config.model import Config
 from chainfill.rpc.client import ChainClient
+from chainfill.rpc.endpoints.local_permits import LocalPermitSource
 from chainfill.rpc.errors import ChainIdMismatchError, RpcError
-from chainfill.rpc.local_permits import LocalPermitSource
-from chainfill.rpc.transport import RpcTransport
+from chainfill.rpc.transport.http import RpcTransport
 
 logger = logging.getLogger(__name__)
 

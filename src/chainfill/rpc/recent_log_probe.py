@@ -3,14 +3,14 @@
 import asyncio
 from collections.abc import Sequence
 
-from chainfill.logs import LogBatch
+from chainfill.model.logs import LogBatch
 from chainfill.rpc.block_query import MissingLogsError, fetch_receipt_logs, query_block, validate_block_logs
 from chainfill.rpc.canary import build_canary
 from chainfill.rpc.endpoint_client import EndpointClient
+from chainfill.rpc.endpoints.permits import Canary
 from chainfill.rpc.errors import RpcError
 from chainfill.rpc.headers import BlockHeader
 from chainfill.rpc.log_scan import UNFILTERED, is_conclusive
-from chainfill.rpc.permits import Canary
 from chainfill.rpc.validation import drop_stray_logs
 
 SCAN_BLOCK_COUNTS = (16, 64, 256, 1_024, 4_096)

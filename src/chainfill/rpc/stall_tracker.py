@@ -4,8 +4,8 @@ import time
 from collections.abc import Callable
 from typing import Self
 
-from chainfill.config.model import Endpoint
-from chainfill.rpc.permits import STALL_SECONDS
+from chainfill.model.config.model import Endpoint
+from chainfill.rpc.endpoints.permits import STALL_SECONDS
 
 MIN_STALL_FAILURE_COUNT = 3
 

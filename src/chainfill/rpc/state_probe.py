@@ -2,11 +2,11 @@
 
 from collections.abc import Sequence
 
-from chainfill.config.model import Source
+from chainfill.model.config.model import Source
 from chainfill.rpc.endpoint_client import EndpointClient
-from chainfill.rpc.exchange import Call
 from chainfill.rpc.headers import parse_quantity
 from chainfill.rpc.log_scan import is_conclusive
+from chainfill.rpc.request_context import Call
 
 MAX_ADDRESS_COUNT = 16
 

@@ -3,13 +3,13 @@
 import numpy as np
 from numpy.typing import NDArray
 
-from chainfill.jit import kernel
-from chainfill.logs import ConflictingLogsError, LogBatch
-from chainfill.logs.memory import WORD_SIZE, compare_words, get_address
-from chainfill.rpc.endpoint_trust import MIN_ANSWERS
+from chainfill.model.logs import ConflictingLogsError, LogBatch
+from chainfill.rpc.endpoints.omission_stats import MIN_ANSWERS
+from chainfill.rpc.endpoints.permits import EndpointLimits
 from chainfill.rpc.errors import InvalidResponseError
 from chainfill.rpc.log_filter import LogFilter
-from chainfill.rpc.permits import EndpointLimits
+from chainfill.runtime.jit import kernel
+from chainfill.runtime.memory import WORD_SIZE, compare_words, get_address
 
 MIN_HIDDEN_CAP = 16
 MAX_STRAY_LOG_COUNT = 8

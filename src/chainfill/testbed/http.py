@@ -7,7 +7,7 @@ from contextlib import closing, contextmanager
 from typing import Any
 from urllib.parse import urlencode, urlsplit
 
-from chainfill.errors import ChainfillError
+from chainfill.runtime.errors import ChainfillError
 
 SOCKET_TIMEOUT_SECONDS = 300
 

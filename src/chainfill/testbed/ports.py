@@ -4,7 +4,7 @@ import random
 import socket
 from pathlib import Path
 
-from chainfill.errors import ChainfillError
+from chainfill.runtime.errors import ChainfillError
 
 PORT_COUNT = 200
 """`chainfill cluster` uses only ports below `--port` + 200."""

@@ -12,8 +12,8 @@ from pathlib import Path
 
 import psutil
 
-from chainfill.cluster.processes import exit_with_parent
-from chainfill.errors import ChainfillError
+from chainfill.runtime.errors import ChainfillError
+from chainfill.supervisor.processes import exit_with_parent
 
 CHAINFILL_COMMAND = (sys.executable, "-m", "chainfill")
 

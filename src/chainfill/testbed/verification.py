@@ -11,7 +11,7 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from chainfill.errors import ChainfillError
+from chainfill.runtime.errors import ChainfillError
 from chainfill.simulator.digest import Digest, digest_logs
 from chainfill.testbed.api_client import ApiClient
 from chainfill.testbed.http import open_response

@@ -4,7 +4,7 @@ import time
 from collections.abc import Callable
 from typing import TypeVar
 
-from chainfill.errors import ChainfillError
+from chainfill.runtime.errors import ChainfillError
 
 T = TypeVar("T")
 

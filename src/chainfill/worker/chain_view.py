@@ -5,11 +5,11 @@ from collections.abc import Awaitable, Callable
 
 import msgspec
 
-from chainfill.config.model import ChainDefinition
-from chainfill.metadata.records import Record, RecordKind
+from chainfill.metastore.manifest import Record, RecordKind
+from chainfill.model.config.model import ChainDefinition
 from chainfill.protocol import ChainUpdate, LoadedChildren
-from chainfill.query.child_index import ChildIndex
-from chainfill.segments import BlobStore, ObjectStoreError
+from chainfill.storage import BlobStore, ObjectStoreError
+from chainfill.storage.child_index import ChildIndex
 
 RETRY_SECONDS = 0.5
 

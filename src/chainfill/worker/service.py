@@ -5,12 +5,12 @@ import heapq
 import time
 from functools import partial
 
-from chainfill.config.model import Config, Endpoint
-from chainfill.errors import ChainfillError, get_first_error
-from chainfill.metadata.active_config import ActiveConfig
-from chainfill.metadata.connect import open_metadata_store
-from chainfill.metadata.repair_requests import report_damage
-from chainfill.metadata.store import MetadataStore
+from chainfill.ingest.sources.get_logs.merge_memory import MergeBudget
+from chainfill.metastore.active_config import ActiveConfig
+from chainfill.metastore.connect import open_metadata_store
+from chainfill.metastore.repair_requests import report_damage
+from chainfill.metastore.store import MetadataStore
+from chainfill.model.config.model import Config, Endpoint
 from chainfill.protocol import (
     AssignTask,
     CancelTask,
@@ -26,21 +26,21 @@ from chainfill.protocol import (
     WorkerMessage,
 )
 from chainfill.rpc.client import RpcTransport
-from chainfill.rpc.thread_clock import read_runnable_seconds
-from chainfill.segments import (
+from chainfill.runtime.errors import ChainfillError, get_first_error
+from chainfill.runtime.thread_clock import read_runnable_seconds
+from chainfill.settings import ProcessSettings
+from chainfill.storage import (
     BlobStore,
     CorruptObjectError,
     MissingObjectError,
     ObjectStore,
     ObjectStoreError,
 )
-from chainfill.settings import ProcessSettings
 from chainfill.worker.chain_view import ChainView
-from chainfill.worker.leader_link import LeaderLink
-from chainfill.worker.merge_memory import MergeBudget
-from chainfill.worker.sinks import SinkPool
-from chainfill.worker.spool import SpoolSpace
-from chainfill.worker.task_runner import TaskRunner, WorkerResources
+from chainfill.worker.coordinator_client import LeaderLink
+from chainfill.worker.tasks.runner import TaskRunner, WorkerResources
+from chainfill.worker.tasks.sinks import SinkPool
+from chainfill.worker.tasks.spool import SpoolSpace
 
 TICK_SECONDS = 0.25
 MIN_CAPACITY = 3

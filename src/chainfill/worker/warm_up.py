@@ -2,11 +2,11 @@
 
 from chainfill.query.warm_up import Steps, build_zero_log, warm_up_matching, warm_up_merging
 from chainfill.rpc.log_filter import match_topics
-from chainfill.rpc.log_parser import parse_response
+from chainfill.rpc.parser.responses import parse_response
 from chainfill.rpc.validation import sort_logs
-from chainfill.segments import SegmentWriter
-from chainfill.segments.dictionary import DictionaryBuilder
-from chainfill.segments.encoder import encode_row_group
+from chainfill.storage import SegmentWriter
+from chainfill.storage.format.dictionary import DictionaryBuilder
+from chainfill.storage.format.encoder import encode_row_group
 
 
 def _warm_up_parsing() -> None:

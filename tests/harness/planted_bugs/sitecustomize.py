@@ -15,9 +15,9 @@ def replace(target, replacement):
 
 def remove_discovery_gate():
     """Data is scheduled, filtered and committed as if all children were known."""
-    from chainfill.config.model import MAX_BLOCK
-    from chainfill.coordinator.scheduler import Scheduler
-    from chainfill.metadata.coverage import Coverage
+    from chainfill.coordinator.scheduling.scheduler import Scheduler
+    from chainfill.metastore.coverage import Coverage
+    from chainfill.model.config.model import MAX_BLOCK
 
     lease_task = Scheduler.lease_task
 
@@ -25,15 +25,15 @@ def remove_discovery_gate():
         with mock.patch.object(Coverage, "get_frontier", lambda *_: MAX_BLOCK):
             return lease_task(*arguments, **options)
 
-    replace("chainfill.coordinator.scheduler.Scheduler.lease_task", lease_ungated_task)
+    replace("chainfill.coordinator.scheduling.scheduler.Scheduler.lease_task", lease_ungated_task)
     replace("chainfill.coordinator.commit_rules.check_gate", lambda *_: None)
     replace("chainfill.worker.chain_view.ChainView.get_frontier", lambda *_: MAX_BLOCK)
-    replace("chainfill.worker.task_runner.TaskRunner._check_discovery", lambda *_: None)
+    replace("chainfill.worker.tasks.runner.TaskRunner._check_discovery", lambda *_: None)
 
 
 def keep_read_ahead_in_memory():
     """Workers hold on to fetched rows, as an ordered commit must while a lower chunk is missing."""
-    from chainfill.worker.sinks import RecordSink
+    from chainfill.worker.tasks.sinks import RecordSink
 
     append = RecordSink.append
     read_ahead = []
@@ -42,26 +42,26 @@ def keep_read_ahead_in_memory():
         read_ahead.append(logs)
         await append(sink, logs, *arguments)
 
-    replace("chainfill.worker.sinks.RecordSink.append", append_and_keep)
+    replace("chainfill.worker.tasks.sinks.RecordSink.append", append_and_keep)
 
 
 def remove_address_cap():
     """Every request may list all addresses, whatever the endpoint has refused."""
     import msgspec
 
-    from chainfill.rpc.endpoint_state import EndpointState
+    from chainfill.rpc.endpoints.state import EndpointState
 
     get_limits = EndpointState.get_limits
 
     def get_uncapped_limits(*arguments):
         return msgspec.structs.replace(get_limits(*arguments), max_addresses=1 << 40)
 
-    replace("chainfill.rpc.endpoint_state.EndpointState.get_limits", get_uncapped_limits)
+    replace("chainfill.rpc.endpoints.state.EndpointState.get_limits", get_uncapped_limits)
 
 
 def keep_children_in_rollback():
     """A rollback removes events, but the children of the abandoned blocks stay in the filter."""
-    replace("chainfill.matching.ChildSet.truncate", lambda *_: None)
+    replace("chainfill.model.matching.ChildSet.truncate", lambda *_: None)
 
 
 if bug_name := os.environ.get("CHAINFILL_PLANTED_BUG"):

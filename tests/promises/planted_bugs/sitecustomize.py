@@ -16,13 +16,13 @@ UPLOAD_DELAY_SECONDS = 60
 
 def remove_freshness_check():
     """API servers trust the last head report, whatever its age."""
-    replace("chainfill.metadata.replica.ChainReplica.get_report_age", lambda *_: 0)
+    replace("chainfill.metastore.replica.ChainReplica.get_report_age", lambda *_: 0)
 
 
 def remove_fencing():
     """A leader's writes are unconditional, so a deposed one keeps writing."""
-    from chainfill.metadata.commit_log import CommitLog
-    from chainfill.metadata.election import Leadership
+    from chainfill.metastore.commit_log import CommitLog
+    from chainfill.metastore.election import Leadership
 
     write, maintain = CommitLog._write, Leadership.maintain
 
@@ -34,13 +34,13 @@ def remove_fencing():
         leadership.conditions = {}
         await maintain(leadership)
 
-    replace("chainfill.metadata.commit_log.CommitLog._write", write_unconditionally)
-    replace("chainfill.metadata.election.Leadership.maintain", maintain_unconditionally)
+    replace("chainfill.metastore.commit_log.CommitLog._write", write_unconditionally)
+    replace("chainfill.metastore.election.Leadership.maintain", maintain_unconditionally)
 
 
 def commit_before_upload():
     """A worker offers a segment while its upload is still queued."""
-    from chainfill.segments import BlobStore
+    from chainfill.storage import BlobStore
 
     put_segment, uploads = BlobStore.put_segment, []
 
@@ -52,7 +52,7 @@ def commit_before_upload():
         uploads.append(asyncio.create_task(upload()))
         return await put_segment(mock.Mock(objects=mock.AsyncMock()), key, segment)
 
-    replace("chainfill.segments.BlobStore.put_segment", put_segment_later)
+    replace("chainfill.storage.BlobStore.put_segment", put_segment_later)
 
 
 globals()[os.environ["PLANTED_BUG"]]()

@@ -5,8 +5,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 from chainfill.query.bulk.parallel_scan import ReaderClient
 from chainfill.query.bulk.reader import PartitionReader
-from chainfill.segments import BlobStore, ObjectStore
 from chainfill.settings import DirectoryLocation
+from chainfill.storage import BlobStore, ObjectStore
 
 
 class LocalReaders(ReaderClient):

@@ -9,7 +9,7 @@ from chainfill.query.bulk.parallel_scan import ParallelScan
 from chainfill.query.bulk.tasks import Encoder, ScanTask
 from chainfill.query.filters import build_event_filter
 from chainfill.query.positions import Position, ScanRange
-from tests.abi.generators import encode_log
+from tests.model.abi.generators import encode_log
 from tests.query.bulk.local_readers import LocalReaders
 from tests.query.stored_chain import StoredChain, parse_definition
 
@@ -50,7 +50,7 @@ def get_position(log):
 
 
 def test_partitions_hold_each_row_of_the_range_once_and_in_order(tmp_path, task, logs, monkeypatch):
-    monkeypatch.setattr("chainfill.query.scan.BATCH_ROWS", 100)
+    monkeypatch.setattr("chainfill.query.scan.scanner.BATCH_ROWS", 100)
     random, readers = Random(2), LocalReaders(tmp_path)
     remainder_count = 0
     for _ in range(60):

@@ -11,8 +11,8 @@ import pytest
 from chainfill.query.export.formats import create_format
 from chainfill.query.export.parquet_concatenation import MAGIC, ParquetConcatenation
 from chainfill.query.filters import build_event_filter
-from tests.abi.generators import encode_log
-from tests.logs.builders import build_batch
+from tests.model.abi.generators import encode_log
+from tests.model.logs.builders import build_batch
 from tests.query.stored_chain import parse_definition
 
 DEFINITION = parse_definition("""

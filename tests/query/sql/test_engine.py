@@ -8,20 +8,20 @@ import duckdb
 import pytest
 from msgspec.structs import replace as replace_struct
 
-from chainfill.abi import parse_signature
-from chainfill.config import ApiConfig
+from chainfill.model.abi import parse_signature
+from chainfill.model.config import ApiConfig
 from chainfill.query.bulk import partitions
 from chainfill.query.sql import scan
 from chainfill.query.sql.engine import QueryEngine
 from chainfill.query.sql.tables import EventTable, TableDecoder, list_tables
-from tests.abi.generators import (
+from tests.model.abi.generators import (
     decode_with_reference,
     encode_log,
     generate_event,
     generate_event_log,
     generate_integer,
 )
-from tests.logs.builders import build_batch
+from tests.model.logs.builders import build_batch
 from tests.query.bulk.local_readers import LocalReaders
 from tests.query.stored_chain import StoredChain, parse_definition
 
@@ -77,7 +77,7 @@ async def store_swaps(directory, definition, row_count):
 async def test_divided_scan_returns_every_row_once_and_in_order(tmp_path, run_query, monkeypatch):
     monkeypatch.setattr(partitions, "MIN_PARTITION_ROWS", 100)
     monkeypatch.setattr(scan.TableEncoder, "partition_bytes", 1)
-    monkeypatch.setattr("chainfill.query.scan.BATCH_ROWS", 100)
+    monkeypatch.setattr("chainfill.query.scan.scanner.BATCH_ROWS", 100)
     chain, values = await store_swaps(tmp_path, parse_definition(SOURCES), 8000)
     assert run_query("SELECT sender, amount, detail.fee FROM my_pool_Swap", chain) == [
         list(map(str, row)) for row in values

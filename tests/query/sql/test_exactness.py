@@ -3,8 +3,8 @@ from contextlib import closing
 
 import pytest
 
-from chainfill.config import ApiConfig
-from chainfill.query.refusals import InvalidRequestError
+from chainfill.model.config import ApiConfig
+from chainfill.query.errors import InvalidRequestError
 from chainfill.query.sql.engine import QueryEngine
 
 

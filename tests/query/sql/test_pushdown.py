@@ -6,7 +6,7 @@ import pytest
 
 from chainfill.query.sql.pushdown import plan_lookup
 from chainfill.query.sql.tables import TableDecoder, list_tables
-from chainfill.segments import layout
+from chainfill.storage.format import layout
 from tests.query.stored_chain import parse_definition
 
 DEFINITION = parse_definition("""

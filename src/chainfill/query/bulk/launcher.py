@@ -9,8 +9,8 @@ import threading
 from contextlib import ExitStack, suppress
 from dataclasses import replace
 
-from chainfill.config.model import ApiConfig
-from chainfill.metadata.snapshot import Snapshot
+from chainfill.metastore.snapshot import Snapshot
+from chainfill.model.config.model import ApiConfig
 from chainfill.query.bulk.sockets import Role, create_listener, open_connection, open_socket_directory
 from chainfill.settings import ProcessSettings, count_usable_cores
 

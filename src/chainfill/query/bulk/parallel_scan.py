@@ -11,8 +11,8 @@ from chainfill.query.bulk.partitions import PartitionPlanner
 from chainfill.query.bulk.reader import request_partition
 from chainfill.query.bulk.sockets import Role
 from chainfill.query.bulk.tasks import Partition, ScanTask
+from chainfill.query.errors import UnavailableError
 from chainfill.query.positions import ScanRange
-from chainfill.query.refusals import UnavailableError
 
 logger = logging.getLogger(__name__)
 

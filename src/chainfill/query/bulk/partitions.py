@@ -4,11 +4,11 @@ import math
 
 import numpy as np
 
-from chainfill.metadata.records import Record
+from chainfill.metastore.manifest import Record
 from chainfill.query.bulk.tasks import Partition, ScanTask
 from chainfill.query.filters import EventFilter
 from chainfill.query.positions import ScanRange
-from chainfill.query.source_map import SourceMap
+from chainfill.query.scan.source_map import SourceMap
 
 MIN_PARTITION_ROWS = 16_384
 MAX_PARTITION_ROWS = 4_000_000

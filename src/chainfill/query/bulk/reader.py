@@ -10,15 +10,15 @@ from contextlib import aclosing, suppress
 
 import pyarrow as pa
 
-from chainfill.errors import ChainfillError
-from chainfill.metadata.snapshot import Snapshot
+from chainfill.metastore.snapshot import Snapshot
 from chainfill.query.bulk.dispatcher import WorkerChannel
 from chainfill.query.bulk.frames import receive_frame, send_frame
 from chainfill.query.bulk.tasks import Partition, ScanTask
 from chainfill.query.positions import Position, get_position
-from chainfill.query.scan import Scanner
-from chainfill.segments import BlobStore, ObjectStore
+from chainfill.query.scan.scanner import Scanner
+from chainfill.runtime.errors import ChainfillError
 from chainfill.settings import ProcessSettings
+from chainfill.storage import BlobStore, ObjectStore
 
 INDEX_REFRESH_SECONDS = 1.0
 MAX_DOWNLOADS = 4

@@ -9,9 +9,9 @@ from functools import partial
 
 import pyarrow.parquet  # noqa: F401 (for the readers)
 
-from chainfill.abi import EventRenderer, parse_signature
-from chainfill.config.model import ApiConfig
-from chainfill.logs import LogBatch
+from chainfill.model.abi import EventRenderer, parse_signature
+from chainfill.model.config.model import ApiConfig
+from chainfill.model.logs import LogBatch
 from chainfill.query.bulk.dispatcher import Dispatcher
 from chainfill.query.bulk.launcher import count_readers
 from chainfill.query.bulk.reader import serve_partitions

@@ -7,13 +7,13 @@ from typing import Any, ClassVar, Generic, NamedTuple, Protocol, TypeVar
 
 import msgspec
 
-from chainfill.config.model import ChainDefinition
-from chainfill.logs import LogBatch
-from chainfill.metadata.records import RecordKind
-from chainfill.metadata.snapshot import Snapshot
+from chainfill.metastore.manifest import RecordKind
+from chainfill.metastore.snapshot import Snapshot
+from chainfill.model.config.model import ChainDefinition
+from chainfill.model.logs import LogBatch
 from chainfill.query.bulk.frames import Buffer
-from chainfill.query.catalog import find_overlap
 from chainfill.query.filters import EventFilter
+from chainfill.query.planning.catalog import find_overlap
 from chainfill.query.positions import Position, ScanRange
 
 

@@ -9,8 +9,8 @@ from typing import TYPE_CHECKING
 import numpy as np
 import pyarrow as pa
 
-from chainfill.abi import Event, EventRenderer
-from chainfill.logs import LogBatch
+from chainfill.model.abi import Event, EventRenderer
+from chainfill.model.logs import LogBatch
 from chainfill.query.bulk.frames import Buffer, view_buffer
 from chainfill.query.bulk.tasks import Encoder
 from chainfill.query.sql.tables import (

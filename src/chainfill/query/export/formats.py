@@ -4,14 +4,14 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Any
 
-from chainfill.abi import EventRenderer
+from chainfill.model.abi import EventRenderer
 from chainfill.query.bulk.frames import Buffer
 from chainfill.query.bulk.tasks import Encoder
 from chainfill.query.export.encoders import ArrowEncoder, CsvEncoder, NdjsonEncoder, ParquetEncoder
 from chainfill.query.export.parquet_concatenation import ParquetConcatenation
 from chainfill.query.filters import EventFilter
 from chainfill.query.sql.tables import EventTable, list_tables
-from chainfill.segments.parquet import MAGIC
+from chainfill.storage.format.parquet import MAGIC
 
 CONTENT_TYPES = {
     "ndjson": "application/x-ndjson",

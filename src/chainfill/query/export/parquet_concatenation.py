@@ -6,7 +6,7 @@ row groups. So the file offsets in each footer, which is in Thrift's compact pro
 
 import io
 
-from chainfill.segments.parquet import MAGIC, encode_varint
+from chainfill.storage.format.parquet import MAGIC, encode_varint
 
 _TRUE, _FALSE, _I16, _I32, _I64, _BINARY, _LIST, _STRUCT = 1, 2, 4, 5, 6, 8, 9, 12
 _LONG_LIST = 15

@@ -9,12 +9,12 @@ from dataclasses import replace
 import msgspec
 import psutil
 
-from chainfill.config.model import ApiConfig
+from chainfill.model.config.model import ApiConfig
 from chainfill.query.bulk.frames import read_frame, write_frame
 from chainfill.query.bulk.launcher import BulkLauncher
 from chainfill.query.bulk.sockets import Role
 from chainfill.query.bulk.tasks import narrow_snapshot
-from chainfill.query.refusals import InvalidRequestError, UnavailableError
+from chainfill.query.errors import InvalidRequestError, UnavailableError
 from chainfill.query.sql import messages
 
 START_TIMEOUT_SECONDS = 120.0

@@ -11,8 +11,8 @@ import msgspec
 import pyarrow
 from duckdb.sqltypes import VARCHAR, DuckDBPyType
 
-from chainfill.config.model import ApiConfig
-from chainfill.query.refusals import InvalidRequestError
+from chainfill.model.config.model import ApiConfig
+from chainfill.query.errors import InvalidRequestError
 from chainfill.query.sql.exact_functions import define_exact_functions
 from chainfill.query.sql.exactness import make_exact
 from chainfill.query.sql.messages import MAX_RESULT_BYTES, Column, Result

@@ -12,7 +12,7 @@ from datetime import UTC, datetime
 from fractions import Fraction
 from typing import Any
 
-from chainfill.query.refusals import InvalidRequestError
+from chainfill.query.errors import InvalidRequestError
 from chainfill.query.sql.syntax import Node, get_source, replace_tokens, walk_nodes
 
 MAX_REWRITES = 200

@@ -2,8 +2,8 @@
 
 from msgspec import Struct
 
-from chainfill.metadata.records import Record
-from chainfill.metadata.snapshot import LayerKey, Snapshot
+from chainfill.metastore.manifest import Record
+from chainfill.metastore.snapshot import LayerKey, Snapshot
 
 MAX_CONCURRENT_QUERIES = 2
 """Per API process."""

@@ -10,7 +10,7 @@ from dataclasses import replace
 from datetime import UTC, datetime
 from typing import NamedTuple
 
-from chainfill.config.model import ChainDefinition
+from chainfill.model.config.model import ChainDefinition
 from chainfill.query.filters import EventFilter, InvalidFilterError, build_event_filter
 from chainfill.query.positions import ScanRange
 from chainfill.query.sql.tables import EventTable

@@ -10,8 +10,8 @@ import pyarrow.compute as pc
 import pyarrow.dataset
 from pyarrow import acero
 
-from chainfill.logs import LogBatch
-from chainfill.metadata.snapshot import Snapshot
+from chainfill.metastore.snapshot import Snapshot
+from chainfill.model.logs import LogBatch
 from chainfill.query.bulk.frames import Buffer, view_buffer
 from chainfill.query.bulk.parallel_scan import ParallelScan, ReaderClient
 from chainfill.query.bulk.tasks import Encoder, ScanTask

@@ -9,17 +9,17 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from chainfill.abi import Event
-from chainfill.abi.columns import (
+from chainfill.model.abi import Event
+from chainfill.model.abi.columns import (
     ColumnDecoder,
     DecodedRows,
     build_error_column,
     build_hex_array,
     build_validity,
 )
-from chainfill.abi.decoder import LOSSY, Integers
-from chainfill.config.model import ChainDefinition
-from chainfill.logs import MAX_TOPIC_COUNT, LogBatch
+from chainfill.model.abi.decoder import LOSSY, Integers
+from chainfill.model.config.model import ChainDefinition
+from chainfill.model.logs import MAX_TOPIC_COUNT, LogBatch
 
 # `count(*)` reads the first column, so that one is cheap to build.
 LEADING_COLUMNS = (

@@ -13,21 +13,21 @@ from threading import Event
 import duckdb
 import msgspec
 
-from chainfill.config.model import ApiConfig
-from chainfill.metadata.records import Record
-from chainfill.metadata.snapshot import LayerKey
+from chainfill.metastore.manifest import Record
+from chainfill.metastore.snapshot import LayerKey
+from chainfill.model.config.model import ApiConfig
 from chainfill.query.bulk.dispatcher import WorkerChannel, exit_on_hangup
 from chainfill.query.bulk.frames import receive_frame, send_frame
 from chainfill.query.bulk.launcher import count_readers
 from chainfill.query.bulk.parallel_scan import ReaderClient
 from chainfill.query.bulk.sockets import open_connection
-from chainfill.query.refusals import InvalidRequestError, UnavailableError
+from chainfill.query.errors import InvalidRequestError, UnavailableError
 from chainfill.query.sql import messages
 from chainfill.query.sql.engine import QueryEngine
 from chainfill.query.sql.scan import ScanGroup, TableDataset
 from chainfill.query.sql.tables import list_tables
-from chainfill.segments import CorruptObjectError, MissingObjectError, ObjectStoreError
 from chainfill.settings import ProcessSettings
+from chainfill.storage import CorruptObjectError, MissingObjectError, ObjectStoreError
 
 logger = logging.getLogger(__name__)
 

@@ -1,0 +1,90 @@
+"""Decides whether the config stores every log that a node would return for an `eth_getLogs` filter."""
+
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+
+import numpy as np
+
+from chainfill.model.config.model import ChainDefinition, Source
+from chainfill.model.logs import MAX_TOPIC_COUNT
+from chainfill.model.matching import ChildSet
+from chainfill.query.errors import InvalidRequestError
+
+
+class UncoveredFilterError(InvalidRequestError):
+    """A node could have matching logs that the index does not."""
+
+    code = "uncovered_filter"
+
+
+@dataclass(frozen=True)
+class RpcFilter:
+    addresses: Sequence[bytes]
+    """Empty means any."""
+    topics: Sequence[Sequence[bytes]]
+    """Per position; empty means any. As in geth, a log needs a topic at each position."""
+
+
+def _find_wildcard_start(definition: ChainDefinition, topic0: bytes, min_topic_count: int) -> int | None:
+    """A wildcard source also matches on the topic count, so each count that the filter admits needs one."""
+    starts = [
+        min(
+            (
+                source.start_block
+                for source in definition.sources
+                if source.matches_any_address
+                for event in source.events
+                if event.topic0 == topic0 and event.topic_count == topic_count and not event.anonymous
+            ),
+            default=-1,
+        )
+        for topic_count in range(min_topic_count, MAX_TOPIC_COUNT + 1)
+    ]
+    return None if -1 in starts else max(starts)
+
+
+def _find_source_starts(
+    source: Source, addresses: Sequence[bytes], child_sets: Mapping[str, ChildSet]
+) -> dict[bytes, int]:
+    """Return the block from which `source` matches each of `addresses` that it matches at all."""
+    starts = {}
+    if source.factories and addresses:
+        column = np.frombuffer(bytearray(b"".join(addresses)), np.uint8).reshape(-1, 20)
+        blocks = child_sets[source.fingerprint].get_creation_blocks(column).tolist()
+        starts = {
+            address: max(block, source.start_block)
+            for address, block in zip(addresses, blocks, strict=True)
+            if block >= 0
+        }
+    return starts | dict.fromkeys(set(addresses).intersection(source.addresses), source.start_block)
+
+
+def check_coverage(
+    definition: ChainDefinition, child_sets: Mapping[str, ChildSet], log_filter: RpcFilter, first_block: int
+) -> None:
+    if not log_filter.topics or not log_filter.topics[0]:
+        raise UncoveredFilterError(
+            "Only the declared events are indexed, so topics[0] must list the event signature hashes."
+        )
+    addresses = log_filter.addresses
+    source_starts = [_find_source_starts(item, addresses, child_sets) for item in definition.sources]
+    for topic0 in dict.fromkeys(log_filter.topics[0]):
+        wildcard_start = _find_wildcard_start(definition, topic0, len(log_filter.topics))
+        declaring_starts = [
+            starts
+            for source, starts in zip(definition.sources, source_starts, strict=True)
+            if any(event.topic0 == topic0 and not event.anonymous for event in source.events)
+        ]
+        for address in addresses or [b""]:
+            candidates = [wildcard_start, *(starts.get(address) for starts in declaring_starts)]
+            start_block = min((block for block in candidates if block is not None), default=None)
+            if start_block is not None and start_block <= first_block:
+                continue
+            emitter = f"address 0x{address.hex()}" if address else "every address and topic count"
+            if start_block is None:
+                raise UncoveredFilterError(f"The config does not index topic 0x{topic0.hex()} for {emitter}.")
+            raise UncoveredFilterError(
+                f"Topic 0x{topic0.hex()} is indexed for {emitter} from block {start_block}, "
+                f"and fromBlock is {first_block}.",
+                first_covered_block=start_block,
+            )

@@ -1,0 +1,67 @@
+"""The filter object and the log objects of `eth_getLogs`."""
+
+from collections.abc import Iterable
+from itertools import pairwise
+from typing import Annotated, Any
+
+import numpy as np
+from msgspec import UNSET, Meta, Struct, UnsetType
+
+from chainfill.model.logs import LogBatch
+
+_Address = Annotated[str, Meta(pattern=r"^0x[0-9a-fA-F]{40}\Z")]
+_Hash = Annotated[str, Meta(pattern=r"^0x[0-9a-fA-F]{64}\Z")]
+_Block = Annotated[str, Meta(pattern=r"^(0x[0-9a-fA-F]{1,15}|earliest|latest|finalized)\Z")]
+
+
+class FilterObject(Struct, rename="camel", forbid_unknown_fields=True):
+    from_block: _Block | None = None
+    to_block: _Block | None = None
+    block_hash: _Hash | None = None
+    address: _Address | Annotated[list[_Address], Meta(max_length=10_000)] | None = None
+    topics: (
+        Annotated[
+            list[_Hash | Annotated[list[_Hash | None], Meta(max_length=1000)] | None], Meta(max_length=4)
+        ]
+        | None
+    ) = None
+
+
+class _Log(Struct, rename="camel", gc=False):
+    address: str
+    topics: list[str]
+    data: str
+    block_number: str
+    block_hash: str
+    transaction_hash: str
+    transaction_index: str
+    log_index: str
+    block_timestamp: str | UnsetType
+    removed: bool = False
+
+
+def decode_alternatives(value: str | list[str] | list[str | None] | None) -> list[bytes]:
+    texts = value if isinstance(value, list) else [value]
+    return [] if None in texts else [bytes.fromhex(text[2:]) for text in texts if text is not None]
+
+
+def format_logs(logs: LogBatch) -> list[_Log]:
+    def format_column(column: np.ndarray[Any, Any]) -> list[str]:
+        text, width = column.tobytes().hex(), 2 * column.shape[-1]
+        return [f"0x{text[start : start + width]}" for start in range(0, len(text), width)]
+
+    topics, data, offsets = format_column(logs.topics), logs.data.tobytes(), logs.data_offsets.tolist()
+    columns: dict[str, Iterable[Any]] = {
+        "address": format_column(logs.address),
+        "topics": [topics[4 * row : 4 * row + count] for row, count in enumerate(logs.topic_count.tolist())],
+        "data": [f"0x{data[start:stop].hex()}" for start, stop in pairwise(offsets)],
+        "block_number": map(hex, logs.block_number.tolist()),
+        "block_hash": format_column(logs.block_hash),
+        "transaction_hash": format_column(logs.transaction_hash),
+        "transaction_index": map(hex, logs.transaction_index.tolist()),
+        "log_index": map(hex, logs.log_index.tolist()),
+        "block_timestamp": [
+            hex(timestamp) if timestamp else UNSET for timestamp in logs.block_timestamp.tolist()
+        ],
+    }
+    return list(map(_Log, *(columns[name] for name in _Log.__struct_fields__ if name in columns)))

@@ -1,0 +1,199 @@
+"""`POST /v1/sql`: pins the chains that a query names, runs it, and confirms their branches."""
+
+import contextlib
+import re
+import time
+from collections.abc import Container
+from dataclasses import replace
+from typing import Annotated, Any, cast
+
+import msgspec
+from aiohttp import web
+from msgspec import Meta, Struct
+
+from chainfill.api.admission.fair_queue import FairQueue
+from chainfill.api.context import CLIENT, CONTEXT, Chain, Context
+from chainfill.api.parameters import MAX_TIMEOUT_SECONDS, check_no_parameters
+from chainfill.api.responses import create_json_response
+from chainfill.model.config.model import MAX_BLOCK, ChainDefinition
+from chainfill.query.errors import (
+    InvalidRequestError,
+    ReorgError,
+    StaleHeadError,
+    UnavailableError,
+    UnknownChainError,
+)
+from chainfill.query.filters import InvalidFilterError
+from chainfill.query.selection import Selection
+from chainfill.query.snapshots import (
+    DEFAULT_TIMEOUT_SECONDS,
+    MAX_READ_ATTEMPTS,
+    BlockTag,
+    PinnedRange,
+    RangeRequest,
+)
+from chainfill.query.sql import messages
+from chainfill.query.sql.client import request_query
+from chainfill.query.sql.tables import EventTable, list_tables
+from chainfill.storage import MissingObjectError, ObjectStoreError
+
+MAX_QUERY_LENGTH = 100_000
+
+ToBlock = Annotated[int, Meta(ge=0, le=MAX_BLOCK)] | BlockTag
+
+_NAME = re.compile(r'(?:"([\w-]+)"|([\w$]+))(\.(?=[\w"]))?')
+"""A name, and a dot if it qualifies the next one. A full stop in a comment must not count as that."""
+_DESCRIPTION = re.compile(r"\s*(describe|show)\b", re.IGNORECASE)
+_CATALOG_NAMES = re.compile(r"^\s*show\b|\binformation_schema\b", re.IGNORECASE)
+
+
+class SqlRequest(Struct, forbid_unknown_fields=True):
+    query: Annotated[str, Meta(max_length=MAX_QUERY_LENGTH)]
+    to_block: ToBlock | dict[str, ToBlock] = "latest"
+    """For all chains, or by chain. A chain that a map omits is read through `latest`."""
+    timeout: Annotated[float, Meta(ge=0, le=MAX_TIMEOUT_SECONDS)] = DEFAULT_TIMEOUT_SECONDS
+
+
+class SqlResponse(Struct):
+    """Each map has an entry for each chain that the query names a table of."""
+
+    columns: list[messages.Column]
+    rows: list[list[Any]]
+    to_block: dict[str, int]
+    finalized_block: dict[str, int | None]
+    config_version: dict[str, str]
+
+
+def find_references(query: str, chain_names: Container[str]) -> set[tuple[str | None, str]]:
+    """Return each name in `query`, in lower case, with the chain that qualifies it."""
+    references: set[tuple[str | None, str]] = set()
+    qualifier = None
+    for match in _NAME.finditer(query.lower()):
+        name = match[1] or match[2]
+        references.add((qualifier, name))
+        qualifier = name if match[3] and name in chain_names else None
+    return references
+
+
+class SqlService:
+    def __init__(self, context: Context) -> None:
+        config = context.api_config
+        self._context = context
+        self._queue = FairQueue(
+            messages.MAX_CONCURRENT_QUERIES,
+            messages.MAX_CONCURRENT_QUERIES,
+            target_delay=2,
+            max_delay=config.sql_timeout_seconds,
+        )
+        self._tables: dict[str, list[EventTable]] = {}
+
+    async def run_query(self, request: web.Request) -> web.Response:
+        check_no_parameters(request)
+        try:
+            body = msgspec.json.decode(await request.read(), type=SqlRequest)
+        except (msgspec.DecodeError, UnicodeDecodeError) as error:
+            raise InvalidRequestError(f'Expected a body such as {{"query": "SELECT 1"}}: {error}') from None
+        chains = self._context.chains
+        for name in body.to_block if isinstance(body.to_block, dict) else ():
+            if name not in chains:
+                raise UnknownChainError(f"to_block has the unknown chain {name!r}. Use {', '.join(chains)}.")
+        for chain in chains.values():
+            await chain.wait_for_reported_state()
+        selections = self._select_tables(body.query)
+        for _ in range(MAX_READ_ATTEMPTS):
+            with contextlib.suppress(ReorgError):
+                return create_json_response(await self._read(body, selections, request[CLIENT].name))
+        raise StaleHeadError(
+            f"The branch changed during each of {MAX_READ_ATTEMPTS} runs. Ask for to_block=finalized."
+        )
+
+    def _get_tables(self, definition: ChainDefinition) -> list[EventTable]:
+        if definition.version not in self._tables:
+            self._tables[definition.version] = list_tables(definition)
+        return self._tables[definition.version]
+
+    def _select_tables(self, query: str) -> dict[Chain, Selection[list[str]]]:
+        """Find the tables that `query` may name. One that is missed makes it fail, never read less."""
+        chains = {name.lower(): chain for name, chain in self._context.chains.items()}
+        references = find_references(query, chains)
+        is_listing = bool(_CATALOG_NAMES.search(query))
+        selections = {}
+        for chain_name, chain in chains.items():
+            names = {name for qualifier, name in references if qualifier in (None, chain_name)}
+            reader = chain.reader
+            # Tables of the configured definition override those of one that is being replaced.
+            tables = {
+                table.name: table
+                for definition in (*reader.replica.state.query_definitions, reader.configured_definition)
+                for table in self._get_tables(definition)
+                if is_listing or table.name.lower() in names
+            }
+            if tables:
+                selections[chain] = self._create_selection(list(tables.values()), is_listing)
+        return selections
+
+    def _create_selection(self, tables: list[EventTable], is_listing: bool) -> Selection[list[str]]:
+        def get_table_names(definition: ChainDefinition) -> list[str]:
+            known_names = {table.name for table in self._get_tables(definition)}
+            for table in tables:
+                if table.name not in known_names and not is_listing:
+                    raise InvalidFilterError(f"The config no longer has the table {table.qualified_name}.")
+            return [table.name for table in tables]
+
+        return Selection(get_table_names, () if is_listing else {table.source for table in tables})
+
+    async def _read(
+        self, body: SqlRequest, selections: dict[Chain, Selection[list[str]]], client: str
+    ) -> SqlResponse:
+        pins: dict[Chain, PinnedRange] = {}
+        inputs = []
+        range_request = RangeRequest(timeout=body.timeout)
+        for chain, selection in selections.items():
+            if _DESCRIPTION.match(body.query):
+                snapshot = chain.reader.replica.state.get_snapshot(chain.reader.select_definition(selection))
+                last_block = None
+            else:
+                to_block = (
+                    body.to_block.get(chain.name, "latest")
+                    if isinstance(body.to_block, dict)
+                    else body.to_block
+                )
+                pins[chain] = await chain.reader.pin(replace(range_request, to_block=to_block), selection)
+                snapshot, last_block = pins[chain].snapshot, pins[chain].last_block
+            inputs.append(
+                messages.ChainInput(snapshot, last_block, selection.get_filter(snapshot.definition))
+            )
+        async with self._queue.acquire(client):
+            context = self._context
+            reply = await request_query(context.bulk_launcher, context.api_config, body.query, inputs)
+        if isinstance(reply, messages.QueryFailure):
+            raise (UnavailableError if reply.is_temporary else InvalidRequestError)(reply.message)
+        if isinstance(reply, messages.StoreFailure):
+            async with next(chain for chain in pins if chain.name == reply.chain).reader.guard_reads():
+                raise MissingObjectError(reply.key) if reply.is_damaged else ObjectStoreError(reply.key, "")
+        deadline = time.monotonic() + body.timeout
+        for chain, pinned in pins.items():
+            await chain.reader.confirm(pinned.snapshot, pinned.last_block, deadline)
+        # Waiting for one chain may have outlasted the confirmation of another.
+        for chain, pinned in pins.items():
+            chain.reader.check_block(pinned.snapshot, pinned.last_block)
+        return SqlResponse(
+            reply.columns,
+            cast("list[list[Any]]", msgspec.Raw(reply.rows)),
+            {chain.name: pinned.last_block for chain, pinned in pins.items()},
+            {chain.name: pinned.snapshot.finalized_block for chain, pinned in pins.items()},
+            {chain.name: pinned.snapshot.definition.version for chain, pinned in pins.items()},
+        )
+
+
+SERVICE = web.AppKey("sql", SqlService)
+routes = web.RouteTableDef()
+
+
+async def create_service(application: web.Application) -> None:
+    application[SERVICE] = SqlService(application[CONTEXT])
+
+
+@routes.post("/v1/sql")
+async def run_query(request: web.Request) -> web.Response:
+    return await request.app[SERVICE].run_query(request)

@@ -1,0 +1,220 @@
+"""Server-sent events, from any past block into the live head.
+
+A subscription is a cursor. Each step takes a new snapshot, rolls the cursor back if its block was
+abandoned, and otherwise sends what follows it. History and the live head are the same loop, so there
+is no handover at which an event could be lost or repeated.
+"""
+
+import contextlib
+
+import msgspec
+from aiohttp import web
+
+from chainfill.api.context import CLIENT, CONTEXT, Chain
+from chainfill.api.live_feed import MAX_SHARED_BLOCKS
+from chainfill.api.parameters import STREAM_PARAMETERS, Query
+from chainfill.api.responses import abort_connection, join_json_array, write_with_timeout
+from chainfill.metastore.snapshot import Snapshot
+from chainfill.model.config.model import ChainDefinition
+from chainfill.query.cursors import Cursor, decode_cursor, encode_cursor
+from chainfill.query.errors import InvalidRequestError, RefusalError
+from chainfill.query.filters import EventFilter, InvalidFilterError
+from chainfill.query.positions import AFTER_LAST, Position, ScanRange, get_block_end
+from chainfill.query.scan.row_filter import filter_logs
+from chainfill.query.selection import Selection
+from chainfill.query.snapshots import ChainReader, PinnedRange, RangeRequest
+
+HISTORY_PAGE_ROWS = 1000
+STREAM_HEADERS = {"Content-Type": "text/event-stream", "X-Accel-Buffering": "no"}
+
+routes = web.RouteTableDef()
+
+
+def _create_first_cursor(
+    reader: ChainReader, definition: ChainDefinition, query: Query, range_request: RangeRequest
+) -> Cursor:
+    snapshot = reader.replica.state.get_snapshot(definition)
+    if "from_block" in query or "from_time" in query:
+        start_block = range_request.first_block
+    else:
+        start_block = reader.resolve_to_block(snapshot, range_request) + 1
+    return Cursor(
+        query_digest=query.digest,
+        config_version=definition.version,
+        source_digest=0,
+        branch_epoch=snapshot.branch_epoch,
+        covered_block=start_block - 1,
+        first_block=range_request.first_block,
+        last_block=None,
+        after=get_block_end(start_block - 1),
+    )
+
+
+class _Subscription:
+    def __init__(
+        self,
+        request: web.Request,
+        chain: Chain,
+        query: Query,
+        selection: Selection[EventFilter],
+        cursor: Cursor,
+        finalized_only: bool,
+    ) -> None:
+        self.response = web.StreamResponse(headers=STREAM_HEADERS)
+        self._context = request.app[CONTEXT]
+        self._client = request[CLIENT]
+        self._chain = chain
+        self._filter_key = query.filter_key
+        self._selection = selection
+        self._cursor = cursor
+        self._finalized_only = finalized_only
+        self._finalized_block = -1
+        self._heartbeat_count = -1
+        self._is_stale = False
+        self._messages: list[bytes] = []
+
+    @property
+    def _complete_block(self) -> int:
+        """The block through which the subscriber has every event."""
+        block_number, transaction_index, _, _ = self._cursor.after
+        return block_number if transaction_index == AFTER_LAST else block_number - 1
+
+    def _add_message(self, name: bytes, **fields: object) -> None:
+        event_id, data = encode_cursor(self._cursor).encode(), msgspec.json.encode(fields)
+        self._messages.append(b"event: %b\nid: %b\ndata: %b\n\n" % (name, event_id, data))
+
+    def _follow_branch(self, snapshot: Snapshot) -> None:
+        cursor = self._cursor
+        if cursor.branch_epoch != snapshot.branch_epoch:
+            ancestor_block = snapshot.get_ancestor(cursor.branch_epoch)
+            if ancestor_block is None or ancestor_block >= cursor.covered_block:
+                self._cursor = self._cursor.move(cursor.position, snapshot.branch_epoch)
+            else:
+                self._cursor = self._cursor.move(get_block_end(ancestor_block), snapshot.branch_epoch)
+                self._finalized_block = min(self._finalized_block, ancestor_block)
+                self._add_message(b"rollback", ancestor_block=ancestor_block)
+        if cursor.config_version != snapshot.definition.version:
+            self._cursor = msgspec.structs.replace(self._cursor, config_version=snapshot.definition.version)
+            self._add_message(
+                b"config", config_version=snapshot.definition.version, to_block=self._complete_block
+            )
+
+    async def _read_events(self, pinned: PinnedRange) -> tuple[bytes, Position | None]:
+        snapshot, scan_range = pinned.snapshot, pinned.scan_range
+        renderer = self._chain.get_renderer(snapshot.definition)
+        event_filter = self._selection.get_filter(snapshot.definition)
+        if scan_range.last_block - scan_range.first_block < MAX_SHARED_BLOCKS:
+            shared = await self._chain.feed.read_shared(snapshot, scan_range)
+            key = (self._filter_key, pinned.finalized_block)
+            if key not in shared.rendered:
+                logs = filter_logs(shared.logs, event_filter)
+                shared.rendered[key] = renderer.render_json(logs, key[1], b",") if len(logs) else b""
+            return shared.rendered[key], shared.resume
+        async with self._context.admit_lookup(self._client), self._chain.reader.guard_reads():
+            page = await self._context.scanner.read_page(
+                snapshot, event_filter, scan_range, HISTORY_PAGE_ROWS
+            )
+            return renderer.render_json(page.logs, pinned.finalized_block, b","), page.resume
+
+    async def _advance(self, snapshot: Snapshot) -> bool:
+        """Add the next events to the messages. Return False if there is nothing to read yet."""
+        reader = self._chain.reader
+        last_block = (
+            snapshot.finalized_block if self._finalized_only else reader.get_confirmed_block(snapshot)
+        )
+        first_block = max(self._complete_block + 1, self._cursor.first_block)
+        if last_block is None or last_block < first_block:
+            return False
+        after = self._cursor.position if self._cursor.covered_block == first_block else None
+        pinned = PinnedRange(snapshot, ScanRange(first_block, last_block, after=after))
+        events, resume = await self._read_events(pinned)
+        position = resume or get_block_end(last_block)
+        reader.check_block(snapshot, position.block_number)
+        self._cursor = self._cursor.move(position, snapshot.branch_epoch)
+        if events:
+            self._add_message(
+                b"events",
+                events=join_json_array(events),
+                to_block=self._complete_block,
+                finalized_block=snapshot.finalized_block,
+            )
+        return True
+
+    def _add_status_messages(self, snapshot: Snapshot) -> None:
+        feed = self._chain.feed
+        if snapshot.finalized_block is not None:
+            finalized_block = min(snapshot.finalized_block, self._complete_block)
+            if finalized_block > self._finalized_block:
+                self._finalized_block = finalized_block
+                self._add_message(b"finalized", finalized_block=finalized_block)
+        was_stale, self._is_stale = self._is_stale, feed.is_stale
+        if self._is_stale and not was_stale:
+            self._add_message(b"stale", finalized_block=snapshot.finalized_block)
+        if feed.heartbeat_count != self._heartbeat_count:
+            self._heartbeat_count = feed.heartbeat_count
+            self._add_message(
+                b"heartbeat",
+                to_block=self._complete_block,
+                watermark=snapshot.watermark,
+                stale=self._is_stale,
+            )
+
+    async def _flush_messages(self) -> None:
+        if self._messages:
+            data, self._messages = b"".join(self._messages), []
+            await write_with_timeout(self.response, data)
+
+    def _get_snapshot(self) -> Snapshot:
+        reader = self._chain.reader
+        return reader.replica.state.get_snapshot(reader.select_definition(self._selection))
+
+    async def run(self) -> None:
+        while not (self._chain.feed.is_closed or self._context.access.is_revoked(self._client)):
+            version = self._chain.feed.version
+            snapshot = self._get_snapshot()
+            self._follow_branch(snapshot)
+            if self._messages:
+                await self._flush_messages()
+                continue
+            has_advanced = False
+            # The cursor stays where it is, and the next update tries again.
+            with contextlib.suppress(RefusalError):
+                has_advanced = await self._advance(snapshot)
+            if snapshot.branch_epoch == self._chain.reader.replica.state.branch_epoch:
+                self._add_status_messages(snapshot)
+            await self._flush_messages()
+            if not has_advanced:
+                await self._chain.feed.wait_for_update(version)
+
+
+@routes.get("/v1/chains/{chain}/stream", allow_head=False)
+async def stream_events(request: web.Request) -> web.StreamResponse:
+    context = request.app[CONTEXT]
+    chain = context.get_chain(request)
+    await chain.wait_for_reported_state()
+    query = Query(request, STREAM_PARAMETERS)
+    selection, range_request = query.select_events(), query.get_range_request()
+    if isinstance(range_request.to_block, int):
+        raise InvalidRequestError("A stream has no end: to_block must be latest, watermark or finalized.")
+    last_event_id = request.headers.get("Last-Event-ID")
+    last_cursor = decode_cursor(last_event_id, query.digest, "Last-Event-ID") if last_event_id else None
+
+    def find_cursor() -> Cursor:
+        definition = chain.reader.select_definition(selection)
+        if last_cursor is None:
+            return _create_first_cursor(chain.reader, definition, query, range_request)
+        chain.reader.check_epoch(last_cursor.branch_epoch)
+        return last_cursor
+
+    with context.access.open_stream(request[CLIENT]):
+        cursor = await chain.reader.wait_until_accepted(find_cursor, range_request.deadline)
+        finalized_only = range_request.to_block == "finalized"
+        subscription = _Subscription(request, chain, query, selection, cursor, finalized_only)
+        try:
+            # A config change can remove what the filter names. Reconnecting then gets the message.
+            with contextlib.suppress(TimeoutError, ConnectionError, InvalidFilterError):
+                await subscription.response.prepare(request)
+                await subscription.run()
+        finally:
+            abort_connection(request)
+    return subscription.response

@@ -1,0 +1,339 @@
+"""Polls a chain's endpoints and carries out the head follower's commands."""
+
+import asyncio
+import contextlib
+import logging
+import math
+import time
+from collections.abc import Callable
+from typing import Any
+
+from chainfill.coordinator.committer import Committer
+from chainfill.coordinator.head.finality import FinalityCheck
+from chainfill.coordinator.head.follower import (
+    Command,
+    Commit,
+    FetchHeaders,
+    HeadFollower,
+    IndexBlocks,
+    Observation,
+)
+from chainfill.coordinator.head.indexer import build_head_records
+from chainfill.coordinator.head.poll_schedule import MAX_LIVE_POLL_SECONDS, ROUND_TRIPS_PER_POLL, PollSchedule
+from chainfill.coordinator.head.prefetcher import MAX_HEADER_COUNT, HeadPrefetcher
+from chainfill.metastore.chain_state import ChainState
+from chainfill.metastore.manifest import Mutation, Record, RecordKind, ReportHead
+from chainfill.metastore.replica import ChainReplica
+from chainfill.model.config.model import ChainConfig
+from chainfill.rpc.client import BlockHeader, ChainClient, RpcTransport
+from chainfill.rpc.endpoints.local_permits import LocalPermitSource
+from chainfill.rpc.errors import RpcError
+from chainfill.storage import BlobStore, CorruptObjectError, MissingObjectError, ObjectStoreError
+from chainfill.storage.child_index import ChildIndex
+
+logger = logging.getLogger(__name__)
+
+IDLE_POLL_SECONDS = 2.0
+BACKFILL_POLL_SECONDS = 10.0
+MIN_FAILED_STEP_COUNT = 2
+FAILING_POLL_SECONDS = 60.0
+"""For an endpoint that shows the head but can't serve its blocks, while another one can take over.
+
+Each of its steps holds up the other endpoints, and its head may outrank theirs in every poll.
+"""
+STALL_SECONDS = 5.0
+MAX_PREFETCH_SECONDS = 8.0
+"""Under a rate limit, more headers at once would delay the head report until readers see a stall."""
+MAX_INLINE_BLOB_BYTES = 256 << 10
+MAX_INLINE_CHAIN_BYTES = 32 << 20
+"""Past it, head records go to the object store until merges have made room."""
+
+
+class StaleDecisionError(Exception):
+    """A rollback was committed while the follower was waiting for a provider."""
+
+
+class HeadDriver:
+    def __init__(
+        self,
+        chain: ChainConfig,
+        replica: ChainReplica,
+        committer: Committer,
+        children: ChildIndex,
+        blobs: BlobStore,
+        transport: RpcTransport,
+        permits: LocalPermitSource,
+        has_backlog: Callable[[], bool],
+    ) -> None:
+        self._chain = chain
+        self._replica = replica
+        self._state: ChainState = replica.state
+        self._committer = committer
+        self._children = children
+        self._blobs = blobs
+        self._permits = permits
+        self._has_scheduler_backlog = has_backlog
+        self._client = ChainClient(chain, transport, permits)
+        self._follower = HeadFollower(self._state, len(chain.endpoints))
+        self._lock = asyncio.Lock()
+        self._last_error: str | None = None
+        self._success_time = time.monotonic()
+        self._poll_request_time = float("-inf")
+        self._prefetcher = HeadPrefetcher(self._state, self._client)
+        self._schedules = [PollSchedule() for _ in chain.endpoints]
+        self._checked_endpoints: set[int] = set()
+        self._finality_checks: dict[int, tuple[int, FinalityCheck]] = {}
+        """By endpoint, the branch epoch and the result of a check that the follower has not seen."""
+        self._was_following = True
+
+    def request_poll(self) -> None:
+        """A worker has seen something that the stored branch may explain."""
+        self._poll_request_time = time.monotonic()
+
+    def get_stall_reason(self) -> str | None:
+        return self._last_error if time.monotonic() - self._success_time > STALL_SECONDS else None
+
+    async def run(self) -> None:
+        with contextlib.closing(self._prefetcher):
+            async with asyncio.TaskGroup() as group:
+                for endpoint_index in range(len(self._chain.endpoints)):
+                    group.create_task(self._start_polls(group, endpoint_index))
+                group.create_task(self._preload_children())
+
+    def _has_backlog(self) -> bool:
+        """Nobody can read the head while lower blocks are missing, so it gets only calls that are spare."""
+        definition, base_block = self._state.definition, self._state.base_block
+        if self._has_scheduler_backlog():
+            return True
+        name = self._chain.definition.name
+        is_paced = self._permits.is_backfill_paced(name) or self._permits.get_waiting_count(name)
+        if definition is None or base_block is None or not is_paced:
+            return False
+        coverage = self._state.coverage
+        return any(
+            coverage.get_prefix_end(RecordKind.EVENTS, source) < base_block for source in definition.sources
+        )
+
+    def _is_following(self) -> bool:
+        definition = self._state.definition
+        return definition is not None and self._follower.can_index(definition) and not self._has_backlog()
+
+    def _get_poll_interval(self, endpoint_index: int) -> float:
+        schedule = self._schedules[endpoint_index]
+        has_alternative = any(not other.failure_count for other in self._schedules)
+        if schedule.failure_count >= MIN_FAILED_STEP_COUNT and has_alternative:
+            return FAILING_POLL_SECONDS
+        if self._state.tip is None or self._is_following():
+            return schedule.get_live_interval(len(self._schedules))
+        has_conflict = self._follower.views[endpoint_index].conflict_time is not None
+        if time.monotonic() < self._poll_request_time + IDLE_POLL_SECONDS:
+            return MAX_LIVE_POLL_SECONDS
+        is_urgent = schedule.failure_count or has_conflict or not self._has_backlog()
+        return IDLE_POLL_SECONDS if is_urgent else BACKFILL_POLL_SECONDS
+
+    def _get_rate(self, endpoint_index: int) -> float:
+        endpoints = self._permits.describe_endpoints(self._chain.definition.name)
+        return endpoints[endpoint_index].requests_per_second
+
+    async def _start_polls(self, group: asyncio.TaskGroup, endpoint_index: int) -> None:
+        schedule = self._schedules[endpoint_index]
+        has_finished = asyncio.Event()
+
+        def finish_poll(_: object) -> None:
+            schedule.pending_count -= 1
+            has_finished.set()
+
+        while True:
+            is_following = self._is_following()
+            interval, rate = self._get_poll_interval(endpoint_index), self._get_rate(endpoint_index)
+            delay = schedule.get_next_time(interval, is_following, rate) - time.monotonic()
+            if delay > 0:
+                has_finished.clear()
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(min(delay, 0.1)):
+                        await has_finished.wait()
+                continue
+            schedule.start_time = time.monotonic()
+            schedule.pending_count += 1
+            finality_task = None
+            # The first catch-up must know which blocks are finalized, since those need no headers.
+            is_resuming = is_following and not self._was_following
+            if self._state.tip is None or is_resuming or schedule.is_finality_due(is_following, rate):
+                schedule.finality_time = math.inf
+                finality_task = group.create_task(self._check_finality(endpoint_index, schedule.start_time))
+            # A live poll does not wait for the check, since the next one can take the result.
+            is_live = is_following and not is_resuming
+            poll = self._poll_head(endpoint_index, schedule.start_time, None if is_live else finality_task)
+            group.create_task(poll).add_done_callback(finish_poll)
+
+    async def _check_finality(self, endpoint_index: int, start_time: float) -> None:
+        epoch, header = self._state.branch_epoch, None
+        with contextlib.suppress(RpcError):
+            if self._state.definitions[-1].finality_depth is None:
+                header = await self._client.get_header("finalized", endpoint_index)
+        self._finality_checks[endpoint_index] = epoch, FinalityCheck(header)
+        self._schedules[endpoint_index].finality_time = start_time
+
+    async def _poll_head(
+        self, endpoint_index: int, start_time: float, finality_task: asyncio.Task[None] | None
+    ) -> None:
+        schedule = self._schedules[endpoint_index]
+        if schedule.pending_count > 1 and schedule.sequence == self._state.sequence:
+            await self._committer.commit(self._repeat_head_report)
+        sequence, epoch = self._state.sequence, self._state.branch_epoch
+        schedule.sequence = sequence
+        # A check that ends later may show the finality of a branch that has replaced this poll's.
+        check = self._finality_checks.get(endpoint_index)
+        head = await self._fetch_head(endpoint_index)
+        if finality_task is not None:
+            await finality_task
+            check = self._finality_checks.get(endpoint_index)
+        finality = check[1] if check is not None and check[0] == epoch else None
+        # After its own rollback, a poll goes on to index the branch that it has seen.
+        while await self._run_step(endpoint_index, head, start_time, sequence, epoch, finality):
+            epoch, finality = epoch + 1, None
+
+    async def _run_step(
+        self,
+        endpoint_index: int,
+        head: BlockHeader | None,
+        start_time: float,
+        sequence: int,
+        epoch: int,
+        finality: FinalityCheck | None,
+    ) -> bool:
+        """Return whether the step has rolled the chain back."""
+        schedule = self._schedules[endpoint_index]
+        branch = [] if head is None else await self._prefetch_blocks(head, finality, endpoint_index)
+        if epoch == self._state.branch_epoch:
+            schedule.ready_time = max(schedule.ready_time, start_time)
+        async with self._lock:
+            # A later poll that is ready too may have seen a later branch.
+            if start_time < schedule.ready_time or epoch != self._state.branch_epoch:
+                return False
+            if self._finality_checks.get(endpoint_index) == (epoch, finality):
+                del self._finality_checks[endpoint_index]
+            elif finality is not None and finality.header is None:
+                finality = None  # A failed check must count only once.
+            observation = Observation(
+                endpoint_index, head, sequence, epoch, time.monotonic(), time.time(), finality
+            )
+            has_failed = not await self._handle_observation(observation, branch) or head is None
+            self._prefetcher.discard_logs()
+            # An unanswered poll holds nobody up, so it never delays the next one.
+            schedule.failure_count = 1 if head is None else (schedule.failure_count + 1) * has_failed
+            if head is not None:
+                # Fewer blocks would not shorten the round trips.
+                seconds = time.monotonic() - observation.monotonic_time
+                self._follower.record_step(seconds - ROUND_TRIPS_PER_POLL * schedule.latency, has_failed)
+            schedule.is_behind = self._follower.is_behind and not has_failed
+            return schedule.is_behind and self._state.branch_epoch > epoch
+
+    def _repeat_head_report(self) -> list[Mutation]:
+        """Readers date a poll by the entry before it, so a recent entry keeps its result fresh for longer."""
+        report = self._state.head_report
+        return [] if report is None else [ReportHead(report.head_block, None, report.after_sequence)]
+
+    async def _fetch_head(self, endpoint_index: int) -> BlockHeader | None:
+        try:
+            if endpoint_index not in self._checked_endpoints:
+                await self._client.check_chain_id(endpoint_index)
+                self._checked_endpoints.add(endpoint_index)
+            head = await self._client.get_header("latest", endpoint_index)
+        except RpcError as error:
+            self._last_error = f"cannot follow the head: {error}"
+            return None
+        self._schedules[endpoint_index].latency = self._client.get_head_latency(endpoint_index)
+        return head
+
+    async def _prefetch_blocks(
+        self, head: BlockHeader, finality: FinalityCheck | None, endpoint_index: int
+    ) -> list[BlockHeader]:
+        """Return the hash-linked headers that end with `head`, once their logs are fetched too."""
+        self._prefetcher.add_header(head)
+        if not self._is_following() or not self._follower.list_current_definitions(head.number):
+            return [head]
+        if finality and finality.header and self._follower.is_far_behind(finality.header.number):
+            return [head]
+        max_block_count = min(MAX_HEADER_COUNT, MAX_PREFETCH_SECONDS * self._get_rate(endpoint_index))
+        if head.number - self._state.blocks[-1].number > max_block_count:
+            return [head]
+        branch = await self._prefetcher.fetch_branch(head, endpoint_index)
+        definitions = self._follower.list_current_definitions(head.number)
+        await self._prefetcher.prefetch_logs(definitions, branch, endpoint_index)
+        return branch
+
+    async def _handle_observation(self, observation: Observation, branch: list[BlockHeader]) -> bool:
+        self._was_following = self._is_following()
+        steps = self._follower.handle_observation(observation, self._was_following)
+        try:
+            command = next(steps)
+            while True:
+                try:
+                    result = await self._execute(command, observation, branch)
+                except RpcError as error:
+                    command = steps.throw(error)
+                else:
+                    command = steps.send(result)
+        except (StopIteration, StaleDecisionError):
+            pass
+        except RpcError as error:
+            self._last_error = f"cannot follow the head: {error}"
+            return False
+        has_conflict = self._follower.views[observation.endpoint_index].conflict_time is not None
+        reason = "it is on another branch" if has_conflict else None
+        self._permits.set_endpoint_excluded(self._chain.definition.name, observation.endpoint_index, reason)
+        if observation.head is not None and not has_conflict:
+            self._last_error, self._success_time = None, time.monotonic()
+        return True
+
+    async def _execute(self, command: Command, observation: Observation, branch: list[BlockHeader]) -> Any:
+        endpoint_index = observation.endpoint_index
+        match command:
+            case FetchHeaders(blocks):
+                headers = {header.number: header for header in branch}
+                if all(number in headers for number in blocks):
+                    return [headers[number] for number in blocks]
+                return await self._prefetcher.fetch_headers(blocks, endpoint_index)
+            case IndexBlocks():
+                try:
+                    return await self._index_blocks(command, observation)
+                except ObjectStoreError as error:
+                    raise RpcError(f"the object store failed: {error}") from error
+            case Commit(mutations):
+                epoch = observation.branch_epoch
+                if not await self._committer.commit(
+                    lambda: mutations if self._state.branch_epoch == epoch else []
+                ):
+                    raise StaleDecisionError
+                return None
+
+    async def _index_blocks(self, command: IndexBlocks, observation: Observation) -> list[Record]:
+        state, definition, gap = self._state, command.definition, command.gap
+        logs = await self._prefetcher.fetch_logs(definition, command.headers, observation.endpoint_index)
+        await self._load_children()
+        if self._children.coverage.get_frontier(definition, -1) < gap.first_block - 1:
+            raise StaleDecisionError
+        max_inline_bytes = MAX_INLINE_BLOB_BYTES if state.inline_bytes < MAX_INLINE_CHAIN_BYTES else 0
+        last_block_hash = command.headers[-1].hash
+        builders = build_head_records(
+            self._children, definition, gap, logs, last_block_hash, max_inline_bytes
+        )
+        return [
+            await builder.save(self._blobs, definition.key, state.object_generation) for builder in builders
+        ]
+
+    async def _load_children(self) -> None:
+        try:
+            for definition in self._state.definitions:
+                await self._children.synchronize(self._state.build_child_snapshot(definition))
+        except (MissingObjectError, CorruptObjectError) as error:
+            await self._replica.report_damage(error.key)
+            raise
+
+    async def _preload_children(self) -> None:
+        """Load children during the backfill, so that the first head block doesn't wait for them."""
+        while True:
+            await asyncio.sleep(1)
+            with contextlib.suppress(ObjectStoreError):
+                await self._load_children()

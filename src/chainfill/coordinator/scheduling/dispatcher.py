@@ -1,0 +1,245 @@
+"""Keeps the workers' sessions, routes their messages, and drives each chain's task assigner."""
+
+import asyncio
+import contextlib
+import logging
+import math
+import time
+from collections import Counter
+from functools import partial
+
+from chainfill.coordinator.chain_leader import ChainLeader
+from chainfill.coordinator.scheduling.sessions import WorkerSession
+from chainfill.coordinator.scheduling.task_assigner import (
+    GROWTH_INTERVAL_SECONDS,
+    SAVE_TIMEOUT_SECONDS,
+    TaskAssigner,
+)
+from chainfill.protocol import (
+    AcquirePermit,
+    CancelPermit,
+    CancelTask,
+    Channel,
+    Heartbeat,
+    Hello,
+    LateChild,
+    LeaderHeartbeat,
+    Offer,
+    OfferResult,
+    ReportCall,
+    TaskFinished,
+    TaskStatus,
+    WorkerMessage,
+    get_worker_idle_seconds,
+)
+from chainfill.rpc.endpoints.local_permits import LocalPermitSource
+
+logger = logging.getLogger(__name__)
+
+LEASE_GRACE_SECONDS = 2.25
+"""A worker whose heartbeat is overdue by this long loses its tasks."""
+ADOPTION_SECONDS = 0.6
+MAX_ADOPTION_SECONDS = 3.0
+"""A new leader assigns nothing while workers keep arriving with the tasks that they still run."""
+HEARTBEAT_INTERVAL_SECONDS = 0.5
+MIN_TICK_SECONDS = 0.02
+FRAMES_PER_ITERATION = 32
+"""A commit takes about ten iterations of the event loop, so overload must not lengthen them."""
+REVOCATION_INTERVAL_SECONDS = 1.0
+"""Each revocation of spare permits costs every worker a round trip."""
+
+
+class Dispatcher:
+    def __init__(self, chains: dict[str, ChainLeader], permits: LocalPermitSource) -> None:
+        self._chains = chains
+        """By name."""
+        self._permits = permits
+        self._sessions: dict[str, WorkerSession] = {}
+        self._assigners = {
+            chain.key: TaskAssigner(chain, permits, self._sessions.values()) for chain in chains.values()
+        }
+        self._is_running = True
+        self._adoption_time = self._heartbeat_time = 0.0
+        self._has_changes = asyncio.Event()
+        self._frame_slots = asyncio.Semaphore(FRAMES_PER_ITERATION)
+        self._frame_count = 0
+        self._revocations = dict.fromkeys(chains, (0, 0.0))
+        """The limits epoch and the time of each chain's last revocation of spare permits."""
+        self._connections: dict[asyncio.Task[object], Channel[WorkerMessage]] = {}
+        for chain in chains.values():
+            chain.on_change = self._has_changes.set
+
+    def count_workers(self) -> dict[str, int]:
+        return dict(Counter(session.node for session in self._sessions.values()))
+
+    async def run(self) -> None:
+        has_history = any(chain.state.tip is not None for chain in self._chains.values())
+        self._adoption_time = start_time = time.monotonic()
+        adoption_deadline = start_time + (MAX_ADOPTION_SECONDS if has_history else 0)
+        try:
+            while True:
+                now = time.monotonic()
+                if is_heartbeat_due := now - self._heartbeat_time >= HEARTBEAT_INTERVAL_SECONDS:
+                    self._maintain_sessions(now)
+                self._has_changes.clear()
+                is_throttled = False
+                is_adopting = now < min(self._adoption_time + ADOPTION_SECONDS, adoption_deadline)
+                for assigner in self._assigners.values():
+                    self._revoke_spares(assigner.chain.name, now)
+                    assigner.update_workers(is_heartbeat_due)
+                    is_throttled |= is_adopting or assigner.assign_tasks(now, is_heartbeat_due)
+                    if is_heartbeat_due and not is_adopting:
+                        assigner.rebalance_tasks()
+                await asyncio.sleep(MIN_TICK_SECONDS)
+                if not is_throttled:
+                    with contextlib.suppress(TimeoutError):
+                        async with asyncio.timeout(GROWTH_INTERVAL_SECONDS):
+                            await self._has_changes.wait()
+        finally:
+            self._is_running = False
+            for connection in self._connections:
+                connection.cancel()
+
+    async def serve_worker(self, channel: Channel[WorkerMessage]) -> None:
+        """Handle one connection until it ends, falls silent or the leadership ends."""
+        connection = asyncio.current_task()
+        assert connection is not None
+        self._connections[connection] = channel
+        session = None
+        try:
+            while session is None or self._sessions.get(session.name) is session:
+                session = await self._handle_frame(session, channel, await channel.receive())
+        except ConnectionError:
+            pass
+        finally:
+            if session is not None and session.task_chains and self._is_running:
+                cause = "is silent" if connection.cancelling() else "disconnected"
+                logger.warning(
+                    "Worker %s %s; releasing %d tasks", session.name, cause, len(session.task_chains)
+                )
+            del self._connections[connection]
+            if session is not None:
+                self._close_session(session)
+
+    async def _handle_frame(
+        self, session: WorkerSession | None, channel: Channel[WorkerMessage], messages: list[WorkerMessage]
+    ) -> WorkerSession | None:
+        """Return the connection's session. `messages` are freed here, while still in the CPU cache."""
+        await self._wait_for_turn(channel)
+        for message in messages:
+            if isinstance(message, Hello):
+                session = self._open_session(message, channel)
+            elif session is not None and self._sessions.get(session.name) is session:
+                self._handle_message(session, message)
+        return session
+
+    async def _wait_for_turn(self, channel: Channel[WorkerMessage]) -> None:
+        """`channel` is not read meanwhile, so the wait does not count as its silence."""
+        channel.receive_time = math.inf
+        await self._frame_slots.acquire()
+        channel.receive_time = time.monotonic()
+        self._frame_count += 1
+        if self._frame_count % FRAMES_PER_ITERATION == 0:
+            asyncio.get_running_loop().call_soon(self._release_frame_slots)
+
+    def _release_frame_slots(self) -> None:
+        for _ in range(FRAMES_PER_ITERATION):
+            self._frame_slots.release()
+
+    def _open_session(self, hello: Hello, channel: Channel[WorkerMessage]) -> WorkerSession:
+        if hello.name in self._sessions:
+            self._close_session(self._sessions[hello.name])
+        session = self._sessions[hello.name] = WorkerSession(hello, channel, self._permits)
+        session.send_heartbeat(LeaderHeartbeat({}, len(self._sessions)))
+        for task in hello.tasks:
+            self._adoption_time = time.monotonic()
+            assigner = self._assigners.get(task.chain)
+            if assigner is None or not assigner.adopt_task(session, task):
+                channel.send(CancelTask(task.id))
+        return session
+
+    def _close_session(self, session: WorkerSession) -> None:
+        session.capacity = 0
+        session.permits.close()
+        for task_id, chain_key in list(session.task_chains.items()):
+            self._assigners[chain_key].release_task(task_id)
+        if self._sessions.get(session.name) is session:
+            del self._sessions[session.name]
+
+    def _handle_message(self, session: WorkerSession, message: WorkerMessage) -> None:
+        match message:
+            case ReportCall() if (chain := self._chains.get(message.report.chain)) is not None:
+                chain.scheduler.call_count += message.report.call_count
+                self._permits.report(message.report)
+            case TaskStatus() if (chain_key := session.task_chains.get(message.task_id)) is not None:
+                self._assigners[chain_key].update_task(message)
+                self._has_changes.set()
+            case AcquirePermit() if message.request.chain in self._chains:
+                session.permits.enqueue_request(message)
+            case CancelPermit(request_id):
+                session.permits.cancel_request(request_id)
+            case Heartbeat(capacity, error):
+                if capacity > session.capacity:
+                    self._has_changes.set()
+                    for assigner in self._assigners.values():
+                        assigner.idle_sessions.add(session)
+                session.capacity = capacity
+                session.set_error(error)
+            case Offer() if message.chain in self._assigners:
+                callback = partial(_send_offer_result, session, message.record.id)
+                self._assigners[message.chain].chain.committer.submit_offer(message, callback)
+            case TaskFinished(task_id, error) if task_id in session.task_chains:
+                assigner = self._assigners[session.task_chains[task_id]]
+                if error is not None:
+                    logger.warning("A task of worker %s failed: %s", session.name, error)
+                    assigner.chain.record_task_failure()
+                assigner.release_task(task_id, is_finished=error is None)
+            case LateChild() if message.chain in self._assigners:
+                self._assigners[message.chain].chain.report_late_child(message)
+
+    def _revoke_spares(self, chain_name: str, now: float) -> None:
+        epoch = self._permits.get_limits_epoch(chain_name)
+        revoked_epoch, revocation_time = self._revocations[chain_name]
+        if epoch > revoked_epoch and now - revocation_time >= REVOCATION_INTERVAL_SECONDS:
+            self._revocations[chain_name] = (epoch, now)
+            for session in self._sessions.values():
+                session.permits.revoke_outdated_spares(chain_name, epoch)
+
+    def _maintain_sessions(self, now: float) -> None:
+        # After a stall of its own, the leader has yet to read what the workers sent.
+        if now - self._heartbeat_time < 3 * HEARTBEAT_INTERVAL_SECONDS:
+            self._check_sessions(now)
+        self._heartbeat_time = now
+        blocks = {key: assigner.chain.list_awaited_blocks() for key, assigner in self._assigners.items()}
+        heartbeat = LeaderHeartbeat(blocks, len(self._sessions))
+        awaited_sessions: set[WorkerSession] = set()
+        for key, assigner in self._assigners.items():
+            awaited_sessions |= assigner.check_awaited_tasks(blocks[key], now)
+            assigner.idle_sessions.rebuild(self._sessions.values())
+            assigner.chain.committer.worker_count = heartbeat.worker_count
+        for session in self._sessions.values():
+            if session in awaited_sessions or session.needs_heartbeat(heartbeat.worker_count, now):
+                session.send_heartbeat(heartbeat)
+
+    def _check_sessions(self, now: float) -> None:
+        """Take tasks from workers that are silent, or can't save while others can."""
+        lease_seconds = get_worker_idle_seconds(len(self._sessions)) + LEASE_GRACE_SECONDS
+        for connection, channel in self._connections.items():
+            if now - channel.receive_time > lease_seconds:
+                connection.cancel()
+        failing = [
+            session
+            for session in self._sessions.values()
+            if session.error and now - session.error_time > SAVE_TIMEOUT_SECONDS
+        ]
+        is_outage = len(failing) == len(self._sessions)
+        if not is_outage:
+            for task_id, chain_key in [item for session in failing for item in session.task_chains.items()]:
+                self._assigners[chain_key].cancel_task(task_id)
+        for chain in self._chains.values():
+            is_blocked = is_outage and failing and chain.scheduler.leases
+            chain.worker_error = f"no worker can save segments: {failing[0].error}" if is_blocked else None
+
+
+def _send_offer_result(session: WorkerSession, record_id: str, refusal: str | None) -> None:
+    session.channel.send(OfferResult(record_id, refusal))

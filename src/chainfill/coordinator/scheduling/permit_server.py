@@ -1,0 +1,47 @@
+"""Answers the permit requests of one worker."""
+
+from collections.abc import Callable
+from functools import partial
+
+from chainfill.protocol import AcquirePermit, GrantPermit, LeaderMessage, RevokeSpares
+from chainfill.rpc.endpoints.local_permits import LocalPermitSource
+from chainfill.rpc.endpoints.permits import Permit, PermitRequest
+
+
+class PermitServer:
+    def __init__(self, permits: LocalPermitSource, send_message: Callable[[LeaderMessage], None]) -> None:
+        self._permits = permits
+        self._send_message = send_message
+        self._requests: dict[int, tuple[int, PermitRequest]] = {}
+        """By `request_id`, with the pool's ticket."""
+        self._spare_epochs: dict[str, int] = {}
+        """By chain name, the limits epoch of the oldest spare permits that the worker may hold."""
+
+    def enqueue_request(self, message: AcquirePermit) -> None:
+        ticket = self._permits.enqueue(message.request, partial(self._send_permit, message.request_id))
+        self._requests[message.request_id] = (ticket, message.request)
+
+    def cancel_request(self, request_id: int) -> None:
+        if request_id in self._requests:
+            ticket, request = self._requests.pop(request_id)
+            self._permits.cancel(request.chain, ticket)
+
+    def is_waiting(self, chain_name: str, blocks: range) -> bool:
+        """Tell whether a call that starts in `blocks` waits for its permit."""
+        requests = self._requests.values()
+        return any(request.chain == chain_name and request.priority in blocks for _, request in requests)
+
+    def revoke_outdated_spares(self, chain_name: str, limits_epoch: int) -> None:
+        if self._spare_epochs.get(chain_name, limits_epoch) < limits_epoch:
+            del self._spare_epochs[chain_name]
+            self._send_message(RevokeSpares(chain_name))
+
+    def close(self) -> None:
+        for request_id in list(self._requests):
+            self.cancel_request(request_id)
+
+    def _send_permit(self, request_id: int, permit: Permit) -> None:
+        _, request = self._requests.pop(request_id)
+        if permit.spare_ids:
+            self._spare_epochs.setdefault(request.chain, self._permits.get_limits_epoch(request.chain))
+        self._send_message(GrantPermit(request_id, permit))

@@ -1,0 +1,500 @@
+"""Cuts one chain's missing finalized blocks into leased tasks. No I/O and no clock.
+
+Rules:
+
+- Tasks go out lowest block first, sized from the call density measured nearby. One that proves far
+  longer is split.
+- Discovery is a pass of its own where that is nearly free, or where address lists save more than it costs.
+  Elsewhere under a block range cap, one task scans for both, and only its commit waits for the frontier.
+- Leases only prevent duplicate work. `commit_rules` keeps the records right without them.
+"""
+
+from bisect import bisect_left, insort
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+from heapq import nlargest
+from itertools import takewhile
+
+import msgspec
+
+from chainfill.coordinator.scheduling.gaps import (
+    Gap,
+    Timeline,
+    find_gap,
+    find_lowest_unclaimed,
+    list_timelines,
+)
+from chainfill.metastore.chain_state import ChainState
+from chainfill.metastore.coverage import BlockSet, Coverage, get_gate_mask, select_sources
+from chainfill.metastore.manifest import Record, RecordKind
+from chainfill.model.config.model import MAX_BLOCK, ChainDefinition
+from chainfill.protocol import Task, TaskStatus
+
+TASK_CALLS = 48
+TASK_OVERHEAD_RATIO = 16
+"""Calls per filter of a task, since the first and the last response of each filter are partly empty."""
+RATE_LIMITED_TASK_SCALE = 12
+"""Under a rate limit calls are scarcer than workers, so tasks are this much longer."""
+MAX_UNGATED_TASK_CALLS = 720
+"""Bounds the logs of one task that wait for the frontier."""
+MAX_TASK_OVERSIZE = 2.5
+SPAN_GROWTH = 16
+"""A task spans at most this many times the longest earlier one, since density and caps can surprise."""
+MAX_DISCOVERY_SHARE = 0.08
+"""Discovery is a separate pass where it adds at most this share to the calls."""
+MIN_SPLIT_CALLS = 4
+CALLS_PER_SPLIT = 32
+FREE_SPLIT_COUNT = 8
+"""A split costs two or three calls. Beyond the free ones, each must be earned by `CALLS_PER_SPLIT` calls."""
+MAX_SHARED_FILTER_COUNT = 16
+"""A worker has no memory for two tasks with more filters, so the second would only wait."""
+STALLED_SPLIT_SECONDS = 10.0
+UNMEASURED_TASK_LIMIT = 4
+MIN_BACKLOG_BLOCKS = 10_000
+"""This many blocks may need far more calls than their task has estimated so far."""
+HINT_BUCKET_BITS = 10
+
+
+@dataclass(frozen=True)
+class ProviderLimits:
+    range_cap: int | None = None
+    allows_topic_scans: bool = True
+    has_spare_rate: bool = True
+
+
+@dataclass
+class Lease:
+    task: Task
+    definition: ChainDefinition
+    status: TaskStatus
+    is_splitting: bool = False
+    stall_time: float | None = None
+    """When `choose_stalled_tasks` first saw the task at its current block."""
+
+
+class _Measurements:
+    """What the tasks of one kind have reported."""
+
+    def __init__(self) -> None:
+        self.longest_span = 0
+        self.finished_count = 0
+        self._buckets: list[int] = []
+        self._statuses: dict[int, TaskStatus] = {}
+
+    def add(self, status: TaskStatus) -> None:
+        bucket = status.next_block >> HINT_BUCKET_BITS
+        if bucket not in self._statuses:
+            insort(self._buckets, bucket)
+        self._statuses[bucket] = status
+
+    def find_nearest(self, block_number: int) -> TaskStatus | None:
+        bucket = block_number >> HINT_BUCKET_BITS
+        index = bisect_left(self._buckets, bucket)
+        neighbours = self._buckets[max(0, index - 1) : index + 1]
+        return self._statuses[min(neighbours, key=lambda entry: abs(entry - bucket))] if neighbours else None
+
+
+class Scheduler:
+    def __init__(self, state: ChainState, create_id: Callable[[], str]) -> None:
+        self.leases: dict[str, Lease] = {}
+        self.ungated_leases: dict[str, Lease] = {}
+        """Those of `leases` whose logs wait for a frontier."""
+        self.repair_ids: set[str] = set()
+        """Records to fetch again."""
+        self.suspect_block = -1
+        """Discovery alone once missed a child here, so the block is scanned for both."""
+        self.waiting_bytes = 0
+        self.call_count = 0
+        self.is_rate_limited = False
+        self._split_count = 0
+        self._has_seen_range_cap = False
+        self._state = state
+        self._create_id = create_id
+        self._leased = Coverage()
+        self._lease_starts: dict[RecordKind, list[tuple[int, str]]] = {kind: [] for kind in RecordKind}
+        """The sorted (first block, id) of the tasks that fill a gap."""
+        self._memo = Coverage()
+        self._removal_count = 0
+        self._replaced_ids: set[str] = set()
+        self._oversized_ids: set[str] = set()
+        self._discovery = _Measurements()
+        self._data = _Measurements()
+
+    def has_unleased_blocks(self, definition: ChainDefinition) -> bool:
+        timelines = self._list_timelines(definition, *RecordKind)
+        return find_lowest_unclaimed(timelines) <= self._get_last_block(definition)
+
+    def has_backlog(self, definition: ChainDefinition) -> bool:
+        """Whether the backfill is so far from its end that calls for the head would be wasted."""
+        return self.has_unleased_blocks(definition) or any(
+            self._is_far_from_end(lease)
+            for lease in self.leases.values()
+            if lease.definition.version == definition.version and not lease.task.replaces
+        )
+
+    def is_busy(self, record: Record) -> bool:
+        return record.id in self._replaced_ids or record.id in self.repair_ids
+
+    def drop_finished_repairs(self) -> None:
+        self.repair_ids = {record_id for record_id in self.repair_ids if record_id in self._state.records}
+
+    def lease_task(self, limits: ProviderLimits, max_waiting_bytes: int) -> Task | None:
+        """Lease the most urgent range that can be fetched now."""
+        for definition in self._list_served_definitions():
+            gap = self._choose_gap(definition, limits, max_waiting_bytes)
+            if gap is not None:
+                measurements = self._get_measurements(gap.event_mask)
+                measurements.longest_span = max(
+                    measurements.longest_span, gap.last_block - gap.first_block + 1
+                )
+                return self._lease(definition, gap)
+        return self._lease_repair()
+
+    def lease_merge(self, records: list[Record]) -> Task:
+        gap = Gap(records[0].first_block, records[-1].last_block, 0, 0)
+        return self._lease(self._state.definitions[-1], gap, tuple(records))
+
+    def adopt_task(self, task: Task) -> bool:
+        """Lease a task that a worker kept running while it had no leader, if nobody else has it."""
+        state = self._state
+        definition = next(
+            (entry for entry in self._list_served_definitions() if entry.version == task.definition_version),
+            None,
+        )
+        if (
+            definition is None
+            or task.id in self.leases
+            or state.is_abandoned(task.branch_epoch, task.last_block)
+        ):
+            return False
+        if any(record.id in self._replaced_ids for record in task.replaces):
+            return False
+        if any(
+            blocks.overlaps(task.first_block, task.last_block)
+            for blocks in _get_sets(self._leased, task, definition)
+        ):
+            return False
+        self._add_lease(task, definition)
+        return True
+
+    def update_task(self, status: TaskStatus) -> None:
+        lease = self.leases[status.task_id]
+        if status.last_block < lease.task.last_block:
+            self._split_count += lease.is_splitting and not self._is_oversized(lease)
+            self._release_blocks(lease, status.last_block + 1)
+            lease.task = msgspec.structs.replace(lease.task, last_block=status.last_block)
+        self.waiting_bytes += status.waiting_bytes - lease.status.waiting_bytes
+        # A refused split is not requested again until the task has moved.
+        if status.next_block != lease.status.next_block or status.last_block != lease.status.last_block:
+            lease.is_splitting, lease.stall_time = False, None
+        lease.status = status
+        if status.hint is not None:
+            self._get_measurements(lease.task.event_mask).add(status)
+        if self._is_oversized(lease):
+            self._oversized_ids.add(status.task_id)
+
+    def release_task(self, task_id: str, is_finished: bool = False) -> None:
+        lease = self.leases.pop(task_id)
+        self.ungated_leases.pop(task_id, None)
+        task = lease.task
+        self.waiting_bytes -= lease.status.waiting_bytes
+        self._replaced_ids.difference_update(record.id for record in task.replaces)
+        self._release_blocks(lease, task.first_block)
+        for kind in _get_gap_masks(task):
+            starts = self._lease_starts[kind]
+            del starts[bisect_left(starts, (task.first_block, task_id))]
+        if is_finished and not task.replaces:
+            self._get_measurements(task.event_mask).finished_count += 1
+
+    def find_leases(self, kind: RecordKind, block_number: int) -> list[Lease]:
+        """Return the leases that fill a gap of `kind` at `block_number`."""
+        starts = takewhile(lambda start: start[0] <= block_number, self._lease_starts[kind])
+        leases = (self.leases[task_id] for _, task_id in starts)
+        return [lease for lease in leases if block_number <= lease.task.last_block]
+
+    def find_obsolete_tasks(self) -> list[str]:
+        """Return the tasks that a rollback or a config change has made useless."""
+        versions = {definition.version for definition in self._list_served_definitions()}
+        return [
+            task.id
+            for task in (lease.task for lease in self.leases.values())
+            if task.definition_version not in versions
+            or self._state.is_abandoned(task.branch_epoch, task.last_block)
+        ]
+
+    def find_costly_discovery(self, range_cap: int | None) -> list[str]:
+        """Return, once, the discovery tasks that would not have been leased had `range_cap` been known."""
+        if range_cap is None or self._has_seen_range_cap:
+            return []
+        self._has_seen_range_cap = True
+        return [
+            lease.task.id
+            for lease in self.leases.values()
+            if lease.task.child_mask
+            and not (lease.task.event_mask or lease.task.replaces)
+            and lease.task.last_block - lease.status.next_block > MIN_SPLIT_CALLS * range_cap
+            and self._should_combine(lease.task.first_block, range_cap)
+        ]
+
+    def choose_oversized_tasks(self) -> list[str]:
+        """Return the tasks to split because they were sized from a far lower density."""
+        leases = [self.leases[task_id] for task_id in self._oversized_ids & self.leases.keys()]
+        self._oversized_ids.clear()
+        return _start_splits(
+            [lease for lease in leases if self._is_oversized(lease) and not lease.is_splitting]
+        )
+
+    def choose_splits(self, idle_slot_count: int, has_empty_worker: bool) -> list[str]:
+        """Return the longest tasks, whose upper halves idle workers should take."""
+        candidates = [
+            lease
+            for lease in self.leases.values()
+            if not lease.is_splitting
+            and not lease.task.replaces
+            and (has_empty_worker or lease.status.calls_per_task <= MAX_SHARED_FILTER_COUNT)
+            and lease.status.remaining_calls >= self._get_min_split_calls(lease.status)
+        ]
+        call_count = self.call_count + sum(lease.status.remaining_calls for lease in self.leases.values())
+        allowance = FREE_SPLIT_COUNT + int(call_count / CALLS_PER_SPLIT) - self._split_count
+        if self.is_rate_limited:
+            # A few streams fill a rate, so each split shows its effect before the next.
+            allowance = min(max(1, allowance), 1 + len(self.leases) // 4)
+        chosen = nlargest(
+            min(idle_slot_count, allowance), candidates, key=lambda lease: lease.status.remaining_calls
+        )
+        return _start_splits(chosen)
+
+    def choose_stalled_tasks(self, now: float) -> list[str]:
+        """Return the stalled tasks of more than a chunk. They can't estimate the blocks that they hold up."""
+        task_ids = []
+        for lease in self.leases.values():
+            block_count = lease.status.last_block - lease.status.next_block + 1
+            if block_count <= lease.definition.chunk_size or lease.task.replaces:
+                continue
+            if lease.stall_time is None:
+                lease.stall_time = now
+            elif now - lease.stall_time >= STALLED_SPLIT_SECONDS:
+                lease.stall_time = now
+                task_ids.append(lease.task.id)
+        return task_ids
+
+    def _list_served_definitions(self) -> list[ChainDefinition]:
+        """An active definition that has never been live is not worth finishing beside its successor."""
+        state = self._state
+        # A rollback clears the confirmation of a live chain.
+        return state.definitions if state.confirmation or state.rollbacks else state.definitions[-1:]
+
+    def _choose_gap(
+        self, definition: ChainDefinition, limits: ProviderLimits, max_waiting_bytes: int
+    ) -> Gap | None:
+        last_block = self._get_last_block(definition)
+        data = self._find_data_gap(definition, last_block, limits.has_spare_rate)
+        timelines = self._list_timelines(definition, RecordKind.CHILDREN)
+        if not limits.allows_topic_scans:
+            # Without topic scans a nested factory can only be asked for by address, so its level waits.
+            timelines = [timeline for timeline in timelines if self._is_gate_open(definition, timeline)]
+        first_block = find_lowest_unclaimed(timelines)
+        if first_block > last_block:
+            return data
+        if limits.allows_topic_scans and self._should_combine(first_block, limits.range_cap):
+            if (
+                data is not None
+                or not self._can_start(self._data)
+                or self._is_window_full(first_block, max_waiting_bytes)
+            ):
+                return data
+            timelines = self._list_timelines(definition, *RecordKind)
+            return find_gap(timelines, first_block, self._choose_end(self._data, definition, first_block))
+        # Under a range cap the cost of discovery is known, so it runs whenever data tasks wait for it.
+        is_discovery_due = self._can_start(self._discovery) if limits.range_cap is None else data is None
+        if not is_discovery_due:
+            return data
+        end = self._choose_end(self._discovery, definition, first_block)
+        if first_block < self.suspect_block:
+            end = min(end, self.suspect_block - 1)
+        return find_gap(timelines, first_block, end)
+
+    def _find_data_gap(
+        self, definition: ChainDefinition, last_block: int, has_spare_rate: bool
+    ) -> Gap | None:
+        timelines = self._list_timelines(definition, RecordKind.EVENTS)
+        first_block = find_lowest_unclaimed(timelines)
+        if first_block > last_block or not self._can_start(self._data):
+            return None
+        gap = find_gap(timelines, first_block, self._choose_end(self._data, definition, first_block))
+        frontier = self._state.coverage.get_frontier(definition, gap.event_mask)
+        # While the rate is in use, a task that a moving frontier cuts short would only add partial responses.
+        is_premature = not has_spare_rate and frontier < gap.last_block and self._is_discovering(frontier + 1)
+        if frontier < first_block or is_premature:
+            return None
+        return gap._replace(last_block=min(gap.last_block, frontier))
+
+    def _is_discovering(self, block_number: int) -> bool:
+        tasks = (lease.task for lease in self.leases.values())
+        return any(
+            task.child_mask and not task.event_mask and task.first_block <= block_number <= task.last_block
+            for task in tasks
+        )
+
+    def _get_gate_frontier(self, definition: ChainDefinition, kind: RecordKind, source_mask: int) -> int:
+        return self._state.coverage.get_frontier(definition, get_gate_mask(definition, kind, source_mask))
+
+    def _is_gate_open(self, definition: ChainDefinition, timeline: Timeline) -> bool:
+        frontier = self._get_gate_frontier(definition, RecordKind.CHILDREN, timeline.source_bit)
+        return frontier >= self._get_last_block(definition)
+
+    def _should_combine(self, first_block: int, range_cap: int | None) -> bool:
+        if first_block == self.suspect_block:
+            return True
+        if range_cap is None:
+            return False
+        nearest = self._data.find_nearest(first_block)
+        if nearest is None:
+            return True
+        return 1 / range_cap > max(MAX_DISCOVERY_SHARE * nearest.calls_per_block, nearest.discovery_gain)
+
+    def _is_window_full(self, first_block: int, max_waiting_bytes: int) -> bool:
+        """The lowest range is always allowed, since it is the one that the others wait for."""
+        if self.waiting_bytes < max_waiting_bytes:
+            return False
+        return any(lease.task.first_block < first_block for lease in self.ungated_leases.values())
+
+    def _can_start(self, measurements: _Measurements) -> bool:
+        """Hold back until the first answers show the density and the caps."""
+        # A task that has fetched its range may be waiting for the very gap that would be held back.
+        tasks = (lease.task for lease in self.leases.values() if lease.status.is_fetching)
+        if measurements is self._data:
+            if measurements.find_nearest(0) is not None:
+                return True
+            return sum(1 for task in tasks if task.event_mask) < UNMEASURED_TASK_LIMIT
+        if measurements.finished_count >= 8:
+            return True
+        running_count = sum(1 for task in tasks if task.child_mask and not task.event_mask)
+        return running_count < 1 << measurements.finished_count
+
+    def _choose_end(self, measurements: _Measurements, definition: ChainDefinition, first_block: int) -> int:
+        span = max(definition.chunk_size, SPAN_GROWTH * measurements.longest_span)
+        nearest = measurements.find_nearest(first_block)
+        if nearest is not None and nearest.calls_per_block > 0:
+            span = min(span, max(1, int(self._get_task_calls(nearest) / nearest.calls_per_block)))
+        last_block = self._get_last_block(definition)
+        # A short remainder would cost a task of its own.
+        return last_block if last_block - first_block < span * 1.25 else first_block + span - 1
+
+    def _lease_repair(self) -> Task | None:
+        self.drop_finished_repairs()
+        for record_id in self.repair_ids - self._replaced_ids:
+            record = self._state.records[record_id]
+            definition, mask = max(
+                (
+                    (definition, _get_record_mask(definition, record))
+                    for definition in self._state.definitions
+                ),
+                key=lambda entry: entry[1].bit_count(),
+            )
+            if not mask:
+                self.repair_ids.remove(record_id)  # No query reads it.
+            elif self._get_gate_frontier(definition, record.kind, mask) >= record.last_block:
+                masks = (mask, 0) if record.kind is RecordKind.EVENTS else (0, mask)
+                return self._lease(definition, Gap(record.first_block, record.last_block, *masks), (record,))
+        return None
+
+    def _lease(self, definition: ChainDefinition, gap: Gap, replaces: tuple[Record, ...] = ()) -> Task:
+        state = self._state
+        gate_mask = get_gate_mask(definition, RecordKind.EVENTS, gap.event_mask)
+        gate_mask |= get_gate_mask(definition, RecordKind.CHILDREN, gap.child_mask)
+        bits = (1 << index for index in range(len(definition.sources)) if gate_mask >> index & 1)
+        nearest = self._get_measurements(gap.event_mask).find_nearest(gap.first_block)
+        task = Task(
+            id=self._create_id(),
+            chain=definition.key,
+            definition_version=definition.version,
+            branch_epoch=state.branch_epoch,
+            first_block=gap.first_block,
+            last_block=gap.last_block,
+            event_mask=gap.event_mask,
+            child_mask=gap.child_mask,
+            ungated_mask=sum(
+                bit for bit in bits if state.coverage.get_frontier(definition, bit) < gap.last_block
+            ),
+            head_block=state.head_report.head_block if state.head_report else gap.last_block,
+            hint=nearest.hint if nearest else None,
+            replaces=replaces,
+            keeps_block_counts=gap.last_block > (state.finalized_block or 0),
+        )
+        self._add_lease(task, definition)
+        return task
+
+    def _add_lease(self, task: Task, definition: ChainDefinition) -> None:
+        self.leases[task.id] = Lease(task, definition, TaskStatus(task.id, task.first_block, task.last_block))
+        if task.ungated_mask:
+            self.ungated_leases[task.id] = self.leases[task.id]
+        self._replaced_ids.update(record.id for record in task.replaces)
+        for kind in _get_gap_masks(task):
+            insort(self._lease_starts[kind], (task.first_block, task.id))
+        for blocks in _get_sets(self._leased, task, definition):
+            blocks.add(task.first_block, task.last_block)
+
+    def _release_blocks(self, lease: Lease, first_block: int) -> None:
+        for coverage in (self._leased, self._memo):
+            for blocks in _get_sets(coverage, lease.task, lease.definition):
+                blocks.remove(first_block, lease.task.last_block)
+
+    def _list_timelines(self, definition: ChainDefinition, *kinds: RecordKind) -> list[Timeline]:
+        coverage = self._state.coverage
+        if self._removal_count != coverage.removal_count:
+            self._removal_count, self._memo = coverage.removal_count, Coverage()
+        return list_timelines(definition, kinds, (coverage, self._leased), self._memo)
+
+    def _get_measurements(self, event_mask: int) -> _Measurements:
+        return self._data if event_mask else self._discovery
+
+    def _get_last_block(self, definition: ChainDefinition) -> int:
+        base_block = -1 if self._state.base_block is None else self._state.base_block
+        return min(base_block, MAX_BLOCK if definition.end_block is None else definition.end_block)
+
+    def _get_min_split_calls(self, status: TaskStatus) -> float:
+        """Each filter starts anew after a split, and a task with more filters makes more calls at once."""
+        return max(MIN_SPLIT_CALLS, status.calls_per_task**2 / 3 if self.is_rate_limited else 0)
+
+    def _is_far_from_end(self, lease: Lease) -> bool:
+        status = lease.status
+        has_many_blocks = status.last_block - status.next_block >= MIN_BACKLOG_BLOCKS
+        if self.is_rate_limited:
+            return has_many_blocks or status.remaining_calls > TASK_CALLS
+        is_unmeasured = status.next_block == lease.task.first_block
+        return has_many_blocks if is_unmeasured else status.remaining_calls > self._get_task_calls(status)
+
+    def _is_oversized(self, lease: Lease) -> bool:
+        max_calls = MAX_TASK_OVERSIZE * self._get_task_calls(lease.status)
+        if lease.task.ungated_mask:
+            max_calls = min(max_calls, MAX_UNGATED_TASK_CALLS)
+        return lease.status.remaining_calls > max_calls and not lease.task.replaces
+
+    def _get_task_calls(self, nearest: TaskStatus | None) -> float:
+        call_count = max(TASK_CALLS, TASK_OVERHEAD_RATIO * nearest.calls_per_task if nearest else 0)
+        return call_count * (RATE_LIMITED_TASK_SCALE if self.is_rate_limited else 1)
+
+
+def _start_splits(leases: list[Lease]) -> list[str]:
+    for lease in leases:
+        lease.is_splitting = True
+    return [lease.task.id for lease in leases]
+
+
+def _get_record_mask(definition: ChainDefinition, record: Record) -> int:
+    return sum(
+        1 << index for index, source in enumerate(definition.sources) if source.fingerprint in record.sources
+    )
+
+
+def _get_gap_masks(task: Task) -> dict[RecordKind, int]:
+    """Return, by kind, the sources whose missing blocks `task` fetches."""
+    masks = {RecordKind.EVENTS: task.event_mask, RecordKind.CHILDREN: task.child_mask}
+    return {kind: mask for kind, mask in masks.items() if mask and not task.replaces}
+
+
+def _get_sets(coverage: Coverage, task: Task, definition: ChainDefinition) -> Iterator[BlockSet]:
+    for kind, mask in _get_gap_masks(task).items():
+        for source in select_sources(definition, mask):
+            yield coverage.get_blocks(kind, source.fingerprint)

@@ -1,0 +1,161 @@
+"""The leader's side of one worker's connection."""
+
+import heapq
+import itertools
+import math
+import time
+from collections import defaultdict
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+
+import msgspec
+
+from chainfill.coordinator.scheduling.permit_server import PermitServer
+from chainfill.metastore.chain_state import ChainState
+from chainfill.metastore.manifest import Record, RecordKind
+from chainfill.metastore.snapshot import slice_layer
+from chainfill.model.config.model import MAX_BLOCK
+from chainfill.protocol import (
+    ChainUpdate,
+    Channel,
+    Hello,
+    LeaderHeartbeat,
+    WorkerMessage,
+    get_leader_idle_seconds,
+)
+from chainfill.rpc.endpoints.local_permits import LocalPermitSource
+
+WORKER_COUNT_TOLERANCE = 0.1
+
+
+@dataclass
+class _KnownState:
+    """What the worker has been sent about one chain."""
+
+    branch_epoch: int = 0
+    object_generation: int = -1
+    versions: set[str] = field(default_factory=set)
+    frontiers: dict[str, int] = field(default_factory=dict)
+    complete_block: int = -1
+    """The lowest frontier of the sources of `versions`."""
+
+
+class WorkerSession:
+    def __init__(self, hello: Hello, channel: Channel[WorkerMessage], permits: LocalPermitSource) -> None:
+        self.name = hello.name
+        self.node = hello.node
+        self.channel = channel
+        self.permits = PermitServer(permits, channel.send)
+        self.capacity = 0
+        """Tasks per chain, so that a chain whose provider hangs can't occupy the others' slots."""
+        self.error: str | None = None
+        self.error_time = 0.0
+        self.task_chains: dict[str, str] = {}
+        self.fetching_tasks: defaultdict[str, set[str]] = defaultdict(set)
+        """By chain. A task that only waits for a frontier or a commit takes no slot."""
+        self._known_worker_count = 0
+        self._known: defaultdict[str, _KnownState] = defaultdict(_KnownState)
+        for chain, loaded in hello.loaded_children.items():
+            self._known[chain] = _KnownState(loaded.branch_epoch, frontiers=loaded.frontiers)
+
+    def set_error(self, error: str | None) -> None:
+        if self.error is None:
+            self.error_time = time.monotonic()
+        self.error = error
+
+    def count_idle_slots(self, chain: str) -> int:
+        return 0 if self.error else self.capacity - len(self.fetching_tasks[chain])
+
+    def needs_heartbeat(self, worker_count: int, now: float) -> bool:
+        """The worker's intervals follow `worker_count`, so a busy worker must learn of a change too."""
+        is_idle = now - self.channel.send_time > get_leader_idle_seconds(worker_count)
+        return is_idle or not math.isclose(
+            worker_count, self._known_worker_count, rel_tol=WORKER_COUNT_TOLERANCE
+        )
+
+    def send_heartbeat(self, heartbeat: LeaderHeartbeat) -> None:
+        self._known_worker_count = heartbeat.worker_count
+        self.channel.send(heartbeat)
+
+    def send_update(self, chain: str, state: ChainState, last_block: int) -> int:
+        """Send what the worker lacks for a task that ends at `last_block`. Return the number of records."""
+        known = self._known[chain]
+        definitions = [item for item in state.definitions if item.version not in known.versions]
+        has_changed = (
+            bool(definitions)
+            or known.branch_epoch != state.branch_epoch
+            or known.object_generation != state.object_generation
+        )
+        if not has_changed and last_block <= known.complete_block:
+            return 0
+        ancestor = state.get_ancestor(known.branch_epoch)
+        if ancestor is not None:
+            known.frontiers = {key: min(end, ancestor) for key, end in known.frontiers.items()}
+        # Records above a gap open no gate yet, so each frontier says what has been sent.
+        ranges = {
+            source.fingerprint: (
+                known.frontiers.get(source.fingerprint, source.start_block - 1) + 1,
+                min(last_block, state.coverage.get_prefix_end(RecordKind.CHILDREN, source)),
+            )
+            for definition in state.definitions
+            for source in definition.sources
+            if source.factories
+        }
+        known.complete_block = min(
+            (max(first - 1, last) for first, last in ranges.values()), default=MAX_BLOCK
+        )
+        ranges = {key: (first, last) for key, (first, last) in ranges.items() if first <= last}
+        records: list[Record] = []
+        for (kind, sources), layer in state.layers.items():
+            needed = [ranges[key] for key in sources if key in ranges] if kind is RecordKind.CHILDREN else []
+            if needed:
+                firsts, lasts = zip(*needed, strict=True)
+                records += (
+                    msgspec.structs.replace(record, logs=None, row_counts=())  # Only `children` is read.
+                    for record in slice_layer(layer, min(firsts), max(lasts))
+                )
+        known.frontiers.update((key, last) for key, (_, last) in ranges.items())
+        if records or has_changed:
+            self.channel.send(
+                ChainUpdate(
+                    chain, definitions, state.branch_epoch, ancestor, state.object_generation, records
+                )
+            )
+            known.branch_epoch, known.object_generation = state.branch_epoch, state.object_generation
+            known.versions.update(definition.version for definition in definitions)
+        return len(records)
+
+
+class IdleQueue:
+    """The sessions with a free slot for one chain, least loaded first. Entries may be outdated."""
+
+    def __init__(self, chain: str) -> None:
+        self._chain = chain
+        self._heap: list[tuple[int, int, WorkerSession]] = []
+        self._members: set[WorkerSession] = set()
+        self._order = itertools.count()
+
+    def __len__(self) -> int:
+        return len(self._members)
+
+    def add(self, session: WorkerSession) -> None:
+        self._members.add(session)
+        heapq.heappush(self._heap, (len(session.task_chains), next(self._order), session))
+
+    def rebuild(self, sessions: Iterable[WorkerSession]) -> None:
+        self._heap, self._members = [], set()
+        for session in sessions:
+            if session.count_idle_slots(self._chain) > 0:
+                self.add(session)
+
+    def peek(self) -> WorkerSession | None:
+        while self._heap:
+            task_count, _, session = self._heap[0]
+            is_idle = session.count_idle_slots(self._chain) > 0
+            if is_idle and task_count >= len(session.task_chains):
+                return session
+            heapq.heappop(self._heap)
+            self._members.discard(session)
+            if is_idle:
+                self.add(session)
+        return None

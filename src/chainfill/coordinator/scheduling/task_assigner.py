@@ -1,0 +1,199 @@
+"""Decides which worker runs each task of one chain, and how fast the number of tasks grows."""
+
+import logging
+from collections import Counter
+from collections.abc import Collection
+
+from chainfill.coordinator.chain_leader import ChainLeader
+from chainfill.coordinator.scheduling.scheduler import Lease
+from chainfill.coordinator.scheduling.sessions import IdleQueue, WorkerSession
+from chainfill.metastore.manifest import RecordKind
+from chainfill.protocol import AssignTask, CancelTask, ShedTasks, SplitTask, Task, TaskStatus
+from chainfill.rpc.endpoints.local_permits import LocalPermitSource
+
+logger = logging.getLogger(__name__)
+
+SAVE_TIMEOUT_SECONDS = 15.0
+"""Moving a task discards its fetched logs, so a slow store gets this long to take them."""
+GROWTH_INTERVAL_SECONDS = 0.1
+"""Between splits, and under a rate limit between additional tasks, so that each shows its effect first."""
+MAX_TASKS_PER_TICK = 200
+MAX_CHILD_RECORDS_PER_TICK = 10_000
+"""A worker's first task comes with all child records below it, and hundreds of workers can start at once."""
+MAX_WAITING_PERMITS = 3
+"""With more requests than this in the permit queue, the rate is the limit and more tasks gain nothing."""
+WAITING_BYTES_PER_WORKER = 256 << 20
+
+
+class TaskAssigner:
+    def __init__(
+        self, chain: ChainLeader, permits: LocalPermitSource, sessions: Collection[WorkerSession]
+    ) -> None:
+        """`sessions` is a live view of the connected workers."""
+        self.chain = chain
+        self.idle_sessions = IdleQueue(chain.key)
+        self._scheduler = chain.scheduler
+        self._permits = permits
+        self._sessions = sessions
+        self._owners: dict[str, WorkerSession] = {}
+        """By task id."""
+        self._save_times: dict[tuple[str, int], float] = {}
+        """Since when each task has held a fetched block that the watermark or a frontier waits for."""
+        self._sent_update_count = self._broadcast_update_count = -1
+        self._finished_count = 0
+        self._growth_time = 0.0
+
+    def adopt_task(self, session: WorkerSession, task: Task) -> bool:
+        """Return whether `session` may keep a task from an earlier connection or leader."""
+        if is_adopted := self._scheduler.adopt_task(task):
+            self._bind_task(session, task)
+        return is_adopted
+
+    def update_task(self, status: TaskStatus) -> None:
+        self._scheduler.update_task(status)
+        if not status.is_fetching:
+            self._free_slot(self._owners[status.task_id], status.task_id)
+
+    def cancel_task(self, task_id: str) -> None:
+        self._owners[task_id].channel.send(CancelTask(task_id))
+        self.release_task(task_id)
+
+    def release_task(self, task_id: str, is_finished: bool = False) -> None:
+        session = self._owners.pop(task_id)
+        del session.task_chains[task_id]
+        self._free_slot(session, task_id)
+        self._scheduler.release_task(task_id, is_finished)
+        self.chain.on_change()
+
+    def check_awaited_tasks(self, blocks: list[tuple[RecordKind, int]], now: float) -> set[WorkerSession]:
+        """Return the owners of the tasks that hold `blocks`, and move the tasks that fail to save them."""
+        awaited = [
+            (lease, block) for kind, block in blocks for lease in self._scheduler.find_leases(kind, block)
+        ]
+        owners = {self._owners[lease.task.id] for lease, _ in awaited}
+        self._save_times = {
+            (lease.task.id, block): self._save_times.get((lease.task.id, block), now)
+            for lease, block in awaited
+            if self._can_save_block(lease, block)
+        }
+        overdue_ids = {
+            key[0] for key, start in self._save_times.items() if now - start > SAVE_TIMEOUT_SECONDS
+        }
+        for task_id in overdue_ids:
+            logger.warning("Worker %s does not save the lowest range; moving it", self._owners[task_id].name)
+            self.cancel_task(task_id)
+        return owners
+
+    def update_workers(self, is_heartbeat_due: bool) -> None:
+        """Cancel obsolete tasks, and send new children to the tasks that wait for them."""
+        chain = self.chain
+        if chain.cancels_tasks:
+            chain.cancels_tasks = False
+            for task_id in self._scheduler.find_obsolete_tasks():
+                self.cancel_task(task_id)
+        is_broadcast = is_heartbeat_due and self._broadcast_update_count != chain.update_count
+        if is_broadcast:
+            self._broadcast_update_count = chain.update_count
+        if is_broadcast or self._sent_update_count != chain.update_count:
+            self._sent_update_count = chain.update_count
+            last_blocks: dict[WorkerSession, int] = {}
+            leases = self._scheduler.leases if is_broadcast else self._scheduler.ungated_leases
+            for task_id, lease in leases.items():
+                session = self._owners[task_id]
+                last_blocks[session] = max(lease.task.last_block, last_blocks.get(session, 0))
+            for session, last_block in last_blocks.items():
+                session.send_update(chain.key, chain.state, last_block)
+
+    def assign_tasks(self, now: float, considers_merges: bool) -> bool:
+        """Return whether only the pace of assignments held a task back."""
+        chain, scheduler = self.chain, self._scheduler
+        if not chain.state.definitions or not (
+            considers_merges or scheduler.leases or scheduler.repair_ids or self._has_unleased_blocks()
+        ):
+            return False
+        # Pacing counts too, since the first refusal can take many seconds to come.
+        is_paced = self._permits.is_backfill_paced(chain.name)
+        scheduler.is_rate_limited = is_paced or self._permits.has_rate_limit(chain.name)
+        for task_id in scheduler.find_costly_discovery(self._permits.get_range_cap(chain.name)):
+            self.cancel_task(task_id)
+        if considers_merges and (session := self.idle_sessions.peek()) and (task := chain.lease_merge()):
+            self._assign_task(session, task)
+        self._request_splits(scheduler.choose_oversized_tasks())
+        return self._fill_idle_slots(now)
+
+    def rebalance_tasks(self) -> None:
+        """Near the end, a worker can hold many tasks that are each too short to split."""
+        if self._scheduler.is_rate_limited or self._has_unleased_blocks():
+            return
+        leases = self._scheduler.leases.items()
+        counts = Counter(self._owners[task_id] for task_id, lease in leases if lease.status.is_fetching)
+        empty_count = len(self._sessions) - len(counts)
+        for session, task_count in counts.most_common():
+            if (count := min(task_count // 2, empty_count)) == 0:
+                break
+            session.channel.send(ShedTasks(self.chain.key, count))
+            empty_count -= count
+
+    def _fill_idle_slots(self, now: float) -> bool:
+        """Return whether only the pace of assignments held a task back."""
+        scheduler, task_count = self._scheduler, len(self._scheduler.leases)
+        finished_count, self._finished_count = self._finished_count, 0
+        waiting_count = self._permits.get_waiting_count(self.chain.name)
+        if task_count and waiting_count >= max(MAX_WAITING_PERMITS, task_count // 50):
+            return True
+        # Growth by a quarter per tick finds the concurrency that fills the rate without far exceeding it.
+        growth = max(2, task_count // 4) if waiting_count == 0 else 1 + task_count // 50
+        is_growth_due = waiting_count == 0 and now - self._growth_time >= GROWTH_INTERVAL_SECONDS
+        if scheduler.is_rate_limited and task_count and not is_growth_due:
+            growth = 0
+        child_record_count = 0
+        for _ in range(min(finished_count + growth, MAX_TASKS_PER_TICK)):
+            if (session := self.idle_sessions.peek()) is None:
+                return False
+            task = self.chain.lease_task(WAITING_BYTES_PER_WORKER * len(self._sessions))
+            if task is None:
+                if is_growth_due and self._permits.has_spare_rate(self.chain.name):
+                    self._growth_time = now
+                    has_empty_worker = not any(session.fetching_tasks.values())
+                    self._request_splits(scheduler.choose_splits(len(self.idle_sessions), has_empty_worker))
+                    self._request_splits(scheduler.choose_stalled_tasks(now), is_forced=True)
+                return False
+            if scheduler.is_rate_limited:
+                self._growth_time, is_growth_due = now, False
+            child_record_count += self._assign_task(session, task)
+            if child_record_count >= MAX_CHILD_RECORDS_PER_TICK:
+                break
+        return True
+
+    def _has_unleased_blocks(self) -> bool:
+        return any(map(self._scheduler.has_unleased_blocks, self.chain.state.definitions))
+
+    def _can_save_block(self, lease: Lease, block: int) -> bool:
+        """Tell whether `block` is fetched, and its record waits for nothing but the worker."""
+        fetched_blocks = range(block, lease.status.next_block)
+        if not fetched_blocks or lease.task.ungated_mask or self.chain.worker_error:
+            return False
+        # A record needs the header of its last block.
+        return not self._owners[lease.task.id].permits.is_waiting(self.chain.name, fetched_blocks)
+
+    def _request_splits(self, task_ids: list[str], is_forced: bool = False) -> None:
+        for task_id in task_ids:
+            self._owners[task_id].channel.send(SplitTask(task_id, is_forced))
+
+    def _assign_task(self, session: WorkerSession, task: Task) -> int:
+        """Return the number of child records sent with `task`."""
+        child_record_count = self._bind_task(session, task)
+        session.channel.send(AssignTask(task))
+        return child_record_count
+
+    def _bind_task(self, session: WorkerSession, task: Task) -> int:
+        self._owners[task.id] = session
+        session.task_chains[task.id] = self.chain.key
+        session.fetching_tasks[self.chain.key].add(task.id)
+        return session.send_update(self.chain.key, self.chain.state, task.last_block)
+
+    def _free_slot(self, session: WorkerSession, task_id: str) -> None:
+        if task_id in (task_ids := session.fetching_tasks[self.chain.key]):
+            task_ids.remove(task_id)
+            self.idle_sessions.add(session)
+            self._finished_count += 1

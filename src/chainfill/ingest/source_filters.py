@@ -1,0 +1,69 @@
+"""The contracts and events whose logs a task needs."""
+
+from dataclasses import dataclass
+from functools import cached_property
+
+import numpy as np
+from numpy.typing import NDArray
+
+from chainfill.model.abi.model import Event
+from chainfill.model.config.model import FactoryRule
+from chainfill.model.matching import Matcher
+from chainfill.rpc.log_filter import collect_topics, pack_addresses
+
+
+@dataclass(frozen=True, eq=False)
+class Demand:
+    """The logs of one source that a task needs."""
+
+    key: str
+    source_index: int
+    last_block: int
+    events: tuple[Event, ...]
+    address_count: int | None
+    """None if the addresses are unknown or unlimited."""
+    contracts: frozenset[bytes | FactoryRule]
+    has_stored_part: bool
+    """The task leaves out another part of the same source, whose logs are stored."""
+
+    @cached_property
+    def topics(self) -> tuple[bytes, ...] | None:
+        return collect_topics(self.events)
+
+    def get_addresses(self, matcher: Matcher) -> NDArray[np.uint8]:
+        if not self.address_count:
+            return pack_addresses([])
+        source = matcher.definition.sources[self.source_index]
+        addresses = pack_addresses(source.addresses)
+        if not source.factories:
+            return addresses
+        children = matcher.child_sets[source.fingerprint]
+        return np.concatenate([addresses, children.get_addresses(self.last_block)])
+
+
+def build_demands(
+    matcher: Matcher, source_mask: int, ungated_mask: int, last_block: int, creation_only: bool
+) -> list[Demand]:
+    sources = matcher.definition.sources
+    creation_events = {(rule.parent_index, rule.event) for source in sources for rule in source.factories}
+    omitted_names = {source.name for index, source in enumerate(sources) if not source_mask >> index & 1}
+    demands = []
+    for index, source in enumerate(sources):
+        if not source_mask >> index & 1 or source.start_block > last_block:
+            continue
+        events = tuple(
+            event for event in source.events if not creation_only or (index, event) in creation_events
+        )
+        address_count: int | None = len(source.addresses)
+        if source.matches_any_address or (source.factories and ungated_mask >> index & 1):
+            address_count = None
+        elif source.factories:
+            child_count = matcher.child_sets[source.fingerprint].count_children(last_block)
+            address_count = len(source.addresses) + child_count
+        if events and address_count != 0:
+            key = source.fingerprint + "c" * creation_only
+            contracts = frozenset[bytes | FactoryRule]((*source.addresses, *source.factories))
+            demands.append(
+                Demand(key, index, last_block, events, address_count, contracts, source.name in omitted_names)
+            )
+    return demands

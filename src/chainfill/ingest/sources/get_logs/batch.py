@@ -1,0 +1,57 @@
+"""The calls of one request: range queries of one filter, and the checks that go with them."""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from chainfill.ingest.sources.get_logs.gap_checks import Check
+from chainfill.rpc.canary import build_canary_call, has_canary
+from chainfill.rpc.endpoints.permits import Canary, Outcome, QueryShape
+from chainfill.rpc.headers import build_header_call, is_block_missing
+from chainfill.rpc.log_filter import LogFilter
+from chainfill.rpc.request_context import Call, CallResult
+
+CheckTarget = Canary | int
+"""A known log, or the number of a header."""
+
+
+class CheckResult(NamedTuple):
+    check: Check
+    has_passed: bool
+    target: CheckTarget
+    has_log_array: bool
+    """False for a header, and for an error."""
+
+    @property
+    def block_number(self) -> int:
+        return self.target if isinstance(self.target, int) else self.target.block_number
+
+
+class Batch(NamedTuple):
+    log_filter: LogFilter
+    queries: list[QueryShape]
+    checks: list[tuple[Check, CheckTarget]]
+
+    def build_calls(self) -> list[Call]:
+        calls = [
+            self.log_filter.build_range_call(query.first_block, query.last_block) for query in self.queries
+        ]
+        for _, target in self.checks:
+            calls.append(build_header_call(target) if isinstance(target, int) else build_canary_call(target))
+        return calls
+
+    def evaluate_checks(self, results: Sequence[CallResult]) -> list[CheckResult]:
+        """A check that draws an unrelated error neither passes nor fails."""
+        evaluated = []
+        for (check, target), result in zip(self.checks, results[len(self.queries) :], strict=True):
+            if result.failure is not None:
+                if result.failure.outcome is Outcome.TOO_MANY_RESULTS and isinstance(target, Canary):
+                    evaluated.append(CheckResult(check, True, target, has_log_array=False))
+                elif is_block_missing(result):
+                    evaluated.append(CheckResult(check, False, target, has_log_array=False))
+            elif isinstance(target, int):
+                evaluated.append(CheckResult(check, result.value is not None, target, has_log_array=False))
+            elif result.logs is not None:
+                evaluated.append(
+                    CheckResult(check, has_canary(result.logs, target), target, has_log_array=True)
+                )
+        return evaluated

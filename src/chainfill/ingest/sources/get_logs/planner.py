@@ -1,0 +1,207 @@
+"""Chooses the `eth_getLogs` filters of a task by their estimated cost in calls. No I/O and no clock.
+
+See journal/fetch-plans.md.
+"""
+
+import math
+from collections.abc import Iterator, Sequence
+from functools import partial
+from typing import NamedTuple
+
+import numpy as np
+from msgspec import Struct, field
+from numpy.typing import NDArray
+
+from chainfill.ingest.source_filters import Demand, build_demands
+from chainfill.ingest.sources.get_logs.density_forecast import estimate_call_ratio
+from chainfill.ingest.sources.get_logs.log_statistics import LogMeter, LogStatistics
+from chainfill.ingest.sources.get_logs.merge_memory import MergeReservation, get_filter_memory
+from chainfill.ingest.sources.get_logs.plans import Group, Plan, build_plan, divide_group
+from chainfill.model.logs import LogBatch
+from chainfill.model.matching import Matcher
+from chainfill.rpc.endpoints.limits import MAX_RESULTS
+from chainfill.rpc.endpoints.permits import EndpointLimits
+from chainfill.rpc.log_filter import LogFilter
+
+SCAN_PENALTY = 1.05
+"""At equal calls a list is better, since it moves fewer bytes."""
+DISCOVERY_PENALTY = 1.1
+"""A separate discovery pass also adds tasks, and its lists may meet a cap that is not known yet."""
+PARTIAL_RESPONSE_CALLS = 0.5
+SIBLING_FILTER_CALLS = 0.9
+"""Each further filter starts with a guessed share and ends with a partial response."""
+SHARE_ERROR = 0.05
+"""Of a filter's share of the logs, which was measured on earlier blocks."""
+MAX_FIRST_PLAN_COST = 3.0
+"""Relative to the cheapest plan."""
+MAX_SPILL_RATIO = 8
+LONG_BLOCK_COUNT = 1 << 40
+"""Over this many blocks, the fixed costs of a plan vanish."""
+
+
+class FetchHint(Struct):
+    """What a task has measured, for the tasks on neighbouring blocks."""
+
+    calls_per_block: float = 0.0
+    calls_per_task: float = 1.0
+    """The fixed cost of one more task."""
+    statistics: LogStatistics = field(default_factory=LogStatistics)
+    limits: EndpointLimits = EndpointLimits()
+    """The provider's caps, for the plan that a task chooses before its first permit."""
+
+
+class PlannedFilter(NamedTuple):
+    log_filter: LogFilter
+    share: float
+    share_error: float
+
+
+class Planner:
+    def __init__(
+        self,
+        matcher: Matcher,
+        source_mask: int,
+        ungated_mask: int,
+        last_block: int,
+        statistics: LogStatistics,
+        creation_only: bool,
+        reservation: MergeReservation,
+    ) -> None:
+        self.may_spill = True
+        self._reservation = reservation
+        self._source_mask = source_mask
+        self._matcher = matcher
+        self._ungated_mask = ungated_mask & source_mask
+        self._build_demands = partial(build_demands, matcher, source_mask, creation_only=creation_only)
+        self._demands = self._build_demands(ungated_mask, last_block)
+        self.meter = LogMeter(self._demands, 0 if creation_only else ungated_mask, statistics)
+        self.statistics = self.meter.statistics
+
+    def lower_last_block(self, last_block: int) -> None:
+        """Leave the children that are created after `last_block` out of later plans."""
+        self._demands = self._build_demands(self._ungated_mask, last_block)
+
+    def build_hint(self, plan: Plan, limits: EndpointLimits) -> FetchHint:
+        return FetchHint(
+            calls_per_block=self.estimate_calls(plan, LONG_BLOCK_COUNT, limits) / LONG_BLOCK_COUNT,
+            calls_per_task=float(max(1, plan.filter_count)),
+            statistics=self.statistics.select_demands(self._demands),
+            limits=EndpointLimits(
+                max_range=limits.max_range,
+                max_results=limits.max_results,
+                uncapped_range=limits.uncapped_range,
+                max_addresses=limits.max_addresses,
+                requires_address=limits.requires_address,
+                has_rate_limit=limits.has_rate_limit,
+            ),
+        )
+
+    def choose_first_plan(self, block_count: int, limits: EndpointLimits) -> Plan:
+        """Start with few filters: one response measures what the hint knows only of other blocks."""
+        estimate_calls = partial(self.estimate_calls, block_count=block_count, limits=limits)
+        plans = sorted(self._list_plans(self._demands, limits), key=estimate_calls)
+        max_calls = MAX_FIRST_PLAN_COST * estimate_calls(plans[0])
+        candidates = (plan for plan in plans if estimate_calls(plan) <= max_calls)
+        return min(candidates, key=lambda plan: plan.filter_count)
+
+    def choose_plan(self, block_count: int, limits: EndpointLimits) -> Plan:
+        estimate_calls = partial(self.estimate_calls, block_count=block_count, limits=limits)
+        plan = min(self._list_plans(self._demands, limits), key=estimate_calls)
+        return min([plan, *self._add_siblings(plan, limits)], key=estimate_calls)
+
+    def estimate_calls(self, plan: Plan, block_count: int, limits: EndpointLimits) -> float:
+        range_calls = max(1.0, block_count / (limits.max_range or math.inf))
+        filter_memory = get_filter_memory(self._reservation.get_fair_logs(), plan.filter_count)
+        response_limit = self.get_spill_ratio(plan, limits) * filter_memory
+        if limits.truncation_count is not None:
+            # Ranges are not sized for a cap that only truncates, but it costs the same calls.
+            response_limit = min(response_limit, max(limits.truncation_count, limits.max_log_count, 1))
+        call_count = 0.0
+        for group in plan.groups:
+            list_density = (self.statistics.estimate_density(group) or 0.0) / group.list_count
+            shares = [topic_set.share for topic_set in group.topic_sets] or [1.0]
+            # Filters with unequal shares cover less of each other's ranges than equal ones.
+            call_ratio = self._estimate_call_ratio(group.list_count * sum(map(math.sqrt, shares)) ** 2)
+            group_calls = PARTIAL_RESPONSE_CALLS + (group.filter_count - 1) * SIBLING_FILTER_CALLS
+            for share in shares:
+                density = share * list_density
+                uncapped_count = min(MAX_RESULTS, density * limits.uncapped_range)
+                logs_per_call = min(max(limits.max_results / call_ratio, uncapped_count), response_limit)
+                group_calls += group.list_count * max(block_count * density / logs_per_call, range_calls)
+            call_count += group_calls * (SCAN_PENALTY if group.is_scan else 1.0)
+        return call_count
+
+    def get_spill_ratio(self, plan: Plan, limits: EndpointLimits) -> int:
+        """Return how many times the memory of its filter a response may take. See `MergeBuffer`."""
+        # Spilling trades CPU time for calls, which pays only under a rate limit and for required filters.
+        is_useful = limits.has_rate_limit and plan.filter_count > 1 and not plan.has_optional_filters
+        return MAX_SPILL_RATIO if is_useful and self.may_spill else 1
+
+    def estimate_discovery_gain(self, last_block: int, limits: EndpointLimits) -> float:
+        """Estimate the calls per block that address lists save, once the children are known in advance."""
+        scan_cost = self._estimate_calls_per_block(self._source_mask, last_block, limits)
+        return scan_cost - DISCOVERY_PENALTY * self._estimate_calls_per_block(0, last_block, limits)
+
+    def estimate_split_gain(self, first_block: int, last_block: int, limits: EndpointLimits) -> float:
+        """Estimate the calls that the lower half saves if its lists omit the children of the upper half."""
+        middle = (first_block + last_block) // 2
+        whole_cost, half_cost = (
+            self._estimate_calls_per_block(self._ungated_mask, block, limits)
+            for block in (last_block, middle)
+        )
+        return (whole_cost - half_cost) * (middle - first_block)
+
+    def build_filters(self, group: Group) -> list[PlannedFilter]:
+        """Return the filters of `group`, smallest share first. No log satisfies two of them."""
+        count = group.list_count
+        address_lists: list[tuple[NDArray[np.uint8] | None, float, float]] = []
+        addresses = None
+        if not group.is_scan:
+            addresses = np.concatenate([demand.get_addresses(self._matcher) for demand in group.demands])
+        if addresses is None or count == 1:
+            address_lists.append((addresses, 1.0, 0.0))
+        else:
+            # Interleaving spreads old and new contracts, and so the density, evenly over the lists.
+            for part in (np.ascontiguousarray(addresses[start::count]) for start in range(count)):
+                address_lists.append((part, *self.meter.estimate_list_share(part, count)))
+        drift = SHARE_ERROR if group.filter_count > 1 else 0.0
+        filters = [
+            PlannedFilter(LogFilter(topics, address_list), topic_share * list_share, math.hypot(error, drift))
+            for topics, topic_share in group.topic_sets or [(group.topics, 1.0)]
+            for address_list, list_share, error in address_lists
+        ]
+        return sorted(filters, key=lambda planned: planned.share)
+
+    def match_logs(self, logs: LogBatch) -> NDArray[np.uint64]:
+        """Return the sources that each row matches, or may match once children are known."""
+        masks = self._matcher.match(logs, self._source_mask)
+        if self._ungated_mask:
+            masks |= self._matcher.match_events(logs, self._ungated_mask)
+        return masks
+
+    def _estimate_calls_per_block(self, ungated_mask: int, last_block: int, limits: EndpointLimits) -> float:
+        """Of the cheapest plan for a task with this `ungated_mask` and `last_block`."""
+        plans = self._list_plans(self._build_demands(ungated_mask, last_block), limits)
+        return min(self.estimate_calls(plan, LONG_BLOCK_COUNT, limits) for plan in plans) / LONG_BLOCK_COUNT
+
+    def _list_plans(self, demands: Sequence[Demand], limits: EndpointLimits) -> Iterator[Plan]:
+        optional = [demand for demand in demands if demand.address_count is not None]
+        required = [demand for demand in demands if demand.address_count is None]
+        optional.sort(
+            key=lambda demand: self.statistics.decoy_ratios.get(demand.key, 0.0) / (demand.address_count or 1)
+        )
+        for scan_count in range(1 if limits.requires_address else len(optional) + 1):
+            yield build_plan(required + optional[:scan_count], optional[scan_count:], limits)
+
+    def _estimate_call_ratio(self, filter_count: float) -> float:
+        """Of `filter_count` equal filters, each extrapolates over `1 / filter_count` of its range."""
+        sibling_ratio = estimate_call_ratio(self.statistics.errors.from_siblings)
+        extrapolation_ratio = estimate_call_ratio(self.statistics.errors.extrapolated)
+        return sibling_ratio + (extrapolation_ratio - sibling_ratio) / filter_count
+
+    def _add_siblings(self, plan: Plan, limits: EndpointLimits) -> Iterator[Plan]:
+        """Yield `plan` with one of its groups divided into more filters, as far as memory allows."""
+        spare_count = self._reservation.get_available_logs() // limits.max_results - plan.filter_count
+        for index, group in enumerate(plan.groups):
+            for divided in divide_group(group, self.statistics.topic_shares, group.list_count + spare_count):
+                yield Plan((*plan.groups[:index], divided, *plan.groups[index + 1 :]), True)

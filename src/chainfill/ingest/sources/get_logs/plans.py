@@ -1,0 +1,120 @@
+"""The ways to fetch a task's demands with `eth_getLogs` filters.
+
+A source is either *listed*, by its addresses in as many filters as the caps demand, or *scanned*, by its
+topics alone, which also returns the logs of unrelated contracts (decoys). See journal/fetch-plans.md.
+"""
+
+import heapq
+import math
+from collections.abc import Iterable, Iterator, Sequence
+from dataclasses import replace
+from typing import NamedTuple
+
+from chainfill.ingest.source_filters import Demand
+from chainfill.rpc.endpoints.permits import EndpointLimits
+from chainfill.rpc.log_filter import collect_topics
+
+MAX_SIBLING_COUNT = 6
+"""A group is divided into at most this many filters for the sake of its forecast."""
+MIN_SIBLING_SHARE = 0.04
+MIN_SIBLING_ADDRESS_COUNT = 40
+
+
+class TopicSet(NamedTuple):
+    topics: tuple[bytes, ...]
+    share: float
+    """Of the logs of its group."""
+
+
+class Group(NamedTuple):
+    """Demands that share their filters: one for each address list and topic set."""
+
+    demands: tuple[Demand, ...]
+    list_count: int
+    is_scan: bool
+    topic_sets: tuple[TopicSet, ...] = ()
+    """Empty if every filter has all topics."""
+
+    @property
+    def filter_count(self) -> int:
+        return self.list_count * max(1, len(self.topic_sets))
+
+    @property
+    def topics(self) -> tuple[bytes, ...] | None:
+        return collect_topics(event for demand in self.demands for event in demand.events)
+
+    @property
+    def address_count(self) -> int:
+        return sum(demand.address_count or 0 for demand in self.demands)
+
+
+class Plan(NamedTuple):
+    groups: tuple[Group, ...]
+    has_optional_filters: bool = False
+    """Whether it has more filters than the caps require."""
+
+    @property
+    def filter_count(self) -> int:
+        return sum(group.filter_count for group in self.groups)
+
+
+def divide_group(group: Group, topic_shares: dict[bytes, float], max_filter_count: int) -> Iterator[Group]:
+    """Yield `group` with more filters. Topics come first: a contract's burst shows in only one list."""
+    max_filter_count = min(max_filter_count, MAX_SIBLING_COUNT)
+    divided = group
+    for set_count in range(2, max_filter_count // group.list_count + 1):
+        topic_sets = _divide_topics(group.topics or (), topic_shares, set_count)
+        if topic_sets[0].share < MIN_SIBLING_SHARE:
+            break
+        yield (divided := group._replace(topic_sets=topic_sets))
+    if not group.is_scan:
+        max_list_count = min(
+            max_filter_count // max(1, len(divided.topic_sets)),
+            group.address_count // MIN_SIBLING_ADDRESS_COUNT,
+        )
+        for list_count in range(group.list_count + 1, max_list_count + 1):
+            yield divided._replace(list_count=list_count)
+
+
+def build_plan(scanned: Sequence[Demand], listed: Sequence[Demand], limits: EndpointLimits) -> Plan:
+    # A scan would return the logs of the stored part, so it must save more than one address list.
+    short_lists = [
+        demand
+        for demand in scanned
+        if demand.has_stored_part and (demand.address_count or math.inf) <= limits.max_addresses
+    ]
+    scanned, listed = [demand for demand in scanned if demand not in short_lists], [*listed, *short_lists]
+    groups = [Group(tuple(scanned), 1, True)] if scanned else []
+    listed_groups: dict[object, list[Demand]] = {}
+    for demand in listed:
+        # A filter returns each of its topics for each of its addresses, and an anonymous event lifts the
+        # topic condition. Under a range cap, fetching a stored part again costs less than another filter.
+        needs_own_topics = demand.topics is None or (demand.has_stored_part and not limits.max_range)
+        listed_groups.setdefault(demand.topics if needs_own_topics else (), []).append(demand)
+    for demands in map(_list_contracts_once, listed_groups.values()):
+        address_count = sum(demand.address_count or 0 for demand in demands)
+        groups.append(Group(demands, math.ceil(address_count / limits.max_addresses), False))
+    return Plan(tuple(groups))
+
+
+def _list_contracts_once(demands: Sequence[Demand]) -> tuple[Demand, ...]:
+    """Clear `address_count` where a larger or earlier demand has the same contracts for other events."""
+    ordered = sorted(demands, key=lambda demand: -len(demand.contracts))
+    repeated = {
+        demand
+        for index, demand in enumerate(ordered)
+        if any(demand.contracts <= other.contracts for other in ordered[:index])
+    }
+    return tuple(replace(demand, address_count=0) if demand in repeated else demand for demand in demands)
+
+
+def _divide_topics(
+    topics: Iterable[bytes], shares: dict[bytes, float], set_count: int
+) -> tuple[TopicSet, ...]:
+    """Return sets of about equal shares, smallest first."""
+    ranked = sorted(((shares.get(topic, 0.0), topic) for topic in topics), reverse=True)
+    total = sum(share for share, _ in ranked) or 1.0
+    sets: list[tuple[float, tuple[bytes, ...]]] = [(0.0, ())] * set_count
+    for share, topic in ranked:
+        heapq.heapreplace(sets, (sets[0][0] + share / total, (*sets[0][1], topic)))
+    return tuple(TopicSet(members, share) for share, members in sorted(sets))

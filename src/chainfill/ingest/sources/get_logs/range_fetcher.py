@@ -1,0 +1,266 @@
+"""`RangeFetcher`: the logs of a task's finalized blocks, as a stream of ranges that are proven complete."""
+
+import logging
+from collections.abc import AsyncGenerator
+from contextlib import aclosing
+from dataclasses import dataclass
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from chainfill.ingest.sources.get_logs.filter_stream import FilterRefusedError, FilterStream
+from chainfill.ingest.sources.get_logs.merge_buffer import SpillError
+from chainfill.ingest.sources.get_logs.merge_memory import MergeBudget, MergeReservation
+from chainfill.ingest.sources.get_logs.plan_runner import MemoryContentionError, PlanRunner
+from chainfill.ingest.sources.get_logs.planner import FetchHint, Planner
+from chainfill.ingest.sources.get_logs.plans import Group, Plan
+from chainfill.ingest.sources.get_logs.range_sizer import RangeSizer
+from chainfill.ingest.timestamps import add_timestamps
+from chainfill.model.logs import LogBatch
+from chainfill.model.matching import Matcher
+from chainfill.rpc.client import ChainClient
+from chainfill.rpc.endpoints.permits import EndpointLimits
+from chainfill.rpc.errors import AddressFilterRequiredError, InvalidResponseError
+from chainfill.rpc.log_filter import LogFilter
+from chainfill.rpc.request_context import wait_before_retry
+from chainfill.rpc.stall_tracker import StallTracker
+
+__all__ = ["FetchHint", "FetchedRange", "RangeFetcher"]
+
+logger = logging.getLogger(__name__)
+
+REPLAN_GAIN = 0.98
+"""A task changes its plan when the other one costs at most this share of the calls."""
+REPLAN_INTERVAL = 6
+"""Plans are compared after each of the first ranges, and then once in this many."""
+MIN_SPLIT_CALLS_PER_FILTER = 6
+MAX_EXCESS_SCAN_CALLS = 16
+"""An ungated task ends early once a separate discovery pass would have saved this many calls."""
+STALL_TIMEOUT = 15.0
+"""A task that holds up others for this long, by stalling or by preceding a lower one, frees its memory."""
+
+
+@dataclass(frozen=True, slots=True)
+class FetchedRange:
+    logs: LogBatch
+    first_block: int
+    last_block: int
+    last_block_hash: bytes | None
+
+
+class RangeFetcher:
+    """Iterate it once, under `contextlib.aclosing`. It retries until cancelled.
+
+    Rows carry their matches within `source_mask`. The children of the sources in `ungated_mask` are not
+    known yet, so all rows with their events match; where that costs more than a discovery pass, the fetcher
+    lowers `last_block`. `creation_only` fetches only creation events. Fetchers that run at the same time
+    must share one `merge_budget`.
+    Raises `AddressFilterRequiredError` if there are ungated sources and no endpoint serves a topic scan.
+    """
+
+    def __init__(
+        self,
+        client: ChainClient,
+        matcher: Matcher,
+        source_mask: int,
+        ungated_mask: int,
+        first_block: int,
+        last_block: int,
+        head_block: int,
+        hint: FetchHint | None,
+        *,
+        creation_only: bool = False,
+        merge_budget: MergeBudget | None = None,
+    ) -> None:
+        self.last_block = last_block
+        self.discovery_gain = 0.0
+        """Under a range cap, the calls per block that are saved when the children are known in advance."""
+        self.needs_split = False
+        """Under a range cap, whether the children of the upper half make the lower half more expensive."""
+        self._excess_scan_calls = 0.0
+        self._counted_block = first_block - 1
+        """The last block that `_excess_scan_calls` includes."""
+        self._client = client
+        self._matcher = matcher
+        self._ungated_mask = ungated_mask & source_mask
+        self._creation_only = creation_only
+        self._next_block = first_block
+        self._head_block = head_block
+        hint = hint or FetchHint()
+        self._initial_limits = hint.limits
+        self._reservation = MergeReservation(
+            merge_budget or MergeBudget(), matcher.definition.key, first_block
+        )
+        self._planner = Planner(
+            matcher, source_mask, ungated_mask, last_block, hint.statistics, creation_only, self._reservation
+        )
+        self._runner: PlanRunner | None = None
+        self._needs_addresses = False
+        self._range_count = 0
+        self._stall_timeout = STALL_TIMEOUT
+        self._plan = self._planner.choose_first_plan(last_block - first_block + 1, self._get_limits())
+
+    def __aiter__(self) -> AsyncGenerator[FetchedRange, None]:
+        return self._fetch_ranges()
+
+    @property
+    def remaining_calls(self) -> float:
+        return self._estimate_calls(self._plan) if self._next_block <= self.last_block else 0.0
+
+    @property
+    def hint(self) -> FetchHint:
+        return self._planner.build_hint(self._plan, self._get_limits())
+
+    @property
+    def has_measured(self) -> bool:
+        """Whether `hint` describes this task's blocks, and tells their matches from their decoys."""
+        return self._range_count > 0 and not self._planner.meter.lacks_decoy_ratios
+
+    def record_matches(self, logs: LogBatch, masks: NDArray[np.uint64]) -> None:
+        """`masks` has the matches of the `logs` of an ungated range, now that their children are known."""
+        had_measured = self.has_measured
+        self._planner.meter.record_ungated_decoys(logs, masks)
+        if not had_measured:
+            self._update_gains()
+
+    def split(self, is_forced: bool = False) -> tuple[int, int] | None:
+        """Give up the upper half of the unfetched blocks, if `is_forced` or that is worth the extra calls.
+
+        A task that is too short for that lets more of its filters ask at the same time.
+        """
+        self.needs_split = False
+        fetched_block = self._runner.get_complete_block() + 1 if self._runner else self._next_block
+        middle = (fetched_block + self.last_block) // 2
+        is_long_enough = self.remaining_calls >= MIN_SPLIT_CALLS_PER_FILTER * max(1, self._plan.filter_count)
+        if not (is_long_enough or is_forced) or not fetched_block <= middle < self.last_block:
+            if self._runner is not None:
+                self._runner.concurrent_share = 1.0
+            return None
+        upper_half = (middle + 1, self.last_block)
+        self.last_block = middle
+        self._planner.lower_last_block(middle)
+        return upper_half
+
+    async def _fetch_ranges(self) -> AsyncGenerator[FetchedRange, None]:
+        with self._reservation, StallTracker(self._client.report) as stall:
+            while self._next_block <= self.last_block:
+                try:
+                    async with aclosing(self._run_plan()) as ranges:
+                        async for fetched in ranges:
+                            stall.reset()
+                            yield fetched
+                            del fetched  # Free its logs during the next request.
+                except FilterRefusedError as error:
+                    if error.needs_addresses and self._ungated_mask:
+                        raise AddressFilterRequiredError(
+                            f"blocks from {self._next_block} can only be fetched by address, "
+                            "and their children are not known yet"
+                        ) from None
+                    self._needs_addresses |= error.needs_addresses
+                except MemoryContentionError:
+                    self._stall_timeout *= 2  # The provider may only be slow.
+                except SpillError as error:
+                    logger.warning("Requesting smaller responses, since spilling to disk failed: %s", error)
+                    self._planner.may_spill = False
+                except InvalidResponseError as error:
+                    logger.warning("Fetching from block %d again: %s", self._next_block, error)
+                    endpoint = self._client.chain.endpoints[0]
+                    stall.record_failure(endpoint, self._next_block, self.last_block, str(error))
+                    await wait_before_retry(stall.failure_count)
+                else:
+                    continue
+                self._plan = self._choose_plan()
+
+    async def _run_plan(self) -> AsyncGenerator[FetchedRange, None]:
+        """Yield ranges until the task ends or needs another plan."""
+        plan = self._plan
+        runner = self._runner = PlanRunner(
+            plan,
+            self._planner,
+            self._reservation,
+            self._next_block,
+            lambda: self.last_block,
+            self._get_limits,
+            self._create_stream,
+        )
+        try:
+            while self._next_block <= self.last_block and self._plan is plan:
+                complete_block = await runner.advance_filters(self._stall_timeout)
+                self._limit_excess_scan(complete_block)
+                for last_block in runner.choose_range_ends(complete_block):
+                    yield await self._finish_range(*runner.merge_logs(last_block))
+        finally:
+            self._runner = None
+            await runner.aclose()
+
+    def _limit_excess_scan(self, complete_block: int) -> None:
+        """End at `complete_block` if decoys have long cost more calls than a discovery pass would have."""
+        if not (self._ungated_mask and self.has_measured and (max_range := self._get_limits().max_range)):
+            return
+        excess_per_block = self.discovery_gain - 1 / max_range
+        block_count, self._counted_block = complete_block - self._counted_block, complete_block
+        self._excess_scan_calls = max(0.0, self._excess_scan_calls + excess_per_block * block_count)
+        remaining_excess = excess_per_block * (self.last_block - complete_block)
+        if min(self._excess_scan_calls, remaining_excess) > MAX_EXCESS_SCAN_CALLS:
+            self.last_block = complete_block
+
+    def _update_gains(self) -> None:
+        if self.has_measured and not self._creation_only and (limits := self._get_limits()).max_range:
+            self.discovery_gain = self._planner.estimate_discovery_gain(self.last_block, limits)
+            split_gain = self._planner.estimate_split_gain(self._next_block, self.last_block, limits)
+            self.needs_split = split_gain > MIN_SPLIT_CALLS_PER_FILTER * (self._plan.filter_count + 1)
+
+    def _create_stream(self, group: Group, log_filter: LogFilter, sizer: RangeSizer) -> FilterStream:
+        return FilterStream(
+            self._client,
+            log_filter,
+            sizer,
+            self._next_block,
+            lambda: self.last_block,
+            self._head_block,
+            is_scan_avoidable=self._ungated_mask != 0 or group.address_count > 0,
+        )
+
+    async def _finish_range(self, logs: LogBatch, last_block: int) -> FetchedRange:
+        first_block = self._next_block
+        self._planner.meter.record_range(logs, last_block - first_block + 1)
+        if self._matcher.definition.block_timestamps:
+            logs = await add_timestamps(self._client, logs)
+        self._next_block = last_block + 1
+        self._range_count += 1
+        if self._range_count < REPLAN_INTERVAL or self._range_count % REPLAN_INTERVAL == 0:
+            self._review_plan()
+            self._update_gains()
+        has_hash = len(logs) and logs.block_number[-1] == last_block
+        return FetchedRange(
+            logs, first_block, last_block, logs.block_hash[-1].tobytes() if has_hash else None
+        )
+
+    def _get_limits(self) -> EndpointLimits:
+        """Combine the endpoints' limits: the filters must fit every endpoint, the ranges only one."""
+        known = list(self._client.limits.values()) or [self._initial_limits]
+        if len(known) == 1 and not self._needs_addresses:
+            return known[0]
+        return msgspec.structs.replace(
+            max(known, key=lambda limits: limits.max_range or 1 << 62),
+            max_addresses=min(limits.max_addresses for limits in known),
+            requires_address=self._needs_addresses or any(limits.requires_address for limits in known),
+        )
+
+    def _choose_plan(self) -> Plan:
+        return self._planner.choose_plan(self.last_block - self._next_block + 1, self._get_limits())
+
+    def _estimate_calls(self, plan: Plan) -> float:
+        return self._planner.estimate_calls(plan, self.last_block - self._next_block + 1, self._get_limits())
+
+    def _review_plan(self) -> None:
+        plan, other_plan = self._plan, self._choose_plan()
+        fair_filter_count = self._reservation.get_fair_logs() // self._get_limits().max_results
+        is_over_share = plan.has_optional_filters and plan.filter_count >= 2 * fair_filter_count
+        # The filters of the current plan have already fetched about one response each.
+        remaining_calls = self._estimate_calls(plan) - plan.filter_count + 1
+        # A change discards what they have fetched ahead, and starts from guessed densities.
+        other_calls = self._estimate_calls(other_plan) + plan.filter_count - 1
+        if is_over_share or other_calls < REPLAN_GAIN * remaining_calls:
+            self._plan = other_plan

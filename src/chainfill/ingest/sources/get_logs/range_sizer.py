@@ -1,0 +1,128 @@
+"""Chooses how many blocks to ask for, from the forecast and from refusals. No I/O and no clock."""
+
+import math
+from collections.abc import Callable
+
+from chainfill.ingest.sources.get_logs.density_forecast import DensityForecast
+from chainfill.rpc.endpoints.limits import MAX_RESULTS, is_filter_accepted
+from chainfill.rpc.endpoints.permits import EndpointLimits, Outcome, QueryShape
+from chainfill.rpc.failures import Failure
+
+INITIAL_BLOCK_COUNT = 1_000
+TYPICAL_LOG_BYTES = 350.0
+MAX_GROWTH = 64
+WITNESS_LOG_COUNT = 12
+FAILURES_BEFORE_SHRINKING = 6
+MIN_RESPONSES_PER_MISS = 8
+"""Refusals that state no limit, and follow each other sooner than this, are no forecast errors."""
+CAP_SHARE_DECREASE = 0.85
+CAP_SHARE_INCREASE = 1.002
+
+
+class RangeSizer:
+    def __init__(self, forecast: DensityForecast, get_max_bytes: Callable[[], float]) -> None:
+        """`get_max_bytes` returns the memory that the logs of one response may take."""
+        self.forecast = forecast
+        self.bytes_per_log = TYPICAL_LOG_BYTES
+        self._get_max_bytes = get_max_bytes
+        self.failure_count = 0
+        """Since the last answer, without those for the rate."""
+        self._cap_share = 1.0
+        """Below 1 where responses are refused under the endpoint's result cap: they hit a cap on bytes."""
+        self._responses_since_miss = math.inf
+        self._block_limit = math.inf
+        self._limit_growth = math.inf
+        self._refusal_count = 0
+        self._last_signature: int | None = None
+
+    def get_block_count(self, first_block: int, limits: EndpointLimits) -> int:
+        forecast, max_log_count = self.forecast, self._get_max_log_count()
+        log_count = forecast.choose_log_count(first_block, self._cap_share * limits.max_results)
+        block_count = forecast.estimate_block_count(first_block, min(log_count, max_log_count))
+        if block_count is not None and block_count < limits.uncapped_range:
+            max_block_count = forecast.estimate_block_count(first_block, max_log_count)
+            block_count = max(block_count, min(limits.uncapped_range, max_block_count or 0))
+        # A range that repeats a known block needs a second one to make progress.
+        block_count = INITIAL_BLOCK_COUNT if block_count is None else max(2.0, block_count)
+        return max(1, int(min(block_count, self._block_limit, limits.max_range or math.inf)))
+
+    def is_range_capped(self, limits: EndpointLimits) -> bool:
+        """Whether the next range is `max_range` blocks, whatever the siblings' responses show."""
+        density = self.forecast.density or 0.0
+        return limits.max_range is not None and density * limits.max_range < limits.max_results / 2
+
+    def get_witness_margin(self) -> int:
+        """Return how many blocks very probably hold a log."""
+        density = self.forecast.density
+        return math.ceil(WITNESS_LOG_COUNT / density) if density else INITIAL_BLOCK_COUNT
+
+    def record_answer(self, block_count: int, has_progressed: bool) -> None:
+        self.failure_count = 0
+        if not has_progressed:
+            return
+        if self._refusal_count == 0:
+            self._responses_since_miss += 1
+            self._cap_share = min(1.0, self._cap_share * CAP_SHARE_INCREASE)
+        growth_limit = MAX_GROWTH * max(block_count, INITIAL_BLOCK_COUNT)
+        self._block_limit = min(self._block_limit * self._limit_growth + 1, growth_limit)
+        self._refusal_count = 0
+        self._last_signature = None
+
+    def record_failure(self, failure: Failure, query: QueryShape, limits: EndpointLimits) -> bool:
+        """Shrink the next request if that may help. Return whether the failure is about the size."""
+        outcome, block_count = failure.outcome, query.block_count
+        is_repeat = failure.signature == self._last_signature
+        self._last_signature = failure.signature
+        self.failure_count += outcome is not Outcome.RATE_LIMITED
+        if outcome is Outcome.UNKNOWN_ERROR and (
+            is_repeat or failure.signature in limits.size_error_signatures
+        ):
+            self._last_signature = None if block_count > 1 else failure.signature
+            if failure.signature not in limits.size_error_signatures and not is_filter_accepted(
+                query.address_count, limits.accepted_address_count, limits.has_accepted_topic_scan
+            ):
+                # One block tells whether the filter or the range is refused.
+                self.limit_block_count(1)
+                return self.failure_count >= FAILURES_BEFORE_SHRINKING
+        elif outcome in (Outcome.QUERY_TOO_SLOW, Outcome.TIMEOUT):
+            self.limit_block_count(block_count // 2, growth=1.2)
+            return outcome is Outcome.QUERY_TOO_SLOW
+        elif outcome not in (Outcome.RANGE_TOO_WIDE, Outcome.TOO_MANY_RESULTS):
+            # Some gateways answer a query that is too large with a generic error, or drop the connection.
+            if self.failure_count >= FAILURES_BEFORE_SHRINKING:
+                self.limit_block_count(block_count // 2, growth=4.0)
+            return False
+        self._shrink_after_refusal(failure, query)
+        return True
+
+    def limit_block_count(self, block_count: int, growth: float = math.inf) -> None:
+        """The limit is multiplied by `growth` after each response that makes progress."""
+        self._block_limit = max(1, block_count)
+        self._limit_growth = growth
+
+    def _shrink_after_refusal(self, failure: Failure, query: QueryShape) -> None:
+        is_near_miss = self._refusal_count == 0 and self.forecast.has_measured
+        if is_near_miss and failure.outcome is not Outcome.RANGE_TOO_WIDE and failure.stated_limit is None:
+            if self._responses_since_miss < MIN_RESPONSES_PER_MISS:
+                self._cap_share *= CAP_SHARE_DECREASE
+            self._responses_since_miss = 0
+        self._refusal_count += 1
+        hint = failure.suggested_range
+        # A hint may repeat the refused range, or break another cap, so one that has failed is the last.
+        if hint and hint[0] == query.first_block <= hint[1] < query.last_block and self._refusal_count == 1:
+            self.limit_block_count(hint[1] - hint[0] + 1)
+        elif (
+            failure.outcome is Outcome.RANGE_TOO_WIDE and 0 < (failure.stated_limit or 0) < query.block_count
+        ):
+            self.limit_block_count(failure.stated_limit or 1)
+            self._refusal_count = 0
+        else:
+            self.limit_block_count(
+                int(
+                    query.block_count
+                    * (0.7 if self._refusal_count <= 2 and self.forecast.has_measured else 0.3)
+                )
+            )
+
+    def _get_max_log_count(self) -> float:
+        return min(self._get_max_bytes() / self.bytes_per_log, MAX_RESULTS)

@@ -1,0 +1,254 @@
+"""The replicated metadata store: etcd, with failover between its members.
+
+A paused member accepts connections and never answers, so a timeout would cost seconds. Reads are hedged
+instead, and the member that answers first gets the later calls. A write is sent only once, because a
+delayed copy could undo a later write; while it is pending, hedged reads show whether to keep waiting.
+
+Under overload this must not add load. So the delays follow the observed latency, and a call that is no
+longer needed still runs to its end, so that its latency counts.
+
+etcd 3.4 drops a ReadIndex request that reaches a new leader before its first commit, and the member then
+holds all linearizable range requests until that one times out. Reads go through the Raft log meanwhile.
+"""
+
+import asyncio
+import contextlib
+import statistics
+import time
+from collections import deque
+from collections.abc import AsyncGenerator, Iterable, Mapping, Sequence
+from typing import Any
+
+from chainfill.metastore.backends.etcd.client import EtcdCallError, EtcdClient
+from chainfill.metastore.backends.etcd.messages import (
+    COMPARE_VALUE,
+    Comparison,
+    DeleteRange,
+    Operation,
+    Put,
+    RangeRequest,
+    RangeResponse,
+    Request,
+    Response,
+    TransactionRequest,
+    TransactionResponse,
+)
+from chainfill.metastore.store import MetadataStore, MetadataUnavailableError, OutcomeUnknownError
+from chainfill.settings import EtcdLocation
+
+PROBE_KEY = "probe"
+"""Never written."""
+MIN_HEDGE_DELAY_SECONDS = 0.2
+MAX_HEDGE_DELAY_SECONDS = 2.0
+MIN_READ_TIMEOUT_SECONDS = 3.0
+CALL_TIMEOUT_SECONDS = 10.0
+LATENCY_SAMPLE_COUNT = 15
+ATTEMPTS_PER_MEMBER = 3
+"""A leader change fails the reads in flight on every member, so one attempt each is too few."""
+READ_INDEX_TIMEOUT_SECONDS = 7.0
+"""etcd's request timeout: 5 s plus two election timeouts."""
+MAX_STALL_CHECK_DELAY_SECONDS = 0.5
+"""A longer hedge delay means overload, and then no read is checked for a dropped ReadIndex request."""
+FIRST_STALL_CHECK_SECONDS = 1.0
+"""A client without latencies can't recognize overload, so it checks only a read that is this old."""
+
+
+def build_logged_read(request: RangeRequest, absent_key: bytes) -> TransactionRequest:
+    """Deleting `absent_key` makes the transaction a Raft entry, and creates no revision."""
+    return TransactionRequest([], [Operation(range=request), Operation(delete_range=DeleteRange(absent_key))])
+
+
+class EtcdStore(MetadataStore):
+    def __init__(self, location: EtcdLocation) -> None:
+        super().__init__()
+        self._client = EtcdClient(location)
+        self._urls = location.urls
+        self._prefix = location.key_prefix.encode()
+        self._preferred_url = self._urls[0]
+        self._preference_changed = asyncio.Event()
+        self._is_preferred_healthy = False
+        self._raft_term = 0
+        self._calls: set[asyncio.Task[Any]] = set()
+        self._latencies: deque[float] = deque(maxlen=LATENCY_SAMPLE_COUNT)
+        self._stall_checks: dict[str, asyncio.Task[None]] = {}
+        self._stall_end_time = 0.0
+        self._read_index_term = 0
+        """The Raft term of the last read that did not go through the log."""
+
+    async def get_range(self, start: str, end: str, limit: int = 0) -> list[tuple[str, bytes]]:
+        reply = await self._read(RangeRequest(self._encode_key(start), self._encode_key(end), limit))
+        return [(item.key[len(self._prefix) :].decode(), item.value) for item in reply.items]
+
+    async def transact(
+        self,
+        conditions: Mapping[str, bytes | None],
+        puts: Mapping[str, bytes],
+        delete_ranges: Sequence[tuple[str, str]] = (),
+    ) -> bool:
+        comparisons = [
+            Comparison(self._encode_key(key), version=0)
+            if value is None
+            else Comparison(self._encode_key(key), COMPARE_VALUE, value=value)
+            for key, value in conditions.items()
+        ]
+        operations = [
+            *(Operation(delete_range=DeleteRange(*map(self._encode_key, keys))) for keys in delete_ranges),
+            *(Operation(put=Put(self._encode_key(key), value)) for key, value in puts.items()),
+        ]
+        request = TransactionRequest(comparisons, operations)
+        attempts_left = len(self._urls)
+        while True:
+            if not self._is_preferred_healthy:
+                await self._probe()
+            try:
+                return (await self._write(request)).has_succeeded
+            except EtcdCallError as error:
+                self._is_preferred_healthy = False
+                if error.was_sent:
+                    raise OutcomeUnknownError(str(error)) from error
+                attempts_left -= 1
+                if attempts_left == 0:
+                    raise
+
+    async def close(self) -> None:
+        await super().close()
+        tasks = [*self._calls, *self._stall_checks.values()]
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)
+        await self._client.close()
+
+    def _start_call(self, url: str, request: Request[Response]) -> asyncio.Task[Response]:
+        start_time = time.monotonic()
+
+        def finish_call(call: asyncio.Task[Any]) -> None:
+            self._calls.remove(call)
+            if not call.cancelled() and call.exception() is None:
+                self._latencies.append(time.monotonic() - start_time)
+
+        call = asyncio.create_task(self._client.call(url, request, CALL_TIMEOUT_SECONDS))
+        call.add_done_callback(finish_call)
+        self._calls.add(call)
+        return call
+
+    def _get_hedge_delay(self) -> float:
+        """The median ignores the few calls that a failover delays."""
+        latency = statistics.median_low(self._latencies) if self._latencies else 0.0
+        return min(max(4 * latency, MIN_HEDGE_DELAY_SECONDS), MAX_HEDGE_DELAY_SECONDS)
+
+    def _encode_key(self, key: str) -> bytes:
+        return self._prefix + key.encode()
+
+    async def _probe(self) -> None:
+        await self._read(RangeRequest(self._encode_key(PROBE_KEY)))
+
+    async def _read(self, request: RangeRequest) -> RangeResponse:
+        """Send a linearizable range request to more and more members, and return the first reply."""
+        first_index = self._urls.index(self._preferred_url)
+        queue = list(self._urls[first_index:] + self._urls[:first_index]) * ATTEMPTS_PER_MEMBER
+        hedge_delay = self._get_hedge_delay()
+        timeout = max(MIN_READ_TIMEOUT_SECONDS, 4 * hedge_delay) if self._latencies else CALL_TIMEOUT_SECONDS
+        deadline = time.monotonic() + timeout
+        check_time = time.monotonic() + (0 if self._latencies else FIRST_STALL_CHECK_SECONDS)
+        pending: dict[asyncio.Task[Any], str] = {}
+        errors: dict[str, EtcdCallError] = {}
+        is_logged = time.monotonic() < self._stall_end_time
+        while (queue or pending) and time.monotonic() < deadline:
+            if not is_logged and time.monotonic() < self._stall_end_time:
+                return await self._read(request)
+            url = next((url for url in queue if url not in pending.values()), None)
+            if url is not None:
+                queue.remove(url)
+                pending[self._start_read(url, request, is_logged)] = url
+            elif time.monotonic() >= check_time and hedge_delay <= MAX_STALL_CHECK_DELAY_SECONDS:
+                self._start_stall_checks(pending.values())
+            done, _ = await asyncio.wait(pending, timeout=hedge_delay, return_when=asyncio.FIRST_COMPLETED)
+            for task in done:
+                url = pending.pop(task)
+                try:
+                    return self._accept_reply(url, task.result())
+                except EtcdCallError as error:
+                    errors[url] = error
+            if not done and not set(queue).difference(pending.values()):
+                # A member drops the reads that it gets without a quorum, but one that has restarted answers.
+                queue += [url for url, error in errors.items() if not error.was_sent]
+        self._is_preferred_healthy = False
+        errors |= {url: EtcdCallError(url, f"no reply in {timeout:.0f} s") for url in pending.values()}
+        raise MetadataUnavailableError("; ".join(map(str, errors.values())))
+
+    def _start_read(self, url: str, request: RangeRequest, is_logged: bool) -> asyncio.Task[Any]:
+        if not is_logged:
+            return self._start_call(url, request)
+        return self._start_call(url, build_logged_read(request, self._encode_key(PROBE_KEY)))
+
+    def _start_stall_checks(self, urls: Iterable[str]) -> None:
+        """All reads share one check for each member."""
+        for url in urls:
+            if url not in self._stall_checks or self._stall_checks[url].done():
+                self._stall_checks[url] = asyncio.create_task(self._check_stall(url))
+
+    async def _check_stall(self, url: str) -> None:
+        """Detect a member that answers promptly from a new term in which no linearizable read succeeds."""
+        request = RangeRequest(self._encode_key(PROBE_KEY), is_serializable=True)
+        start_time, raft_term = time.monotonic(), 0
+        with contextlib.suppress(EtcdCallError):
+            reply = await self._client.call(url, request, CALL_TIMEOUT_SECONDS)
+            if time.monotonic() - start_time < MAX_STALL_CHECK_DELAY_SECONDS:
+                raft_term = reply.header.raft_term
+        await asyncio.sleep(self._get_hedge_delay())
+        if raft_term > self._read_index_term:
+            self._stall_end_time = time.monotonic() + READ_INDEX_TIMEOUT_SECONDS
+
+    def _accept_reply(self, url: str, reply: RangeResponse | TransactionResponse) -> RangeResponse:
+        self._raft_term = reply.header.raft_term
+        self._is_preferred_healthy = True
+        if url != self._preferred_url:
+            self._preferred_url = url
+            self._preference_changed.set()
+            self._preference_changed = asyncio.Event()
+        if isinstance(reply, TransactionResponse):
+            assert reply.responses[0].range is not None
+            return RangeResponse(reply.header, reply.responses[0].range.items)
+        self._read_index_term = self._raft_term
+        return reply
+
+    async def _write(self, request: TransactionRequest) -> TransactionResponse:
+        url = self._preferred_url
+        call = self._start_call(url, request)
+        failover = asyncio.create_task(self._wait_for_failover(url, self._raft_term))
+        try:
+            await asyncio.wait((call, failover), return_when=asyncio.FIRST_COMPLETED)
+            if call.done():
+                return call.result()
+            raise EtcdCallError(url, "no reply to a write, and the member, its leader or the quorum is lost")
+        finally:
+            failover.cancel()
+
+    async def _wait_for_failover(self, url: str, raft_term: int) -> None:
+        """Return once `url` or the quorum has stopped answering, or a new term may have dropped a write."""
+        with contextlib.suppress(MetadataUnavailableError):
+            while self._preferred_url == url and self._raft_term == raft_term:
+                await asyncio.sleep(self._get_hedge_delay())
+                await self._probe()
+        # A member that was only slow gets the time to finish.
+        await asyncio.sleep(self._get_hedge_delay() / 2)
+
+    async def _follow_key(self, key: str) -> AsyncGenerator[bytes | None, None]:
+        reply = await self._read(RangeRequest(self._encode_key(key)))
+        # The stream of a paused member stays open and silent, so it ends when the reads move on.
+        failover = asyncio.create_task(self._preference_changed.wait())
+        values = self._client.watch_key(self._preferred_url, self._encode_key(key), reply.header.revision + 1)
+        receive = asyncio.ensure_future(anext(values))
+        try:
+            yield reply.items[0].value if reply.items else None
+            while True:
+                await asyncio.wait((receive, failover), return_when=asyncio.FIRST_COMPLETED)
+                if failover.done():
+                    return
+                yield receive.result()
+                receive = asyncio.ensure_future(anext(values))
+        finally:
+            failover.cancel()
+            receive.cancel()
+            await asyncio.gather(receive, return_exceptions=True)
+            await values.aclose()

@@ -1,0 +1,74 @@
+"""Backups of the metadata. One file format serves SQLite and etcd."""
+
+import gzip
+import zlib
+
+import msgspec
+
+from chainfill.metastore.commit_log import LOG_PREFIX, CommitLog, list_log_names
+from chainfill.metastore.connect import FORMAT_VERSION_KEY, RESTORING
+from chainfill.metastore.election import ELECTION_PREFIX
+from chainfill.metastore.manifest import FORMAT_VERSION
+from chainfill.metastore.store import MetadataStore, get_prefix_range
+from chainfill.runtime.errors import ChainfillError
+
+BATCH_BYTES = 1 << 20
+BATCH_ITEM_COUNT = 100
+
+
+class BackupError(ChainfillError):
+    """A backup cannot be read, or cannot be restored into this store."""
+
+
+class Backup(msgspec.Struct, frozen=True):
+    format_version: int
+    items: dict[str, bytes]
+
+    def encode(self) -> bytes:
+        return gzip.compress(msgspec.msgpack.encode(self), compresslevel=1)
+
+    @staticmethod
+    def decode(content: bytes) -> "Backup":
+        try:
+            backup = msgspec.msgpack.decode(gzip.decompress(content), type=Backup)
+        except (OSError, EOFError, zlib.error, msgspec.DecodeError) as error:
+            raise BackupError(f"The file is damaged or not a chainfill backup: {error}") from error
+        if backup.format_version != FORMAT_VERSION:
+            raise BackupError(f"The backup has format version {backup.format_version}, not {FORMAT_VERSION}")
+        return backup
+
+
+async def create_backup(store: MetadataStore) -> Backup:
+    """Read a running store. Each chain is as of one commit, and chains do not depend on each other."""
+    log_start, log_end = get_prefix_range(LOG_PREFIX)
+    others = await store.get_range("\0", log_start) + await store.get_range(log_end, "\U0010ffff")
+    items = {key: value for key, value in others if not key.startswith((ELECTION_PREFIX, FORMAT_VERSION_KEY))}
+    for name in await list_log_names(store):
+        items |= await CommitLog(store, name).export_items()
+    return Backup(FORMAT_VERSION, items)
+
+
+async def restore_backup(store: MetadataStore, backup: Backup) -> None:
+    """Load `backup` into a store that no indexer has used, or finish an interrupted restore.
+
+    Until it is complete, the store's format version is `RESTORING`, which keeps indexers from opening it.
+    """
+    fence = {FORMAT_VERSION_KEY: RESTORING}
+    if not await store.transact({FORMAT_VERSION_KEY: None}, fence) and not await store.transact(
+        fence, fence, [get_prefix_range(LOG_PREFIX)]
+    ):
+        raise BackupError(
+            "The metadata store is not empty. Stop all nodes, move their metadata directories away, "
+            "and start `cluster` or `node` with --stores-only before the restore."
+        )
+    batches: list[dict[str, bytes]] = [{}]
+    batch_bytes = 0
+    for key, value in backup.items.items():
+        if batch_bytes + len(value) > BATCH_BYTES or len(batches[-1]) == BATCH_ITEM_COUNT:
+            batches.append({})
+            batch_bytes = 0
+        batches[-1][key] = value
+        batch_bytes += len(value)
+    for batch in (*batches, {FORMAT_VERSION_KEY: str(backup.format_version).encode()}):
+        if not await store.transact(fence, batch):
+            raise BackupError("Another restore into this metadata store has finished meanwhile")

@@ -1,0 +1,378 @@
+"""A chain's metadata as the fold of its commit log. No I/O and no clock.
+
+Rules:
+
+- Records of one kind never overlap for one source fingerprint.
+- The watermark is the end of the gap-free prefix of every source's events and children.
+- `blocks` is a hash-linked run that contains `base_block`. Workers cover blocks at or below the
+  base, which are finalized. The head follower covers those above it.
+- A rollback cuts records and blocks back to the ancestor and raises the branch epoch.
+- Queries see the config's sources, in `query_definitions`. Records and tasks see their parts, in
+  `definitions`.
+
+`apply` trusts its input: the leader validates each mutation before it commits it.
+"""
+
+from bisect import bisect_left
+from collections import Counter
+from collections.abc import Iterable, Sequence
+from operator import attrgetter
+
+import msgspec
+from msgspec import Struct, field
+
+from chainfill.metastore.coverage import Coverage
+from chainfill.metastore.event_count import (
+    EventCount,
+    EventTally,
+    derive_event_count,
+    find_counted_block,
+    revise_tally,
+)
+from chainfill.metastore.manifest import (
+    ActivateDefinition,
+    AddRecord,
+    AppendBlocks,
+    BlockId,
+    CountEvents,
+    InlineBlob,
+    Mutation,
+    ProposeDefinition,
+    RaiseObjectGeneration,
+    Record,
+    RecordKind,
+    RemoveRecords,
+    ReportHead,
+    Rollback,
+    SetBase,
+    SetEndBlock,
+    SetFinalized,
+    SetStallReason,
+)
+from chainfill.metastore.snapshot import LayerKey, RollbackEntry, Snapshot, find_ancestor, find_records
+from chainfill.model.config.fingerprints import MatchRule
+from chainfill.model.config.model import MAX_BLOCK, ChainDefinition
+from chainfill.model.config.parts import divide_sources
+
+RETAINED_FINALIZED_HASHES = 256
+"""Hashes kept below the base, which give a reorg slightly below finality its exact ancestor."""
+RETAINED_ROLLBACKS = 4096
+
+_get_first_block = attrgetter("first_block")
+
+
+class _Checkpoint(Struct):
+    """The stored fields of `ChainState`, under the same names."""
+
+    query_definition: ChainDefinition | None = field(name="definition")
+    pending_query_definition: ChainDefinition | None = field(name="pending_definition")
+    blocks: list[BlockId]
+    base_block: int | None
+    finalized_block: int | None
+    branch_epoch: int
+    rollbacks: tuple[RollbackEntry, ...]
+    head_report: ReportHead | None
+    confirmation: ReportHead | None
+    stall_reason: str | None
+    object_generation: int
+    unverified_records: dict[str, int]
+    end_block: BlockId | None = None
+    match_rules: dict[str, MatchRule] = field(default_factory=dict)
+    event_tallies: dict[str, EventTally] = field(default_factory=dict)
+
+
+class ChainState:
+    def __init__(self) -> None:
+        self.sequence = 0
+        self.query_definition: ChainDefinition | None = None
+        """The active definition, which answers queries."""
+        self.pending_query_definition: ChainDefinition | None = None
+        """Backfills beside the active definition and then replaces it."""
+        self.match_rules: dict[str, MatchRule] = {}
+        """By fingerprint, for the parts in use and for earlier ones that still have records."""
+        self.event_tallies: dict[str, EventTally] = {}
+        """By the version of a query definition."""
+        self.blocks: list[BlockId] = []
+        self.base_block: int | None = None
+        self.finalized_block: int | None = None
+        """The provider's finalized block, which may be far above the watermark."""
+        self.branch_epoch = 0
+        self.rollbacks: tuple[RollbackEntry, ...] = ()
+        self.head_report: ReportHead | None = None
+        self.confirmation: ReportHead | None = None
+        """The last report that confirmed blocks."""
+        self.stall_reason: str | None = None
+        self.object_generation = 0
+        self.end_block: BlockId | None = None
+        self.unverified_records: dict[str, int] = {}
+        """Commit sequence numbers of the records that no later poll has found the tip unchanged for.
+
+        After a reorg below the base they may hold blocks of either branch, or of both.
+        """
+
+        self.records: dict[str, Record] = {}
+        self.coverage = Coverage()
+        self.inline_bytes = 0
+        self.layers: dict[LayerKey, list[Record]] = {}
+        self._row_counts: dict[LayerKey, Counter[int]] = {}
+        self._snapshots: dict[tuple[str, str], Snapshot] = {}
+
+    @property
+    def query_definitions(self) -> list[ChainDefinition]:
+        """The active definition, then the pending one."""
+        return [item for item in (self.query_definition, self.pending_query_definition) if item]
+
+    @property
+    def definitions(self) -> list[ChainDefinition]:
+        return [definition.parts for definition in self.query_definitions]
+
+    @property
+    def definition(self) -> ChainDefinition | None:
+        return self.query_definition and self.query_definition.parts
+
+    @property
+    def pending_definition(self) -> ChainDefinition | None:
+        return self.pending_query_definition and self.pending_query_definition.parts
+
+    @property
+    def tip(self) -> BlockId | None:
+        return self.blocks[-1] if self.blocks else None
+
+    def get_block_hash(self, number: int) -> bytes | None:
+        """Return the hash from the hash-linked run, or from a record that ends at this block."""
+        if self.blocks and self.blocks[0].number <= number <= self.blocks[-1].number:
+            return self.blocks[number - self.blocks[0].number].hash
+        records = (record for kind in RecordKind for record in self.get_records(kind, number, number))
+        return next((record.last_block_hash for record in records if record.last_block == number), None)
+
+    def get_records(
+        self, kind: RecordKind, first_block: int = 0, last_block: int = MAX_BLOCK
+    ) -> list[Record]:
+        return find_records(self.layers, kind, first_block, last_block)
+
+    def get_ancestor(self, epoch: int) -> int | None:
+        """Return the lowest ancestor of the rollbacks after `epoch`, or None if there were none."""
+        return find_ancestor(self.rollbacks, epoch)
+
+    def is_abandoned(self, epoch: int, block_number: int) -> bool:
+        """Tell whether a rollback after `epoch` cut `block_number` off."""
+        ancestor = self.get_ancestor(epoch)
+        return ancestor is not None and ancestor < block_number
+
+    def _get_prefix_end(self, definition: ChainDefinition, kinds: Iterable[RecordKind]) -> int | None:
+        if self.tip is None:
+            return None
+        limit = (
+            self.tip.number if definition.end_block is None else min(self.tip.number, definition.end_block)
+        )
+        parts = definition.parts.sources
+        ends = (self.coverage.get_prefix_end(kind, part) for kind in kinds for part in parts)
+        end = min([limit, *ends])
+        return None if end < min(source.start_block for source in definition.sources) <= limit else end
+
+    def get_watermark(self, definition: ChainDefinition) -> int | None:
+        return self._get_prefix_end(definition, RecordKind)
+
+    def get_watermark_hash(self, watermark: int) -> bytes | None:
+        if self.end_block is not None and self.end_block.number == watermark:
+            return self.end_block.hash
+        return self.get_block_hash(watermark)
+
+    def get_finalized_block(self, watermark: int | None) -> int | None:
+        """Return the finalized part of `watermark`."""
+        finalized = self.finalized_block
+        return None if watermark is None or finalized is None else min(watermark, finalized)
+
+    def get_snapshot(self, definition: ChainDefinition) -> Snapshot:
+        """Return the view under `definition`. It is the same object until the records change."""
+        if definition.cache_key not in self._snapshots:
+            self._snapshots[definition.cache_key] = self._build_snapshot(definition, *RecordKind)
+        return self._snapshots[definition.cache_key]
+
+    def build_child_snapshot(self, definition: ChainDefinition) -> Snapshot:
+        """Return a view without the records of events, which are most of a snapshot's cost."""
+        return self._build_snapshot(definition, RecordKind.CHILDREN)
+
+    def _build_snapshot(self, definition: ChainDefinition, *kinds: RecordKind) -> Snapshot:
+        fingerprints = {part.fingerprint for part in definition.parts.sources}
+        keys = [key for key in self.layers if key[0] in kinds and not fingerprints.isdisjoint(key[1])]
+        watermark = self.get_watermark(definition)
+        return Snapshot(
+            definition=definition,
+            watermark=watermark,
+            watermark_hash=None if watermark is None else self.get_watermark_hash(watermark),
+            finalized_block=self.get_finalized_block(watermark),
+            discovery_frontier=self._get_prefix_end(definition, [RecordKind.CHILDREN]),
+            branch_epoch=self.branch_epoch,
+            rollbacks=self.rollbacks,
+            layers={key: tuple(self.layers[key]) for key in keys},
+            row_counts={key: dict(self._row_counts[key]) for key in keys},
+        )
+
+    def get_counted_block(self, definition: ChainDefinition) -> int:
+        return find_counted_block(self.get_snapshot(definition), self._get_tally(definition.version))
+
+    def get_event_count(self, definition: ChainDefinition) -> EventCount:
+        return derive_event_count(self.get_snapshot(definition), self._get_tally(definition.version))
+
+    def _get_tally(self, version: str) -> EventTally:
+        return self.event_tallies.get(version, EventTally())
+
+    def apply(self, sequence: int, mutations: Sequence[Mutation]) -> None:
+        if sequence != self.sequence + 1:
+            raise ValueError(f"expected log entry {self.sequence + 1}, found {sequence}")
+        self.sequence = sequence
+        removes_records = any(isinstance(mutation, RemoveRecords | Rollback) for mutation in mutations)
+        previous_snapshots = list(map(self.get_snapshot, self.query_definitions)) if removes_records else []
+        for mutation in mutations:
+            self._apply_mutation(mutation)
+            if not isinstance(mutation, ReportHead):
+                self._snapshots.clear()
+        for before in previous_snapshots:
+            version, after = before.definition.version, self.get_snapshot(before.definition)
+            self.event_tallies[version] = revise_tally(self._get_tally(version), before, after, mutations)
+        self.event_tallies = {item.version: self._get_tally(item.version) for item in self.query_definitions}
+
+    def _apply_mutation(self, mutation: Mutation) -> None:
+        match mutation:
+            case AddRecord(record):
+                self._add_record(record)
+                self.unverified_records[record.id] = self.sequence
+            case RemoveRecords(ids):
+                for record_id in ids:
+                    self._remove_record(self.records[record_id])
+            case AppendBlocks(hashes):
+                first_block = self.blocks[-1].number + 1
+                self.blocks += [BlockId(first_block + index, value) for index, value in enumerate(hashes)]
+            case SetBase(block):
+                self._set_base(block)
+            case SetEndBlock(block):
+                self.end_block = block
+            case SetFinalized(block_number):
+                self.finalized_block = block_number
+            case Rollback():
+                self._roll_back(mutation)
+            case ReportHead():
+                self.head_report = mutation
+                self.unverified_records = {
+                    record_id: sequence
+                    for record_id, sequence in self.unverified_records.items()
+                    if sequence > mutation.after_sequence
+                }
+                if mutation.confirmed_block is not None:
+                    self.confirmation = mutation
+            case ProposeDefinition(definition):
+                self._propose_definition(definition)
+            case ActivateDefinition():
+                self.query_definition, self.pending_query_definition = self.pending_query_definition, None
+            case CountEvents(version):
+                self.event_tallies[version] = self._get_tally(version).extend(mutation)
+            case SetStallReason(reason):
+                self.stall_reason = reason
+            case RaiseObjectGeneration():
+                self.object_generation += 1
+
+    def _propose_definition(self, definition: ChainDefinition) -> None:
+        active, pending = self.query_definition, self.pending_query_definition
+        if active is None:
+            self.query_definition = self._divide_sources(definition)
+        elif active.version == definition.version:
+            self.pending_query_definition = None
+        elif pending is None or pending.version != definition.version:
+            self.pending_query_definition = self._divide_sources(definition)
+
+    def _divide_sources(self, definition: ChainDefinition) -> ChainDefinition:
+        row_counts: Counter[str] = Counter()
+        for (_, fingerprints), counts in self._row_counts.items():
+            for bit, fingerprint in enumerate(fingerprints):
+                row_counts[fingerprint] += sum(count for mask, count in counts.items() if mask >> bit & 1)
+        stored = {rule: row_counts[key] for key, rule in self.match_rules.items() if key in row_counts}
+        definition, new_rules = divide_sources(definition, stored, self.query_definitions)
+        retained = {*row_counts, *(part.fingerprint for item in self.definitions for part in item.sources)}
+        self.match_rules = {key: rule for key, rule in self.match_rules.items() if key in retained}
+        self.match_rules.update((rule.fingerprint, rule) for rule in new_rules)
+        return definition
+
+    def _add_record(self, record: Record) -> None:
+        key = (record.kind, record.sources)
+        layer = self.layers.setdefault(key, [])
+        layer.insert(bisect_left(layer, record.first_block, key=_get_first_block), record)
+        self.records[record.id] = record
+        self.coverage.add(record)
+        self._update_totals(record, self._row_counts.setdefault(key, Counter()), 1)
+
+    def _remove_record(self, record: Record) -> None:
+        key = (record.kind, record.sources)
+        layer = self.layers[key]
+        del layer[bisect_left(layer, record.first_block, key=_get_first_block)]
+        del self.records[record.id]
+        self.coverage.remove(record)
+        self._update_totals(record, self._row_counts[key], -1)
+        if not layer:
+            del self.layers[key], self._row_counts[key]
+
+    def _update_totals(self, record: Record, row_counts: Counter[int], sign: int) -> None:
+        self.inline_bytes += sign * count_inline_bytes(record)
+        for entry in record.row_counts:
+            row_counts[entry.source_mask] += sign * entry.count
+
+    def _set_base(self, block: BlockId) -> None:
+        self.base_block = block.number
+        if self.blocks and self.blocks[0].number <= block.number <= self.blocks[-1].number:
+            del self.blocks[: max(0, block.number - RETAINED_FINALIZED_HASHES - self.blocks[0].number)]
+        else:
+            self.blocks = [block]
+
+    def _roll_back(self, rollback: Rollback) -> None:
+        ancestor = rollback.ancestor_block
+        depth = self.blocks[-1].number - ancestor
+        for kind in RecordKind:
+            for record in reversed(self.get_records(kind, ancestor + 1)):
+                self._remove_record(record)
+                if record.has_block_counts and record.first_block <= ancestor and rollback.ancestor_hash:
+                    clipped = msgspec.structs.replace(
+                        record,
+                        last_block=ancestor,
+                        last_block_hash=rollback.ancestor_hash,
+                        row_counts=tuple(
+                            entry for entry in record.row_counts if entry.last_block <= ancestor
+                        ),
+                    )
+                    self._add_record(clipped)
+        if rollback.ancestor_hash is not None:
+            self.blocks = [block for block in self.blocks if block.number < ancestor]
+            self.blocks.append(BlockId(ancestor, rollback.ancestor_hash))
+            assert self.base_block is not None and self.finalized_block is not None
+            self.base_block = min(self.base_block, ancestor)
+            self.finalized_block = min(self.finalized_block, ancestor)
+            self.confirmation = None
+        if self.end_block is not None and self.end_block.number > ancestor:
+            self.end_block = None
+        self.branch_epoch += 1
+        entry = RollbackEntry(self.branch_epoch, ancestor, rollback.reason, rollback.unix_time, depth)
+        entries = [*self.rollbacks, entry]
+        if len(entries) > RETAINED_ROLLBACKS:
+            # The merged entry keeps the lower ancestor, so a very old cursor is refused, never accepted.
+            lowest = min(entries[0].ancestor_block, entries[1].ancestor_block)
+            entries[:2] = [msgspec.structs.replace(entries[1], ancestor_block=lowest)]
+        self.rollbacks = tuple(entries)
+
+    def encode_checkpoint(self) -> bytes:
+        fields = _Checkpoint(**{name: getattr(self, name) for name in _Checkpoint.__struct_fields__})
+        return msgspec.msgpack.encode(
+            (fields, [record for layer in self.layers.values() for record in layer])
+        )
+
+    @classmethod
+    def decode_checkpoint(cls, sequence: int, payload: bytes) -> "ChainState":
+        fields, records = msgspec.msgpack.decode(payload, type=tuple[_Checkpoint, list[Record]])
+        state = cls()
+        state.sequence = sequence
+        vars(state).update(msgspec.structs.asdict(fields))
+        for record in records:
+            state._add_record(record)
+        return state
+
+
+def count_inline_bytes(record: Record) -> int:
+    return sum(len(blob.data) for blob in record.blobs if isinstance(blob, InlineBlob))

@@ -1,0 +1,191 @@
+"""A fenced, gap-free log of opaque payloads with checkpoints, on top of a metadata store.
+
+Keys under `log/<name>/`: `head` (the last sequence number), `entry/<sequence>`, `checkpoint` (a manifest)
+and `part/<sequence>/<term>/<index>`. Truncation never removes the last entry, so a read that finds no
+entry proves that the reader is up to date.
+"""
+
+import asyncio
+from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import dataclass
+
+import msgspec
+
+from chainfill.metastore.election import Leadership, NotLeaderError
+from chainfill.metastore.store import MetadataStore, MetadataUnavailableError, get_prefix_range
+
+__all__ = ["LOG_PREFIX", "MAX_PAYLOAD_BYTES", "CommitLog", "LogTail", "NotLeaderError", "list_log_names"]
+
+LOG_PREFIX = "log/"
+MAX_PAYLOAD_BYTES = 1 << 20
+PART_BYTES = 1 << 19
+"""Small enough that a part delays concurrent appends by only milliseconds."""
+PAGE_ENTRY_COUNT = 64
+MIN_PAGE_ENTRY_COUNT = 4
+PAGE_PART_COUNT = 4
+RETAINED_ENTRY_COUNT = 256
+RETRY_INTERVAL_SECONDS = 0.05
+
+
+@dataclass(frozen=True)
+class LogTail:
+    checkpoint: bytes | None
+    """Set if entries that the reader needs were truncated. `entries` then follow it."""
+    checkpoint_sequence: int
+    entries: list[tuple[int, bytes]]
+
+
+class _Manifest(msgspec.Struct, frozen=True):
+    sequence: int
+    term: int
+    part_count: int
+
+
+def _encode_head(sequence: int) -> bytes | None:
+    return str(sequence).encode() if sequence else None
+
+
+async def list_log_names(store: MetadataStore) -> list[str]:
+    """Return the names of all logs, with one read of one key for each."""
+    names = []
+    start, end = get_prefix_range(LOG_PREFIX)
+    while items := await store.get_range(start, end, limit=1):
+        names.append(items[0][0].split("/")[1])
+        start = get_prefix_range(f"{LOG_PREFIX}{names[-1]}/")[1]
+    return names
+
+
+class CommitLog:
+    def __init__(self, store: MetadataStore, name: str) -> None:
+        self._store = store
+        self._name = name
+        self._prefix = f"{LOG_PREFIX}{name}/"
+        self._head_key = self._prefix + "head"
+        self._manifest_key = self._prefix + "checkpoint"
+        self._page_entry_count = MIN_PAGE_ENTRY_COUNT
+
+    async def append(self, leadership: Leadership, sequence: int, payload: bytes) -> None:
+        """Commit entry `sequence`, which must follow the last one.
+
+        Raises `NotLeaderError` if it cannot. The entry may then still be committed, but not after the
+        next leader has been elected.
+        """
+        if len(payload) > MAX_PAYLOAD_BYTES:
+            raise ValueError(f"payload has {len(payload)} bytes, over the limit of {MAX_PAYLOAD_BYTES}")
+        key = self._get_entry_key(sequence)
+        conditions = {self._head_key: _encode_head(sequence - 1)}
+        await self._write(leadership, conditions, {self._head_key: b"%d" % sequence, key: payload}, key)
+
+    async def read(self, after_sequence: int) -> LogTail:
+        """Return everything after `after_sequence` that was committed before this call."""
+        tail = LogTail(None, 0, [])
+        last_sequence = after_sequence
+        end_key = get_prefix_range(self._prefix + "entry/")[1]
+        while True:
+            start_key = self._get_entry_key(last_sequence + 1)
+            limit = self._page_entry_count
+            # Entries differ 10,000-fold in size, and etcd can't send a page of many large ones in time.
+            self._page_entry_count = max(MIN_PAGE_ENTRY_COUNT, limit // 4)
+            items = await self._store.get_range(start_key, end_key, limit)
+            if sum(len(payload) for _, payload in items) < MAX_PAYLOAD_BYTES:
+                self._page_entry_count = min(PAGE_ENTRY_COUNT, 2 * limit)
+            if items and items[0][0] != start_key:
+                tail = await self._read_checkpoint()
+                last_sequence = tail.checkpoint_sequence
+                continue
+            tail.entries.extend(enumerate((payload for _, payload in items), last_sequence + 1))
+            last_sequence += len(items)
+            if len(items) < limit:
+                return tail
+
+    async def wait_for_entries(self, after_sequence: int, timeout: float) -> None:
+        """Return when an entry after `after_sequence` is likely to exist, or after `timeout` seconds."""
+        await self._store.wait_for_value(self._head_key, lambda head: int(head) > after_sequence, timeout)
+
+    async def write_checkpoint(self, leadership: Leadership, sequence: int, payload: bytes) -> None:
+        """Store `payload` as the state after the committed entry `sequence`, and truncate the log."""
+        previous = await self._store.get(self._manifest_key)
+        if previous is not None and msgspec.json.decode(previous, type=_Manifest).sequence >= sequence:
+            return
+        manifest, parts = self._split_checkpoint(sequence, leadership.term, payload)
+        # The manifest condition keeps a delayed write from restoring what a later checkpoint deleted.
+        conditions = {self._manifest_key: previous}
+        for key, part in parts:
+            await self._write(leadership, conditions, {key: part}, key)
+        first_retained = max(sequence - RETAINED_ENTRY_COUNT + 1, 1)
+        obsolete_ranges = [
+            (self._get_entry_key(0), self._get_entry_key(first_retained)),
+            (self._prefix + "part/", self._get_part_key(manifest, 0)),
+        ]
+        puts = {self._manifest_key: msgspec.json.encode(manifest)}
+        await self._write(leadership, conditions, puts, self._manifest_key, obsolete_ranges)
+
+    async def export_items(self) -> dict[str, bytes]:
+        """Return the store items of one consistent state of the log, while the leader keeps writing."""
+        tail = await self.read(0)
+        items = {self._get_entry_key(sequence): payload for sequence, payload in tail.entries}
+        if tail.checkpoint is not None:
+            manifest, parts = self._split_checkpoint(tail.checkpoint_sequence, 0, tail.checkpoint)
+            items[self._manifest_key] = msgspec.json.encode(manifest)
+            items.update(parts)
+            # Readers detect truncation by a gap before the first entry, so there must be one.
+            key = self._get_entry_key(tail.checkpoint_sequence)
+            if (payload := await self._store.get(key)) is None:
+                return await self.export_items()
+            items[key] = payload
+        items[self._head_key] = b"%d" % (tail.entries[-1][0] if tail.entries else tail.checkpoint_sequence)
+        return items
+
+    def _get_entry_key(self, sequence: int) -> str:
+        return f"{self._prefix}entry/{sequence:020d}"
+
+    def _get_part_key(self, manifest: _Manifest, index: int) -> str:
+        return f"{self._prefix}part/{manifest.sequence:020d}/{manifest.term:020d}/{index:06d}"
+
+    def _split_checkpoint(
+        self, sequence: int, term: int, payload: bytes
+    ) -> tuple[_Manifest, Iterator[tuple[str, bytes]]]:
+        offsets = range(0, len(payload), PART_BYTES)
+        manifest = _Manifest(sequence, term, len(offsets))
+        return manifest, (
+            (self._get_part_key(manifest, index), payload[offset : offset + PART_BYTES])
+            for index, offset in enumerate(offsets)
+        )
+
+    async def _read_checkpoint(self) -> LogTail:
+        while True:
+            record = await self._store.get(self._manifest_key)
+            if record is None:
+                raise MetadataUnavailableError(f"Commit log {self._name} is truncated and has no checkpoint")
+            manifest = msgspec.json.decode(record, type=_Manifest)
+            parts = []
+            for index in range(0, manifest.part_count, PAGE_PART_COUNT):
+                items = await self._store.get_range(
+                    self._get_part_key(manifest, index), self._get_part_key(manifest, index + PAGE_PART_COUNT)
+                )
+                parts += [part for _, part in items]
+            # Parts are missing only if a newer checkpoint has replaced this one meanwhile.
+            if len(parts) == manifest.part_count:
+                return LogTail(b"".join(parts), manifest.sequence, [])
+
+    async def _write(
+        self,
+        leadership: Leadership,
+        conditions: Mapping[str, bytes | None],
+        puts: Mapping[str, bytes],
+        witness_key: str,
+        delete_ranges: Sequence[tuple[str, str]] = (),
+    ) -> None:
+        """Repeat a fenced transaction until its outcome is known, which `witness_key` of `puts` shows."""
+        is_retry = False
+        while not leadership.has_ended:
+            try:
+                if await self._store.transact({**leadership.conditions, **conditions}, puts, delete_ranges):
+                    return
+                if is_retry and await self._store.get(witness_key) == puts[witness_key]:
+                    return
+                break
+            except MetadataUnavailableError:
+                is_retry = True
+                await asyncio.sleep(RETRY_INTERVAL_SECONDS)
+        raise NotLeaderError(f"Term {leadership.term} can no longer write {witness_key}")

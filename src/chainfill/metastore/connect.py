@@ -1,0 +1,46 @@
+"""Opens the metadata store that a location names."""
+
+from chainfill.metastore.backends.etcd.store import EtcdStore
+from chainfill.metastore.backends.sqlite import SqliteStore
+from chainfill.metastore.manifest import FORMAT_VERSION
+from chainfill.metastore.store import MetadataStore
+from chainfill.runtime.errors import ChainfillError
+from chainfill.settings import MetadataLocation, SqliteLocation
+
+FORMAT_VERSION_KEY = "format_version"
+RESTORING = b"restoring"
+
+
+class FormatVersionError(ChainfillError):
+    """The store has no format version, or one that this version of chainfill cannot read."""
+
+
+def create_metadata_store(location: MetadataLocation) -> MetadataStore:
+    """Return a client without contacting the store."""
+    return SqliteStore(location.path) if isinstance(location, SqliteLocation) else EtcdStore(location)
+
+
+async def open_metadata_store(location: MetadataLocation, must_exist: bool = False) -> MetadataStore:
+    """Connect and check the format version. An empty store is given one, or with `must_exist` is refused."""
+    store = create_metadata_store(location)
+    expected = str(FORMAT_VERSION).encode()
+    try:
+        while (found := await store.get(FORMAT_VERSION_KEY)) is None:
+            if must_exist:
+                raise FormatVersionError(
+                    "The metadata store is empty. Start chainfill first, or run `chainfill restore`."
+                )
+            await store.transact({FORMAT_VERSION_KEY: None}, {FORMAT_VERSION_KEY: expected})
+        if found == RESTORING:
+            raise FormatVersionError(
+                "A restore of the metadata is incomplete. Run `chainfill restore` again."
+            )
+        if found != expected:
+            raise FormatVersionError(
+                f"The metadata store has format version {found.decode(errors='replace')}, "
+                f"and this version of chainfill reads only format version {FORMAT_VERSION}"
+            )
+    except BaseException:
+        await store.close()
+        raise
+    return store

@@ -1,0 +1,157 @@
+"""Leader election by compare-and-swap.
+
+Timers decide only when to take over. Safety comes from the fence: each write of a leader is conditional
+on the leader record, which every takeover changes. So no clock, pause or partition can give two writers.
+"""
+
+import asyncio
+import contextlib
+import itertools
+import logging
+import random
+import time
+from collections.abc import Awaitable, Callable, Mapping
+
+import msgspec
+
+from chainfill.metastore.store import MetadataStore, MetadataUnavailableError
+from chainfill.runtime.errors import ChainfillError
+
+logger = logging.getLogger(__name__)
+
+ELECTION_PREFIX = "election/"
+LEADER_KEY = ELECTION_PREFIX + "leader"
+HEARTBEAT_KEY = ELECTION_PREFIX + "heartbeat"
+
+HEARTBEAT_INTERVAL_SECONDS = 0.25
+RETRY_INTERVAL_SECONDS = 0.1
+TAKEOVER_SECONDS = 1.5
+RECOVERY_SECONDS = 0.6
+"""After an outage of the store, the time that the leader gets for its next heartbeat."""
+WATCH_SECONDS = 5.0
+MAX_POLL_BACKOFF_SECONDS = 16
+RENEWAL_TIMEOUT_SECONDS = 3.0
+
+
+class NotLeaderError(ChainfillError):
+    """The leadership behind a write has ended."""
+
+
+class Leader(msgspec.Struct, frozen=True):
+    node: str
+    url: str
+    term: int
+    has_resigned: bool = False
+
+
+_leader_decoder = msgspec.json.Decoder(Leader)
+
+
+class Leadership:
+    def __init__(self, store: MetadataStore, leader: Leader) -> None:
+        self.term = leader.term
+        self.conditions: Mapping[str, bytes] = {LEADER_KEY: msgspec.json.encode(leader)}
+        """The fence: every transaction of the leader includes these conditions."""
+        self.has_ended = False
+        self._store = store
+        self._leader = leader
+
+    async def maintain(self) -> None:
+        """Send heartbeats. Return when another leader has taken over or the store stays unavailable."""
+        renewal_time = time.monotonic()
+        try:
+            for count in itertools.count():
+                try:
+                    heartbeat = f"{self.term}.{count}".encode()
+                    if not await self._store.transact(self.conditions, {HEARTBEAT_KEY: heartbeat}):
+                        return
+                except MetadataUnavailableError as error:
+                    if time.monotonic() - renewal_time > RENEWAL_TIMEOUT_SECONDS:
+                        logger.warning("Cannot renew the leadership of term %d: %s", self.term, error)
+                        return
+                    await asyncio.sleep(RETRY_INTERVAL_SECONDS)
+                else:
+                    renewal_time = time.monotonic()
+                    await asyncio.sleep(HEARTBEAT_INTERVAL_SECONDS)
+        finally:
+            self.has_ended = True
+
+    async def resign(self) -> None:
+        """Let a standby take over at once. If the store is unavailable, it takes over after the timeout."""
+        self.has_ended = True
+        record = msgspec.json.encode(msgspec.structs.replace(self._leader, has_resigned=True))
+        with contextlib.suppress(MetadataUnavailableError, TimeoutError):
+            async with asyncio.timeout(TAKEOVER_SECONDS):
+                await self._store.transact(self.conditions, {LEADER_KEY: record})
+
+
+async def get_leader(store: MetadataStore) -> Leader | None:
+    """Return the last elected leader, which may have died since."""
+    return _parse_leader(await store.get(LEADER_KEY))
+
+
+def _parse_leader(record: bytes | None) -> Leader | None:
+    leader = None if record is None else _leader_decoder.decode(record)
+    return None if leader is None or leader.has_resigned else leader
+
+
+async def wait_for_leader(
+    store: MetadataStore, after_term: int, wait_before_read: Callable[[], Awaitable[None]]
+) -> Leader:
+    """Return the first leader of a later term. It is also polled for, since a watch can be silently stale."""
+    successor: asyncio.Future[Leader] = asyncio.get_running_loop().create_future()
+
+    def accept_leader(leader: Leader | None) -> bool:
+        if leader and leader.term > after_term and not successor.done():
+            successor.set_result(leader)
+        return successor.done()
+
+    async def poll_leader() -> None:
+        # The retries of many workers, each with its TLS handshakes, can keep an overloaded etcd down.
+        backoff = 1
+        while True:
+            await wait_before_read()
+            try:
+                accept_leader(await get_leader(store))
+                backoff = 1
+            except MetadataUnavailableError:
+                backoff = min(2 * backoff, MAX_POLL_BACKOFF_SECONDS)
+                await asyncio.sleep(random.uniform(0, backoff))
+
+    async def watch_leader() -> None:
+        while not successor.done():
+            await store.wait_for_value(
+                LEADER_KEY, lambda record: accept_leader(_parse_leader(record)), WATCH_SECONDS
+            )
+
+    async with asyncio.TaskGroup() as group:
+        tasks = [group.create_task(poll_leader()), group.create_task(watch_leader())]
+        await successor
+        for task in tasks:
+            task.cancel()
+    return successor.result()
+
+
+async def acquire_leadership(store: MetadataStore, node: str, url: str) -> Leadership:
+    """Wait until the leader is absent, silent or an earlier process of `node`, and take over."""
+    observed: dict[str, bytes] = {}
+    takeover_time = time.monotonic() + TAKEOVER_SECONDS
+    while True:
+        start_time = time.monotonic()
+        try:
+            items = dict(await store.get_prefix(ELECTION_PREFIX))
+            now = time.monotonic()
+            if items != observed:
+                observed, takeover_time = items, now + TAKEOVER_SECONDS
+            elif now - start_time > RECOVERY_SECONDS / 2:
+                takeover_time = max(takeover_time, now + RECOVERY_SECONDS)
+            previous = _leader_decoder.decode(items[LEADER_KEY]) if LEADER_KEY in items else None
+            if previous is None or previous.has_resigned or previous.node == node or now >= takeover_time:
+                leadership = Leadership(store, Leader(node, url, previous.term + 1 if previous else 1))
+                conditions = {key: items.get(key) for key in (LEADER_KEY, HEARTBEAT_KEY)}
+                if await store.transact(conditions, leadership.conditions):
+                    return leadership
+        except MetadataUnavailableError:
+            takeover_time = max(takeover_time, time.monotonic() + RECOVERY_SECONDS)
+        remaining_seconds = max(takeover_time - time.monotonic(), RETRY_INTERVAL_SECONDS / 2)
+        await asyncio.sleep(min(HEARTBEAT_INTERVAL_SECONDS, remaining_seconds))

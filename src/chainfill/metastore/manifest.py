@@ -1,0 +1,177 @@
+"""The stored form of a chain's metadata: records, and the mutations of its commit log."""
+
+from enum import IntEnum
+
+from msgspec import Struct
+
+from chainfill.model.config.model import ChainDefinition
+
+FORMAT_VERSION = 1
+REORG_REASON = "reorg"
+"""`Rollback.reason` for an ordinary reorg. Any other reason describes an error."""
+
+
+class InlineBlob(Struct, frozen=True, array_like=True, tag=0, gc=False):
+    data: bytes
+
+
+class ObjectBlob(Struct, frozen=True, array_like=True, tag=1, gc=False):
+    key: str
+    size: int
+    checksum: int
+    """XXH3-64 of the whole object."""
+    footer_size: int = 0
+    """Length of a segment's trailing metadata, which holds the checksums of its parts."""
+    footer_checksum: int = 0
+    index_offset: int = 0
+    """Where a segment's index starts, so that one request reads the index and the footer."""
+
+
+Blob = InlineBlob | ObjectBlob
+
+
+class RecordKind(IntEnum):
+    EVENTS = 0
+    CHILDREN = 1
+
+
+class RowCount(Struct, frozen=True, array_like=True, gc=False):
+    last_block: int
+    source_mask: int
+    count: int
+
+
+class Record(Struct, frozen=True, array_like=True, gc=False):
+    """All rows of `sources` in a block range. Blob rows outside the range or the sources are void."""
+
+    id: str
+    """Random, so that a repeated offer is recognized."""
+    kind: RecordKind
+    first_block: int
+    last_block: int
+    last_block_hash: bytes
+    sources: tuple[str, ...]
+    """The fingerprint for each bit of a row's source mask, or "" where the bit is not covered."""
+    logs: Blob | None = None
+    """Matching logs, or for CHILDREN the creation logs with the bits of the sources that they feed."""
+    children: Blob | None = None
+    row_counts: tuple[RowCount, ...] = ()
+    has_block_counts: bool = False
+    """`row_counts` is per block, so a rollback can clip the record instead of dropping it."""
+    first_timestamp: int = 0
+    last_timestamp: int = 0
+    """Bounds of the rows' timestamps; 0 without rows or timestamps."""
+
+    @property
+    def row_count(self) -> int:
+        return sum(entry.count for entry in self.row_counts)
+
+    @property
+    def blobs(self) -> list[Blob]:
+        return [blob for blob in (self.logs, self.children) if blob is not None]
+
+
+class BlockId(Struct, frozen=True, array_like=True):
+    number: int
+    hash: bytes
+
+
+class AddRecord(Struct, frozen=True, array_like=True, tag=0):
+    record: Record
+
+
+class RemoveRecords(Struct, frozen=True, array_like=True, tag=1):
+    ids: tuple[str, ...]
+
+
+class AppendBlocks(Struct, frozen=True, array_like=True, tag=2):
+    """Extend the hash-linked run of blocks."""
+
+    hashes: tuple[bytes, ...]
+
+
+class SetBase(Struct, frozen=True, array_like=True, tag=3):
+    """Move the boundary between the workers' blocks (at or below it) and the follower's."""
+
+    block: BlockId
+
+
+class SetFinalized(Struct, frozen=True, array_like=True, tag=4):
+    block_number: int
+
+
+class Rollback(Struct, frozen=True, array_like=True, tag=5):
+    """Cut all records back to `ancestor_block` and raise the branch epoch."""
+
+    ancestor_block: int
+    ancestor_hash: bytes | None
+    """None when the branch stands and only the records were wrong."""
+    reason: str
+    unix_time: float
+
+
+class ReportHead(Struct, frozen=True, array_like=True, tag=6):
+    """The result of one poll of a provider."""
+
+    head_block: int
+    confirmed_block: int | None
+    """The stored blocks through this one are ancestors of the provider's head."""
+    after_sequence: int
+    """The poll started after this entry was committed, which lets readers bound its age."""
+
+
+class ProposeDefinition(Struct, frozen=True, array_like=True, tag=7):
+    definition: ChainDefinition
+
+
+class ActivateDefinition(Struct, frozen=True, array_like=True, tag=8):
+    pass
+
+
+class SetStallReason(Struct, frozen=True, array_like=True, tag=9):
+    reason: str | None
+
+
+class RaiseObjectGeneration(Struct, frozen=True, array_like=True, tag=10):
+    """Objects two or more generations old can no longer be committed, so orphans can be deleted."""
+
+
+class SetEndBlock(Struct, frozen=True, array_like=True, tag=11):
+    """The hash of an `end_block` that was lowered to a block at which no record ends."""
+
+    block: BlockId
+
+
+class DuplicateRange(Struct, frozen=True, array_like=True, gc=False):
+    first_block: int
+    last_block: int
+    count: int
+    """Rows in these blocks that repeat a log of another record."""
+
+
+class CountEvents(Struct, frozen=True, array_like=True, tag=12):
+    """What the rows of a block range show under one definition, and `Record.row_counts` don't."""
+
+    definition_version: str
+    first_block: int
+    last_block: int
+    row_count: int
+    """All rows through `last_block`, also those below `first_block`."""
+    duplicates: tuple[DuplicateRange, ...]
+
+
+Mutation = (
+    AddRecord
+    | RemoveRecords
+    | AppendBlocks
+    | SetBase
+    | SetFinalized
+    | Rollback
+    | ReportHead
+    | ProposeDefinition
+    | ActivateDefinition
+    | SetStallReason
+    | RaiseObjectGeneration
+    | SetEndBlock
+    | CountEvents
+)

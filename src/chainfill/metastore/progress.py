@@ -1,0 +1,35 @@
+"""What the leader is doing, published each second for status pages. No answer depends on it."""
+
+from typing import Any
+
+import msgspec
+from msgspec import Struct
+
+from chainfill.metastore.store import MetadataStore
+
+PROGRESS_KEY = "progress"
+
+
+class ChainProgress(Struct, frozen=True):
+    in_flight_ranges: list[tuple[int, int]]
+    """Blocks whose events are leased to a worker."""
+    task_count: int
+    events_per_second: float
+    estimated_seconds_left: float | None
+    endpoints: list[dict[str, Any]]
+    """`EndpointStatus` of each endpoint, as plain values."""
+
+
+class Progress(Struct, frozen=True):
+    leader: str
+    term: int
+    unix_time: float
+    worker_counts: dict[str, int]
+    """Connected workers by node."""
+    chains: dict[str, ChainProgress]
+    """By chain name."""
+
+
+async def get_progress(store: MetadataStore) -> Progress | None:
+    value = await store.get(PROGRESS_KEY)
+    return None if value is None else msgspec.msgpack.decode(value, type=Progress)

@@ -1,0 +1,113 @@
+"""A local copy of a chain's state that follows the commit log and bounds the age of its head reports.
+
+A linearizable read that starts at local time t and does not see entry n proves that n was committed
+after t. A head report names an entry that was committed before its poll started. So the last read that
+missed that entry bounds the report's age, with no clock but the reader's own, whatever was paused.
+"""
+
+import asyncio
+import contextlib
+import logging
+import time
+from collections import deque
+
+import msgspec
+
+from chainfill.metastore.chain_state import ChainState
+from chainfill.metastore.commit_log import CommitLog
+from chainfill.metastore.manifest import Mutation, ReportHead
+from chainfill.metastore.repair_requests import report_damage
+from chainfill.metastore.store import MetadataStore, MetadataUnavailableError
+from chainfill.model.config.model import ChainDefinition
+
+logger = logging.getLogger(__name__)
+
+MAX_REPORT_AGE_SECONDS = 4.0
+"""The promise is 5 seconds; the rest is left for sending the response."""
+READ_INTERVAL_SECONDS = 0.5
+RETRY_SECONDS = 0.2
+
+_entry_decoder = msgspec.msgpack.Decoder(list[Mutation])
+
+
+class ChainReplica:
+    def __init__(self, store: MetadataStore, chain_key: str) -> None:
+        self.state = ChainState()
+        """Replaced when a checkpoint is loaded, so callers must not keep it across an await."""
+        self.log = CommitLog(store, chain_key)
+        self._store = store
+        self._chain_key = chain_key
+        self._reads: deque[tuple[float, int]] = deque(maxlen=4096)
+        """(start time, last sequence number seen) of recent reads, one per sequence number."""
+        self._change = asyncio.Event()
+        self._seen_versions: set[str] = set()
+
+    async def run(self) -> None:
+        """Follow the log until cancelled."""
+        is_available = True
+        while True:
+            try:
+                await self.synchronize()
+                is_available = True
+                await self.log.wait_for_entries(self.state.sequence, READ_INTERVAL_SECONDS)
+            except MetadataUnavailableError as error:
+                if is_available:
+                    logger.warning("Cannot read the commit log of chain %s: %s", self._chain_key, error)
+                is_available = False
+                await asyncio.sleep(RETRY_SECONDS)
+
+    async def synchronize(self) -> None:
+        """Apply every entry that was committed before this call. Concurrent calls are safe."""
+        start_time = time.monotonic()
+        tail = await self.log.read(self.state.sequence)
+        previous_sequence = self.state.sequence
+        if tail.checkpoint is not None and tail.checkpoint_sequence > self.state.sequence:
+            self.state = ChainState.decode_checkpoint(tail.checkpoint_sequence, tail.checkpoint)
+        for sequence, payload in tail.entries:
+            if sequence > self.state.sequence:
+                self.state.apply(sequence, _entry_decoder.decode(payload))
+        if self._reads and self._reads[-1][1] == self.state.sequence:
+            # A read that a failover has delayed ends after later ones.
+            start_time = max(start_time, self._reads.pop()[0])
+        self._reads.append((start_time, self.state.sequence))
+        if self.state.sequence > previous_sequence:
+            self._seen_versions.update(definition.version for definition in self.state.query_definitions[-1:])
+            self._change.set()
+            self._change = asyncio.Event()
+
+    async def wait_for_change(self, timeout: float) -> None:
+        """Return after the next log entry is applied, or after `timeout` seconds."""
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(timeout):
+                await self._change.wait()
+
+    def has_seen(self, definition: ChainDefinition) -> bool:
+        """Tell whether `definition` has been the newest one at any time since this replica started."""
+        return definition.version in self._seen_versions
+
+    def get_read_age(self) -> float:
+        """Return the seconds since the start of the last successful read of the log."""
+        return time.monotonic() - self._reads[-1][0] if self._reads else float("inf")
+
+    def get_report_age(self, report: ReportHead | None) -> float:
+        """Return an upper bound on the seconds since the poll behind `report` started."""
+        if report is not None:
+            for start_time, sequence in reversed(self._reads):
+                if sequence < report.after_sequence:
+                    return time.monotonic() - start_time
+        return float("inf")
+
+    def is_confirmed(self, block_number: int) -> bool:
+        """Tell whether the current state's block may be sent now: it is finalized or freshly confirmed."""
+        state = self.state
+        if state.finalized_block is not None and block_number <= state.finalized_block:
+            return True
+        confirmation = state.confirmation
+        if confirmation is None or confirmation.confirmed_block is None:
+            return False
+        is_fresh = self.get_report_age(confirmation) < MAX_REPORT_AGE_SECONDS
+        return is_fresh and block_number <= confirmation.confirmed_block
+
+    async def report_damage(self, object_key: str) -> None:
+        """Ask the leader to fetch the blocks of a missing or corrupt object again."""
+        await report_damage(self._store, self._chain_key, object_key)

@@ -1,0 +1,99 @@
+"""An immutable view of a chain's records, from which a response is read."""
+
+from bisect import bisect_left, bisect_right
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import dataclass
+from functools import cached_property
+from itertools import takewhile
+from operator import attrgetter
+
+from msgspec import Struct
+
+from chainfill.metastore.manifest import (
+    Record,
+    RecordKind,
+)
+from chainfill.model.config.model import MAX_BLOCK, ChainDefinition, Source
+
+LayerKey = tuple[RecordKind, tuple[str, ...]]
+"""Records with the same kind and sources are disjoint, so one list is sorted by both ends."""
+
+_get_first_block = attrgetter("first_block")
+_get_last_block = attrgetter("last_block")
+
+
+class RollbackEntry(Struct, frozen=True, array_like=True):
+    epoch: int
+    ancestor_block: int
+    reason: str
+    unix_time: float
+    depth: int
+
+
+def slice_layer(layer: Sequence[Record], first_block: int, last_block: int) -> Sequence[Record]:
+    start = bisect_left(layer, first_block, key=_get_last_block)
+    return layer[start : bisect_right(layer, last_block, key=_get_first_block)]
+
+
+def find_records(
+    layers: Mapping[LayerKey, Sequence[Record]], kind: RecordKind, first_block: int, last_block: int
+) -> list[Record]:
+    slices = [slice_layer(layer, first_block, last_block) for key, layer in layers.items() if key[0] is kind]
+    slices = [records for records in slices if records]
+    if len(slices) == 1:
+        return list(slices[0])
+    return sorted((record for records in slices for record in records), key=_get_first_block)
+
+
+def find_ancestor(rollbacks: Sequence[RollbackEntry], epoch: int) -> int | None:
+    later = takewhile(lambda entry: entry.epoch > epoch, reversed(rollbacks))
+    return min((entry.ancestor_block for entry in later), default=None)
+
+
+@dataclass(frozen=True)
+class Snapshot:
+    """An immutable view of the records under one definition."""
+
+    definition: ChainDefinition
+    watermark: int | None
+    watermark_hash: bytes | None
+    finalized_block: int | None
+    """The finalized part of the watermark."""
+    discovery_frontier: int | None
+    branch_epoch: int
+    rollbacks: tuple[RollbackEntry, ...]
+    layers: Mapping[LayerKey, tuple[Record, ...]]
+    """Only layers that cover a source of `definition`."""
+    row_counts: Mapping[LayerKey, Mapping[int, int]]
+
+    def get_records(
+        self, kind: RecordKind, first_block: int = 0, last_block: int = MAX_BLOCK
+    ) -> list[Record]:
+        """Return the records that intersect the range, ordered by first block."""
+        return find_records(self.layers, kind, first_block, last_block)
+
+    def get_ancestor(self, epoch: int) -> int | None:
+        """Return the lowest ancestor of the rollbacks after `epoch`, or None if there were none."""
+        return find_ancestor(self.rollbacks, epoch)
+
+    def count_events(self, parts: Iterable[Source], last_block: int = MAX_BLOCK) -> int:
+        """Count the rows of `parts`, in the `row_counts` entries that end at or below `last_block`."""
+        selected = {part.fingerprint for part in parts}
+        total = 0
+        for key, layer in self.layers.items():
+            kind, sources = key
+            if kind is RecordKind.EVENTS:
+                mask = sum(1 << index for index, source in enumerate(sources) if source in selected)
+                total += sum(count for bits, count in self.row_counts[key].items() if bits & mask)
+                for record in slice_layer(layer, last_block + 1, MAX_BLOCK):
+                    total -= sum(
+                        entry.count
+                        for entry in record.row_counts
+                        if entry.source_mask & mask and entry.last_block > last_block
+                    )
+        return total
+
+    @cached_property
+    def saved_event_count(self) -> int:
+        """All saved events, those above the watermark included."""
+        return self.count_events(self.definition.parts.sources)

@@ -1,0 +1,109 @@
+"""The interface that the SQLite and etcd metadata stores implement."""
+
+import asyncio
+import contextlib
+from abc import ABC, abstractmethod
+from collections.abc import AsyncGenerator, Callable, Mapping, Sequence
+from typing import Self
+
+from chainfill.runtime.errors import ChainfillError
+
+WATCH_RETRY_SECONDS = 0.1
+
+
+class MetadataUnavailableError(ChainfillError):
+    """The metadata store did not answer. A write that raises exactly this class was not applied."""
+
+
+class OutcomeUnknownError(MetadataUnavailableError):
+    """A write may have been applied, or may still be applied later."""
+
+
+def get_prefix_range(prefix: str) -> tuple[str, str]:
+    """Return the half-open range of the keys that start with the non-empty `prefix`."""
+    return prefix, prefix[:-1] + chr(ord(prefix[-1]) + 1)
+
+
+def get_key_range(key: str) -> tuple[str, str]:
+    """Return the half-open range that holds only `key`."""
+    return key, key + "\0"
+
+
+class _Watch:
+    """The latest known value of one key, kept current by a background task."""
+
+    def __init__(self, follow_key: Callable[[], AsyncGenerator[bytes | None, None]]) -> None:
+        self.value: bytes | None = None
+        self.changed = asyncio.Event()
+        self.task = asyncio.create_task(self._follow(follow_key))
+
+    async def _follow(self, follow_key: Callable[[], AsyncGenerator[bytes | None, None]]) -> None:
+        while True:
+            with contextlib.suppress(MetadataUnavailableError):
+                async with contextlib.aclosing(follow_key()) as values:
+                    async for value in values:
+                        if value != self.value:
+                            self.value = value
+                            self.changed.set()
+                            self.changed = asyncio.Event()
+            await asyncio.sleep(WATCH_RETRY_SECONDS)
+
+
+class MetadataStore(ABC):
+    """A linearizable, durable, ordered key-value store. Calls raise `MetadataUnavailableError`."""
+
+    def __init__(self) -> None:
+        self._watches: dict[str, _Watch] = {}
+
+    @abstractmethod
+    async def get_range(self, start: str, end: str, limit: int = 0) -> list[tuple[str, bytes]]:
+        """Return the items with `start` <= key < `end` in key order; `limit` 0 means all of them."""
+
+    @abstractmethod
+    async def transact(
+        self,
+        conditions: Mapping[str, bytes | None],
+        puts: Mapping[str, bytes],
+        delete_ranges: Sequence[tuple[str, str]] = (),
+    ) -> bool:
+        """Apply `puts` and `delete_ranges` atomically if every key in `conditions` has the given value.
+
+        None stands for an absent key. No put may lie in a deleted range. etcd accepts at most 128
+        operations and 1.5 MiB in one transaction.
+        """
+
+    @abstractmethod
+    def _follow_key(self, key: str) -> AsyncGenerator[bytes | None, None]:
+        """Yield the value of `key` now and after each change. It is called again if it ends or fails."""
+
+    async def get(self, key: str) -> bytes | None:
+        items = await self.get_range(*get_key_range(key))
+        return items[0][1] if items else None
+
+    async def get_prefix(self, prefix: str) -> list[tuple[str, bytes]]:
+        return await self.get_range(*get_prefix_range(prefix))
+
+    async def wait_for_value(self, key: str, predicate: Callable[[bytes], bool], timeout: float) -> None:
+        """Return once `key` has a value that satisfies `predicate`, or after `timeout` seconds.
+
+        This is a hint: the value may be stale, and an unavailable store only causes the timeout.
+        """
+        if key not in self._watches:
+            self._watches[key] = _Watch(lambda: self._follow_key(key))
+        watch = self._watches[key]
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(timeout):
+                while watch.value is None or not predicate(watch.value):
+                    await watch.changed.wait()
+
+    async def close(self) -> None:
+        tasks = [watch.task for watch in self._watches.values()]
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *exception_info: object) -> None:
+        await self.close()

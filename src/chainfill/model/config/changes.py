@@ -1,0 +1,37 @@
+"""Describes how two configs differ, for the operator who replaces one with the other."""
+
+from collections.abc import Iterator, Mapping
+
+from chainfill.model.config.model import ChainConfig
+
+
+def describe_changes(
+    old_chains: Mapping[str, ChainConfig], new_chains: Mapping[str, ChainConfig]
+) -> Iterator[str]:
+    """Yield one phrase for each chain, source and endpoint list that differs. None contains a URL."""
+    for name in {**old_chains, **new_chains}:
+        if name not in old_chains:
+            yield f"{name}: chain added"
+        elif name not in new_chains:
+            yield f"{name}: chain removed"
+        else:
+            yield from (f"{name}: {text}" for text in _describe_chain(old_chains[name], new_chains[name]))
+
+
+def _describe_chain(old_chain: ChainConfig, new_chain: ChainConfig) -> Iterator[str]:
+    old_sources, new_sources = (
+        {source.name: (source.fingerprint, source.events) for source in chain.definition.sources}
+        for chain in (old_chain, new_chain)
+    )
+    for name in old_sources | new_sources:
+        if name not in old_sources:
+            yield f"source {name} added"
+        elif name not in new_sources:
+            yield f"source {name} removed"
+        elif old_sources[name] != new_sources[name]:
+            yield f"source {name} changed"
+    for key in ("chain_id", "end_block", "chunk_size", "finality_depth", "block_timestamps"):
+        if getattr(old_chain.definition, key) != getattr(new_chain.definition, key):
+            yield f"{key} changed"
+    if old_chain.endpoints != new_chain.endpoints:
+        yield "rpc_urls changed"

@@ -1,0 +1,70 @@
+"""Digests of what decides which logs match. Records name them, so a new encoding discards all progress."""
+
+from collections.abc import Iterable
+from hashlib import sha256
+
+import msgspec
+
+from chainfill.model.abi.model import Event
+from chainfill.model.config.model import MAX_BLOCK, ChainDefinition, Source
+
+MATCHING_VERSION = 1
+"""Raise it if a rule comes to match other logs than before."""
+
+EventKey = tuple[bytes, int]
+"""The first topic and the topic count, without the one that matching ignores."""
+RuleKey = tuple[str, tuple[str, tuple[bool, ...], bool], tuple[int, ...]]
+"""The parent's `contract_digest`, the creation event's layout, and the path of the child's address."""
+
+
+class MatchRule(msgspec.Struct, frozen=True):
+    """The logs that a source matches, in a form that has no name and no index."""
+
+    chain_id: int
+    addresses: frozenset[bytes]
+    matches_any_address: bool
+    factories: frozenset[RuleKey]
+    events: frozenset[EventKey]
+    start_block: int
+    block_timestamps: bool
+    end_block: int = MAX_BLOCK
+
+    @property
+    def contract_digest(self) -> str:
+        """Omits the events, so that adding one to a factory leaves its children's fingerprints alone."""
+        blocks = self.start_block if self.end_block == MAX_BLOCK else (self.start_block, self.end_block)
+        return _compute_digest(
+            self.chain_id, sorted(self.addresses), self.matches_any_address, blocks, sorted(self.factories)
+        )
+
+    @property
+    def fingerprint(self) -> str:
+        digest = _compute_digest(self.contract_digest, sorted(self.events), self.block_timestamps)
+        return _compute_digest(digest, MATCHING_VERSION)
+
+
+def get_event_key(event: Event, matches_any_address: bool) -> EventKey:
+    topic_count = event.topic_count if event.anonymous or matches_any_address else -1
+    return b"" if event.anonymous else event.topic0, topic_count
+
+
+def build_match_rule(
+    source: Source, factories: Iterable[RuleKey], chain_id: int, block_timestamps: bool
+) -> MatchRule:
+    return MatchRule(
+        chain_id,
+        frozenset(source.addresses),
+        source.matches_any_address,
+        frozenset(factories),
+        frozenset(get_event_key(event, source.matches_any_address) for event in source.events),
+        source.start_block,
+        block_timestamps,
+    )
+
+
+def add_version(definition: ChainDefinition) -> ChainDefinition:
+    return msgspec.structs.replace(definition, version=_compute_digest(definition))
+
+
+def _compute_digest(*values: object) -> str:
+    return sha256(msgspec.json.encode(values)).hexdigest()[:16]

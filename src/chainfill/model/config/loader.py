@@ -1,0 +1,87 @@
+"""Reads a config file."""
+
+import re
+import tomllib
+import unicodedata
+from pathlib import Path
+
+import msgspec
+
+from chainfill.model.config.endpoints import build_endpoints
+from chainfill.model.config.errors import ConfigError
+from chainfill.model.config.graph import build_definition
+from chainfill.model.config.model import ApiConfig, ChainConfig, Config
+from chainfill.model.config.schema import ChainTable, RootTable, convert_table
+from chainfill.model.config.sources import declare_sources
+
+MAX_CONFIG_FILE_SIZE = 64 << 20
+MAX_STORED_CONFIG_SIZE = 1_000_000
+"""The validated config is one value in the metadata store, and a chain's part is one commit log entry."""
+
+_NAME = re.compile(r"[A-Za-z0-9_][A-Za-z0-9_-]{0,63}")
+
+
+def load_config(path: Path) -> Config:
+    """Read and validate the TOML file at `path`. Raises `ConfigError`, which names the file and key."""
+    try:
+        with path.open(encoding="utf-8-sig") as file:
+            text = file.read(MAX_CONFIG_FILE_SIZE + 1)
+        if len(text) > MAX_CONFIG_FILE_SIZE:
+            raise ConfigError(f"the file is larger than {MAX_CONFIG_FILE_SIZE >> 20} MiB")
+        return parse_config(text, path.parent)
+    except OSError as error:
+        raise ConfigError(f"can't read the config file {path}: {error.strerror}") from None
+    except UnicodeDecodeError:
+        raise ConfigError(f"{path}: the file is not UTF-8 text; save it with the UTF-8 encoding") from None
+    except ConfigError as error:
+        raise ConfigError(f"{path}: {error}") from None
+
+
+def parse_config(text: str, base_directory: Path) -> Config:
+    """Validate TOML text. `base_directory` is where relative `abi` paths start."""
+    try:
+        root = convert_table(tomllib.loads(text), RootTable, "")
+    except (ValueError, RecursionError) as error:
+        raise ConfigError(f"invalid TOML: {error}{_describe_character(text, str(error))}") from None
+    for name in root.chains:
+        check_name(name, "chains")
+    if len({name.lower() for name in root.chains}) < len(root.chains):
+        raise ConfigError("chains: two names differ only in letter case, which SQL ignores")
+    for name in root.sources:
+        check_name(name, "sources")
+    tables = {name: convert_table(value, ChainTable, f"chains.{name}") for name, value in root.chains.items()}
+    sources = declare_sources(root.sources, list(tables), base_directory)
+    chains = {
+        name: ChainConfig(
+            build_definition(name, table, sources), build_endpoints(table.rpc_urls, f"chains.{name}.rpc_urls")
+        )
+        for name, table in tables.items()
+    }
+    _check_size(chains)
+    return Config(chains, convert_table(root.api, ApiConfig, "api"))
+
+
+def _describe_character(text: str, message: str) -> str:
+    """Name a non-ASCII character at the position in `message`, since it looks like a space or a quote."""
+    if position := re.search(r"line (\d+), column (\d+)\)$", message):
+        character = text.split("\n")[int(position[1]) - 1][int(position[2]) - 1 :][:1]
+        if not character.isascii():
+            return f"; found U+{ord(character):04X} {unicodedata.name(character, '')}"
+    return ""
+
+
+def _check_size(chains: dict[str, ChainConfig]) -> None:
+    size = len(msgspec.msgpack.encode(chains))
+    if size > MAX_STORED_CONFIG_SIZE:
+        sources = (source for chain in chains.values() for source in chain.definition.sources)
+        raise ConfigError(
+            f"sources: their events and {sum(len(source.addresses) for source in sources):,} addresses take "
+            f"{size:,} bytes, and the limit is {MAX_STORED_CONFIG_SIZE:,} (about 45,000 addresses); "
+            'use `factories` or addresses = "*" for more contracts'
+        )
+
+
+def check_name(name: str, key: str) -> None:
+    """Refuse a chain or source name that is not safe in URLs, object keys and file names."""
+    if not _NAME.fullmatch(name):
+        raise ConfigError(f"{key}: the name {name!r} must be 1 to 64 ASCII letters, digits, '_' or '-'")

@@ -1,0 +1,111 @@
+"""The validated config. `ChainDefinition` is stored; endpoints hold secrets and are stored encrypted."""
+
+from dataclasses import dataclass, field
+from typing import Annotated
+
+from msgspec import Meta, Struct
+
+from chainfill.model.abi.model import Event
+
+MAX_BLOCK = 2**63 - 2
+MAX_SOURCES_PER_CHAIN = 64
+"""Each stored row names its sources in a 64-bit mask."""
+
+
+class FactoryRule(Struct, frozen=True):
+    parent_index: int
+    """Index of the factory in `ChainDefinition.sources`."""
+    event: Event
+    """Always one of the parent's `events`."""
+    path: tuple[int, ...]
+    """Parameter position, then tuple component positions."""
+
+
+class Source(Struct, frozen=True):
+    """One source on one chain, or one of its parts (see `config.parts`)."""
+
+    name: str
+    fingerprint: str
+    """16 hex digits over all that decides which logs match, and over no name."""
+    events: tuple[Event, ...]
+    addresses: tuple[bytes, ...]
+    matches_any_address: bool
+    start_block: int
+    """No log below it matches. For a source with only factories, the lowest of its parents."""
+    factories: tuple[FactoryRule, ...]
+    depth: int
+    """0 without factories, else 1 more than the deepest parent."""
+    end_block: int = MAX_BLOCK
+    """No log above it matches. Lower only in the part that a lowered `start_block` added."""
+    discovery_end_block: int = MAX_BLOCK
+    """The highest `end_block` of its parents."""
+    part_indexes: tuple[int, ...] = ()
+    """Of its parts in `ChainDefinition.divided`."""
+
+
+class ChainDefinition(Struct, frozen=True):
+    name: str
+    chain_id: int
+    version: str
+    """Digest of all other fields, before any source is divided."""
+    sources: tuple[Source, ...]
+    """In config order."""
+    end_block: int | None = None
+    chunk_size: int = 50_000
+    finality_depth: int | None = None
+    """None selects the `finalized` tag, and a default depth where the tag fails."""
+    block_timestamps: bool = True
+    divided: "ChainDefinition | None" = None
+    """Has the parts as its sources. None if each source is its own only part."""
+
+    @property
+    def parts(self) -> "ChainDefinition":
+        """The definition under which logs are fetched and stored."""
+        return self.divided or self
+
+    @property
+    def cache_key(self) -> tuple[str, str]:
+        """A version that is applied again later may be divided differently."""
+        return self.version, self.parts.version
+
+    def list_parts(self, source: Source) -> list[Source]:
+        return [self.parts.sources[index] for index in source.part_indexes] or [source]
+
+    @property
+    def key(self) -> str:
+        """Name in the stores. It includes `chain_id`, so that two chains never share records."""
+        return f"{self.name}-{self.chain_id}"
+
+
+@dataclass(frozen=True)
+class Endpoint:
+    url: str = field(repr=False)
+    label: str
+    """Safe to log, and unique within the chain: no credentials, path or query."""
+    max_requests_per_second: float | None = None
+    account: str | None = None
+
+
+@dataclass(frozen=True)
+class ChainConfig:
+    definition: ChainDefinition
+    endpoints: tuple[Endpoint, ...]
+
+
+@dataclass(frozen=True)
+class ApiConfig:
+    public: bool = False
+    """Serve without API keys beyond loopback."""
+    cors_origins: tuple[str, ...] | None = None
+    """Web origins that may call the API. None allows all, but only loopback ones to a keyless local API."""
+    sql_timeout_seconds: Annotated[float, Meta(gt=0, le=1800)] = 30.0
+    sql_memory_mib: Annotated[int, Meta(ge=64, le=1 << 30)] = 2048
+    sql_max_rows: Annotated[int, Meta(ge=1, le=1 << 30)] = 100_000
+    sql_threads: Annotated[int, Meta(ge=1, le=1024)] | None = None
+    """None uses the cores available, up to 16."""
+
+
+@dataclass(frozen=True)
+class Config:
+    chains: dict[str, ChainConfig]
+    api: ApiConfig = ApiConfig()

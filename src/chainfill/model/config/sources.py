@@ -1,0 +1,190 @@
+"""Turns the `[sources]` tables into declarations: events, addresses and factory rules, still by name."""
+
+import re
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from eth_hash.auto import keccak
+
+from chainfill.model.abi.arguments import ArgumentPath, find_argument, get_parameter
+from chainfill.model.abi.errors import AbiError
+from chainfill.model.abi.files import load_abi, remove_duplicates
+from chainfill.model.abi.model import Event
+from chainfill.model.abi.signatures import format_event, parse_signature
+from chainfill.model.abi.types import format_type, get_base_type, is_hashed
+from chainfill.model.config.errors import ConfigError, describe_choices
+from chainfill.model.config.schema import DeploymentTable, FactoryTable, SourceTable, convert_table
+
+_ADDRESS = re.compile(r"0[xX][0-9a-fA-F]{40}")
+
+
+@dataclass(frozen=True)
+class Deployment:
+    addresses: tuple[bytes, ...] = ()
+    matches_any_address: bool = False
+    start_block: int | None = None
+
+
+@dataclass(frozen=True)
+class DeclaredFactory:
+    parent: str
+    event: Event
+    path: ArgumentPath
+
+
+@dataclass
+class DeclaredSource:
+    events: tuple[Event, ...]
+    abi_events: tuple[Event, ...]
+    deployments: dict[str, Deployment]
+    """By chain name."""
+    factories: list[DeclaredFactory] = field(default_factory=list)
+
+
+def declare_sources(
+    values: Mapping[str, object], chain_names: Sequence[str], base_directory: Path
+) -> dict[str, DeclaredSource]:
+    """Validate each source and its references. `base_directory` is where relative `abi` paths start."""
+    tables = {name: convert_table(value, SourceTable, f"sources.{name}") for name, value in values.items()}
+    sources = {
+        name: _declare_source(table, f"sources.{name}", chain_names, base_directory)
+        for name, table in tables.items()
+    }
+    for name, table in tables.items():
+        for index, value in enumerate(table.factories):
+            key = f"sources.{name}.factories[{index}]"
+            sources[name].factories += _declare_factory(convert_table(value, FactoryTable, key), key, sources)
+    return sources
+
+
+def parse_address(text: str, key: str) -> bytes:
+    """Parse an address. Mixed case is an EIP-55 checksum, which catches typing errors."""
+    text = text.strip()
+    if not _ADDRESS.fullmatch(text):
+        found = repr(text[:60]) if "/" not in text else "a URL or path"
+        raise ConfigError(f"{key}: expected an address (0x and 40 hex digits), found {found}")
+    digits = text[2:]
+    if digits not in (digits.lower(), digits.upper()):
+        checksum = keccak(digits.lower().encode()).hex()
+        if any(d.isalpha() and d.isupper() != (c >= "8") for d, c in zip(digits, checksum, strict=False)):
+            raise ConfigError(
+                f"{key}: {text} fails its checksum; check it for a typing error, or write it in lower case"
+            )
+    return bytes.fromhex(digits)
+
+
+def _declare_source(
+    table: SourceTable, key: str, chain_names: Sequence[str], base_directory: Path
+) -> DeclaredSource:
+    try:
+        abi_events = () if table.abi is None else load_abi(base_directory / Path(table.abi))
+    except AbiError as error:
+        raise ConfigError(f"{key}.abi: {error}") from None
+    if table.abi is not None and not abi_events:
+        raise ConfigError(f"{key}.abi: {table.abi} declares no events")
+    if table.events is None and table.abi is None:
+        raise ConfigError(f"{key}: needs `events`, `abi` or both")
+    events = abi_events
+    if table.events is not None:
+        texts = [table.events] if isinstance(table.events, str) else table.events
+        events = remove_duplicates(
+            event
+            for index, text in enumerate(texts)
+            for event in select_events(text, abi_events, f"{key}.events[{index}]")
+        )
+    if not table.chains and not table.factories:
+        raise ConfigError(f"{key}: needs `chains.NAME = {{ addresses = [...] }}` or `factories`")
+    deployments = {}
+    for chain, value in table.chains.items():
+        chain_key = f"{key}.chains.{chain}"
+        if chain not in chain_names:
+            raise ConfigError(f"{chain_key}: unknown chain; {describe_choices(chain, chain_names)}")
+        deployments[chain] = _declare_deployment(convert_table(value, DeploymentTable, chain_key), chain_key)
+        anonymous_names = [event.name for event in events if event.anonymous]
+        if anonymous_names and deployments[chain].matches_any_address:
+            raise ConfigError(
+                f'{chain_key}.addresses: "*" can\'t match the anonymous event {anonymous_names[0]}, which '
+                "only its address identifies; list the addresses, or list `events` without it"
+            )
+    return DeclaredSource(events, abi_events, deployments)
+
+
+def _declare_deployment(table: DeploymentTable, key: str) -> Deployment:
+    texts = [table.addresses] if isinstance(table.addresses, str) else table.addresses
+    if [text.strip() for text in texts] == ["*"]:
+        return Deployment((), True, table.start_block)
+    addresses = {parse_address(text, f"{key}.addresses[{index}]") for index, text in enumerate(texts)}
+    return Deployment(tuple(sorted(addresses)), False, table.start_block)
+
+
+def select_events(text: str, known_events: Sequence[Event], key: str) -> list[Event]:
+    """Resolve a signature, or a name that stands for all its overloads in `known_events`."""
+    if "(" not in text:
+        name = text.strip()
+        if selected := [event for event in known_events if event.name == name]:
+            return selected
+        if not known_events:
+            raise ConfigError(f"{key}: the event name {name!r} needs `abi`; else write the full signature")
+        choices = describe_choices(name, (event.name for event in known_events))
+        raise ConfigError(f"{key}: unknown event {name!r}; {choices}")
+    try:
+        parsed = parse_signature(text)
+    except AbiError as error:
+        raise ConfigError(f"{key}: {error}") from None
+    # A canonical signature, such as Transfer(address,address,uint256), does not say what is indexed.
+    if all(not item.indexed and item.name == f"arg{i}" for i, item in enumerate(parsed.parameters)):
+        return [event for event in known_events if event.signature == parsed.signature] or [parsed]
+    return [parsed]
+
+
+def _declare_factory(
+    table: FactoryTable, key: str, sources: Mapping[str, DeclaredSource]
+) -> list[DeclaredFactory]:
+    if table.source not in sources:
+        choices = describe_choices(table.source, sources)
+        raise ConfigError(f"{key}.source: unknown source {table.source!r}; {choices}")
+    parent = sources[table.source]
+    events = select_events(table.event, remove_duplicates(parent.events + parent.abi_events), f"{key}.event")
+    if "(" not in table.event:
+        # The overloads that the parent lists take precedence over the rest of its ABI.
+        events = [event for event in events if event in parent.events] or events
+    name = str(table.parameter).strip()
+    paths = {event: path for event in events if (path := find_argument(event, name)) is not None}
+    if not paths:
+        choices = describe_choices(name, list_address_arguments(events))
+        raise ConfigError(f"{key}.parameter: {events[0].name} has no parameter {name!r}; {choices}")
+    # Creation events are stored too, so the parent indexes them even if it does not list them.
+    parent.events = remove_duplicates((*parent.events, *paths))
+    parent_events = {event.layout: event for event in parent.events}
+    for event, path in paths.items():
+        _check_creation_event(event, path, key)
+    return [DeclaredFactory(table.source, parent_events[event.layout], path) for event, path in paths.items()]
+
+
+def _check_creation_event(event: Event, path: ArgumentPath, key: str) -> None:
+    parameter = get_parameter(event, path)
+    if event.anonymous:
+        raise ConfigError(f"{key}.event: the anonymous event {event.name} can't be a creation event")
+    if is_hashed(parameter):
+        raise ConfigError(
+            f"{key}.parameter: {parameter.name!r} is an indexed {format_type(parameter)}, "
+            "so logs hold only its hash"
+        )
+    if get_base_type(parameter) != "address":
+        raise ConfigError(
+            f"{key}.parameter: expected address or address[], but {parameter.name!r} has type "
+            f"{format_type(parameter)} in {format_event(event)}"
+        )
+
+
+def list_address_arguments(events: Iterable[Event]) -> list[str]:
+    """Return the dotted names of the arguments that can announce a child."""
+    names = []
+    pending = [(parameter.name, parameter) for event in events for parameter in event.parameters]
+    for name, parameter in pending:
+        if not is_hashed(parameter):
+            pending += [(f"{name}.{component.name}", component) for component in parameter.components]
+            if get_base_type(parameter) == "address":
+                names.append(name)
+    return names

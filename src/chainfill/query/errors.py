@@ -1,0 +1,62 @@
+"""The reasons for which a query is refused. Every interface reports them under these codes."""
+
+from typing import ClassVar
+
+from chainfill.runtime.errors import ChainfillError
+
+
+class RefusalError(ChainfillError):
+    code: ClassVar[str]
+    http_status: ClassVar[int]
+
+    def __init__(self, message: str, **details: int | str | None) -> None:
+        super().__init__(message)
+        self.details = details
+
+
+class InvalidRequestError(RefusalError):
+    """A parameter is bad or unknown."""
+
+    code = "invalid_request"
+    http_status = 400
+
+
+class UnknownChainError(RefusalError):
+    """The config has no chain of that name."""
+
+    code = "unknown_chain"
+    http_status = 404
+
+
+class ReorgError(RefusalError):
+    """A block that the reader has been given was abandoned."""
+
+    code = "reorg"
+    http_status = 409
+
+    def __init__(self, ancestor_block: int, resume_cursor: str | None = None) -> None:
+        message = f"The blocks above {ancestor_block} were rolled back. Discard their events " + (
+            "and continue with cursor=resume_cursor." if resume_cursor else "and read again without cursor."
+        )
+        super().__init__(message, ancestor_block=ancestor_block, resume_cursor=resume_cursor)
+
+
+class IncompleteRangeError(RefusalError):
+    """The range reaches past the watermark."""
+
+    code = "incomplete_range"
+    http_status = 503
+
+
+class StaleHeadError(RefusalError):
+    """The range includes unfinalized blocks that no provider confirmed in time."""
+
+    code = "stale_head"
+    http_status = 503
+
+
+class UnavailableError(RefusalError):
+    """A store cannot be reached, or the server is overloaded."""
+
+    code = "unavailable"
+    http_status = 503

@@ -1,0 +1,81 @@
+"""Divides a layer's records into spans, each of which one index probe covers."""
+
+from bisect import bisect_left, bisect_right
+from collections.abc import Mapping, Sequence
+from functools import cached_property
+from itertools import chain
+from operator import attrgetter
+
+from chainfill.metastore.manifest import Record
+from chainfill.query.planning.index_runs import RunLocation
+from chainfill.query.planning.spans import InlineSpan, MergedSpan, Span
+from chainfill.storage.reader import is_segment
+
+_get_first_block = attrgetter("first_block")
+_get_last_block = attrgetter("last_block")
+
+
+def find_overlap(items: Sequence[Record | Span], first_block: int, last_block: int) -> range:
+    if items and first_block <= items[0].last_block and items[-1].first_block <= last_block:
+        # The common case. Each step of a search would miss the CPU cache.
+        return range(len(items))
+    start = bisect_left(items, first_block, key=_get_last_block)
+    return range(start, bisect_right(items, last_block, key=_get_first_block))
+
+
+def _build_spans(
+    layer: Sequence[Record], start: int, locations: Mapping[int, RunLocation]
+) -> dict[Span, int]:
+    """Return each span from the record `start` on, with the index after that of its last record."""
+    stops: dict[Span, int] = {}
+    current = None
+    for index in range(start, len(layer)):
+        record = layer[index]
+        # A rollback can leave a record whose rows are all void.
+        if record.logs is None or (record.has_block_counts and not record.row_counts):
+            continue
+        location = locations.get(record.logs.checksum) if is_segment(record.logs) else None
+        span_type = MergedSpan if location else Span if is_segment(record.logs) else InlineSpan
+        if current is None or type(current) is not span_type or not current.can_append(location):
+            current = span_type(record.first_block)
+        current.append(record, location)
+        stops[current] = index + 1
+    return stops
+
+
+class LayerCatalog:
+    """The spans of one version of a layer, under one version of the runs."""
+
+    def __init__(
+        self,
+        layer: tuple[Record, ...],
+        locations: Mapping[int, RunLocation],
+        previous: "LayerCatalog | None" = None,
+    ) -> None:
+        self.layer = layer
+        self.locations = locations
+        self._layer_stops: dict[Span, int] = {}
+        start = 0
+        # A commit changes the end of a layer, so most spans carry over.
+        if previous is not None and previous.locations is locations:
+            for span in previous.spans[:-1]:
+                stop = previous._layer_stops[span]
+                if layer[start:stop] != previous.layer[start:stop]:
+                    break
+                self._layer_stops[span] = start = stop
+        # Of the others, those that come out the same keep what they have cached.
+        old_spans = {span.first_block: span for span in previous.spans} if previous else {}
+        for span, stop in _build_spans(layer, start, locations).items():
+            old_span = old_spans.get(span.first_block, span)
+            is_same = old_span.records == span.records and old_span.locations == span.locations
+            self._layer_stops[old_span if is_same else span] = stop
+        self.spans: list[Span] = list(self._layer_stops)
+
+    @cached_property
+    def records(self) -> list[Record]:
+        """Those that have rows."""
+        return list(chain.from_iterable(span.records for span in self.spans))
+
+    @cached_property
+    def untimed_records(self) -> list[Record]:
+        return [record for record in self.records if not (record.first_timestamp and record.last_timestamp)]

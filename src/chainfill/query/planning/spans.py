@@ -1,0 +1,142 @@
+"""Spans: consecutive records of a layer, and the index probe that covers all their row groups.
+
+A span numbers its row groups from 0. A probe returns one byte per row group, which is 1 for a candidate.
+"""
+
+import asyncio
+from bisect import bisect_right
+from collections.abc import Iterator, Sequence
+from functools import cached_property
+
+import numpy as np
+from numpy.typing import NDArray
+
+from chainfill.metastore.manifest import Blob, Record
+from chainfill.query.planning.index_runs import MAX_ROW_GROUPS, CorruptRunError, RunLocation, RunProber
+from chainfill.storage.cache.lru import LruCache
+from chainfill.storage.index.keys import Clause
+from chainfill.storage.index.segment_index import Postings, mark_row_groups
+from chainfill.storage.reader import SegmentReader
+
+MAX_UNMERGED_SEGMENTS = 16
+MAX_INLINE_RECORDS = 64
+INLINE_RECORDS_PER_TIME_SLICE = 16
+MIN_MERGED_ROW_GROUPS = MAX_ROW_GROUPS // 2
+PROBES_PER_TIME_SLICE = 256
+MIN_CACHED_MATCHES = 4096
+"""The marks of keys in this many row groups are cached: those of sources, events and busy pools."""
+CLAUSE_CACHE_BYTES = 2 << 20
+
+Candidate = tuple[Record, bytes]
+"""A record and the marks of its row groups."""
+
+
+def get_logs(record: Record) -> Blob:
+    assert record.logs is not None
+    return record.logs
+
+
+class Span:
+    """Segments that are in no run."""
+
+    def __init__(self, first_block: int) -> None:
+        self.records: list[Record] = []
+        self.first_block = self.last_block = first_block
+        self.locations: list[RunLocation] = []
+        self._group_bounds = [0]
+        """Record i has the row groups from `_group_bounds[i]` up to `_group_bounds[i + 1]`."""
+
+    def can_append(self, location: RunLocation | None) -> bool:
+        return len(self.records) < MAX_UNMERGED_SEGMENTS
+
+    def append(self, record: Record, location: RunLocation | None) -> None:
+        self.records.append(record)
+        self.last_block = record.last_block
+
+    async def probe(self, reader: SegmentReader, clauses: Sequence[Clause]) -> bytearray | None:
+        """Mark the row groups that have a key of every clause. None if each record must be probed."""
+        return None
+
+    def iterate_candidates(self, marks: bytearray, indexes: range, descending: bool) -> Iterator[Candidate]:
+        """Yield those of the records at `indexes` that have a marked row group."""
+        bounds = self._group_bounds
+        start, stop = bounds[indexes.start], bounds[indexes.stop]
+        find_mark = marks.rfind if descending else marks.find
+        while (group := find_mark(1, start, stop)) >= 0:
+            index = bisect_right(bounds, group) - 1
+            yield self.records[index], bytes(marks[bounds[index] : bounds[index + 1]])
+            start, stop = (start, bounds[index]) if descending else (bounds[index + 1], stop)
+
+
+class InlineSpan(Span):
+    """Records whose logs are not segments. Their keys are held in memory."""
+
+    _postings: Postings | None = None
+
+    def can_append(self, location: RunLocation | None) -> bool:
+        return len(self.records) < MAX_INLINE_RECORDS
+
+    async def probe(self, reader: SegmentReader, clauses: Sequence[Clause]) -> bytearray:
+        return mark_row_groups(await self.read_postings(reader), self._group_bounds[-1], clauses)
+
+    async def read_postings(self, reader: SegmentReader) -> Postings:
+        if self._postings is None:
+            parts, bounds = [], [0]
+            for count, record in enumerate(self.records, 1):
+                postings, group_count = await reader.read_postings(get_logs(record))
+                parts.append(postings + bounds[-1])
+                bounds.append(bounds[-1] + group_count)
+                if count % INLINE_RECORDS_PER_TIME_SLICE == 0:
+                    await asyncio.sleep(0)
+            self._group_bounds, self._postings = bounds, np.sort(np.concatenate(parts))
+        return self._postings
+
+
+class MergedSpan(Span):
+    """Segments that are in runs. Those interleave where a backfill committed out of order."""
+
+    def __init__(self, first_block: int) -> None:
+        super().__init__(first_block)
+        self._common_clauses: LruCache[NDArray[np.uint8]] = LruCache(CLAUSE_CACHE_BYTES)
+        """Marks as bits, by keys."""
+
+    def can_append(self, location: RunLocation | None) -> bool:
+        assert location is not None
+        return location.run is self.locations[-1].run or self._group_bounds[-1] < MIN_MERGED_ROW_GROUPS
+
+    def append(self, record: Record, location: RunLocation | None) -> None:
+        assert location is not None
+        super().append(record, location)
+        self.locations.append(location)
+        self._group_bounds.append(self._group_bounds[-1] + location.row_group_count)
+
+    @cached_property
+    def _prober(self) -> RunProber:
+        return RunProber(self.locations)
+
+    async def probe(self, reader: SegmentReader, clauses: Sequence[Clause]) -> bytearray | None:
+        try:
+            marks = await self._probe_clause(clauses[0])
+            for clause in clauses[1:]:
+                if 1 not in marks:
+                    break
+                array = np.frombuffer(marks, np.uint8)
+                array &= np.frombuffer(await self._probe_clause(clause), np.uint8)
+        except CorruptRunError:
+            return None
+        return marks
+
+    async def _probe_clause(self, clause: Clause) -> bytearray:
+        keys, cache_key = clause.keys, clause.keys.tobytes()
+        if (bits := self._common_clauses.get(cache_key)) is not None:
+            return bytearray(np.unpackbits(bits, count=self._group_bounds[-1]).data)
+        marks, match_count = bytearray(self._group_bounds[-1]), 0
+        step = PROBES_PER_TIME_SLICE // len(self._prober.runs) + 1
+        for start in range(0, len(keys), step):
+            if start:
+                await asyncio.sleep(0)
+            match_count += self._prober.mark_row_groups(keys[start : start + step], marks)
+        if match_count >= MIN_CACHED_MATCHES:
+            bits = np.packbits(np.frombuffer(marks, np.uint8))
+            self._common_clauses.put(cache_key, bits, bits.nbytes + len(cache_key))
+        return marks

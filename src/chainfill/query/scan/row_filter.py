@@ -1,0 +1,58 @@
+"""The exact test of decoded rows against an event filter."""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from chainfill.model import abi
+from chainfill.model.logs import LogBatch
+from chainfill.query.filters import EventFilter, InvalidFilterError
+
+
+def _test_events(
+    logs: LogBatch, event_filter: EventFilter, is_candidate: NDArray[np.bool_]
+) -> NDArray[np.bool_]:
+    assert event_filter.event_tests is not None
+    is_match = np.zeros(len(logs), np.bool_)
+    present_mask = int(np.bitwise_or.reduce(logs.source_mask))
+    for source_index, tests in event_filter.event_tests.items():
+        if present_mask >> source_index & 1:
+            rows = (is_candidate & (logs.source_mask & np.uint64(1 << source_index) != 0)).nonzero()[0]
+            events = event_filter.definition.sources[source_index].events
+            event_indexes = abi.identify_events(logs, rows, events)
+            for event_index, test in tests.items():
+                is_match[test.filter_rows(logs, rows[event_indexes == event_index])] = True
+    return is_match
+
+
+def match_logs(logs: LogBatch, event_filter: EventFilter) -> NDArray[np.bool_]:
+    """Test rows whose `source_mask` has the bit order of the filter's definition."""
+    is_match: NDArray[np.bool_] = logs.source_mask & np.uint64(event_filter.source_mask) != 0
+    if event_filter.addresses:
+        is_match &= event_filter.addresses.contains(logs.address)
+    if event_filter.transaction_hashes:
+        is_match &= event_filter.transaction_hashes.contains(logs.transaction_hash)
+    for position, values in enumerate(event_filter.topics):
+        # As in eth_getLogs, a wildcard still needs a topic at its position.
+        is_match &= logs.topic_count > position
+        if values:
+            is_match &= values.contains(logs.topics[:, position])
+    if event_filter.has_time_bounds and not logs.block_timestamp.all():
+        raise build_timestamp_error(int(logs.block_number[logs.block_timestamp.argmin()]))
+    if event_filter.from_time is not None:
+        is_match &= logs.block_timestamp >= event_filter.from_time
+    if event_filter.to_time is not None:
+        is_match &= logs.block_timestamp <= event_filter.to_time
+    if event_filter.event_tests is not None and is_match.any():
+        return _test_events(logs, event_filter, is_match)
+    return is_match
+
+
+def filter_logs(logs: LogBatch, event_filter: EventFilter) -> LogBatch:
+    is_match = match_logs(logs, event_filter)
+    return logs if is_match.all() else logs.take(is_match)
+
+
+def build_timestamp_error(block_number: int) -> InvalidFilterError:
+    return InvalidFilterError(
+        f"from_time and to_time cannot be applied: block {block_number} was indexed without timestamps"
+    )

@@ -1,0 +1,272 @@
+"""Filtered, ordered scans of a snapshot.
+
+Each layer is scanned by itself, through its indexes. The layers' rows are merged up to the position
+that all of them have passed, which joins the copies of a log that several layers hold.
+"""
+
+import asyncio
+import logging
+from collections.abc import AsyncGenerator, Callable, Sequence
+from dataclasses import replace
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from chainfill.metastore.manifest import RecordKind
+from chainfill.metastore.snapshot import LayerKey, Snapshot
+from chainfill.model.config.model import ChainDefinition
+from chainfill.model.logs import LogBatch
+from chainfill.query.filters import ALL_SOURCES, EventFilter
+from chainfill.query.planning.catalog import LayerCatalog, find_overlap
+from chainfill.query.planning.merged_index import POLL_INTERVAL_SECONDS, MergedIndex
+from chainfill.query.planning.spans import InlineSpan
+from chainfill.query.positions import Position, ScanRange, get_position, reverse_logs
+from chainfill.query.scan.block_reads import read_blocks
+from chainfill.query.scan.layer_scan import NO_LOGS, READ_COST, LayerScan
+from chainfill.query.scan.source_map import SourceMap
+from chainfill.storage import BlobStore
+from chainfill.storage.format import layout
+from chainfill.storage.index.keys import Clause
+from chainfill.storage.reader import SegmentReader
+
+logger = logging.getLogger(__name__)
+
+PAGE_BUDGET = 500_000
+"""The work, in decoded rows, that a page may spend beyond one row group per requested row."""
+MAX_PAGE_DATA_BYTES = 32 << 20
+"""A page ends early once its logs have this much data."""
+BATCH_ROWS = 16_384
+INDEX_RETRY_SECONDS = 30.0
+
+
+class Page(NamedTuple):
+    logs: LogBatch
+    resume: Position | None
+    """`after` for the next page, or None if the range is exhausted. The budget can make a page short."""
+
+
+class Layer(NamedTuple):
+    catalog: LayerCatalog
+    sources: SourceMap
+
+
+def build_sort_keys(logs: LogBatch) -> NDArray[np.bytes_]:
+    keys = np.empty((len(logs), 2), ">u8")
+    keys[:, 0] = logs.block_number
+    keys[:, 1] = logs.transaction_index.astype(np.uint64) << np.uint64(32) | logs.log_index
+    return keys.view("S16")[:, 0]
+
+
+def _find_related_sources(definition: ChainDefinition, source_mask: int) -> int:
+    """Return the sources that can match a log that a source of `source_mask` matches."""
+    topics = [
+        {None if event.anonymous else event.topic0 for event in source.events}
+        for source in definition.sources
+    ]
+    masked_topics = set().union(*(values for index, values in enumerate(topics) if source_mask >> index & 1))
+    return sum(
+        1 << index
+        for index, values in enumerate(topics)
+        if None in values | masked_topics or values & masked_topics
+    )
+
+
+class _MergedScan:
+    def __init__(
+        self,
+        reader: SegmentReader,
+        index: MergedIndex,
+        layers: Sequence[Layer],
+        event_filter: EventFilter,
+        scan_range: ScanRange,
+    ) -> None:
+        self._reader = reader
+        self._layers = layers
+        self._filter = event_filter
+        self._range = scan_range
+        self._scans = [
+            LayerScan(reader, index, *layer, event_filter, scan_range)
+            for layer in layers
+            if layer.sources.source_mask & event_filter.source_mask
+        ]
+
+    @property
+    def cost(self) -> int:
+        return sum(scan.cost for scan in self._scans)
+
+    @property
+    def progress(self) -> Position | None:
+        """`read_batch` has returned all rows up to here. None at the end."""
+        positions = [scan.progress for scan in self._scans if scan.progress is not None]
+        return (max if self._range.descending else min)(positions, default=None)
+
+    @property
+    def has_passed_start(self) -> bool:
+        after, progress = self._range.after, self.progress
+        if after is None or progress is None:
+            return True
+        return progress[:3] < after[:3] if self._range.descending else progress[:3] > after[:3]
+
+    async def read_batch(self, row_target: int, cost_limit: int) -> LogBatch:
+        """Advance the layer that is furthest behind. The result may be empty, or exceed `row_target`."""
+        progress = self.progress
+        scan = next(scan for scan in self._scans if scan.progress == progress)
+        await scan.advance(row_target, cost_limit - self.cost + scan.cost)
+        progress = self.progress
+        parts = [logs for scan in self._scans if len(scan.logs) and len(logs := scan.take_rows(progress))]
+        if len(parts) <= 1:
+            return parts[0] if parts else NO_LOGS
+        merged = LogBatch.concatenate(parts).sort_unique()
+        return reverse_logs(merged) if self._range.descending else merged
+
+    async def complete_masks(self, logs: LogBatch) -> LogBatch:
+        """Add the sources from layers that hold copies of these logs, but that the filter rejected."""
+        if len(self._layers) == 1 or self._filter.source_mask == ALL_SOURCES or not len(logs):
+            return logs
+        masks = logs.source_mask.copy()
+        for layer in self._layers:
+            open_masks = [
+                mask
+                for mask in np.unique(masks).tolist()
+                if not mask & layer.sources.undivided_mask
+                and _find_related_sources(self._filter.definition, mask) & layer.sources.source_mask & ~mask
+            ]
+            is_open = np.isin(masks, np.array(open_masks, np.uint64))
+            blocks = np.unique(logs.block_number[is_open])
+            if len(blocks) == 0 or not find_overlap(layer.catalog.spans, int(blocks[0]), int(blocks[-1])):
+                continue
+            addresses = np.unique(logs.address[is_open].view("V20")).tolist()
+            clause = Clause.from_values((layout.ADDRESS, address) for address in addresses)
+            copies = await read_blocks(self._reader, *layer, blocks, [clause])
+            if len(copies):
+                copy_keys, keys = build_sort_keys(copies), build_sort_keys(logs)
+                rows = copy_keys.searchsorted(keys).clip(max=len(copies) - 1)
+                masks |= copies.source_mask[rows] * (copy_keys[rows] == keys)
+        return replace(logs, source_mask=masks)
+
+
+class Scanner:
+    """Reads snapshots of any chain. Raises `ObjectStoreError` rather than skip rows that it cannot read."""
+
+    def __init__(self, blobs: BlobStore) -> None:
+        self._reader = SegmentReader(blobs)
+        self._indexes: dict[str, MergedIndex] = {}
+        self._catalogs: dict[tuple[str, LayerKey], LayerCatalog] = {}
+        self._source_maps: dict[tuple[tuple[str, str], LayerKey], SourceMap] = {}
+
+    async def read_page(
+        self,
+        snapshot: Snapshot,
+        event_filter: EventFilter,
+        scan_range: ScanRange,
+        limit: int,
+        kind: RecordKind = RecordKind.EVENTS,
+    ) -> Page:
+        """Return up to `limit` rows. An event's mask has all sources that it matches, filtered or not."""
+        scan = self._open_scan(snapshot, event_filter, scan_range, kind)
+        budget = PAGE_BUDGET + limit * (READ_COST + 1)
+        batches: list[LogBatch] = []
+        row_count = target_sum = data_size = 0
+        while scan.progress is not None and row_count <= limit:
+            if (scan.cost >= budget or data_size >= MAX_PAGE_DATA_BYTES) and scan.has_passed_start:
+                break
+            # One extra row tells whether there is a next page. The target allows for rejected rows.
+            missing_count = limit + 1 - row_count
+            estimate = min(missing_count * target_sum // (row_count + 1), 4 * target_sum)
+            row_target = min(max(estimate, missing_count, target_sum // 8), BATCH_ROWS)
+            target_sum += row_target
+            batches.append(await scan.read_batch(row_target, budget))
+            row_count += len(batches[-1])
+            data_size += len(batches[-1].data)
+            if row_count <= limit and scan.progress is not None:
+                await asyncio.sleep(0)
+        resume = scan.progress
+        if row_count > limit:
+            batches[-1] = batches[-1].slice(0, len(batches[-1]) - (row_count - limit))
+        logs = LogBatch.concatenate(batches) if row_count else NO_LOGS
+        if row_count > limit:
+            resume = get_position(logs, limit - 1)
+        return Page(await scan.complete_masks(logs) if kind is RecordKind.EVENTS else logs, resume)
+
+    async def scan(
+        self, snapshot: Snapshot, event_filter: EventFilter, scan_range: ScanRange
+    ) -> AsyncGenerator[LogBatch, None]:
+        """Yield the whole range in non-empty batches."""
+        scan = self._open_scan(snapshot, event_filter, scan_range, RecordKind.EVENTS)
+        while scan.progress is not None:
+            # The limit makes a sparse result flow before a whole batch has been found.
+            if len(logs := await scan.read_batch(BATCH_ROWS, scan.cost + PAGE_BUDGET)):
+                yield await scan.complete_masks(logs)
+            await asyncio.sleep(0)
+
+    async def read_blocks(self, snapshot: Snapshot, kind: RecordKind, blocks: NDArray[np.int64]) -> LogBatch:
+        """Return all rows of the sorted, non-empty `blocks`, in ascending order."""
+        layers = self._get_layers(snapshot, kind, int(blocks[0]), int(blocks[-1]))
+        batches = [await read_blocks(self._reader, *layer, blocks) for layer in layers]
+        return LogBatch.concatenate(batches).sort_unique()
+
+    async def index_inline_records(self, snapshot: Snapshot) -> None:
+        """Do what the next lookup would otherwise do first: about 1 ms of work for each new record."""
+        for layer in self._get_layers(snapshot, RecordKind.EVENTS, 0, snapshot.watermark or 0):
+            for span in layer.catalog.spans:
+                if isinstance(span, InlineSpan):
+                    await span.read_postings(self._reader)
+
+    async def maintain_index(self, get_snapshot: Callable[[], Snapshot | None]) -> None:
+        """Keep one chain's merged index current, until cancelled."""
+        while (first_snapshot := get_snapshot()) is None:
+            await asyncio.sleep(POLL_INTERVAL_SECONDS)
+        index = self.get_index(first_snapshot)
+        while True:
+            try:
+                has_worked = await index.update(lambda: get_snapshot() or first_snapshot)
+            except OSError as error:
+                logger.warning("cannot write the merged index: %s", error)
+                await asyncio.sleep(INDEX_RETRY_SECONDS)
+            else:
+                # A catalog keeps its runs open, and with them the disk space of those that were deleted.
+                for key, catalog in self._catalogs.items():
+                    if catalog.locations is not (locations := self._indexes[key[0]].locations):
+                        self._catalogs[key] = LayerCatalog(catalog.layer, locations, catalog)
+                await asyncio.sleep(0 if has_worked else POLL_INTERVAL_SECONDS)
+
+    def get_index(self, snapshot: Snapshot) -> MergedIndex:
+        chain_key = snapshot.definition.key
+        if chain_key not in self._indexes:
+            self._indexes[chain_key] = MergedIndex(self._reader.blobs, chain_key)
+            self._indexes[chain_key].refresh()
+        return self._indexes[chain_key]
+
+    def _open_scan(
+        self, snapshot: Snapshot, event_filter: EventFilter, scan_range: ScanRange, kind: RecordKind
+    ) -> _MergedScan:
+        if event_filter.definition.version != snapshot.definition.version:
+            raise ValueError(
+                f"event_filter is for definition {event_filter.definition.version}, "
+                f"but snapshot has {snapshot.definition.version}"
+            )
+        scan_range = scan_range.narrow_blocks()
+        layers = self._get_layers(snapshot, kind, scan_range.first_block, scan_range.last_block)
+        return _MergedScan(self._reader, self.get_index(snapshot), layers, event_filter, scan_range)
+
+    def _get_layers(
+        self, snapshot: Snapshot, kind: RecordKind, first_block: int, last_block: int
+    ) -> list[Layer]:
+        definition = snapshot.definition
+        locations = self.get_index(snapshot).locations
+        layers = []
+        for key, records in snapshot.layers.items():
+            if (
+                key[0] is not kind
+                or records[-1].last_block < first_block
+                or records[0].first_block > last_block
+            ):
+                continue
+            catalog = self._catalogs.get((definition.key, key))
+            if catalog is None or catalog.layer is not records or catalog.locations is not locations:
+                catalog = self._catalogs[definition.key, key] = LayerCatalog(records, locations, catalog)
+            if (definition.cache_key, key) not in self._source_maps:
+                self._source_maps[definition.cache_key, key] = SourceMap(key[1], definition)
+            layers.append(Layer(catalog, self._source_maps[definition.cache_key, key]))
+        return layers

@@ -1,0 +1,132 @@
+"""Drives an `EndpointPool` on the event loop."""
+
+import asyncio
+import math
+from collections.abc import Callable, Mapping
+
+from chainfill.model.config.model import ChainConfig
+from chainfill.rpc.endpoints.omission_stats import EndpointTrust
+from chainfill.rpc.endpoints.permits import (
+    CallReport,
+    EndpointStatus,
+    Permit,
+    PermitRequest,
+    build_release_report,
+)
+from chainfill.rpc.endpoints.pool import EndpointPool
+
+MIN_TIMER_DELAY = 0.002
+"""uvloop's clock has a resolution of 1 ms, so a shorter timer would spin."""
+
+
+class LocalPermitSource:
+    """The `PermitSource` of the process that owns the pool."""
+
+    def __init__(self, chains: Mapping[str, ChainConfig]) -> None:
+        self._pool = EndpointPool(chains)
+        self._loop = asyncio.get_running_loop()
+        self._callbacks: dict[int, Callable[[Permit], None]] = {}
+        """By ticket."""
+        self._dispatch_handle: asyncio.Handle | None = None
+        self._is_dispatch_imminent = False
+        self._is_closed = False
+
+    async def acquire(self, request: PermitRequest) -> Permit:
+        granted: asyncio.Queue[Permit] = asyncio.Queue()
+        ticket = self.enqueue(request, granted.put_nowait)
+        try:
+            return await granted.get()
+        except asyncio.CancelledError:
+            if granted.empty():
+                self.cancel(request.chain, ticket)
+            else:
+                self.report(build_release_report(request.chain, granted.get_nowait()))
+            raise
+
+    def enqueue(self, request: PermitRequest, callback: Callable[[Permit], None]) -> int:
+        """Return a ticket. `callback` gets the permit in a later iteration of the event loop."""
+        ticket = self._pool.enqueue(request, self._loop.time())
+        self._callbacks[ticket] = callback
+        self._request_dispatch()
+        return ticket
+
+    def cancel(self, chain: str, ticket: int) -> None:
+        """Withdraw a request whose callback has not run."""
+        del self._callbacks[ticket]
+        self._pool.cancel(chain, ticket)
+
+    def report(self, report: CallReport) -> None:
+        self._pool.record_report(report, self._loop.time())
+        self._request_dispatch()
+
+    def set_endpoint_excluded(self, chain: str, endpoint_index: int, reason: str | None) -> None:
+        """Keep the backfill off an endpoint, or with `reason` None allow it again."""
+        self._pool.set_endpoint_excluded(chain, endpoint_index, reason)
+        self._request_dispatch()
+
+    def get_waiting_count(self, chain: str) -> int:
+        """Count the backfill requests that wait for a permit."""
+        return self._pool.get_waiting_count(chain)
+
+    def get_limits_epoch(self, chain: str) -> int:
+        """Return a number that rises whenever earlier permits may allow or trust more than later ones."""
+        return self._pool.get_limits_epoch(chain)
+
+    def is_backfill_paced(self, chain: str) -> bool:
+        """Whether the backfill uses the whole rate, so that any other call delays it."""
+        return self._pool.is_backfill_paced(chain, self._loop.time())
+
+    def has_rate_limit(self, chain: str) -> bool:
+        """Whether every healthy endpoint has a configured or a learned rate limit."""
+        return self._pool.has_rate_limit(chain)
+
+    def has_spare_rate(self, chain: str) -> bool:
+        """Whether more concurrent requests would get more calls through."""
+        return self._pool.has_spare_rate(chain, self._loop.time())
+
+    def get_range_cap(self, chain: str) -> int | None:
+        """Return the widest block range that a healthy endpoint accepts, or None if no cap is known."""
+        return self._pool.get_range_cap(chain)
+
+    def allows_topic_scans(self, chain: str) -> bool:
+        return self._pool.allows_topic_scans(chain)
+
+    def get_stall_reason(self, chain: str) -> str | None:
+        return self._pool.get_stall_reason(chain, self._loop.time())
+
+    def list_trust_states(self, chain: str) -> list[EndpointTrust]:
+        return self._pool.list_trust_states(chain)
+
+    def describe_endpoints(self, chain: str) -> list[EndpointStatus]:
+        return self._pool.describe_endpoints(chain)
+
+    def export_state(self) -> bytes:
+        return self._pool.export_state()
+
+    def import_state(self, data: bytes) -> None:
+        self._pool.import_state(data, self._loop.time())
+
+    def close(self) -> None:
+        """Stop granting permits. Callers that still wait must be cancelled by their owners."""
+        self._is_closed = True
+        if self._dispatch_handle is not None:
+            self._dispatch_handle.cancel()
+
+    def _request_dispatch(self) -> None:
+        """Dispatch once for all the requests and reports of this loop iteration."""
+        if self._callbacks and not self._is_dispatch_imminent and not self._is_closed:
+            if self._dispatch_handle is not None:
+                self._dispatch_handle.cancel()
+            self._dispatch_handle = self._loop.call_soon(self._dispatch)
+            self._is_dispatch_imminent = True
+
+    def _dispatch(self) -> None:
+        self._is_dispatch_imminent = False
+        now = self._loop.time()
+        permits, next_time = self._pool.dispatch(now)
+        for permit in permits:
+            self._callbacks.pop(permit.permit_id)(permit)
+        if next_time < math.inf:
+            self._dispatch_handle = self._loop.call_later(
+                max(next_time - now, MIN_TIMER_DELAY), self._dispatch
+            )

@@ -1,0 +1,136 @@
+"""How far the answers of one endpoint can be trusted: its omissions, its lag and its history."""
+
+import math
+
+from msgspec import Struct
+
+from chainfill.rpc.endpoints.permits import CallReport, Canary
+from chainfill.rpc.endpoints.unconfirmed_ranges import BlockRange, UnconfirmedRanges
+
+ACCEPTED_RISK = 1e-9
+"""The chance that all answers about one range omit its logs, once the endpoint is known to omit."""
+MIN_ANSWERS = 2
+MIN_ANSWERS_AFTER_OMISSION = 6
+MAX_ANSWERS = 64
+ANSWERS_BY_EVIDENCE = ((4, 20), (8, 14), (16, 9), (32, 6), (64, 4), (128, 3))
+"""(evidence below, answers required) for an endpoint with no known omission. Beyond them, 2.
+
+An endpoint that omits in up to 60% of its answers passes that much evidence and then omits in that
+many answers with a probability below 1e-4.
+"""
+EMPTY_ANSWERS_PER_EVIDENCE = 16
+RECENT_WEIGHT = 1 / 32
+LAG_MEMORY_SECONDS = 600.0
+
+
+class SavedTrust(Struct):
+    """What the next leader takes over."""
+
+    has_omitted_logs: bool = False
+    truncation_count: int | None = None
+    canary: Canary | None = None
+    history_checksum: int | None = None
+    unconfirmed_ranges: list[BlockRange] = []
+
+
+class EndpointTrust:
+    def __init__(self) -> None:
+        self.omission_count = 0
+        self.has_sent_stray_logs = False
+        self.max_anchored_log_count = 0
+        self.truncation_count: int | None = None
+        self.lowest_log_block: int | None = None
+        self.head_block: int | None = None
+        """The highest head seen."""
+        self.finalized_block: int | None = None
+        self.head_time = -math.inf
+        self.canary: Canary | None = None
+        self.recent_canary: Canary | None = None
+        self.history_checksum: int | None = None
+        self.unconfirmed_ranges = UnconfirmedRanges()
+        self._nonempty_count = 0
+        self._empty_count = 0
+        self._recent_omission_share = 0.0
+        self._lag = 0
+        self._lag_time = -math.inf
+
+    @property
+    def lowest_head(self) -> int:
+        return (self.head_block or 0) - self._lag
+
+    def export_state(self) -> SavedTrust:
+        return SavedTrust(
+            self.omission_count > 0,
+            self.truncation_count,
+            self.canary,
+            self.history_checksum,
+            self.unconfirmed_ranges.list_ranges(),
+        )
+
+    def import_state(self, saved: SavedTrust) -> None:
+        # The share of omissions is measured anew, from a cautious start.
+        self.omission_count = int(saved.has_omitted_logs)
+        self.truncation_count = saved.truncation_count
+        self.canary, self.history_checksum = saved.canary, saved.history_checksum
+        self.unconfirmed_ranges = UnconfirmedRanges(saved.unconfirmed_ranges)
+
+    def list_suspect_ranges(self) -> list[BlockRange]:
+        """Return the unconfirmed ranges, once the endpoint has omitted a log."""
+        return self.unconfirmed_ranges.list_ranges() if self.omission_count else []
+
+    def get_required_answers(self) -> int:
+        if not self.omission_count:
+            # Only an answer that should have logs can expose an omission. Empty ones count only where
+            # the endpoint has shown no log that could be asked for.
+            evidence = self._nonempty_count
+            if self.canary is None:
+                evidence += self._empty_count // EMPTY_ANSWERS_PER_EVIDENCE
+            return next((answers for limit, answers in ANSWERS_BY_EVIDENCE if evidence < limit), MIN_ANSWERS)
+        overall_share = (self.omission_count + 2) / (self.omission_count + self._nonempty_count + 4)
+        share = min(0.9, max(overall_share, self._recent_omission_share))
+        answers = math.ceil(math.log(ACCEPTED_RISK) / math.log(share))
+        return min(max(answers, MIN_ANSWERS_AFTER_OMISSION), MAX_ANSWERS)
+
+    def record_report(self, report: CallReport, now: float) -> None:
+        nonempty_count = (report.log_count > 0) + report.canary_count
+        self._nonempty_count += nonempty_count
+        self._recent_omission_share *= (1 - RECENT_WEIGHT) ** nonempty_count
+        if not self.omission_count:
+            self.unconfirmed_ranges.record_clean_answers(nonempty_count)
+        self.has_sent_stray_logs |= report.has_stray_logs
+        self._empty_count += report.is_empty
+        # A probe's finding has no permit. It replaces even a lower canary, which may have been pruned.
+        if report.canary is not None and not (
+            report.permit_id and self.canary and self.canary.block_number <= report.canary.block_number
+        ):
+            self.canary = report.canary
+        if report.history_start is not None:
+            self.recent_canary = report.recent_canary
+        if report.history_checksum is not None:
+            self.history_checksum = report.history_checksum
+        if report.unconfirmed_blocks is not None:
+            self.unconfirmed_ranges.add_range(report.unconfirmed_blocks)
+        if report.is_anchored:
+            self.max_anchored_log_count = max(self.max_anchored_log_count, report.log_count)
+        if report.lowest_log_block is not None and (
+            self.lowest_log_block is None or report.lowest_log_block < self.lowest_log_block
+        ):
+            self.lowest_log_block = report.lowest_log_block
+        if report.omission_count:
+            self.omission_count += report.omission_count
+            retained = (1 - RECENT_WEIGHT) ** report.omission_count
+            self._recent_omission_share = 1 - (1 - self._recent_omission_share) * retained
+        if report.truncation_count is not None:
+            self.truncation_count = report.truncation_count
+        if report.finalized_block is not None:
+            self.finalized_block = max(self.finalized_block or 0, report.finalized_block)
+        if report.head_block is not None:
+            self.head_block = max(self.head_block or 0, report.head_block)
+            self.head_time = now
+            self._record_lag(self.head_block - report.head_block, now)
+        if report.missing_block is not None and self.head_block is not None:
+            self._record_lag(max(0, self.head_block - report.missing_block + 1), now)
+
+    def _record_lag(self, lag: int, now: float) -> None:
+        if lag >= self._lag or now - self._lag_time > LAG_MEMORY_SECONDS:
+            self._lag, self._lag_time = lag, now

@@ -1,0 +1,431 @@
+"""Grants permits for the endpoints of all chains. No I/O and no clock.
+
+Waiting requests are queued by the set of endpoints that may serve them, so that one that only a busy
+endpoint can serve does not block the others. Head requests go first, chains that share an account take
+turns, and within a chain the lowest block goes first.
+"""
+
+import heapq
+import itertools
+import math
+import secrets
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+import msgspec
+
+from chainfill.model.config.model import ChainConfig
+from chainfill.rpc.endpoints.limits import CapValues
+from chainfill.rpc.endpoints.omission_stats import EndpointTrust, SavedTrust
+from chainfill.rpc.endpoints.permits import (
+    HEAD_PRIORITY,
+    STALL_SECONDS,
+    CallReport,
+    EndpointStatus,
+    Outcome,
+    Permit,
+    PermitRequest,
+    lowers_trust,
+)
+from chainfill.rpc.endpoints.rate_limiter import Grant, RateLimiter
+from chainfill.rpc.endpoints.state import EndpointState
+
+REQUEUE_INTERVAL = 0.5
+PERMIT_LIFETIME = 150.0
+PROBE_TIMEOUT = 5.0
+HISTORY_PROBE_INTERVAL = 15.0
+HEAD_PROBE_INTERVAL = 30.0
+URGENT_HEAD_PROBE_INTERVAL = 1.0
+STALL_MEMORY_SECONDS = 30.0
+DEFAULT_FINALITY_DEPTH = 256
+STALE_HEAD_BLOCKS = 64
+PACING_MEMORY_SECONDS = 0.4
+MIN_SPARE_SHARE = 0.12
+SPARE_PERMIT_SECONDS = 0.01
+"""The spares of one permit take at most this much of the rate, so the slow start keeps its pace."""
+
+
+class _Lease(NamedTuple):
+    state: EndpointState
+    grant: Grant
+    call_count: int
+
+
+class _QueueKey(NamedTuple):
+    endpoint_mask: int
+    is_head: bool
+    is_pinned: bool
+
+
+class _SavedEndpoint(msgspec.Struct):
+    caps: CapValues
+    estimated_limit: float | None
+    trust: SavedTrust = msgspec.field(default_factory=SavedTrust)
+    rate: float = 0.0
+
+
+@dataclass
+class _Chain:
+    config: ChainConfig
+    endpoints: list[EndpointState]
+    start_block: int
+    requests: dict[int, tuple[PermitRequest, float]] = field(default_factory=dict)
+    """By ticket, with the time of arrival."""
+    queues: dict[_QueueKey, list[tuple[int, int]]] = field(default_factory=dict)
+    """Heaps of (priority, ticket). Cancelled tickets are dropped when they surface."""
+    backfill_count: int = 0
+    limits_epoch: int = 0
+    grant_time: float = -math.inf
+    paced_time: float = -math.inf
+    """The end of the last backfill grant that the rate held back."""
+    stalls: dict[int, tuple[str, float]] = field(default_factory=dict)
+    """By first block: the reason and when it was reported."""
+
+    def get_best_head(self) -> int:
+        states = (
+            state for state in self.endpoints if not (state.wrong_chain_reason or state.exclusion_reason)
+        )
+        return max((state.trust.head_block or 0 for state in states), default=0)
+
+
+def _create_chain(name: str, config: ChainConfig, limiters: dict[str, RateLimiter]) -> _Chain:
+    """`limiters` is by account, and gains those that it lacks."""
+    states = []
+    for endpoint in config.endpoints:
+        account = f"account {endpoint.account}" if endpoint.account else f"{name} {endpoint.url}"
+        limiter = limiters.setdefault(account, RateLimiter(endpoint.max_requests_per_second))
+        limiter.limit_rate(endpoint.max_requests_per_second)
+        state = EndpointState(endpoint, limiter)
+        state.has_alternative = len(config.endpoints) > 1
+        states.append(state)
+    return _Chain(
+        config, states, min((source.start_block for source in config.definition.sources), default=0)
+    )
+
+
+class EndpointPool:
+    def __init__(self, chains: Mapping[str, ChainConfig]) -> None:
+        limiters: dict[str, RateLimiter] = {}
+        self._chains = {name: _create_chain(name, config, limiters) for name, config in chains.items()}
+        self._leases: dict[int, _Lease] = {}
+        """By ticket, in the order of their grants."""
+        self._requeue_time = -math.inf
+        # A random start keeps reports about a former leader's permits from matching ours.
+        self._tickets = itertools.count(1 + secrets.randbits(48))
+
+    def enqueue(self, request: PermitRequest, now: float) -> int:
+        """Return the ticket, which becomes the `permit_id`."""
+        chain, ticket = self._chains[request.chain], next(self._tickets)
+        chain.requests[ticket] = (request, now)
+        chain.backfill_count += request.priority != HEAD_PRIORITY
+        self._push(chain, ticket, request)
+        return ticket
+
+    def cancel(self, chain_name: str, ticket: int) -> None:
+        """Withdraw a request that has not been granted."""
+        self._remove(self._chains[chain_name], ticket)
+
+    def dispatch(self, now: float) -> tuple[list[Permit], float]:
+        """Return the permits that are due, and the time of the next dispatch (infinite when idle)."""
+        if now >= self._requeue_time:
+            self._requeue(now)
+        chains = [chain for chain in self._chains.values() if chain.requests]
+        permits = [permit for chain in chains for permit in self._start_probes(chain, now)]
+        while True:
+            next_time = self._requeue_time if chains else math.inf
+            best: tuple[tuple[bool, float, int], _Chain, _QueueKey, int] | None = None
+            for chain in chains:
+                for key, queue in chain.queues.items():
+                    while queue and queue[0][1] not in chain.requests:
+                        heapq.heappop(queue)
+                    if not queue:
+                        continue
+                    ready_time, endpoint_index = self._choose_endpoint(chain, key, now)
+                    rank = (not key.is_head, chain.grant_time, queue[0][0])
+                    if ready_time > now:
+                        next_time = min(next_time, ready_time)
+                    elif best is None or rank < best[0]:
+                        best = (rank, chain, key, endpoint_index)
+            if best is None:
+                return permits, next_time
+            permits.append(self._grant(*best[1:], now))
+
+    def record_report(self, report: CallReport, now: float) -> None:
+        chain = self._chains.get(report.chain)
+        if chain is None or not 0 <= report.endpoint_index < len(chain.endpoints):
+            return
+        state = chain.endpoints[report.endpoint_index]
+        was_healthy, history_start = state.is_healthy, state.history_start
+        state.record_findings(report, now)
+        if report.is_probe:
+            self._finish_probe(chain, state, report, now)
+        elif (lease := self._leases.get(report.permit_id)) is not None and lease.state is state:
+            del self._leases[report.permit_id]
+            state.in_flight_count -= 1
+            state.limiter.adjust(report.call_count - lease.call_count)
+            state.record_exchange(report, lease.grant, now)
+        if has_health_changed := state.is_healthy != was_healthy:
+            self._requeue_time = now
+        if has_health_changed or state.history_start > history_start or lowers_trust(report):
+            chain.limits_epoch += 1
+        if report.stalled_block is not None:
+            chain.stalls.pop(report.stalled_block, None)
+            if report.stall_reason is not None:
+                chain.stalls[report.stalled_block] = (report.stall_reason, now)
+
+    def set_endpoint_excluded(self, chain_name: str, endpoint_index: int, reason: str | None) -> None:
+        state = self._chains[chain_name].endpoints[endpoint_index]
+        if state.exclusion_reason != reason:
+            state.exclusion_reason = reason
+            self._chains[chain_name].limits_epoch += 1
+            self._requeue_time = -math.inf
+
+    def get_waiting_count(self, chain_name: str) -> int:
+        return self._chains[chain_name].backfill_count
+
+    def get_limits_epoch(self, chain_name: str) -> int:
+        return self._chains[chain_name].limits_epoch
+
+    def is_backfill_paced(self, chain_name: str, now: float) -> bool:
+        return now < self._chains[chain_name].paced_time + PACING_MEMORY_SECONDS
+
+    def has_rate_limit(self, chain_name: str) -> bool:
+        return all(state.limiter.has_limit for state in self._get_usable_endpoints(chain_name))
+
+    def has_spare_rate(self, chain_name: str, now: float) -> bool:
+        limiters = (state.limiter for state in self._get_usable_endpoints(chain_name))
+        return any(
+            not limiter.has_limit or limiter.get_idle_share(now) > MIN_SPARE_SHARE for limiter in limiters
+        )
+
+    def get_range_cap(self, chain_name: str) -> int | None:
+        caps = [state.caps.get_range_cap() for state in self._get_usable_endpoints(chain_name)]
+        return None if None in caps else max(cap or 0 for cap in caps)
+
+    def allows_topic_scans(self, chain_name: str) -> bool:
+        return not all(state.caps.values.requires_address for state in self._get_usable_endpoints(chain_name))
+
+    def list_trust_states(self, chain_name: str) -> list[EndpointTrust]:
+        return [state.trust for state in self._chains[chain_name].endpoints]
+
+    def describe_endpoints(self, chain_name: str) -> list[EndpointStatus]:
+        return [state.describe() for state in self._chains[chain_name].endpoints]
+
+    def get_stall_reason(self, chain_name: str, now: float) -> str | None:
+        chain = self._chains[chain_name]
+        chain.stalls = {
+            block: stall for block, stall in chain.stalls.items() if now - stall[1] < STALL_MEMORY_SECONDS
+        }
+        for key, queue in chain.queues.items():
+            if key.is_pinned or not queue or queue[0][1] not in chain.requests:
+                continue
+            request, arrival_time = chain.requests[queue[0][1]]
+            causes = [self._get_unavailability(chain, state, request) for state in chain.endpoints]
+            is_lasting = now - arrival_time > STALL_SECONDS or all(
+                now - state.last_success_time > STALL_SECONDS for state in chain.endpoints
+            )
+            if all(causes) and is_lasting:
+                labels = (state.endpoint.label for state in chain.endpoints)
+                details = "; ".join(f"{label}: {cause}" for label, cause in zip(labels, causes, strict=True))
+                blocks = f"{request.priority}-{max(request.priority, request.last_block)}"
+                return f"no endpoint can serve blocks {blocks} ({details})"
+        return chain.stalls[min(chain.stalls)][0] if chain.stalls else None
+
+    def export_state(self) -> bytes:
+        return msgspec.msgpack.encode(
+            {
+                key: _SavedEndpoint(
+                    state.caps.values,
+                    state.limiter.estimated_limit,
+                    state.trust.export_state(),
+                    state.limiter.rate,
+                )
+                for key, state in self._get_endpoints_by_key().items()
+            }
+        )
+
+    def import_state(self, data: bytes, now: float) -> None:
+        saved_endpoints = msgspec.msgpack.decode(data, type=dict[str, _SavedEndpoint])
+        for key, state in self._get_endpoints_by_key().items():
+            if (saved := saved_endpoints.get(key)) is not None:
+                state.caps.restore(saved.caps, now)
+                state.trust.import_state(saved.trust)
+                state.limiter.restore(saved.estimated_limit, saved.rate)
+
+    def _get_endpoints_by_key(self) -> dict[str, EndpointState]:
+        return {
+            f"{chain.config.definition.key} {state.endpoint.label}": state
+            for chain in self._chains.values()
+            for state in chain.endpoints
+        }
+
+    def _get_usable_endpoints(self, chain_name: str) -> list[EndpointState]:
+        endpoints = self._chains[chain_name].endpoints
+        return [state for state in endpoints if state.is_healthy and not state.exclusion_reason] or endpoints
+
+    def _remove(self, chain: _Chain, ticket: int) -> PermitRequest:
+        request, _ = chain.requests.pop(ticket)
+        chain.backfill_count -= request.priority != HEAD_PRIORITY
+        return request
+
+    def _push(self, chain: _Chain, ticket: int, request: PermitRequest) -> None:
+        if request.endpoint_index is None:
+            mask = self._select_endpoints(chain, request)
+        else:
+            mask = 1 << request.endpoint_index
+        key = _QueueKey(mask, request.priority == HEAD_PRIORITY, request.endpoint_index is not None)
+        heapq.heappush(chain.queues.setdefault(key, []), (request.priority, ticket))
+
+    def _requeue(self, now: float) -> None:
+        """Select the endpoints of each request anew, and drop the leases whose report is lost."""
+        self._requeue_time = now + REQUEUE_INTERVAL
+        for chain in self._chains.values():
+            chain.queues = {}
+            for ticket, (request, _) in chain.requests.items():
+                self._push(chain, ticket, request)
+        expired = itertools.takewhile(
+            lambda key: now - self._leases[key].grant.time > PERMIT_LIFETIME, self._leases
+        )
+        for ticket in list(expired):
+            self._leases.pop(ticket).state.in_flight_count -= 1
+
+    def _select_endpoints(self, chain: _Chain, request: PermitRequest) -> int:
+        eligible = healthy = unsuitable = 0
+        for index, state in enumerate(chain.endpoints):
+            if self._get_ineligibility(chain, state, request) is None:
+                eligible |= 1 << index
+                healthy |= state.is_healthy << index
+                unsuitable |= (request.is_topic_scan and state.caps.values.requires_address) << index
+        for avoided in (unsuitable, request.avoided_endpoints):
+            if eligible & healthy & ~avoided:
+                eligible &= ~avoided
+        return eligible
+
+    def _get_ineligibility(self, chain: _Chain, state: EndpointState, request: PermitRequest) -> str | None:
+        if reason := state.wrong_chain_reason or state.exclusion_reason:
+            return reason
+        if request.priority < state.history_start:
+            return f"its log history starts at about block {state.history_start}"
+        head = state.trust.head_block
+        if head is None or not state.has_alternative:
+            return None
+        # An endpoint that trails the others may be stuck on a fork.
+        best_head = chain.get_best_head()
+        if head >= best_head:
+            return None
+        depth = chain.config.definition.finality_depth or DEFAULT_FINALITY_DEPTH
+        finalized_block = state.trust.finalized_block
+        is_stale = head < best_head - STALE_HEAD_BLOCKS
+        safe_block = head - depth if finalized_block is None else finalized_block
+        if is_stale:
+            safe_block = min(safe_block, head - 4 * depth)
+        if request.last_block > safe_block:
+            return f"its head {head} trails that of another endpoint, {best_head}"
+        return None
+
+    def _get_unavailability(self, chain: _Chain, state: EndpointState, request: PermitRequest) -> str | None:
+        return self._get_ineligibility(chain, state, request) or (
+            None if state.is_healthy else state.last_error
+        )
+
+    def _choose_endpoint(self, chain: _Chain, key: _QueueKey, now: float) -> tuple[float, int]:
+        """Return the earliest time at which an endpoint is ready, and the least busy one at that time."""
+        best = (math.inf, 0, 0)
+        for index, state in enumerate(chain.endpoints):
+            if key.endpoint_mask >> index & 1 and (key.is_pinned or self._is_probed(chain, state)):
+                ready_time = max(now, state.get_ready_time(key.is_head, key.is_pinned))
+                best = min(best, (ready_time, state.in_flight_count, index))
+        return best[0], best[2]
+
+    def _grant(self, chain: _Chain, key: _QueueKey, endpoint_index: int, now: float) -> Permit:
+        _, ticket = heapq.heappop(chain.queues[key])
+        request = self._remove(chain, ticket)
+        state = chain.endpoints[endpoint_index]
+        # A batch must fit the provider's burst allowance.
+        call_count = min(
+            request.call_count, state.caps.values.max_batch_size, max(2, int(state.limiter.rate / 4))
+        )
+        spare_ids = list(itertools.islice(self._tickets, self._count_spares(chain, state, request)))
+        grant = state.grant(call_count + len(spare_ids), key.is_head, key.is_pinned, now)
+        state.in_flight_count += len(spare_ids)
+        self._leases.update(dict.fromkeys(spare_ids, _Lease(state, grant, 1)))
+        self._leases[ticket] = _Lease(state, grant, call_count)
+        if not key.is_head:
+            chain.grant_time = now
+            if grant.was_paced:
+                chain.paced_time = state.limiter.get_ready_time(is_head=False)
+            if key.is_pinned and state.probe_id:
+                state.next_probe_time = now + PROBE_TIMEOUT
+        query_caps = None if key.is_pinned else state.caps.draw_query_caps(now)
+        return Permit(ticket, endpoint_index, call_count, state.get_limits(query_caps), spare_ids=spare_ids)
+
+    def _count_spares(self, chain: _Chain, state: EndpointState, request: PermitRequest) -> int:
+        """Under a rate limit there are none, since each call has to wait for those of lower blocks."""
+        if not request.spare_count or state.limiter.has_limit or not state.is_healthy:
+            return 0
+        widest_request = PermitRequest("", chain.start_block, last_block=chain.get_best_head())
+        if self._get_ineligibility(chain, state, widest_request):
+            return 0
+        return min(request.spare_count, int(state.limiter.rate * SPARE_PERMIT_SECONDS))
+
+    @staticmethod
+    def _is_probed(chain: _Chain, state: EndpointState) -> bool:
+        return state.history_checked_from is not None and state.history_checked_from <= chain.start_block
+
+    def _start_probes(self, chain: _Chain, now: float) -> list[Permit]:
+        """Answer waiting backfill requests with the probes that are due. Their callers then ask again."""
+        permits = []
+        for index, state in enumerate(chain.endpoints):
+            if now < state.next_probe_time or state.wrong_chain_reason:
+                continue
+            age = now - state.probe_time
+            is_blocked = state.history_start > 0 and any(
+                queue and not key.endpoint_mask for key, queue in chain.queues.items()
+            )
+            checks_history = not self._is_probed(chain, state) or (
+                age > HISTORY_PROBE_INTERVAL and (state.needs_history_probe or is_blocked)
+            )
+            head_age = min(age, now - state.trust.head_time)
+            checks_head = state.has_alternative and head_age > self._get_head_probe_interval(chain, state)
+            if not (checks_history or checks_head):
+                continue
+            waiting = (
+                ticket for ticket, (request, _) in chain.requests.items() if request.endpoint_index is None
+            )
+            if (ticket := next(waiting, None)) is None:
+                break
+            self._remove(chain, ticket)
+            state.probe_id, state.next_probe_time = ticket, now + PROBE_TIMEOUT
+            permits.append(
+                Permit(ticket, index, 0, state.get_limits(), chain.start_block, not checks_history)
+            )
+        return permits
+
+    @staticmethod
+    def _get_head_probe_interval(chain: _Chain, state: EndpointState) -> float:
+        """While no healthy endpoint can serve a request, a trailing one that has caught up could."""
+        healthy_mask = sum(other.is_healthy << index for index, other in enumerate(chain.endpoints))
+        is_needed = any(
+            queue and not (key.is_pinned or key.endpoint_mask & healthy_mask)
+            for key, queue in chain.queues.items()
+        )
+        is_trailing = (state.trust.head_block or 0) < chain.get_best_head()
+        return (
+            URGENT_HEAD_PROBE_INTERVAL
+            if is_needed and is_trailing and state.is_healthy
+            else HEAD_PROBE_INTERVAL
+        )
+
+    def _finish_probe(self, chain: _Chain, state: EndpointState, report: CallReport, now: float) -> None:
+        state.probe_id = 0
+        state.next_probe_time = now + (0 if report.outcome is Outcome.CANCELLED else state.get_backoff())
+        if report.outcome is Outcome.SUCCESS:
+            state.probe_time = now
+        elif report.error:
+            state.record_probe_failure(report.error)
+        if report.history_start is not None:
+            state.history_start = report.history_start
+            state.history_checked_from = chain.start_block
+            state.needs_history_probe = False
+        self._requeue_time = now

@@ -1,0 +1,210 @@
+"""All that the pool knows about one endpoint of one chain. No I/O and no clock."""
+
+import math
+
+from chainfill.model.config.model import Endpoint
+from chainfill.rpc.endpoints.limits import EndpointCaps
+from chainfill.rpc.endpoints.omission_stats import EndpointTrust
+from chainfill.rpc.endpoints.permits import CallReport, EndpointLimits, EndpointStatus, Outcome
+from chainfill.rpc.endpoints.rate_limiter import Grant, RateLimiter
+
+UNHEALTHY_FAILURE_COUNT = 4
+MAX_BACKOFF_ALONE = 1.0
+MAX_BACKOFF = 8.0
+MIN_HEDGE_DELAY = 1.0
+INITIAL_SLOW_LATENCY = 2.0
+MIN_SLOW_CALL_LATENCY = 0.6
+HEDGE_QUANTILE = 0.97
+IDLE_SECONDS = 0.01
+"""Beyond its own share of the rate, the head gets the calls that the backfill leaves unused for this long."""
+
+_HEALTH_FAILURES = frozenset(
+    {
+        Outcome.QUOTA_EXCEEDED,
+        Outcome.UNAVAILABLE,
+        Outcome.TIMEOUT,
+        Outcome.UNSUPPORTED_METHOD,
+        Outcome.UNKNOWN_ERROR,
+        Outcome.RATE_LIMITED,
+    }
+)
+
+
+class EndpointState:
+    def __init__(self, endpoint: Endpoint, limiter: RateLimiter) -> None:
+        self.endpoint = endpoint
+        self.limiter = limiter
+        self.caps = EndpointCaps()
+        self.trust = EndpointTrust()
+        self.has_alternative = False
+        self.exclusion_reason: str | None = None
+        self.wrong_chain_reason: str | None = None
+        self.history_start = 0
+        self.history_checked_from: int | None = None
+        self.probe_id = 0
+        self.probe_time = -math.inf
+        """When the last probe started or ended."""
+        self.next_probe_time = -math.inf
+        self.needs_history_probe = False
+        self.in_flight_count = 0
+        self.last_error: str | None = None
+        self.last_success_time = -math.inf
+        self._failure_count = 0
+        self._has_failed_query = False
+        self._retry_time = -math.inf
+        self._slow_query_latency = INITIAL_SLOW_LATENCY
+        self._slow_call_latency = MIN_SLOW_CALL_LATENCY
+        """Of the calls other than range queries, which are all that a live chain sends."""
+        self._call_count = 0
+        self._refused_count = 0
+        self._error_count = 0
+
+    @property
+    def is_healthy(self) -> bool:
+        return self._failure_count < UNHEALTHY_FAILURE_COUNT and self.wrong_chain_reason is None
+
+    def get_ready_time(self, is_head: bool, is_pinned: bool) -> float:
+        ready_time = min(
+            self.limiter.get_ready_time(is_head), self.limiter.get_ready_time(False) + IDLE_SECONDS
+        )
+        return ready_time if is_pinned or self.is_healthy else max(ready_time, self._retry_time)
+
+    def get_backoff(self) -> float:
+        exponent = min(self._failure_count - UNHEALTHY_FAILURE_COUNT, 16)
+        return min(0.1 * 2.0**exponent, MAX_BACKOFF if self.has_alternative else MAX_BACKOFF_ALONE)
+
+    def grant(self, call_count: int, is_head: bool, is_pinned: bool, now: float) -> Grant:
+        self.in_flight_count += 1
+        if not is_pinned and not self.is_healthy:
+            self._retry_time = now + self.get_backoff()
+        return self.limiter.take(call_count, is_head and now >= self.limiter.get_ready_time(True), now)
+
+    def get_limits(self, query_caps: tuple[int | None, int] | None = None) -> EndpointLimits:
+        values, trust = self.caps.values, self.trust
+        max_range, max_results = query_caps or (self.caps.get_range_cap(), self.caps.get_result_cap())
+        return EndpointLimits(
+            max_range=max_range,
+            max_results=max_results,
+            uncapped_range=values.uncapped_range,
+            max_addresses=values.max_addresses,
+            max_batch_size=values.max_batch_size,
+            requires_address=values.requires_address,
+            supports_receipts=values.supports_receipts,
+            size_error_signatures=self.caps.size_signatures,
+            accepted_address_count=values.accepted_address_count,
+            accepted_batch_size=values.accepted_batch_size,
+            has_accepted_topic_scan=values.has_accepted_topic_scan,
+            hedge_delay=max(MIN_HEDGE_DELAY, 1.5 * max(self._slow_query_latency, self._slow_call_latency)),
+            has_rate_limit=self.limiter.has_limit,
+            required_answers=trust.get_required_answers(),
+            has_omitted_logs=trust.omission_count > 0,
+            has_sent_stray_logs=trust.has_sent_stray_logs,
+            canary=trust.canary,
+            recent_canary=trust.recent_canary,
+            max_log_count=values.max_log_count,
+            max_anchored_log_count=trust.max_anchored_log_count,
+            truncation_count=trust.truncation_count,
+            history_start=self.history_start,
+            lowest_log_block=trust.lowest_log_block,
+            lowest_head=trust.lowest_head,
+            history_checksum=trust.history_checksum,
+        )
+
+    def describe(self) -> EndpointStatus:
+        return EndpointStatus(
+            label=self.endpoint.label,
+            is_healthy=self.is_healthy and self.exclusion_reason is None,
+            last_error=self.wrong_chain_reason or self.exclusion_reason or self.last_error,
+            requests_per_second=round(self.limiter.rate, 2),
+            call_count=self._call_count,
+            refused_count=self._refused_count,
+            error_count=self._error_count,
+            omission_count=self.trust.omission_count,
+            head_block=self.trust.head_block,
+            limits=self.get_limits(),
+        )
+
+    def record_findings(self, report: CallReport, now: float) -> None:
+        self.trust.record_report(report, now)
+        self.needs_history_probe |= report.needs_probe
+        if report.is_truncation_disruptive:
+            self.caps.limit_results(report.truncation_count)
+        if report.requires_address:
+            self.caps.require_address(now)
+        if report.address_limit is not None:
+            self.caps.limit_addresses(report.address_limit, now)
+        if report.lacks_receipts and not self.caps.is_transient(report.error_signature):
+            self.caps.disable_receipts(now)
+        if report.outcome is Outcome.WRONG_CHAIN:
+            self.wrong_chain_reason = report.error
+
+    def record_exchange(self, report: CallReport, grant: Grant, now: float) -> None:
+        outcome = report.outcome
+        self._call_count += report.call_count
+        if (
+            outcome is Outcome.CANCELLED
+            and report.failed_count
+            and self.caps.is_transient(report.error_signature)
+        ):
+            outcome = Outcome.UNKNOWN_ERROR  # Other methods draw this error too, so it may be a rate limit.
+        if outcome is Outcome.CANCELLED:
+            if report.call_count and report.latency > self.get_limits().hedge_delay:
+                self.last_error = f"no response within {report.latency:.0f} s"
+                self._record_failure(report, grant, now)
+            return
+
+        if outcome is Outcome.SUCCESS:
+            self.caps.record_success(report)
+            self._record_success(report, now)
+        else:
+            self._error_count += 1
+            self.last_error = report.error
+            self.caps.record_failure(report, now)
+            self.needs_history_probe |= outcome is Outcome.PRUNED
+            if outcome in _HEALTH_FAILURES and not self.caps.is_size_error(report.error_signature):
+                self._record_failure(report, grant, now)
+
+        refused_count = report.refused_count
+        if outcome is Outcome.UNKNOWN_ERROR and self.caps.is_transient(report.error_signature):
+            # It may be a rate limit in words that no pattern matches. If not, the limiter discounts it.
+            refused_count = max(refused_count, report.failed_count)
+        if outcome not in (Outcome.UNAVAILABLE, Outcome.TIMEOUT, Outcome.QUOTA_EXCEEDED):
+            self.limiter.record_success(grant, max(0, report.call_count - refused_count))
+        if refused_count:
+            self._refused_count += refused_count
+            self.limiter.record_refusal(grant, refused_count, report.retry_after, now)
+
+    def record_probe_failure(self, error: str) -> None:
+        self.last_error = error
+        self._failure_count += 1
+        self._has_failed_query = True
+
+    def _record_success(self, report: CallReport, now: float) -> None:
+        if report.query is not None:
+            self._slow_query_latency = _update_quantile(self._slow_query_latency, report.latency)
+        else:
+            estimate = _update_quantile(self._slow_call_latency, report.latency)
+            self._slow_call_latency = max(estimate, MIN_SLOW_CALL_LATENCY)
+        # An endpoint may serve headers and fail every `eth_getLogs` call.
+        if report.query is not None or not self._has_failed_query:
+            self.last_success_time = now
+            self._failure_count = 0
+            self._has_failed_query = False
+
+    def _record_failure(self, report: CallReport, grant: Grant, now: float) -> None:
+        # A success during the request shows that the trouble lies with the range, not the endpoint.
+        if grant.time < self.last_success_time:
+            return
+        if report.outcome is Outcome.RATE_LIMITED and now - self.last_success_time < MAX_BACKOFF:
+            return
+        has_never_answered = report.outcome is Outcome.TIMEOUT and self.trust.head_block is None
+        is_conclusive = has_never_answered or report.outcome is Outcome.QUOTA_EXCEEDED
+        self._failure_count += UNHEALTHY_FAILURE_COUNT if is_conclusive else 1
+        self._has_failed_query |= report.query is not None
+        if not self.is_healthy:
+            self._retry_time = now + self.get_backoff()
+
+
+def _update_quantile(estimate: float, latency: float) -> float:
+    """A stochastic estimate of `HEDGE_QUANTILE`: up in large steps, down in small ones."""
+    return estimate * math.exp(0.3 * (HEDGE_QUANTILE if latency > estimate else HEDGE_QUANTILE - 1))

@@ -1,0 +1,219 @@
+"""Parses JSON-RPC responses. Logs go straight into columns, with no Python object per log.
+
+A log needs `address`, `topics`, `data`, `blockHash`, `blockNumber` and `logIndex`. `transactionHash`,
+`transactionIndex` and `blockTimestamp` are zero where absent or null. Unknown keys are ignored.
+"""
+
+import math
+from dataclasses import dataclass
+from typing import Any
+
+import msgspec
+import numpy as np
+
+from chainfill.model.logs import LogBatch
+from chainfill.model.logs.batch import ROW_COLUMNS, ROW_SIZES
+from chainfill.rpc.parser import json_syntax as json
+from chainfill.rpc.parser.scanner import (
+    CUT_END,
+    CUT_ROW_COUNT,
+    PREDICTION_COUNT,
+    REPLY_COUNT,
+    ROW_COUNT,
+    Output,
+    scan_response,
+)
+from chainfill.runtime.errors import ChainfillError
+
+MAX_DEPTH = json.MAX_DEPTH
+MAX_REPLY_COUNT = 10_000
+MAX_ENVELOPE_VALUE_COUNT = 2_000_000
+"""Bounds the Python objects built for all that is not a log, such as the transaction hashes of headers."""
+
+MIN_SCAN_BYTES = 96 << 10
+"""A scan costs as much interpreter time as parsing tens of kilobytes."""
+
+_MIN_LOG_SIZE = 180
+"""Less than the text of a log with only the required keys."""
+_TYPICAL_LOG_SIZE = 600
+_TYPICAL_DATA_SIZE = 128
+RESCAN_GROWTH = 4
+"""Text that a scan could not cut is scanned again only once it has grown by this factor."""
+_SIZE_MARGIN = 1.05
+_ROW_WIDTHS = {name: math.prod(shape) for name, (_, shape) in ROW_COLUMNS.items() if name in Output._fields}
+
+
+class MalformedResponseError(ChainfillError):
+    """A response is cut short, is not JSON-RPC, exceeds a limit or has an invalid log."""
+
+
+@dataclass(frozen=True, slots=True)
+class Reply:
+    envelope: dict[str, Any]
+    """The reply object. Its `result` is None when `logs` is set."""
+    logs: LogBatch | None
+    """Set when the result is an array of logs or of receipts, or is empty. In response order."""
+    removed_count: int = 0
+    """How many logs were left out because they are marked `removed`."""
+
+
+class ResponseParser:
+    """Parses one reply or a batch as it arrives, while each chunk is still in the CPU's cache.
+
+    It keeps the text of everything but the first reply's logs. The columns are sized for a body of
+    `expected_size` bytes, and grow if that estimate is too low.
+    """
+
+    def __init__(self, expected_size: int = 0) -> None:
+        self.size = 0
+        """Of all chunks so far."""
+        self._expected_size = expected_size
+        self._parts: list[bytes] = []
+        self._cut_size = 0
+        self._scan_size = MIN_SCAN_BYTES
+        self._column_bytes = 0
+        self._output = _create_output()
+
+    @property
+    def nbytes(self) -> int:
+        """The memory held, or about to be allocated for `expected_size`."""
+        expected_bytes = self._expected_size * (sum(ROW_SIZES) + _TYPICAL_DATA_SIZE) // _TYPICAL_LOG_SIZE
+        return (self._column_bytes or expected_bytes) + self.size - self._cut_size
+
+    def add_chunk(self, chunk: bytes) -> None:
+        self._parts.append(chunk)
+        self.size += len(chunk)
+        if self.size - self._cut_size < self._scan_size:
+            return
+        text = b"".join(self._parts)
+        self._scan_text(text)  # A failure recurs in `finish`, unless its cause is that `text` is incomplete.
+        start, end, _, _ = self._output.checkpoint.tolist()
+        self._output.checkpoint[CUT_END] = start
+        self._parts = [text[:start], text[end:]]
+        self._cut_size += end - start
+        self._scan_size = max(MIN_SCAN_BYTES, RESCAN_GROWTH * (self.size - self._cut_size))
+
+    def finish(self) -> list[Reply]:
+        """Raises `MalformedResponseError`."""
+        self._expected_size = self.size
+        text = b"".join(self._parts)
+        if (position := self._scan_text(text)) < 0:
+            raise MalformedResponseError(_describe_failure(position + self._cut_size, self.size))
+        self._shrink_columns()
+        results = self._output.results[: self._output.counts[REPLY_COUNT]].tolist()
+        replies = []
+        first_row = 0
+        for envelope, (_, end, end_row, removed_count) in zip(
+            _decode_envelopes(text, results), results, strict=True
+        ):
+            replies.append(
+                Reply(envelope, self._get_rows(first_row, end_row) if end else None, removed_count)
+            )
+            first_row = end_row
+        return replies
+
+    def _scan_text(self, text: bytes) -> int:
+        output = self._output
+        row_count = output.checkpoint.item(CUT_ROW_COUNT)
+        data_size = output.data_offsets.item(row_count)
+        if row_count + len(text) // _MIN_LOG_SIZE >= len(output.block_number):
+            capacity = self._extrapolate_count(row_count, 1) + len(text) // _MIN_LOG_SIZE + 1
+            lengths = {name: (row_count * width, capacity * width) for name, width in _ROW_WIDTHS.items()}
+            self._grow_columns(**lengths, data_offsets=(row_count + 1, capacity + 1))
+        if data_size + len(text) // 2 > len(output.data):
+            capacity = self._extrapolate_count(data_size, _TYPICAL_DATA_SIZE) + len(text) // 2
+            self._grow_columns(data=(data_size, capacity))
+        return scan_response(np.frombuffer(text, np.uint8), self._output)
+
+    def _extrapolate_count(self, count: int, typical_count: int) -> int:
+        """Scale `count` in the text cut so far to the whole body. `typical_count` is that of one log."""
+        body_size = self._expected_size if self._expected_size >= self.size else 2 * self.size
+        density = (
+            _SIZE_MARGIN * count / self._cut_size if self._cut_size else typical_count / _TYPICAL_LOG_SIZE
+        )
+        return int(density * body_size)
+
+    def _grow_columns(self, **lengths: tuple[int, int]) -> None:
+        """`lengths` has the length in use and the new length of each column to replace."""
+        columns = {}
+        for name, (used_length, length) in lengths.items():
+            column = getattr(self._output, name)
+            columns[name] = np.empty(length, column.dtype)
+            if used_length:
+                columns[name][:used_length] = column[:used_length]
+            self._column_bytes += columns[name].nbytes - column.nbytes
+        self._output = self._output._replace(**columns)
+
+    def _shrink_columns(self) -> None:
+        """Free the spare capacity in place. No view of a column exists yet."""
+        output = self._output
+        row_count = output.counts.item(ROW_COUNT)
+        for name, width in _ROW_WIDTHS.items():
+            getattr(output, name).resize(row_count * width, refcheck=False)
+        output.data.resize(output.data_offsets.item(row_count), refcheck=False)
+
+    def _get_rows(self, start: int, stop: int) -> LogBatch:
+        output = self._output
+        columns = {
+            name: getattr(output, name).reshape(-1, *ROW_COLUMNS[name][1])[start:stop] for name in _ROW_WIDTHS
+        }
+        offsets = output.data_offsets[start : stop + 1]
+        return LogBatch(
+            **columns,
+            data_offsets=offsets - offsets[0],
+            data=output.data[offsets[0] : offsets[-1]],
+            source_mask=np.zeros(stop - start, np.uint64),
+        )
+
+
+def parse_response(body: bytes | bytearray | memoryview) -> list[Reply]:
+    """Parse a complete body. Nothing returned refers to it. Raises `MalformedResponseError`."""
+    parser = ResponseParser(len(body))
+    parser.add_chunk(bytes(body))
+    return parser.finish()
+
+
+def _create_output() -> Output:
+    columns: dict[str, Any] = {name: np.empty(0, ROW_COLUMNS[name][0]) for name in _ROW_WIDTHS}
+    return Output(
+        **columns,
+        data_offsets=np.zeros(1, np.int64),
+        data=np.empty(0, np.uint8),
+        counts=np.zeros(3, np.int64),
+        checkpoint=np.zeros(4, np.int64),
+        results=np.empty((MAX_REPLY_COUNT, 4), np.int64),
+        predictions=np.zeros((PREDICTION_COUNT, 3), np.int64),
+    )
+
+
+def _decode_envelopes(body: bytes, results: list[list[int]]) -> list[dict[str, Any]]:
+    """Decode `body` with null in place of each array that the scanner has turned into columns."""
+    starts = [0, *(end for _, end, _, _ in results if end)]
+    stops = [*(start for start, end, _, _ in results if end), len(body)]
+    text = b"null".join(memoryview(body)[start:stop] for start, stop in zip(starts, stops, strict=True))
+    if len(text) > MAX_ENVELOPE_VALUE_COUNT and sum(map(text.count, b",[{")) > MAX_ENVELOPE_VALUE_COUNT:
+        raise MalformedResponseError(f"response has more than {MAX_ENVELOPE_VALUE_COUNT} values outside logs")
+    try:
+        decoded = msgspec.json.decode(text)
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise MalformedResponseError(f"response is not valid JSON: {error}") from None
+    return decoded if isinstance(decoded, list) else [decoded]
+
+
+def _describe_failure(position: int, body_size: int) -> str:
+    offset = position & (1 << json.REASON_SHIFT) - 1
+    if offset >= body_size:
+        return f"response is cut short after {body_size} bytes"
+    reason = (position & (1 << json.KEY_SHIFT) - 1) >> json.REASON_SHIFT
+    keys = ", ".join(
+        name for index, name in enumerate(json.KEY_NAMES) if position >> json.KEY_SHIFT + index & 1
+    )
+    description = {
+        json.INVALID_SYNTAX: f"has an invalid {keys}" if keys else "is not valid JSON-RPC",
+        json.TOO_DEEP: f"is nested more than {MAX_DEPTH} levels deep",
+        json.INVALID_VALUE: f"has an invalid {keys or 'log'}",
+        json.MISSING_KEY: f"has a log or receipt without {keys}",
+        json.REPEATED_KEY: f"repeats the key {keys}",
+        json.TOO_MANY_REPLIES: f"has more than {MAX_REPLY_COUNT} replies",
+    }[reason]
+    return f"response {description} at byte {offset}"

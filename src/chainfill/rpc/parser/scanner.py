@@ -1,0 +1,322 @@
+"""One pass over a JSON-RPC response that validates it and decodes its logs into columns.
+
+Positions and failures are those of `log_parser_json`. A scan of an incomplete body fails, but leaves a
+checkpoint in the logs of the first reply. The caller cuts the logs before the checkpoint out of the text, and
+the next scan continues their rows.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from chainfill.model.logs import MAX_TOPIC_COUNT
+from chainfill.rpc.parser import json_syntax as json
+from chainfill.rpc.parser.json_syntax import (
+    encode_failure,
+    find_element,
+    find_member,
+    skip_value,
+    skip_whitespace,
+)
+from chainfill.rpc.parser.vectors import (
+    VECTOR_SIZE,
+    Span,
+    clear_32_bytes,
+    count_equal_bytes,
+    get_span,
+    load_byte,
+    prefetch_byte,
+)
+from chainfill.runtime.jit import inline_subroutine, kernel, kernel_part, prevent_inlining, subroutine
+
+REQUIRED_KEYS = json.ADDRESS | json.TOPICS | json.DATA | json.BLOCK_HASH | json.BLOCK_NUMBER | json.LOG_INDEX
+_INDEX_KEYS = json.TRANSACTION_INDEX | json.LOG_INDEX
+_QUANTITY_KEYS = _INDEX_KEYS | json.BLOCK_NUMBER | json.BLOCK_TIMESTAMP
+_LOG_KEYS = REQUIRED_KEYS | _QUANTITY_KEYS | json.TRANSACTION_HASH | json.REMOVED
+_SKIPPED_VALUE = 1 << len(json.KEY_NAMES)
+"""Added to a key that is unknown or whose value is null."""
+_MAX_INDEX = 0xFFFFFFFF
+
+_PREFETCH_DISTANCE = 2048
+_PREFETCHED_LINE_COUNT = 11
+"""The cache lines of a typical log."""
+
+PREDICTION_COUNT = 32
+_OFFSET, _LENGTH, _KEY = range(3)
+ROW_COUNT, REMOVED_COUNT, REPLY_COUNT = range(3)
+CUT_START, CUT_END, CUT_ROW_COUNT, CUT_REMOVED_COUNT = range(4)
+_OTHER_RESULT, _LOGS_RESULT, _RECEIPTS_RESULT = range(3)
+
+
+class Output(NamedTuple):
+    """`LogBatch` columns, flattened, and the scanner's other state."""
+
+    block_number: NDArray[np.int64]
+    block_timestamp: NDArray[np.int64]
+    transaction_index: NDArray[np.uint32]
+    log_index: NDArray[np.uint32]
+    block_hash: NDArray[np.uint8]
+    transaction_hash: NDArray[np.uint8]
+    address: NDArray[np.uint8]
+    topic_count: NDArray[np.uint8]
+    topics: NDArray[np.uint8]
+    data_offsets: NDArray[np.int64]
+    data: NDArray[np.uint8]
+    counts: NDArray[np.int64]
+    """ROW_COUNT, REMOVED_COUNT (of the current reply) and REPLY_COUNT."""
+    checkpoint: NDArray[np.int64]
+    """CUT_START and CUT_END of the logs to cut, and the two counts before CUT_END. All 0 before any log."""
+    results: NDArray[np.int64]
+    """Per reply: the start and end of its array of logs or receipts (0 and 0 without one), the row count
+    after it, and how many removed logs it had."""
+    predictions: NDArray[np.int64]
+    """Per member index in a log: _OFFSET and _LENGTH of the text that last led up to its value, and _KEY."""
+
+
+@inline_subroutine
+def _encode_key_failure(position: int, reason: int, keys: int) -> int:
+    return encode_failure(position, reason | keys << json.KEY_SHIFT - json.REASON_SHIFT)
+
+
+@inline_subroutine
+def _find_log_member(
+    text: Span, position: int, member_index: int, predictions: NDArray[np.int64]
+) -> tuple[int, int]:
+    """`find_member`, in one comparison where this log spells the member as an earlier log did."""
+    index = min(member_index, PREDICTION_COUNT - 1)
+    length = predictions[index, _LENGTH]
+    # One more byte shows that the value starts here, and that it is null if and only if the earlier one was.
+    if count_equal_bytes(text, position, predictions[index, _OFFSET]) > length:
+        return position + length, predictions[index, _KEY]
+    end, key = find_member(text, position, member_index == 0)
+    if key != json.END_OF_OBJECT:
+        key &= _LOG_KEYS
+        if key == json.UNKNOWN_KEY or json.is_literal(text, end, json.NULL):
+            key |= _SKIPPED_VALUE
+    predictions[index, _OFFSET] = position
+    predictions[index, _LENGTH] = end - position if end >= 0 else VECTOR_SIZE
+    predictions[index, _KEY] = key
+    return end, key
+
+
+@inline_subroutine
+def _read_topics(text: Span, position: int, topics: Span, row: int) -> tuple[int, int]:
+    count = 0
+    position = (
+        position + 1
+        if load_byte(text, position) == json.OPEN_ARRAY
+        else encode_failure(position, json.INVALID_VALUE)
+    )
+    while True:
+        position, has_topic = find_element(text, position, count == 0)
+        if not has_topic:
+            return position, count
+        if count == MAX_TOPIC_COUNT:
+            return encode_failure(position, json.INVALID_VALUE), count
+        position = json.read_32_bytes(text, position, topics, 32 * (MAX_TOPIC_COUNT * row + count))
+        count += 1
+
+
+@kernel_part
+def _read_log(text: Span, position: int, depth: int, output: Output) -> int:
+    """Append the log at `position`, unless it is removed. `depth` counts the containers around it."""
+    row = output.counts[ROW_COUNT]
+    if load_byte(text, position) != json.OPEN_OBJECT or row >= len(output.block_number):
+        return encode_failure(position, json.INVALID_VALUE)
+    position += 1
+    output.block_timestamp[row] = 0
+    output.transaction_index[row] = 0
+    output.topic_count[row] = 0
+    data_offset = output.data_offsets[row]
+    clear_32_bytes(get_span(output.transaction_hash), 32 * row)
+    for topic_index in range(MAX_TOPIC_COUNT):
+        clear_32_bytes(get_span(output.topics), 32 * (MAX_TOPIC_COUNT * row + topic_index))
+
+    member_index = seen_keys = null_keys = 0
+    is_removed = False
+    while True:
+        position, key = _find_log_member(text, position, member_index, output.predictions)
+        if key == json.END_OF_OBJECT:
+            break
+        member_index += 1
+        if seen_keys & key & _LOG_KEYS:
+            return _encode_key_failure(position, json.REPEATED_KEY, key)
+        seen_keys |= key
+
+        if key & _SKIPPED_VALUE:
+            null_keys |= key
+            position = skip_value(text, position, depth + 1)
+        elif key & _QUANTITY_KEYS:
+            end, value = json.read_quantity(text, position)
+            if end >= 0 and (value < 0 or (key & _INDEX_KEYS and value > _MAX_INDEX)):
+                end = encode_failure(position, json.INVALID_VALUE)
+            position = end
+            if key == json.BLOCK_NUMBER:
+                output.block_number[row] = value
+            elif key == json.BLOCK_TIMESTAMP:
+                output.block_timestamp[row] = value
+            elif key == json.TRANSACTION_INDEX:
+                output.transaction_index[row] = value
+            else:
+                output.log_index[row] = value
+        elif key == json.ADDRESS:
+            position = json.read_20_bytes(text, position, get_span(output.address), 20 * row)
+        elif key == json.TOPICS:
+            position, output.topic_count[row] = _read_topics(text, position, get_span(output.topics), row)
+        elif key == json.DATA:
+            position, data_offset = json.read_bytes(text, position, get_span(output.data), data_offset)
+        elif key == json.BLOCK_HASH:
+            position = json.read_32_bytes(text, position, get_span(output.block_hash), 32 * row)
+        elif key == json.TRANSACTION_HASH:
+            position = json.read_32_bytes(text, position, get_span(output.transaction_hash), 32 * row)
+        else:
+            position, is_removed = json.read_boolean(text, position)
+        if position < 0:
+            return position | key << json.KEY_SHIFT
+
+    # Go encodes an empty slice as null. For any other key, null means absent.
+    missing_keys = REQUIRED_KEYS & (~seen_keys | null_keys & ~(json.TOPICS | json.DATA))
+    if position < 0:
+        return position
+    if is_removed:
+        output.counts[REMOVED_COUNT] += 1
+    elif missing_keys:
+        return _encode_key_failure(position - 1, json.MISSING_KEY, missing_keys)
+    else:
+        output.data_offsets[row + 1] = data_offset
+        output.counts[ROW_COUNT] = row + 1
+    return position
+
+
+@subroutine
+def _find_value(text: Span, position: int, depth: int, key: int, is_first: bool) -> tuple[int, bool]:
+    """Like `find_member`, but skip other keys: return (start of the value, True) or (end, False)."""
+    prevent_inlining()
+    while True:
+        position, found_key = find_member(text, position, is_first)
+        if found_key == key:
+            return position, True
+        if found_key == json.END_OF_OBJECT:
+            return position, False
+        position = skip_value(text, position, depth + 1)
+        is_first = False
+
+
+@subroutine
+def _skip_object_end(text: Span, position: int, depth: int, key: int) -> int:
+    """Skip the members after the value of `key`, which must not be among them."""
+    prevent_inlining()
+    position, is_repeated = _find_value(text, position, depth, key, False)
+    return _encode_key_failure(position, json.REPEATED_KEY, key) if is_repeated else position
+
+
+@subroutine
+def _open_reply(text: Span, position: int, depth: int) -> tuple[int, int]:
+    """Return the kind of the reply's result, and where its array starts or else where the reply ends."""
+    prevent_inlining()
+    position = json.skip_byte(text, position, json.OPEN_OBJECT)
+    position, has_result = _find_value(text, position, depth, json.RESULT, True)
+    if not has_result:
+        return position, _OTHER_RESULT
+    if load_byte(text, position) == json.OPEN_ARRAY:
+        first_element, has_element = find_element(text, position + 1, True)
+        if not has_element:
+            return position, _LOGS_RESULT
+        if load_byte(text, first_element) == json.OPEN_OBJECT:
+            end, is_receipt = _find_value(text, first_element + 1, depth + 2, json.LOGS, True)
+            return (end if end < 0 else position), _RECEIPTS_RESULT if is_receipt else _LOGS_RESULT
+    return _skip_object_end(text, skip_value(text, position, depth + 1), depth, json.RESULT), _OTHER_RESULT
+
+
+@subroutine
+def _find_receipt_logs(text: Span, position: int, depth: int, is_first: bool) -> tuple[int, bool]:
+    """From the start of the receipts or the end of a receipt's logs, find the next array of logs.
+
+    Return (its start, True) or (the end of the receipts, False).
+    """
+    prevent_inlining()
+    while True:
+        position = position + 1 if is_first else _skip_object_end(text, position, depth, json.LOGS)
+        position, has_receipt = find_element(text, position, is_first)
+        if not has_receipt:
+            return position, False
+        position = json.skip_byte(text, position, json.OPEN_OBJECT)
+        position, has_logs = _find_value(text, position, depth, json.LOGS, True)
+        if not has_logs:
+            return _encode_key_failure(position - (position > 0), json.MISSING_KEY, json.LOGS), False
+        if load_byte(text, position) == json.OPEN_ARRAY:
+            return position, True
+        if not json.is_literal(text, position, json.NULL):
+            return _encode_key_failure(position, json.INVALID_VALUE, json.LOGS), False
+        position = json.skip_literal(text, position, json.NULL)
+        is_first = False
+
+
+@kernel_part
+def _read_result(text: Span, position: int, depth: int, is_receipts: bool, output: Output) -> int:
+    """Append the logs of the array of logs or receipts at `position`."""
+    is_first_array = True
+    while is_receipts or is_first_array:
+        if is_receipts:
+            position, has_logs = _find_receipt_logs(text, position, depth + 1, is_first_array)
+            if not has_logs:
+                break
+        is_first_array = False
+        position, has_log = find_element(text, position + 1, True)
+        array_start = position
+        while has_log:
+            for line in range(_PREFETCHED_LINE_COUNT):
+                prefetch_byte(text, position + _PREFETCH_DISTANCE + 64 * line)
+            log_start = position
+            row_count, removed_count = output.counts[ROW_COUNT], output.counts[REMOVED_COUNT]
+            position = _read_log(text, position, depth + 1 + 2 * is_receipts, output)
+            if position >= 0 and not is_receipts and output.counts[REPLY_COUNT] == 0:
+                # The last valid log stays in the text, so that the next scan checks the separator after it.
+                output.checkpoint[CUT_START] = array_start
+                output.checkpoint[CUT_END] = log_start
+                output.checkpoint[CUT_ROW_COUNT] = row_count
+                output.checkpoint[CUT_REMOVED_COUNT] = removed_count
+            position, has_log = find_element(text, position, False)
+    return position
+
+
+@kernel
+def scan_response(body: NDArray[np.uint8], output: Output) -> int:
+    """Fill `output` from one reply or a batch of them. Return a failure, or the length of `body`."""
+    text = get_span(body)
+    output.counts[ROW_COUNT] = output.checkpoint[CUT_ROW_COUNT]
+    output.counts[REMOVED_COUNT] = output.checkpoint[CUT_REMOVED_COUNT]
+    output.counts[REPLY_COUNT] = output.data_offsets[0] = 0
+    for index in range(PREDICTION_COUNT):
+        output.predictions[index, _LENGTH] = VECTOR_SIZE
+
+    position = skip_whitespace(text, 0)
+    depth = 0
+    has_reply = True
+    if load_byte(text, position) == json.OPEN_ARRAY:
+        depth = 1
+        position, has_reply = find_element(text, position + 1, True)
+    while has_reply:
+        reply_index = output.counts[REPLY_COUNT]
+        if reply_index == len(output.results):
+            return encode_failure(position, json.TOO_MANY_REPLIES)
+        start = end = 0
+        position, kind = _open_reply(text, position, depth)
+        if kind != _OTHER_RESULT:
+            start = position
+            # Only the array's first element decides its kind, and that may have been cut out.
+            is_resumed = reply_index == 0 and output.checkpoint[CUT_START] > 0
+            end = _read_result(text, position, depth + 1, kind == _RECEIPTS_RESULT and not is_resumed, output)
+            position = _skip_object_end(text, end, depth, json.RESULT)
+        output.results[reply_index, 0] = start
+        output.results[reply_index, 1] = end
+        output.results[reply_index, 2] = output.counts[ROW_COUNT]
+        output.results[reply_index, 3] = output.counts[REMOVED_COUNT]
+        output.counts[REMOVED_COUNT] = 0
+        output.counts[REPLY_COUNT] += 1
+        if not depth:
+            break
+        position, has_reply = find_element(text, position, False)
+    position = skip_whitespace(text, position)
+    return position if position == len(body) else encode_failure(position, json.INVALID_SYNTAX)

@@ -1,0 +1,228 @@
+"""HTTP for JSON-RPC: connections, compression and the memory of responses.
+
+A body is inflated and parsed chunk by chunk as it arrives, under a budget for the memory of all
+incomplete bodies. See journal/receiving-responses.md.
+"""
+
+import asyncio
+from collections import defaultdict
+from collections.abc import Coroutine
+from contextlib import closing
+from dataclasses import dataclass, field
+from typing import Any, Self
+
+import aiohttp
+from isal import isal_zlib
+
+from chainfill.rpc.endpoints.permits import Outcome
+from chainfill.rpc.failures import MAX_MESSAGE_LENGTH, Failure, classify_http_error
+from chainfill.rpc.parser.responses import MalformedResponseError, Reply, ResponseParser
+from chainfill.rpc.transport.chunk_reader import read_chunks
+from chainfill.rpc.transport.compression import SAMPLE_BYTES, EncodingChooser
+from chainfill.runtime.budget import Budget
+from chainfill.runtime.heap import Heap
+from chainfill.runtime.thread_clock import read_idle_seconds
+
+MAX_RESPONSE_BYTES = 64 << 20
+RECEIVE_BUDGET_BYTES = 48 << 20
+CHUNK_RESERVE_BYTES = 1 << 20
+"""Covers the spare rows that the parser needs for one chunk."""
+READ_BUFFER_BYTES = 256 << 10
+"""aiohttp pauses a socket when twice this much is unread."""
+INFLATE_STEP_BYTES = 256 << 10
+ERROR_PREFIX_BYTES = 4 * MAX_MESSAGE_LENGTH
+CONNECT_TIMEOUT = 5.0
+BODY_IDLE_TIMEOUT = 10.0
+
+
+class TransportError(Exception):
+    """A request yielded no JSON-RPC reply."""
+
+    def __init__(self, failure: Failure) -> None:
+        super().__init__(failure.message)
+        self.failure = failure
+
+
+@dataclass(frozen=True, slots=True)
+class Response:
+    status: int
+    retry_after: float
+    replies: list[Reply]
+
+
+@dataclass
+class _Link:
+    """What the responses of one URL have shown."""
+
+    encodings: EncodingChooser = field(default_factory=EncodingChooser)
+    overcommit_lock: asyncio.Lock = field(default_factory=asyncio.Lock)
+    """Its holder may exceed the receive budget, so that slow bodies of one URL cannot block another."""
+    body_size: int = 0
+    """A decaying maximum, which stands in for the size of a body that does not announce it."""
+
+
+class _Reservation:
+    """The share of the receive budget that one body holds."""
+
+    def __init__(self, budget: Budget, overcommit_lock: asyncio.Lock) -> None:
+        self._budget = budget
+        self._overcommit_lock = overcommit_lock
+        self._byte_count = 0
+        self._is_overcommitted = False
+
+    async def extend(self, byte_count: int) -> None:
+        """Raise the share to `byte_count`, or wait for the turn to exceed the budget."""
+        if self.try_extend(byte_count):
+            return
+        await self._overcommit_lock.acquire()
+        if self.try_extend(byte_count):
+            self._overcommit_lock.release()
+        else:
+            self._is_overcommitted = True
+
+    def try_extend(self, byte_count: int) -> bool:
+        """Raise the share to `byte_count`."""
+        if self._is_overcommitted or byte_count <= self._byte_count:
+            return True
+        if is_acquired := self._budget.try_acquire(byte_count - self._byte_count):
+            self._byte_count = byte_count
+        return is_acquired
+
+    def close(self) -> None:
+        self._budget.release(self._byte_count)
+        if self._is_overcommitted:
+            self._overcommit_lock.release()
+
+
+class _Body:
+    """Inflates and parses the chunks of one response. Its methods raise `TransportError`."""
+
+    def __init__(self, response: aiohttp.ClientResponse, link: _Link, max_size: int) -> None:
+        self._response = response
+        self._link = link
+        self._max_size = max_size
+        self._check_size(response.content_length or 0)
+        is_gzip = response.headers.get("Content-Encoding", "").lower() == "gzip"
+        self.parser = ResponseParser(link.body_size if is_gzip else response.content_length or link.body_size)
+        self._inflater = isal_zlib.decompressobj(wbits=31) if is_gzip else None
+        self._sample_start = read_idle_seconds() if not is_gzip and link.encodings.is_sample_due() else None
+        self._prefix = b""
+
+    def add_chunk(self, chunk: bytes) -> None:
+        if self._inflater is None:
+            self._add_text(chunk)
+            if self.parser.size >= SAMPLE_BYTES:
+                self._finish_sample()
+            return
+        try:
+            while text := self._inflater.decompress(chunk, INFLATE_STEP_BYTES):
+                self._add_text(text)
+                chunk = self._inflater.unconsumed_tail
+        except isal_zlib.error as error:  # type: ignore[misc]
+            raise TransportError(Failure(Outcome.UNAVAILABLE, f"corrupt gzip body: {error}")) from None
+
+    def finish(self) -> Response:
+        if self._inflater is not None and not self._inflater.eof:
+            raise TransportError(Failure(Outcome.UNAVAILABLE, "the gzip body is cut short"))
+        self._finish_sample()
+        self._link.body_size = max(self.parser.size, self._link.body_size * 15 // 16)
+        status, retry_text = self._response.status, self._response.headers.get("Retry-After", "")
+        retry_after = float(retry_text) if retry_text.replace(".", "", 1).isdecimal() else 0.0
+        try:
+            return Response(status, retry_after, self.parser.finish())
+        except MalformedResponseError as error:
+            description = str(error) if status == 200 else self._prefix.decode(errors="replace")
+            raise TransportError(classify_http_error(status, description, retry_after)) from None
+
+    def _add_text(self, text: bytes) -> None:
+        self._check_size(self.parser.size + len(text))
+        if len(self._prefix) < ERROR_PREFIX_BYTES:
+            self._prefix += text[: ERROR_PREFIX_BYTES - len(self._prefix)]
+        self.parser.add_chunk(text)
+
+    def _finish_sample(self) -> None:
+        if self._sample_start is not None:
+            self._link.encodings.record_plain_sample(
+                self.parser.size, read_idle_seconds() - self._sample_start
+            )
+            self._sample_start = None
+
+    def _check_size(self, byte_count: int) -> None:
+        if byte_count > self._max_size:
+            message = f"the response exceeds the limit of {self._max_size} bytes"
+            raise TransportError(Failure(Outcome.TOO_MANY_RESULTS, message))
+
+
+class RpcTransport:
+    """One per process. Use it as an async context manager."""
+
+    def __init__(self, max_response_bytes: int = MAX_RESPONSE_BYTES) -> None:
+        self._max_response_bytes = max_response_bytes
+        self._receive_budget = Budget(RECEIVE_BUDGET_BYTES)
+        self._links: defaultdict[str, _Link] = defaultdict(_Link)
+        self._background_tasks: set[asyncio.Task[None]] = set()
+
+    @property
+    def lacks_memory(self) -> bool:
+        return any(link.overcommit_lock.locked() for link in self._links.values())
+
+    async def __aenter__(self) -> Self:
+        self._heap = Heap()
+        self._session = aiohttp.ClientSession(
+            connector=aiohttp.TCPConnector(limit=0),
+            timeout=aiohttp.ClientTimeout(sock_connect=CONNECT_TIMEOUT),
+            headers={"Content-Type": "application/json", "User-Agent": "chainfill"},
+            cookie_jar=aiohttp.DummyCookieJar(),
+            auto_decompress=False,
+            read_bufsize=READ_BUFFER_BYTES,
+        )
+        return self
+
+    async def __aexit__(self, *exception_info: object) -> None:
+        for task in self._background_tasks:
+            task.cancel()
+        await asyncio.gather(*self._background_tasks, return_exceptions=True)
+        await self._session.close()
+
+    def start_background_task(self, coroutine: Coroutine[Any, Any, None]) -> None:
+        """Run `coroutine` until it ends or the transport closes."""
+        task = asyncio.create_task(coroutine)
+        self._background_tasks.add(task)
+        task.add_done_callback(self._background_tasks.discard)
+
+    async def post(self, url: str, body: bytes, timeout: float) -> Response:
+        """Raises `TransportError`."""
+        link = self._links[url]
+        try:
+            async with asyncio.timeout(timeout):
+                headers = {"Accept-Encoding": link.encodings.choose_encoding()}
+                response = await self._session.post(url, data=body, headers=headers, allow_redirects=False)
+            async with response:
+                return await self._receive_body(response, link)
+        except TimeoutError:
+            raise TransportError(Failure(Outcome.TIMEOUT, "the request timed out")) from None
+        except (aiohttp.ClientError, OSError) as error:
+            # The text of an aiohttp error may quote the URL, and with it an API key.
+            cause = getattr(error, "strerror", None) or type(error).__name__
+            raise TransportError(Failure(Outcome.UNAVAILABLE, f"connection failed: {cause}")) from None
+
+    async def _receive_body(self, response: aiohttp.ClientResponse, link: _Link) -> Response:
+        """Once the budget is spent, one body per URL goes on. TCP holds back the others."""
+        body, loop = _Body(response, link, self._max_response_bytes), asyncio.get_running_loop()
+
+        def consume_chunk(chunk: bytes) -> bool:
+            body.add_chunk(chunk)
+            deadline = loop.time() + BODY_IDLE_TIMEOUT
+            # Setting the timer for each chunk would cost as much as reading the chunk.
+            if deadline - (idle_timer.when() or 0) > BODY_IDLE_TIMEOUT / 20:
+                idle_timer.reschedule(deadline)
+            return response.content.is_eof() or reservation.try_extend(body.parser.nbytes)
+
+        with closing(_Reservation(self._receive_budget, link.overcommit_lock)) as reservation:
+            while not response.content.at_eof():
+                if not response.content.is_eof():
+                    await reservation.extend(body.parser.nbytes + CHUNK_RESERVE_BYTES)
+                async with asyncio.timeout(BODY_IDLE_TIMEOUT) as idle_timer:
+                    await read_chunks(response, consume_chunk)
+        self._heap.record_parsed_bytes(body.parser.size)
+        return body.finish()

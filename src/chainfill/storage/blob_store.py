@@ -1,0 +1,224 @@
+"""Verified reads and writes of blobs, through the disk cache."""
+
+import asyncio
+import os
+from collections.abc import AsyncIterator, Awaitable, Iterable, Sequence
+from pathlib import Path
+from typing import TypeVar
+
+from chainfill.metastore.manifest import Blob, InlineBlob, ObjectBlob
+from chainfill.model.logs import LogBatch
+from chainfill.settings import ObjectStoreLocation, S3Location
+from chainfill.storage.cache.disk import DiskCache
+from chainfill.storage.cache.fills import CacheFills
+from chainfill.storage.errors import CorruptObjectError
+from chainfill.storage.format.layout import Footer, Part, RowGroup, compute_checksum
+from chainfill.storage.format.whole_segment import decode_segment
+from chainfill.storage.format.writer import EncodedSegment
+from chainfill.storage.index.segment_index import SegmentIndex
+from chainfill.storage.object_store.interface import ObjectStore
+
+Result = TypeVar("Result")
+
+MAX_COALESCED_GAP = 512 << 10
+"""Parts this close are fetched in one request, which costs the store more than the bytes between them."""
+CONCURRENT_DOWNLOADS = 32
+DOWNLOADS_PER_GATEWAY = 8
+"""During a backfill a read waits for half a second behind the writes, so an API server needs hundreds in
+flight to keep up with a large store. That many would overload a small one."""
+MAX_LOOKUP_DOWNLOADS = 96
+MAX_OPEN_FILES = 64
+MIN_DENSE_SCAN_MISSES = 8
+"""A scan that misses this many parts at once will read most of the object, in several processes."""
+
+
+async def gather_or_cancel(awaitables: Iterable[Awaitable[Result]]) -> list[Result]:
+    """Like `asyncio.gather`, but the first failure cancels the others."""
+    tasks = [asyncio.ensure_future(awaitable) for awaitable in awaitables]
+    try:
+        return await asyncio.gather(*tasks)
+    finally:
+        for task in tasks:
+            task.cancel()
+
+
+def choose_max_downloads(location: ObjectStoreLocation) -> int:
+    gateway_count = len(location.endpoints) if isinstance(location, S3Location) else 0
+    return max(CONCURRENT_DOWNLOADS, DOWNLOADS_PER_GATEWAY * gateway_count)
+
+
+def get_footer_part(blob: ObjectBlob) -> Part:
+    return Part(blob.size - blob.footer_size, blob.footer_size, blob.footer_checksum)
+
+
+class BlobStore:
+    """Every byte that it returns has just passed a checksum that the record vouches for."""
+
+    def __init__(
+        self,
+        objects: ObjectStore,
+        cache_directory: Path,
+        cache_bytes: int | None,
+        max_downloads: int = CONCURRENT_DOWNLOADS,
+        serves_scans: bool = False,
+    ) -> None:
+        """With `serves_scans`, a read of many parts waits for the whole object. See journal/cold-scans.md."""
+        self._fills_for_scans = serves_scans and not objects.is_local
+        self.objects = objects
+        self.cache = DiskCache(cache_directory, cache_bytes)
+        self.fills = CacheFills(objects, self.cache, max_downloads)
+        self.max_downloads = max_downloads
+        self._download_slots = asyncio.Semaphore(min(max_downloads, MAX_LOOKUP_DOWNLOADS))
+        self._descriptors: dict[str, int] = {}
+
+    async def put_segment(self, key: str, segment: EncodedSegment) -> ObjectBlob:
+        """Store the segment. An API server that shares the cache gets a copy, which saves it a download."""
+        data, footer = segment.data, segment.data[-segment.footer_size :]
+        index_offset = Footer(key, footer).index.offset
+        blob = ObjectBlob(
+            key, len(data), compute_checksum(data), len(footer), compute_checksum(footer), index_offset
+        )
+        await self.objects.put(key, data)
+        if not self.objects.is_local and self.fills.has_capacity(blob.size) and self.cache.has_api_server():
+            await asyncio.to_thread(self.cache.write, blob, 0, data)
+        return blob
+
+    async def put_bytes(self, key: str, data: bytes) -> ObjectBlob:
+        await self.objects.put(key, data)
+        return ObjectBlob(key, len(data), compute_checksum(data))
+
+    async def read_bytes(self, blob: Blob) -> bytes:
+        if isinstance(blob, InlineBlob):
+            return blob.data
+        return await self.read_part(blob, Part(0, blob.size, blob.checksum))
+
+    async def read_logs(self, blob: Blob) -> AsyncIterator[LogBatch]:
+        """Yield all rows of a segment, or of a blob that holds `LogBatch.to_bytes()`."""
+        if isinstance(blob, InlineBlob) or not blob.footer_size:
+            yield LogBatch.from_bytes(await self.read_bytes(blob))
+            return
+        for logs in decode_segment(blob.key, await self.read_bytes(blob), blob.footer_size):
+            yield logs
+            await asyncio.sleep(0)
+
+    async def verify(self, blob: ObjectBlob) -> None:
+        """Check the stored object itself, whatever the cache holds."""
+        await self._download(blob, [Part(0, blob.size, blob.checksum)], is_cached=False)
+
+    def read_local_parts(self, blob: ObjectBlob, parts: Sequence[Part | RowGroup]) -> list[bytes] | None:
+        """Return the parts if this machine has intact copies of all.
+
+        This reads on the calling thread: a hand-over to another costs more than a read of the page cache.
+        """
+        results, descriptor = [], self.open_local_file(blob)
+        try:
+            for part in parts:
+                results.append(data := os.pread(descriptor, part.size, part.offset))
+                if compute_checksum(data) != part.checksum:
+                    return None
+        except OSError:
+            return None
+        return results
+
+    def open_local_file(self, blob: ObjectBlob) -> int:
+        """Return a descriptor of the object or of its cached parts, or -1. Its bytes must be verified.
+
+        It is valid until the next await or call, so that it does not hide a deletion.
+        """
+        if (descriptor := self._descriptors.get(blob.key)) is not None:
+            return descriptor
+        local_path = self.objects.get_local_path(blob.key)
+        path = local_path or self.cache.get_path(blob)
+        try:
+            descriptor = os.open(path, os.O_RDONLY)
+        except OSError:
+            return -1
+        if not self._descriptors:
+            asyncio.get_running_loop().call_soon(self._close_local_files)
+        elif len(self._descriptors) >= MAX_OPEN_FILES:
+            self._close_local_files()
+        self._descriptors[blob.key] = descriptor
+        if local_path is None:
+            self.cache.mark_used(path)
+        return descriptor
+
+    def _close_local_files(self) -> None:
+        while self._descriptors:
+            os.close(self._descriptors.popitem()[1])
+
+    async def read_part(self, blob: ObjectBlob, part: Part, is_cached: bool = True) -> bytes:
+        """`is_cached` is false for a part that will not be needed again."""
+        return (self.read_local_parts(blob, [part]) or await self._download(blob, [part], is_cached))[0]
+
+    async def read_parts(self, blob: ObjectBlob, parts: Sequence[Part | RowGroup]) -> list[bytes]:
+        """Return disjoint parts of one object. Those that are not cached are downloaded concurrently."""
+        results = self._find_local_parts(blob, parts)
+        if self._fills_for_scans and len(parts) - len(results) >= MIN_DENSE_SCAN_MISSES:
+            await self.fills.wait_for_object(blob)
+            results = self._find_local_parts(blob, parts)
+        requests: list[list[Part | RowGroup]] = []
+        stop = -MAX_COALESCED_GAP - 1
+        for part in sorted(part for part in parts if part not in results):
+            if part.offset - stop > MAX_COALESCED_GAP:
+                requests.append([])
+            requests[-1].append(part)
+            stop = part.offset + part.size
+        if requests:
+            if not self.objects.is_local:
+                self.fills.record_misses(blob, sum(len(request) <= 2 for request in requests))
+            downloads = await gather_or_cancel(self._download(blob, request, True) for request in requests)
+            for request, download in zip(requests, downloads, strict=True):
+                results.update(zip(request, download, strict=True))
+        return [results[part] for part in parts]
+
+    def _find_local_parts(
+        self, blob: ObjectBlob, parts: Sequence[Part | RowGroup]
+    ) -> dict[Part | RowGroup, bytes]:
+        return {part: local[0] for part in parts if (local := self.read_local_parts(blob, [part]))}
+
+    async def read_index(self, blob: ObjectBlob) -> SegmentIndex:
+        """Download a segment's index and footer in one request. Only the footer is cached.
+
+        It takes no download slot, or lookups would starve the merge that makes them cheap.
+        """
+        footer_part = get_footer_part(blob)
+        footers = self.read_local_parts(blob, [footer_part])
+        tail = memoryview(b"")
+        if footers is None:
+            tail = memoryview(await self.objects.get_range(blob.key, blob.index_offset, blob.size))
+            if compute_checksum(tail[-footer_part.size :]) == footer_part.checksum:
+                footers = [bytes(tail[-footer_part.size :])]
+                await self._write_cache(blob, [footer_part], footers)
+        footer = Footer(blob.key, footers[0] if footers else await self.read_part(blob, footer_part))
+        index: bytes | memoryview = tail[: footer.index.size]
+        if compute_checksum(index) != footer.index.checksum:
+            index = await self.read_part(blob, footer.index, is_cached=False)
+        return SegmentIndex(index, footer.row_group_count, footer.key_count)
+
+    async def _write_cache(
+        self, blob: ObjectBlob, parts: Sequence[Part | RowGroup], contents: Sequence[bytes]
+    ) -> None:
+        def write_parts() -> None:
+            for part, content in zip(parts, contents, strict=True):
+                self.cache.write(blob, part.offset, content)
+
+        if not self.objects.is_local:
+            await asyncio.to_thread(write_parts)
+
+    async def _download(
+        self, blob: ObjectBlob, parts: Sequence[Part | RowGroup], is_cached: bool
+    ) -> list[bytes]:
+        start, stop = parts[0].offset, parts[-1].offset + parts[-1].size
+        is_queued = self._download_slots.locked()
+        async with self._download_slots:
+            if is_cached and is_queued and (results := self.read_local_parts(blob, parts)):
+                return results
+            # A second read tells damage in transit from a damaged object.
+            for _ in range(2):
+                data = await self.objects.get_range(blob.key, start, stop)
+                results = [data[part.offset - start : part.offset - start + part.size] for part in parts]
+                if list(map(compute_checksum, results)) == [part.checksum for part in parts]:
+                    if is_cached:
+                        await self._write_cache(blob, parts, results)
+                    return results
+        raise CorruptObjectError(blob.key, f"checksum mismatch in bytes {start} to {stop} of {blob.size}")

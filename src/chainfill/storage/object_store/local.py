@@ -1,0 +1,93 @@
+"""Objects as files in a local directory."""
+
+import asyncio
+import os
+import secrets
+from collections.abc import Callable, Sequence
+from pathlib import Path
+from typing import TypeVar
+
+from chainfill.runtime.files import sync_path
+from chainfill.storage.errors import MissingObjectError, ObjectStoreError
+from chainfill.storage.object_store.interface import ObjectStore
+
+Result = TypeVar("Result")
+
+
+def _read_file_range(path: Path, start: int, stop: int) -> bytes:
+    with path.open("rb") as file:
+        file.seek(start)
+        return file.read(stop - start)
+
+
+class DirectoryStore(ObjectStore):
+    def __init__(self, root: Path) -> None:
+        self._root = root.absolute()
+        self._durable_directories = {self._root.parent}
+
+    def get_local_path(self, key: str) -> str:
+        return f"{self._root}/{key}"
+
+    async def put(self, key: str, data: bytes) -> None:
+        await self._run(key, lambda: self._write_file(self._root / key, data))
+
+    async def get(self, key: str) -> bytes:
+        return await self._read(key, (self._root / key).read_bytes)
+
+    async def get_range(self, key: str, start: int, stop: int) -> bytes:
+        return await self._read(key, lambda: _read_file_range(self._root / key, start, stop))
+
+    async def delete(self, keys: Sequence[str]) -> None:
+        def delete_files() -> None:
+            for key in keys:
+                (self._root / key).unlink(missing_ok=True)
+
+        if keys:
+            await self._run(keys[0], delete_files)
+
+    async def list_keys(self, prefix: str) -> list[str]:
+        def list_files() -> list[str]:
+            paths = (path for path in (self._root / prefix).rglob("*") if path.is_file())
+            return sorted(path.relative_to(self._root).as_posix() for path in paths)
+
+        return await self._run(prefix, list_files)
+
+    def _write_file(self, path: Path, data: bytes) -> None:
+        self._create_directory(path.parent)
+        # A crash leaves the temporary file behind. It is listed, so garbage collection deletes it.
+        temporary_path = path.with_name(f"{path.name}.{secrets.token_hex(4)}.tmp")
+        try:
+            with temporary_path.open("wb") as file:
+                file.write(data)
+                file.flush()
+                os.fsync(file.fileno())
+            temporary_path.replace(path)
+        finally:
+            temporary_path.unlink(missing_ok=True)
+        sync_path(path.parent)
+
+    def _create_directory(self, path: Path) -> None:
+        """Create `path` and sync its ancestors, which another process may have created but not synced."""
+        if path in self._durable_directories and path.is_dir():
+            return
+        path.mkdir(parents=True, exist_ok=True)
+        for directory in (path, *path.parents):
+            if directory.is_relative_to(self._root):
+                sync_path(directory.parent)
+        self._durable_directories.add(path)
+
+    async def _read(self, key: str, operation: Callable[[], bytes]) -> bytes:
+        def read_file() -> bytes:
+            try:
+                return operation()
+            except FileNotFoundError:
+                raise MissingObjectError(key) from None
+
+        return await self._run(key, read_file)
+
+    @staticmethod
+    async def _run(key: str, operation: Callable[[], Result]) -> Result:
+        try:
+            return await asyncio.to_thread(operation)
+        except OSError as error:
+            raise ObjectStoreError(key, str(error)) from error

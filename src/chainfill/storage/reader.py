@@ -1,0 +1,110 @@
+"""Row groups and index keys of stored blobs, with memory caches of what is costly to derive."""
+
+from collections.abc import Sequence
+from typing import TypeGuard
+
+from chainfill.metastore.manifest import Blob, InlineBlob, ObjectBlob
+from chainfill.model.logs import LogBatch
+from chainfill.storage.blob_store import BlobStore, get_footer_part
+from chainfill.storage.cache.lru import LruCache
+from chainfill.storage.format.layout import Footer, Part, RowGroup
+from chainfill.storage.format.whole_segment import slice_parts
+from chainfill.storage.format.writer import SegmentWriter
+from chainfill.storage.index.segment_index import Postings, SegmentIndex
+
+FOOTER_CACHE_BYTES = 64 << 20
+KEY_CACHE_BYTES = 64 << 20
+CONVERTED_CACHE_BYTES = 64 << 20
+DICTIONARY_CACHE_BYTES = 64 << 20
+
+
+class Segment:
+    """An open segment. One that was converted from an inline blob is held in memory."""
+
+    __slots__ = ("blob", "content", "footer", "page_read_count")
+
+    def __init__(self, blob: ObjectBlob, footer: Footer, content: bytes | None = None) -> None:
+        self.blob = blob
+        self.footer = footer
+        self.content = content
+        self.page_read_count = 0
+
+
+def is_segment(blob: Blob | None) -> TypeGuard[ObjectBlob]:
+    return isinstance(blob, ObjectBlob) and blob.footer_size > 0
+
+
+class SegmentReader:
+    """Presents every blob of logs as a segment, so that queries have one way to read rows."""
+
+    def __init__(self, blobs: BlobStore) -> None:
+        self.blobs = blobs
+        self._segments: LruCache[Segment] = LruCache(FOOTER_CACHE_BYTES)
+        self._converted_segments: LruCache[Segment] = LruCache(CONVERTED_CACHE_BYTES)
+        self._postings: LruCache[tuple[Postings, int]] = LruCache(KEY_CACHE_BYTES)
+        self._dictionaries: LruCache[bytes] = LruCache(DICTIONARY_CACHE_BYTES)
+
+    def open_local_segment(self, blob: Blob) -> Segment | None:
+        """Return the segment unless that needs a download."""
+        if isinstance(blob, InlineBlob):
+            return self._converted_segments.get(blob) or self._convert_logs(blob, blob.data)
+        if not blob.footer_size:
+            return self._converted_segments.get(blob)
+        segment = self._segments.get(blob)
+        if segment is None and (parts := self.blobs.read_local_parts(blob, [get_footer_part(blob)])):
+            return self._add_segment(blob, parts[0])
+        return segment
+
+    async def open_segment(self, blob: Blob) -> Segment:
+        if segment := self.open_local_segment(blob):
+            return segment
+        if is_segment(blob):
+            return self._add_segment(blob, await self.blobs.read_part(blob, get_footer_part(blob)))
+        return self._convert_logs(blob, await self.blobs.read_bytes(blob))
+
+    async def read_parts(self, segment: Segment, parts: Sequence[Part | RowGroup]) -> list[bytes]:
+        if segment.content is not None:
+            return slice_parts(segment.content, parts)
+        return await self.blobs.read_parts(segment.blob, parts)
+
+    async def prefetch_row_groups(self, segment: Segment, groups: Sequence[RowGroup]) -> list[bytes]:
+        """Return the row groups. Their dictionaries are brought into the disk cache at the same time."""
+        indexes = {group.dictionary_index for group in groups}
+        missing = [
+            segment.footer.get_dictionary(index)
+            for index in indexes
+            if not self.get_dictionary(segment, index)
+        ]
+        return (await self.read_parts(segment, [*groups, *missing]))[: len(groups)]
+
+    def get_dictionary(self, segment: Segment, index: int) -> bytes:
+        """Return the segment's dictionary number `index` if it is in memory, or else no bytes."""
+        if segment.content is not None:
+            return slice_parts(segment.content, [segment.footer.get_dictionary(index)])[0]
+        return self._dictionaries.get((segment, index)) or b""
+
+    async def read_dictionary(self, segment: Segment, index: int) -> bytes:
+        segment.page_read_count = 0
+        (content,) = await self.read_parts(segment, [segment.footer.get_dictionary(index)])
+        return self._dictionaries.put((segment, index), content, len(content))
+
+    async def read_postings(self, blob: Blob) -> tuple[Postings, int]:
+        """Return the postings of the blob's index, and its number of row groups."""
+        if entry := self._postings.get(blob):
+            return entry
+        segment = await self.open_segment(blob)
+        footer = segment.footer
+        (data,) = await self.read_parts(segment, [footer.index])
+        postings = SegmentIndex(data, footer.row_group_count, footer.key_count).decode_postings()
+        return self._postings.put(blob, (postings, footer.row_group_count), postings.nbytes)
+
+    def _add_segment(self, blob: ObjectBlob, footer: bytes) -> Segment:
+        return self._segments.put(blob, Segment(blob, Footer(blob.key, footer)), len(footer))
+
+    def _convert_logs(self, blob: Blob, data: bytes) -> Segment:
+        writer = SegmentWriter()
+        writer.append(LogBatch.from_bytes(data))
+        encoded = writer.finish()
+        footer = Footer("inline", encoded.data[-encoded.footer_size :])
+        segment = Segment(ObjectBlob("inline", len(encoded.data), 0), footer, encoded.data)
+        return self._converted_segments.put(blob, segment, len(data) + len(encoded.data))

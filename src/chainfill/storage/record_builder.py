@@ -1,0 +1,138 @@
+"""Collects consecutive block ranges into one record and saves its blobs."""
+
+import secrets
+from collections import Counter
+
+import numpy as np
+
+from chainfill.metastore.manifest import Blob, InlineBlob, Record, RecordKind, RowCount
+from chainfill.metastore.object_keys import build_object_key
+from chainfill.model.config.model import ChainDefinition
+from chainfill.model.logs import LogBatch
+from chainfill.model.matching import Children
+from chainfill.storage import BlobStore, EncodedSegment, SegmentWriter
+
+INLINE_COMPRESSION_RATIO = 6
+"""Columns up to this many times the inline limit are kept as they are, since they may compress to fit."""
+
+
+def create_id() -> str:
+    return secrets.token_hex(8)
+
+
+def list_fingerprints(definition: ChainDefinition, source_mask: int) -> tuple[str, ...]:
+    """Return the `sources` of a record whose rows carry the definition's source bits."""
+    sources = enumerate(definition.sources[: source_mask.bit_length()])
+    return tuple(source.fingerprint if source_mask >> index & 1 else "" for index, source in sources)
+
+
+class RecordBuilder:
+    def __init__(
+        self,
+        kind: RecordKind,
+        sources: tuple[str, ...],
+        first_block: int,
+        max_inline_bytes: int,
+        has_block_counts: bool = False,
+    ) -> None:
+        self.first_block = first_block
+        self.last_block = first_block - 1
+        self.last_block_hash: bytes | None = None
+        self.row_count = 0
+        self._kind = kind
+        self._sources = sources
+        self._max_inline_bytes = max_inline_bytes
+        self._has_block_counts = has_block_counts
+        self._batches: list[LogBatch] = []
+        self._batch_bytes = 0
+        self._writer: SegmentWriter | None = None
+        self._encoded: InlineBlob | EncodedSegment | None = None
+        self._children: list[Children] = []
+        self._counts: Counter[tuple[int, int]] = Counter()
+        self._timestamps = (0, 0)
+
+    @property
+    def nbytes(self) -> int:
+        """The memory held."""
+        if self._encoded is not None:
+            return len(self._encoded.data)
+        return self._batch_bytes if self._writer is None else self._writer.nbytes
+
+    def append(
+        self, logs: LogBatch, last_block: int, last_block_hash: bytes | None, children: Children | None = None
+    ) -> None:
+        """Add all rows of the blocks from the previous `last_block` + 1 through this one."""
+        self.last_block, self.last_block_hash = last_block, last_block_hash
+        if children is not None and len(children):
+            self._children.append(children)
+        if not len(logs):
+            return
+        first_timestamp = self._timestamps[0] if self.row_count else int(logs.block_timestamp.min())
+        self._timestamps = (first_timestamp, max(self._timestamps[1], int(logs.block_timestamp.max())))
+        self.row_count += len(logs)
+        self._count_rows(logs)
+        self._batches.append(logs)
+        self._batch_bytes += logs.nbytes
+        if self._writer is not None or self._batch_bytes > INLINE_COMPRESSION_RATIO * self._max_inline_bytes:
+            self._write_batches()
+
+    def finish(self) -> None:
+        """Encode the rows, which frees the write buffers."""
+        if self._writer is None and self._batches:
+            data = LogBatch.concatenate(self._batches).to_bytes()
+            if len(data) <= self._max_inline_bytes:
+                self._encoded = InlineBlob(data)
+            else:
+                self._write_batches()
+        if self._writer is not None:
+            self._encoded = self._writer.finish()
+        self._writer, self._batches = None, []
+
+    async def save(self, blobs: BlobStore, chain_key: str, generation: int) -> Record:
+        """Return the finished record once its objects are durable. Each attempt uses new keys."""
+        assert self.last_block_hash is not None
+        record_id = create_id()
+        logs: Blob | None
+        if isinstance(self._encoded, EncodedSegment):
+            key = build_object_key(chain_key, generation, record_id, "parquet")
+            logs = await blobs.put_segment(key, self._encoded)
+        else:
+            logs = self._encoded
+        children: Blob | None = None
+        if self._children:
+            children = InlineBlob(Children.concatenate(self._children).to_bytes())
+            if len(children.data) > self._max_inline_bytes:
+                key = build_object_key(chain_key, generation, record_id, "children")
+                children = await blobs.put_bytes(key, children.data)
+        return Record(
+            id=record_id,
+            kind=self._kind,
+            first_block=self.first_block,
+            last_block=self.last_block,
+            last_block_hash=self.last_block_hash,
+            sources=self._sources,
+            logs=logs,
+            children=children,
+            row_counts=tuple(
+                RowCount(block if self._has_block_counts else self.last_block, mask, count)
+                for (block, mask), count in self._counts.items()
+            ),
+            has_block_counts=self._has_block_counts,
+            first_timestamp=self._timestamps[0],
+            last_timestamp=self._timestamps[1],
+        )
+
+    def _count_rows(self, logs: LogBatch) -> None:
+        if self._has_block_counts:
+            self._counts.update(zip(logs.block_number.tolist(), logs.source_mask.tolist(), strict=True))
+        else:
+            masks, counts = np.unique(logs.source_mask, return_counts=True)
+            for mask, count in zip(masks.tolist(), counts.tolist(), strict=True):
+                self._counts[0, mask] += count
+
+    def _write_batches(self) -> None:
+        if self._writer is None:
+            self._writer = SegmentWriter()
+        for batch in self._batches:
+            self._writer.append(batch)
+        self._batches = []

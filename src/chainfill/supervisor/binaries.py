@@ -1,0 +1,94 @@
+"""Finds etcd and Garage on PATH, or installs them once from conda-forge."""
+
+import asyncio
+import fcntl
+import logging
+import os
+import re
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+from chainfill.runtime.errors import ChainfillError
+
+logger = logging.getLogger(__name__)
+
+PACKAGE_SPECS = {"etcd": "etcd >=3.4.16,<3.6", "garage": "garage >=2.2,<3"}
+MIN_VERSIONS = {"etcd": (3, 4), "garage": (2, 0)}
+"""etcd 3.4 introduced learners, and Garage 2.0 the admin API that is used here."""
+
+
+class InstallationError(ChainfillError):
+    """A server program is missing or too old."""
+
+
+def get_cache_directory() -> Path:
+    return Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "chainfill"
+
+
+async def find_program(name: str) -> Path:
+    """Return the path of `etcd` or `garage`."""
+    if (found := shutil.which(name)) is None:
+        try:
+            return await install_package(PACKAGE_SPECS[name]) / name
+        except InstallationError as error:
+            raise InstallationError(f"{name} is not on PATH. {error}") from error
+    output = await asyncio.to_thread(subprocess.run, [found, "--version"], capture_output=True, text=True)
+    # Garage prints a commit hash instead of a version unless it was built from a release tag.
+    match = re.search(r"[ :v](\d+)\.(\d+)\.\d+", output.stdout.partition("\n")[0])
+    if match and (int(match[1]), int(match[2])) < MIN_VERSIONS[name]:
+        raise InstallationError(
+            f"{found} has version {match[1]}.{match[2]}, and chainfill needs {name} "
+            f"{'.'.join(map(str, MIN_VERSIONS[name]))} or later. Upgrade it or remove it from PATH."
+        )
+    return Path(found).absolute()
+
+
+async def install_package(spec: str) -> Path:
+    """Install the conda-forge package `spec` into the user's cache, once. Return its bin directory."""
+    prefix = get_cache_directory() / "packages" / re.sub(r"[^A-Za-z0-9.]+", "-", spec)
+    marker = prefix / ".complete"
+    if marker.exists():
+        return prefix / "bin"
+    try:
+        prefix.mkdir(parents=True, exist_ok=True)
+        # One lock for all packages, because they share the download cache.
+        with (prefix.parent / ".lock").open("w") as lock_file:
+            await asyncio.to_thread(fcntl.flock, lock_file, fcntl.LOCK_EX)
+            if not marker.exists():
+                logger.info("Installing %s from conda-forge into %s", spec, prefix)
+                # A child process keeps the installer's threads and memory out of the supervisor.
+                command = (sys.executable, "-m", __name__, spec, str(prefix))
+                process = await asyncio.create_subprocess_exec(*command, stderr=subprocess.PIPE)
+                _, error_output = await process.communicate()
+                if process.returncode != 0:
+                    cause = error_output.decode(errors="replace").strip() or f"exit code {process.returncode}"
+                    raise InstallationError(f"Cannot install {spec} from conda-forge: {cause}")
+                marker.touch()
+    except OSError as error:
+        raise InstallationError(f"Cannot install {spec} into {prefix}: {error}") from error
+    return prefix / "bin"
+
+
+async def _solve_and_install(spec: str, prefix: str) -> None:
+    import rattler
+
+    cache_directory = get_cache_directory() / "downloads"
+    try:
+        records = await rattler.solve(
+            ["conda-forge"],
+            [spec],
+            gateway=rattler.Gateway(cache_dir=cache_directory),
+            virtual_packages=rattler.VirtualPackage.detect(),
+        )
+        await rattler.install(records, prefix, cache_dir=cache_directory, show_progress=False)
+    except Exception as error:  # The errors of rattler have no common base class.
+        print(error, file=sys.stderr, flush=True)
+        os._exit(1)
+    # The threads of rattler outlive the call, so the interpreter must not shut down under them.
+    os._exit(0)
+
+
+if __name__ == "__main__":
+    asyncio.run(_solve_and_install(*sys.argv[1:]))

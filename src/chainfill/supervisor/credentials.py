@@ -1,0 +1,43 @@
+"""Credentials derived from the cluster's one secret, so that nodes need no other shared state."""
+
+from dataclasses import dataclass
+from pathlib import Path
+
+from chainfill.runtime.errors import ChainfillError
+from chainfill.runtime.key_derivation import derive_key
+
+MIN_SECRET_LENGTH = 16
+
+
+@dataclass(frozen=True)
+class TlsFiles:
+    ca_file: Path
+    certificate_file: Path
+    """The node's certificate and its private key, for both ends of a connection."""
+
+
+def get_tls_files(runtime_directory: Path) -> TlsFiles:
+    return TlsFiles(runtime_directory / "ca.pem", runtime_directory / "node.pem")
+
+
+def derive_process_token(secret: str) -> str:
+    """Return `ProcessSettings.secret`. It is sent without TLS, so it must not reveal `secret`."""
+    return derive_key(secret, "process token").hex()
+
+
+def derive_s3_credentials(secret: str) -> tuple[str, str]:
+    """Return an access key id and a secret access key in the format that Garage requires."""
+    return "GK" + derive_key(secret, "s3 key id")[:12].hex(), derive_key(secret, "s3 secret key").hex()
+
+
+def read_secret(secret_file: Path | None, environment_value: str | None) -> str:
+    try:
+        secret = (secret_file.read_text("utf-8-sig") if secret_file else environment_value or "").strip()
+    except (OSError, UnicodeDecodeError) as error:
+        raise ChainfillError(f"Cannot read --secret-file {secret_file} as text: {error}") from error
+    if len(secret) < MIN_SECRET_LENGTH:
+        raise ChainfillError(
+            f"All nodes need the same secret of at least {MIN_SECRET_LENGTH} characters, in --secret-file or "
+            "CHAINFILL_SECRET. Generate one with: openssl rand -hex 32"
+        )
+    return secret

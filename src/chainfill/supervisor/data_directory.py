@@ -1,0 +1,125 @@
+"""The files at the top of a data directory: its lock, identity, secret and store locations."""
+
+import contextlib
+import dataclasses
+import fcntl
+import os
+import secrets
+from collections.abc import Iterator, Mapping
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from chainfill.runtime.errors import ChainfillError
+from chainfill.runtime.files import create_directory, write_file
+from chainfill.settings import DirectoryLocation, EtcdLocation, S3Location, SqliteLocation
+from chainfill.supervisor.credentials import derive_process_token
+from chainfill.supervisor.topology import NodePlan, StoreLocations
+
+LOCK_FILE = "lock"
+IDENTITY_FILE = "identity.json"
+SECRET_FILE = "secret"
+STORES_FILE = "stores.json"
+OBJECTS_DIRECTORY = "objects"
+
+
+class DataDirectoryError(ChainfillError):
+    """The data directory is in use, unusable, or belongs to another deployment."""
+
+
+@contextlib.contextmanager
+def lock_data_directory(directory: Path) -> Iterator[None]:
+    """Hold the directory's lock. No child process inherits it, so it ends with the supervisor."""
+    with contextlib.ExitStack() as cleanup:
+        try:
+            create_directory(directory)
+            file = cleanup.enter_context((directory / LOCK_FILE).open("a+b", buffering=0))
+            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            owner = (directory / LOCK_FILE).read_text(errors="replace").strip() or "unknown"
+            raise DataDirectoryError(
+                f"Data directory {directory} is already in use by another chainfill (process {owner})"
+            ) from None
+        except OSError as error:
+            raise DataDirectoryError(f"Cannot use data directory {directory}: {error}") from error
+        # The process id only serves the message above, so a full disk is no reason to stop.
+        with contextlib.suppress(OSError):
+            file.truncate(0)
+            file.write(b"%d\n" % os.getpid())
+        yield
+
+
+def check_identity(directory: Path, identity: Mapping[str, str]) -> bool:
+    """Refuse options that contradict the stored data. Return whether the directory was started before."""
+    stored = _read_json(directory / IDENTITY_FILE)
+    for option, value in identity.items():
+        if stored is not None and stored.get(option, value) != value:
+            raise DataDirectoryError(
+                f"Data directory {directory} was created with {option} {stored[option]}, not {value}. "
+                "Start it as before, or use another --data-dir."
+            )
+    return stored is not None
+
+
+def write_identity(directory: Path, identity: Mapping[str, str]) -> None:
+    write_file(directory / IDENTITY_FILE, msgspec.json.format(msgspec.json.encode(identity)))
+
+
+def load_local_secret(directory: Path) -> str:
+    """Return the secret of a deployment on one machine, which is generated at its first start."""
+    path = directory / SECRET_FILE
+    if not path.exists():
+        write_file(path, secrets.token_hex(32).encode())
+    return path.read_text().strip()
+
+
+def write_store_access(directory: Path, plan: NodePlan) -> None:
+    """Save what other commands need to use the stores of `plan`."""
+    fields = {**dataclasses.asdict(plan.stores), "process_token": derive_process_token(plan.secret)}
+    write_file(directory / STORES_FILE, msgspec.json.format(msgspec.json.encode(fields, enc_hook=str)))
+
+
+def read_process_token(data_directory: Path) -> str:
+    """Return the `ProcessSettings.secret` of the deployment in `data_directory`."""
+    return str(_read_store_access(data_directory)["process_token"])
+
+
+def read_store_locations(data_directory: Path) -> StoreLocations:
+    """Return the stores that `run`, `cluster` or `node` last used with `data_directory`."""
+    stored = _read_store_access(data_directory)
+    if "path" in stored["metadata"]:
+        # The directory may have been moved or copied since the paths were written.
+        return get_embedded_locations(data_directory)
+    return StoreLocations(
+        msgspec.convert(stored["metadata"], EtcdLocation, dec_hook=lambda _, text: Path(text)),
+        msgspec.convert(stored["objects"], S3Location),
+        stored["replication_factor"],
+    )
+
+
+def get_embedded_locations(directory: Path) -> StoreLocations:
+    return StoreLocations(
+        SqliteLocation(directory / "metadata" / "metadata.sqlite"),
+        DirectoryLocation(directory / OBJECTS_DIRECTORY),
+        1,
+    )
+
+
+def _read_store_access(data_directory: Path) -> dict[str, Any]:
+    stored = _read_json(data_directory / STORES_FILE)
+    if stored is None:
+        raise DataDirectoryError(
+            f"{data_directory} is not a chainfill data directory: it has no {STORES_FILE}. "
+            "Pass the --data-dir of `chainfill run`, `cluster` or `node`."
+        )
+    return stored
+
+
+def _read_json(path: Path) -> dict[str, Any] | None:
+    try:
+        return msgspec.json.decode(path.read_bytes(), type=dict[str, Any])
+    except FileNotFoundError:
+        return None
+    except (OSError, msgspec.DecodeError) as error:
+        raise DataDirectoryError(f"Cannot read {path}: {error}") from error

@@ -1,0 +1,312 @@
+"""Starts and maintains one member of the bundled etcd.
+
+While the others have a quorum, a restarted member discards its disk, joins as a learner and is promoted
+once it has caught up. Without a quorum, `etcd_recovery` decides.
+
+etcd with an empty disk opens its peer port, requests the version of every other member without a timeout,
+and answers such requests only afterwards. Two members that start this way at once deadlock. So a member
+first reports `JOINING`, then reads the others' reports, and backs off if one of them is starting too.
+"""
+
+import asyncio
+import contextlib
+import logging
+import random
+import tempfile
+import time
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Any
+
+import aiohttp
+import msgspec
+
+from chainfill.metastore.backends.etcd.client import EtcdCallError, EtcdClient
+from chainfill.metastore.backends.etcd.messages import (
+    Member,
+    MemberAddRequest,
+    MemberListRequest,
+    MemberPromoteRequest,
+    MemberRemoveRequest,
+    RangeRequest,
+    StatusRequest,
+)
+from chainfill.metastore.backends.etcd.store import PROBE_KEY, build_logged_read
+from chainfill.runtime.errors import ChainfillError
+from chainfill.runtime.files import clear_directory, sync_path, write_file
+from chainfill.supervisor.etcd_recovery import (
+    MemberReport,
+    MemberState,
+    StartMode,
+    choose_start_mode,
+    find_most_advanced,
+    is_outdated_disk_needed,
+    may_start_lagging_member,
+)
+from chainfill.supervisor.etcd_server import CALL_TIMEOUT_SECONDS, get_peer_url, reclaim_space, start_etcd
+from chainfill.supervisor.etcd_wal import EMPTY_POSITION, LogPosition, read_log_position
+from chainfill.supervisor.peer_reports import PeerReports, describe_failures
+from chainfill.supervisor.processes import Process, ProcessSpec, rotate_log
+from chainfill.supervisor.topology import NodePlan, Peer, Role, Service, get_quorum
+from chainfill.supervisor.waiting import Waiter
+
+logger = logging.getLogger(__name__)
+
+QUORUM_TIMEOUT_SECONDS = 1.0
+ELECTION_WAIT_SECONDS = 5.0
+MAX_JOIN_BACKOFF_SECONDS = 0.4
+MAINTENANCE_INTERVAL_SECONDS = 20.0
+STOP_TIMEOUT_SECONDS = 1.0
+"""Enough to hand over the Raft leadership. etcd keeps trying for seconds if the others stop too."""
+
+
+class _NotYetError(ChainfillError):
+    """The member cannot start now. The message says what it waits for."""
+
+
+class EtcdMember:
+    def __init__(self, plan: NodePlan, program: Path, client: EtcdClient, reports: PeerReports) -> None:
+        self._plan = plan
+        self._program = program
+        self._client = client
+        self._reports = reports
+        self._others = [peer for peer in plan.metadata_peers if peer.name != plan.name]
+        self._directory = plan.directory / "metadata"
+        self._learner_marker = self._directory / "learner"
+        """Exists while the member has certainly never been a voter."""
+        self._log_path = plan.directory / "logs" / "etcd.log"
+        self._local_url = f"https://{plan.get_local_address(Service.ETCD_CLIENT)}"
+        self._state = MemberState.WAITING
+        self._allow_missing_peers = plan.allow_missing_peers
+        self._has_tried_disk = False
+        self.is_ready = asyncio.Event()
+        """Set once the member has been a voter in a quorum."""
+        self.spec = ProcessSpec(
+            f"{plan.name}/metadata", Role.METADATA, plan.name, self._directory,
+            self._start, self._monitor, self._log_path, STOP_TIMEOUT_SECONDS,
+        )  # fmt: skip
+        reports.reporters[Role.METADATA] = self._get_report
+
+    async def _get_report(self) -> MemberReport:
+        position = await self._read_position()
+        return MemberReport(self._state, position)
+
+    async def _read_position(self) -> LogPosition:
+        if self._learner_marker.exists():
+            return EMPTY_POSITION
+        return await asyncio.to_thread(read_log_position, self._directory)
+
+    async def _start(self) -> Process:
+        waiter = Waiter()
+        while True:
+            self._state = MemberState.WAITING
+            try:
+                if (url := await self._find_quorum()) is not None:
+                    return await self._join_as_learner(url)
+                return await self._start_without_quorum(waiter.elapsed_seconds > ELECTION_WAIT_SECONDS)
+            except (_NotYetError, EtcdCallError) as error:
+                if self._state == MemberState.JOINING:
+                    self._state = MemberState.WAITING
+                    await asyncio.sleep(random.uniform(0, MAX_JOIN_BACKOFF_SECONDS))
+                await waiter.sleep(f"etcd on {self._plan.name} has not started: {error}")
+
+    async def _find_quorum(self) -> str | None:
+        """Return the client URL of another member that completes a linearizable read."""
+        # A range request can hang for seconds after an election, although there is a quorum.
+        request = build_logged_read(RangeRequest(PROBE_KEY.encode()), PROBE_KEY.encode())
+
+        async def read_from(peer: Peer) -> str:
+            url = f"https://{peer.get_address(Service.ETCD_CLIENT)}"
+            await self._client.call(url, request, QUORUM_TIMEOUT_SECONDS)
+            return url
+
+        tasks = [asyncio.create_task(read_from(peer)) for peer in self._others]
+        try:
+            for read in asyncio.as_completed(tasks):
+                with contextlib.suppress(EtcdCallError):
+                    return await read
+            return None
+        finally:
+            for task in tasks:
+                task.cancel()
+            await asyncio.gather(*tasks, return_exceptions=True)
+
+    async def _join_as_learner(self, url: str) -> Process:
+        name = self._plan.name
+        self._state = MemberState.JOINING
+        # In a smaller cluster, a quorum implies that all other members run.
+        if len(self._others) > get_quorum(len(self._others)):
+            reports, _ = await self._reports.collect(Role.METADATA, self._others, MemberReport)
+            if joining := [other for other, report in reports.items() if report.state == MemberState.JOINING]:
+                raise _NotYetError(f"{', '.join(joining)} joins first")
+        members = (await self._client.call(url, MemberListRequest(), CALL_TIMEOUT_SECONDS)).members
+        kept = [member for member in members if not member.is_learner and self._get_name(member) != name]
+        if len(kept) < len(self._others):
+            raise _NotYetError("another member has to join first, or a minority could commit writes")
+        # etcd allows one learner, so one that another node left behind is removed too.
+        for member in members:
+            if member not in kept:
+                await self._client.call(url, MemberRemoveRequest(member.member_id), CALL_TIMEOUT_SECONDS)
+        write_file(self._learner_marker, b"")
+        clear_directory(self._directory / "member")
+        request = MemberAddRequest([get_peer_url(self._plan, self._plan.peer)], is_learner=True)
+        members = (await self._client.call(url, request, CALL_TIMEOUT_SECONDS)).members
+        logger.info("etcd on %s joins as a learner", name)
+        return await self._launch(members)
+
+    async def _start_without_quorum(self, has_timed_out: bool) -> Process:
+        reports = await self._collect_reports(has_timed_out)
+        mode = choose_start_mode(self._plan.name, reports)
+        if mode == StartMode.LAGGING:
+            return await self._start_as_lagging_member(reports, has_timed_out)
+        if mode == StartMode.BOOTSTRAP:
+            self._discard_disk()
+        process = await self._launch(None)
+        self._state = MemberState.RUNNING
+        return process
+
+    async def _collect_reports(self, has_timed_out: bool) -> dict[str, MemberReport]:
+        """Return the reports of all members. This one counts as waiting, even while it reports `JOINING`."""
+        reports, failures = await self._reports.collect(Role.METADATA, self._others, MemberReport)
+        reports[self._plan.name] = MemberReport(MemberState.WAITING, await self._read_position())
+        has_majority = len(reports) >= get_quorum(len(self._plan.metadata_peers))
+        if failures and not (self._allow_missing_peers and has_majority and has_timed_out):
+            raise _NotYetError(
+                f"without a quorum it needs all peers, and misses {describe_failures(failures)}. "
+                "If they are lost, start the remaining majority with --allow-missing-peers."
+            )
+        return reports
+
+    async def _start_as_lagging_member(
+        self, reports: dict[str, MemberReport], has_timed_out: bool
+    ) -> Process:
+        await self._check_start_rules(reports, has_timed_out)
+        self._state = MemberState.JOINING
+        members = await self._check_start_rules(await self._collect_reports(has_timed_out), has_timed_out)
+        # etcd exits if the disk is damaged or belongs to a removed member. A learner's has another member id.
+        is_disk_usable = not self._has_tried_disk and not self._learner_marker.exists()
+        if not is_disk_usable or not is_outdated_disk_needed(self._get_voters(members)):
+            logger.info(
+                "etcd on %s discards its outdated log and copies the most recent one", self._plan.name
+            )
+            self._discard_disk()
+        self._has_tried_disk = True
+        return await self._launch(members)
+
+    async def _check_start_rules(self, reports: dict[str, MemberReport], has_timed_out: bool) -> list[Member]:
+        """Return the members to join, or raise `_NotYetError`."""
+        members = await self._get_configuration(reports)
+        voters, most_advanced = self._get_voters(members), find_most_advanced(reports)
+        if most_advanced.isdisjoint(voters):
+            raise _NotYetError(
+                f"etcd on {', '.join(sorted(most_advanced))} has the most recent log and is no voter. "
+                "If this persists and no other disk is old, stop that node and delete its metadata directory."
+            )
+        if not may_start_lagging_member(self._plan.name, reports, voters, has_timed_out):
+            raise _NotYetError("other members have more recent logs and have to elect a leader first")
+        return members
+
+    def _get_voters(self, members: Sequence[Member]) -> list[str]:
+        return [self._get_name(member) for member in members if not member.is_learner]
+
+    def _discard_disk(self) -> None:
+        clear_directory(self._directory / "member")
+        self._learner_marker.unlink(missing_ok=True)
+
+    async def _get_configuration(self, reports: dict[str, MemberReport]) -> list[Member]:
+        """Return the members according to a most advanced one. Their peer port answers without a quorum."""
+        running = [
+            peer for peer in self._others
+            if peer.name in reports and reports[peer.name].state != MemberState.WAITING
+        ]  # fmt: skip
+        # All must answer: a paused one may hold unprocessed votes, and a starting one causes a deadlock.
+        configurations = {peer.name: await self._fetch_members(peer) for peer in running}
+        most_advanced = sorted(find_most_advanced(reports))
+        for name in most_advanced:
+            if name in configurations:
+                return configurations[name]
+        raise _NotYetError(f"etcd on {', '.join(most_advanced)} has the most recent log and is not running")
+
+    async def _fetch_members(self, peer: Peer) -> list[Member]:
+        url = get_peer_url(self._plan, peer)
+        connector: aiohttp.BaseConnector
+        with tempfile.TemporaryDirectory() as link_directory:
+            if self._plan.peer_socket_directory is None:
+                connector = aiohttp.TCPConnector(ssl=self._reports.client_context)
+            else:
+                # A socket's path is limited to about 100 bytes, and the data directory's is not.
+                link = Path(link_directory) / "socket"
+                link.symlink_to(self._plan.peer_socket_directory / url.removeprefix("unix://"))
+                connector, url = aiohttp.UnixConnector(str(link)), "http://localhost"
+            timeout = aiohttp.ClientTimeout(total=QUORUM_TIMEOUT_SECONDS)
+            try:
+                async with (
+                    aiohttp.ClientSession(connector=connector, timeout=timeout) as session,
+                    session.get(f"{url}/members") as response,
+                ):
+                    items = msgspec.json.decode(await response.read(), type=list[dict[str, Any]])
+            except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
+                raise _NotYetError(
+                    f"etcd on {peer.name} does not answer: {str(error) or 'timeout'}"
+                ) from error
+        return [
+            Member(item["id"], item.get("name", ""), item["peerURLs"], item.get("isLearner", False))
+            for item in items
+        ]
+
+    def _get_name(self, member: Member) -> str:
+        names = (
+            peer.name
+            for peer in self._plan.metadata_peers
+            if get_peer_url(self._plan, peer) in member.peer_urls
+        )
+        return next(names, member.name)
+
+    async def _launch(self, members: Sequence[Member] | None) -> Process:
+        """Start etcd. With an empty disk it joins `members`, or founds the cluster if that is None."""
+        peer_urls = {peer.name: get_peer_url(self._plan, peer) for peer in self._plan.metadata_peers}
+        if members is not None:
+            peer_urls = {self._get_name(member): member.peer_urls[0] for member in members}
+        return await start_etcd(
+            self._plan,
+            self._program,
+            self._directory,
+            self._log_path,
+            peer_urls,
+            is_new_cluster=members is None,
+        )
+
+    async def _monitor(self) -> None:
+        try:
+            waiter = Waiter()
+            while True:
+                try:
+                    await self._become_voter()
+                    break
+                except (EtcdCallError, OSError) as error:
+                    rotate_log(self._log_path)
+                    await waiter.sleep(f"etcd on {self._plan.name} is not part of a quorum yet: {error}")
+            self._state = MemberState.RUNNING
+            self._allow_missing_peers = self._has_tried_disk = False
+            self.is_ready.set()
+            logger.info("etcd on %s is a voting member", self._plan.name)
+            while True:
+                await asyncio.sleep(MAINTENANCE_INTERVAL_SECONDS)
+                rotate_log(self._log_path)
+                # Defragmentation blocks a member, so the members take turns.
+                turn = int(time.time() / MAINTENANCE_INTERVAL_SECONDS) % len(self._plan.metadata_peers)
+                if self._plan.metadata_peers[turn] == self._plan.peer:
+                    with contextlib.suppress(EtcdCallError):
+                        await reclaim_space(self._client, self._local_url)
+        finally:
+            self._state = MemberState.WAITING
+
+    async def _become_voter(self) -> None:
+        # A member opens its client port only after it has applied an entry that it proposed itself.
+        status = await self._client.call(self._local_url, StatusRequest(), CALL_TIMEOUT_SECONDS)
+        self._learner_marker.unlink(missing_ok=True)
+        sync_path(self._directory)
+        if status.is_learner:
+            if (url := await self._find_quorum()) is None:
+                raise EtcdCallError(self._local_url, "the other members have no quorum")
+            await self._client.call(url, MemberPromoteRequest(status.header.member_id), CALL_TIMEOUT_SECONDS)

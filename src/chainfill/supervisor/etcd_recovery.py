@@ -1,0 +1,78 @@
+"""Decides whether a stopped etcd member may start while the others have no quorum. No I/O.
+
+A disk cannot tell that it is an old copy, and a member that forgot entries can elect a leader that lacks
+them. So a member starts only after it has heard from all others, and by these rules:
+
+1. A member whose log is at least as advanced as every other log has forgotten nothing. It starts on its disk.
+2. The others are *lagging*. Fewer than a quorum of them may run, so each election needs the vote of a most
+   advanced member, which Raft gives only to a log as advanced as its own.
+3. If lagging members are needed for a quorum, the least advanced ones start, with an empty disk. The logs of
+   the others remain, so an entry that was on a majority stays on one. With an even number of voters that does
+   not hold, so they first try their own disks, which rule 2 makes safe.
+
+The remaining lagging members then find a quorum and join as learners.
+"""
+
+from collections.abc import Collection, Mapping
+from enum import Enum, StrEnum, auto
+
+from msgspec import Struct
+
+from chainfill.supervisor.etcd_wal import LogPosition
+from chainfill.supervisor.topology import get_quorum
+
+BOOTSTRAP_TERM = 1
+"""The term of the entries that etcd writes by itself before the first election."""
+
+
+class MemberState(StrEnum):
+    WAITING = "waiting"
+    JOINING = "joining"
+    """About to start, or started, as a learner or a lagging member, and not yet a voter in a quorum."""
+    RUNNING = "running"
+
+
+class MemberReport(Struct, frozen=True):
+    state: MemberState
+    position: LogPosition
+
+
+class StartMode(Enum):
+    BOOTSTRAP = auto()
+    OWN_DISK = auto()
+    LAGGING = auto()
+
+
+def find_most_advanced(reports: Mapping[str, MemberReport]) -> set[str]:
+    best = max(report.position for report in reports.values())
+    return {name for name, report in reports.items() if report.position == best}
+
+
+def choose_start_mode(name: str, reports: Mapping[str, MemberReport]) -> StartMode:
+    """`reports` has all members, `name` included, and was collected after the member had stopped."""
+    if all(report.position.term <= BOOTSTRAP_TERM for report in reports.values()):
+        return StartMode.BOOTSTRAP
+    return StartMode.OWN_DISK if name in find_most_advanced(reports) else StartMode.LAGGING
+
+
+def may_start_lagging_member(
+    name: str, reports: Mapping[str, MemberReport], voters: Collection[str], has_timed_out: bool
+) -> bool:
+    """Tell whether the lagging member `name` may start, under its member id in the configuration `voters`.
+
+    `has_timed_out` says that the most advanced members had the time to form a quorum and did not.
+    """
+    quorum = get_quorum(len(voters))
+    most_advanced = find_most_advanced(reports) & set(voters)
+    if not most_advanced or (len(most_advanced) >= quorum and not has_timed_out):
+        return False
+    lagging = [voter for voter in voters if voter in reports and voter not in most_advanced]
+    lagging.sort(
+        key=lambda voter: (reports[voter].state == MemberState.WAITING, reports[voter].position, voter)
+    )
+    return name in lagging[: quorum - 1]
+
+
+def is_outdated_disk_needed(voters: Collection[str]) -> bool:
+    """Tell whether discarding the disks of the lagging members could leave an entry on a minority."""
+    return len(voters) % 2 == 0

@@ -1,0 +1,163 @@
+"""The supervisor's end of the fork server."""
+
+import asyncio
+import contextlib
+import dataclasses
+import logging
+import os
+import signal
+import subprocess
+import sys
+from multiprocessing.connection import Connection, Pipe
+from typing import Any
+
+from chainfill.runtime.errors import ChainfillError
+from chainfill.settings import ProcessSettings
+from chainfill.supervisor.fork_protocol import (
+    ConfigAccepted,
+    ConfigRejected,
+    Initialize,
+    ProcessExited,
+    ProcessNotStarted,
+    ProcessStarted,
+    StartProcess,
+)
+from chainfill.supervisor.processes import MALLOC_ENVIRONMENT, exit_with_parent, stop_process
+from chainfill.supervisor.topology import Role
+
+logger = logging.getLogger(__name__)
+
+DEFAULT_ENVIRONMENT = {
+    **MALLOC_ENVIRONMENT,
+    # Transparent huge pages for the heap save TLB misses and page faults. See journal/worker-cpu.md.
+    "GLIBC_TUNABLES": "glibc.malloc.hugetlb=1",
+    # Parallelism comes from processes. A pool with one thread per core in each of them only costs memory.
+    "OPENBLAS_NUM_THREADS": "1",
+    "NUMBA_NUM_THREADS": "1",
+    "OMP_NUM_THREADS": "2",
+    "ARROW_IO_THREADS": "2",
+    "TOKIO_WORKER_THREADS": "2",
+}
+
+
+class ForkedProcess:
+    def __init__(self, pid: int) -> None:
+        self.pid = pid
+        self.exit_code: asyncio.Future[int] = asyncio.get_running_loop().create_future()
+
+    async def wait(self) -> int:
+        return await asyncio.shield(self.exit_code)
+
+    def send_signal(self, signal_number: int, /) -> None:
+        if not self.exit_code.done():
+            os.kill(self.pid, signal_number)
+
+
+class ForkClient:
+    """Starts the fork server, and a new one if it dies."""
+
+    def __init__(self, options: Initialize) -> None:
+        self._options = options
+        self._lock = asyncio.Lock()
+        self._server: asyncio.subprocess.Process | None = None
+        self._connection: Connection | None = None
+        self._relay: asyncio.Task[None] | None = None
+        self._initialization: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+        self._requests: dict[str, asyncio.Future[ForkedProcess]] = {}
+        self._processes: dict[int, ForkedProcess] = {}
+
+    async def connect(self) -> Connection:
+        """Return once the fork server has accepted the config. Raises `ChainfillError` if it has not."""
+        async with self._lock:
+            if self._connection is None:
+                await self._start_server()
+                await self._initialization
+            if self._connection is None:
+                raise ChainfillError("The fork server exited")
+            return self._connection
+
+    async def start_process(self, role: Role, settings: ProcessSettings) -> ForkedProcess:
+        connection = await self.connect()
+        connection.send(StartProcess(role, settings))
+        self._requests[settings.name] = asyncio.get_running_loop().create_future()
+        return await self._requests[settings.name]
+
+    async def close(self) -> None:
+        self._disconnect()
+        if self._server is not None:
+            await stop_process(self._server, timeout=1.0)
+        if self._relay is not None:
+            self._relay.cancel()
+
+    async def _start_server(self) -> None:
+        loop = asyncio.get_running_loop()
+        connection, server_end = Pipe()
+        parent_pid = os.getpid()
+        with server_end:
+            self._server = await asyncio.create_subprocess_exec(
+                *(sys.executable, "-P", "-m", "chainfill.supervisor.fork_server", str(server_end.fileno())),
+                stdin=subprocess.DEVNULL,
+                # On a terminal, output that bypassed this process would garble its progress bars.
+                stderr=subprocess.PIPE if sys.stderr.isatty() else None,
+                pass_fds=[server_end.fileno()],
+                env={**DEFAULT_ENVIRONMENT, **os.environ},
+                preexec_fn=lambda: _prepare_child(parent_pid),
+                limit=1 << 24,
+            )
+        if self._server.stderr is not None:
+            self._relay = asyncio.create_task(_relay_lines(self._server.stderr))
+        self._connection = connection
+        self._initialization = loop.create_future()
+        connection.send(self._options)
+        loop.add_reader(connection.fileno(), self._receive_message, connection)
+
+    def _receive_message(self, connection: Connection) -> None:
+        try:
+            message = connection.recv()
+        except (EOFError, OSError):
+            self._disconnect()
+            return
+        match message:
+            case ConfigAccepted(pickled_config):
+                self._options = dataclasses.replace(self._options, pickled_config=pickled_config)
+                if not self._initialization.done():
+                    self._initialization.set_result(None)
+            case ConfigRejected(text):
+                self._disconnect(text)
+            case ProcessStarted(name, pid):
+                self._processes[pid] = ForkedProcess(pid)
+                if not (request := self._requests.pop(name)).done():
+                    request.set_result(self._processes[pid])
+            case ProcessNotStarted(name, text):
+                if not (request := self._requests.pop(name)).done():
+                    request.set_exception(ChainfillError(text))
+            case ProcessExited(pid, exit_code):
+                self._processes.pop(pid).exit_code.set_result(exit_code)
+
+    def _disconnect(self, reason: str = "The fork server exited") -> None:
+        if self._connection is None:
+            return
+        asyncio.get_running_loop().remove_reader(self._connection.fileno())
+        self._connection.close()
+        self._connection = None
+        futures: list[asyncio.Future[Any]] = [self._initialization, *self._requests.values()]
+        for future in futures:
+            if not future.done():
+                future.set_exception(ChainfillError(reason))
+        for process in self._processes.values():
+            with contextlib.suppress(ProcessLookupError):
+                process.send_signal(signal.SIGKILL)
+            process.exit_code.set_result(-signal.SIGKILL)
+        self._requests.clear()
+        self._processes.clear()
+
+
+def _prepare_child(parent_pid: int) -> None:
+    exit_with_parent(parent_pid)
+    # Ctrl-C reaches the whole process group, and the supervisor decides the order of stopping.
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+
+
+async def _relay_lines(stream: asyncio.StreamReader) -> None:
+    async for line in stream:
+        sys.stderr.write(line.decode(errors="replace"))

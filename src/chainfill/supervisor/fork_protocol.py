@@ -1,0 +1,55 @@
+"""The messages between the supervisor and the fork server."""
+
+from dataclasses import dataclass
+from pathlib import Path
+
+from chainfill.settings import ProcessSettings
+from chainfill.supervisor.topology import Role
+
+
+@dataclass(frozen=True)
+class Initialize:
+    """The supervisor's first message."""
+
+    config_path: Path
+    roles: frozenset[Role]
+    is_json_log: bool
+    requires_endpoint: bool
+    """Whether to refuse to start if no RPC endpoint is reachable."""
+    pickled_config: bytes | None = None
+    """Set for a replacement fork server, which must not see later edits of the file."""
+
+
+@dataclass(frozen=True)
+class ConfigAccepted:
+    pickled_config: bytes
+    """Opaque to the supervisor, which therefore imports none of the heavy modules."""
+
+
+@dataclass(frozen=True)
+class ConfigRejected:
+    message: str
+
+
+@dataclass(frozen=True)
+class StartProcess:
+    role: Role
+    settings: ProcessSettings
+
+
+@dataclass(frozen=True)
+class ProcessStarted:
+    name: str
+    pid: int
+
+
+@dataclass(frozen=True)
+class ProcessNotStarted:
+    name: str
+    message: str
+
+
+@dataclass(frozen=True)
+class ProcessExited:
+    pid: int
+    exit_code: int

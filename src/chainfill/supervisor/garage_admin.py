@@ -1,0 +1,60 @@
+"""Calls Garage's admin API through its command line, which authenticates with the RPC secret.
+
+The HTTP form of that API stays off. It would be one more port, and it runs Argon2 on every request.
+"""
+
+import asyncio
+import contextlib
+import os
+import subprocess
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from chainfill.runtime.errors import ChainfillError
+from chainfill.supervisor.processes import exit_with_parent, get_server_environment
+
+CALL_TIMEOUT_SECONDS = 10.0
+
+
+class GarageError(ChainfillError):
+    """Garage failed an admin call, or is not in the state that the next step needs."""
+
+
+class GarageAdmin:
+    def __init__(self, program: Path, config_path: Path, node_locator: str) -> None:
+        """`node_locator` is `<node id>@<RPC address>`."""
+        self._command = (str(program), "--config", str(config_path), "--rpc-host", node_locator, "json-api")
+
+    async def call(self, endpoint: str, request: object = None) -> Any:
+        """Return the reply, or None if the bucket or key that `request` names does not exist."""
+        process = await asyncio.create_subprocess_exec(
+            *(*self._command, endpoint, "-"),
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+            stderr=subprocess.PIPE,
+            env=get_server_environment({"TOKIO_WORKER_THREADS": "1", "RUST_LOG": "off"}),
+            # The command never exits if its server dies during the call.
+            preexec_fn=partial(exit_with_parent, os.getpid()),
+        )
+        try:
+            async with asyncio.timeout(CALL_TIMEOUT_SECONDS):
+                output, error_output = await process.communicate(msgspec.json.encode(request))
+        except TimeoutError as error:
+            raise GarageError(f"{endpoint}: no reply in {CALL_TIMEOUT_SECONDS:g} s") from error
+        finally:
+            with contextlib.suppress(ProcessLookupError):
+                process.kill()
+            await process.wait()
+        if process.returncode == 0:
+            return msgspec.json.decode(output)
+        if error_output.startswith((b"Error: NoSuchBucket", b"Error: NoSuchAccessKey")):
+            return None
+        raise GarageError(f"{endpoint}: {' '.join(error_output.decode(errors='replace').split())}")
+
+    async def call_node(self, node_id: str, endpoint: str, request: object) -> None:
+        """Call an endpoint that acts on one node. `node_id` may be `self`."""
+        if errors := (await self.call(endpoint, {"node": node_id, "body": request}))["error"]:
+            raise GarageError(f"{endpoint}: {errors}")

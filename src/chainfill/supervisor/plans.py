@@ -1,0 +1,287 @@
+"""Turns the options of `run`, `cluster` and `node` into checked node plans."""
+
+import ipaddress
+import socket
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from pathlib import Path
+
+import psutil
+
+from chainfill.runtime.errors import ChainfillError
+from chainfill.runtime.key_derivation import derive_key
+from chainfill.settings import EtcdLocation, S3Location, count_usable_cores
+from chainfill.supervisor.credentials import derive_s3_credentials, get_tls_files
+from chainfill.supervisor.data_directory import get_embedded_locations, load_local_secret
+from chainfill.supervisor.topology import (
+    LOOPBACK_HOST,
+    NodePlan,
+    Peer,
+    Role,
+    Service,
+    StoreLocations,
+    check_base_port,
+    check_node_name,
+    get_connect_host,
+)
+
+INDEXER_ROLES = frozenset({Role.COORDINATOR, Role.WORKER, Role.API})
+MAX_REPLICATION_FACTOR = 3
+MAX_DEFAULT_LOCAL_WORKER_COUNT = 16
+MEMORY_BYTES_PER_WORKER = 1 << 30
+CORES_PER_API_PROCESS = 8
+"""On a machine that has other roles too. Each process follows the commit log and holds the children."""
+
+
+@dataclass(frozen=True)
+class CommonOptions:
+    data_directory: Path
+    port: int
+    worker_count: int | None
+    api_process_count: int | None
+    api_bind_host: str
+    cache_gib: float | None
+
+    @property
+    def cache_bytes(self) -> int | None:
+        return None if self.cache_gib is None else int(self.cache_gib * (1 << 30))
+
+    @property
+    def cache_directory(self) -> Path:
+        """The nodes of a local cluster share it, since a copy for each would fill their one disk."""
+        return self.data_directory / "cache"
+
+
+@dataclass(frozen=True)
+class NodeOptions:
+    name: str
+    secret: str = field(repr=False)
+    peers: tuple[Peer, ...]
+    storage_peers: tuple[Peer, ...]
+    roles: frozenset[Role] | None
+    bind_host: str
+    advertised_host: str | None
+    is_port_explicit: bool
+    allow_missing_peers: bool
+    external_etcd: EtcdLocation | None
+    external_bucket: S3Location | None
+
+
+@dataclass(frozen=True)
+class Deployment:
+    """What one supervisor runs."""
+
+    nodes: tuple[NodePlan, ...]
+    identity: dict[str, str]
+    """The options that must stay the same for the life of the data directory."""
+    is_self_contained: bool
+    """False for `node`, where an empty data directory may belong to a cluster that has data."""
+
+
+def get_default_worker_count() -> int:
+    """Leave one core to the other roles."""
+    return _count_processes(reserved_core_count=1)
+
+
+def _count_processes(reserved_core_count: int = 0) -> int:
+    """One per core, within the memory."""
+    memory_bytes: int = psutil.virtual_memory().total
+    return max(1, min(count_usable_cores() - reserved_core_count, memory_bytes // MEMORY_BYTES_PER_WORKER))
+
+
+def plan_embedded(options: CommonOptions) -> Deployment:
+    check_base_port("--port", options.port, last_offset=0)
+    plan = NodePlan(
+        peer=Peer("node0", LOOPBACK_HOST, options.port),
+        directory=options.data_directory,
+        roles=INDEXER_ROLES,
+        stores=get_embedded_locations(options.data_directory),
+        secret=load_local_secret(options.data_directory),
+        # Without etcd and Garage, the other roles need too little CPU time to deserve a core.
+        worker_count=_get_local_worker_count(options, _count_processes()),
+        api_process_count=_get_api_process_count(options, CORES_PER_API_PROCESS),
+        cache_directory=options.cache_directory,
+        cache_bytes=options.cache_bytes,
+        coordinator_port=0,
+        api_bind_host=_resolve_host("--api-bind", options.api_bind_host),
+    )
+    return Deployment((plan,), {"command": "`chainfill run`"}, is_self_contained=True)
+
+
+def plan_local_cluster(options: CommonOptions, node_count: int) -> Deployment:
+    check_base_port("--port", options.port, last_offset=max(Service) + node_count - 1)
+    secret = load_local_secret(options.data_directory)
+    peers = tuple(Peer(f"node{index}", LOOPBACK_HOST, options.port + index) for index in range(node_count))
+    worker_count = _get_local_worker_count(options, get_default_worker_count())
+    plans = []
+    for index, peer in enumerate(peers):
+        directory = options.data_directory / peer.name
+        stores = StoreLocations(
+            _locate_bundled_etcd(peers, peer, directory),
+            _locate_bundled_garage(peers, peer, secret),
+            min(node_count, MAX_REPLICATION_FACTOR),
+        )
+        plan = NodePlan(
+            peer=peer,
+            directory=directory,
+            roles=frozenset(Role),
+            stores=stores,
+            secret=secret,
+            worker_count=len(range(index, worker_count, node_count)),
+            api_process_count=_get_api_process_count(options, CORES_PER_API_PROCESS * node_count),
+            cache_directory=options.cache_directory,
+            cache_bytes=options.cache_bytes,
+            coordinator_port=peer.get_port(Service.COORDINATOR),
+            api_bind_host=_resolve_host("--api-bind", options.api_bind_host),
+            metadata_peers=peers,
+            storage_peers=peers,
+            peer_socket_directory=options.data_directory / "sockets",
+        )
+        plans.append(plan)
+    identity = {"command": "`chainfill cluster`", "--nodes": str(node_count)}
+    return Deployment(tuple(plans), identity, is_self_contained=True)
+
+
+def plan_node(options: CommonOptions, node: NodeOptions) -> Deployment:
+    check_node_name(node.name)
+    check_base_port("--port", options.port)
+    metadata_peers = () if node.external_etcd else node.peers
+    storage_peers = () if node.external_bucket else node.storage_peers or node.peers
+    if not (node.external_etcd or metadata_peers) or not (node.external_bucket or storage_peers):
+        raise ChainfillError("--peers is required, unless both --etcd and --s3-bucket are given")
+    roles = _choose_roles(node, metadata_peers, storage_peers)
+    bind_host = _resolve_host("--bind", node.bind_host)
+    peer = _identify_node(node, options.port, (*metadata_peers, *storage_peers), bind_host, roles)
+    local = Peer(node.name, get_connect_host(bind_host), peer.base_port)
+    gateway = local if Role.STORAGE in roles else None
+    stores = StoreLocations(
+        node.external_etcd or _locate_bundled_etcd(metadata_peers, local, options.data_directory),
+        node.external_bucket or _locate_bundled_garage(storage_peers, gateway, node.secret),
+        # Replication in an external bucket is its operator's matter, and one copy is all that is known.
+        min(len(storage_peers), MAX_REPLICATION_FACTOR) or 1,
+    )
+    plan = NodePlan(
+        peer=peer,
+        directory=options.data_directory,
+        roles=roles,
+        stores=stores,
+        secret=node.secret,
+        worker_count=get_default_worker_count() if options.worker_count is None else options.worker_count,
+        api_process_count=_get_api_process_count(
+            options, 1 if roles == {Role.API} else CORES_PER_API_PROCESS
+        ),
+        cache_directory=options.cache_directory,
+        cache_bytes=options.cache_bytes,
+        coordinator_port=peer.get_port(Service.COORDINATOR),
+        bind_host=bind_host,
+        api_bind_host=_resolve_host("--api-bind", options.api_bind_host),
+        metadata_peers=metadata_peers,
+        storage_peers=storage_peers,
+        allow_missing_peers=node.allow_missing_peers,
+    )
+    identity = {"command": "`chainfill node`"}
+    if roles - INDEXER_ROLES:
+        identity["--name"] = node.name
+    if Role.METADATA in roles:
+        identity["--peers named"] = ",".join(peer.name for peer in metadata_peers)
+    if Role.STORAGE in roles:
+        identity["a replication factor of"] = str(stores.replication_factor)
+        identity["a secret with fingerprint"] = derive_key(node.secret, "fingerprint")[:4].hex()
+    return Deployment((plan,), identity, is_self_contained=False)
+
+
+def _get_local_worker_count(options: CommonOptions, default_count: int) -> int:
+    if options.worker_count is not None:
+        return options.worker_count
+    return min(default_count, MAX_DEFAULT_LOCAL_WORKER_COUNT)
+
+
+def _get_api_process_count(options: CommonOptions, cores_per_process: int) -> int:
+    return options.api_process_count or max(1, _count_processes() // cores_per_process)
+
+
+def _choose_roles(
+    node: NodeOptions, metadata_peers: Sequence[Peer], storage_peers: Sequence[Peer]
+) -> frozenset[Role]:
+    peer_lists = {Role.METADATA: metadata_peers, Role.STORAGE: storage_peers}
+    required = {role for role, peers in peer_lists.items() if any(peer.name == node.name for peer in peers)}
+    roles = node.roles or INDEXER_ROLES | required
+    if Role.METADATA in required - roles:
+        raise ChainfillError(f"{node.name} is in --peers, so its --roles must include metadata")
+    if Role.STORAGE in required - roles:
+        raise ChainfillError(
+            f"{node.name} is in --storage-peers (by default the same as --peers), "
+            "so its --roles must include storage"
+        )
+    if Role.METADATA in roles - required:
+        raise ChainfillError(f"The metadata role needs {node.name} to be in --peers, and no --etcd")
+    if Role.STORAGE in roles and node.external_bucket:
+        raise ChainfillError("The storage role runs the bundled object store, which --s3-bucket replaces")
+    return roles
+
+
+def _identify_node(
+    node: NodeOptions, port: int, peers: Sequence[Peer], bind_host: str, roles: frozenset[Role]
+) -> Peer:
+    """Return the name and address under which the other nodes know this one."""
+    addresses = _resolve_peers(peers)
+    remote_addresses = [address for address in addresses if not ipaddress.ip_address(address).is_loopback]
+    is_listening = bool(roles - {Role.WORKER, Role.API})
+    if is_listening and remote_addresses and ipaddress.ip_address(bind_host).is_loopback:
+        raise ChainfillError(
+            f"{node.name} listens only on {bind_host}, where its peers cannot reach it. "
+            "Pass --bind with its private address, or --bind 0.0.0.0."
+        )
+    entries = {peer for peer in peers if peer.name == node.name}
+    if len(entries) > 1:
+        raise ChainfillError(f"--peers and --storage-peers give different addresses for {node.name}")
+    for entry in entries:
+        if node.is_port_explicit and entry.base_port != port:
+            raise ChainfillError(
+                f"--port is {port}, but the peer list gives {node.name} port {entry.base_port}"
+            )
+        return entry
+    if node.advertised_host is not None or bind_host != "0.0.0.0":
+        return Peer(node.name, node.advertised_host or bind_host, port)
+    if not addresses:
+        return Peer(node.name, socket.gethostname(), port)
+    # Connecting a UDP socket sends nothing. It only selects the local address that routes to the peer.
+    with socket.socket(type=socket.SOCK_DGRAM) as probe:
+        probe.connect(((remote_addresses or addresses)[0], port))
+        return Peer(node.name, probe.getsockname()[0], port)
+
+
+def _resolve_peers(peers: Sequence[Peer]) -> list[str]:
+    """A machine that is down may have no DNS record, so only a list without any known host is an error."""
+    addresses, errors = [], []
+    for peer in peers:
+        try:
+            addresses.append(_resolve_host("--peers", peer.host))
+        except ChainfillError as error:
+            errors.append(error)
+    if errors and not addresses:
+        raise errors[0]
+    return addresses
+
+
+def _resolve_host(option: str, host: str) -> str:
+    try:
+        return socket.gethostbyname(host)
+    except (OSError, UnicodeError) as error:
+        raise ChainfillError(f"{option}: cannot resolve {host!r} to an IPv4 address: {error}") from error
+
+
+def _locate_bundled_etcd(peers: Sequence[Peer], local: Peer, directory: Path) -> EtcdLocation:
+    files = get_tls_files(directory / "runtime")
+    # Each node has its own order of the other members, which spreads the clients over them.
+    ordered = sorted(peers, key=lambda peer: (peer.name != local.name, derive_key(local.name, peer.name)))
+    ordered = [local if peer.name == local.name else peer for peer in ordered]
+    urls = tuple(f"https://{peer.get_address(Service.ETCD_CLIENT)}" for peer in ordered)
+    return EtcdLocation(urls, ca_file=files.ca_file, certificate_file=files.certificate_file)
+
+
+def _locate_bundled_garage(peers: Sequence[Peer], local_gateway: Peer | None, secret: str) -> S3Location:
+    if local_gateway is not None:
+        peers = [local_gateway, *(peer for peer in peers if peer.name != local_gateway.name)]
+    endpoints = tuple(f"http://{peer.get_address(Service.GARAGE_S3)}" for peer in peers)
+    return S3Location(endpoints, "chainfill", "garage", *derive_s3_credentials(secret))

@@ -1,0 +1,241 @@
+"""Starts the processes of a deployment in order, keeps them running, and stops them on a signal."""
+
+import asyncio
+import contextlib
+import dataclasses
+import errno
+import logging
+import os
+import resource
+import signal
+import socket
+import time
+from collections.abc import AsyncIterator, Callable, Coroutine, Iterable, Iterator
+from pathlib import Path
+from typing import Any
+
+from chainfill.metastore.store import MetadataUnavailableError
+from chainfill.runtime.errors import ChainfillError, get_first_error
+from chainfill.settings import MetadataLocation, ProcessSettings, S3Location, SqliteLocation
+from chainfill.supervisor.credentials import derive_process_token
+from chainfill.supervisor.data_directory import (
+    DataDirectoryError,
+    check_identity,
+    lock_data_directory,
+    write_identity,
+    write_store_access,
+)
+from chainfill.supervisor.fork_client import ForkClient
+from chainfill.supervisor.fork_protocol import Initialize
+from chainfill.supervisor.log_format import configure_logging
+from chainfill.supervisor.plans import Deployment
+from chainfill.supervisor.processes import Process, ProcessRegistry, ProcessSpec, supervise_process
+from chainfill.supervisor.topology import NodePlan, Role, Service, get_connect_host
+from chainfill.supervisor.waiting import Waiter
+
+logger = logging.getLogger(__name__)
+
+MAX_OPEN_FILES = 1 << 17
+PORT_RELEASE_SECONDS = 1.0
+"""The children of a supervisor that was just killed need a moment to exit."""
+
+ProgressDisplay = Callable[[str, str], Coroutine[Any, Any, None]]
+
+
+@dataclasses.dataclass(frozen=True)
+class SupervisorOptions:
+    config_path: Path
+    data_directory: Path
+    is_json_log: bool
+    stores_only: bool
+    show_progress: ProgressDisplay
+    """Runs beside the processes, with the URL of a local API server and a key for it."""
+
+
+def run_supervisor(options: SupervisorOptions, plan_deployment: Callable[[], Deployment]) -> None:
+    """Run until SIGINT or SIGTERM. `plan_deployment` is called once the data directory is locked."""
+    configure_logging(options.is_json_log, "supervisor")
+    _raise_open_file_limit()
+    with lock_data_directory(options.data_directory):
+        try:
+            asyncio.run(_run_until_signal(_run_deployment(options, plan_deployment)))
+        except* ChainfillError as errors:
+            raise get_first_error(errors) from None
+
+
+def _raise_open_file_limit() -> None:
+    """Every worker and subscriber holds sockets on the servers, which inherit a usual soft limit of 1,024."""
+    soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    limit = MAX_OPEN_FILES if hard_limit == resource.RLIM_INFINITY else min(hard_limit, MAX_OPEN_FILES)
+    with contextlib.suppress(ValueError):  # macOS has a lower limit than the one that it reports.
+        resource.setrlimit(resource.RLIMIT_NOFILE, (max(soft_limit, limit), hard_limit))
+
+
+async def _run_until_signal(main: Coroutine[Any, Any, None]) -> None:
+    task = asyncio.create_task(main)
+
+    def request_stop() -> None:
+        # A second cancellation would interrupt the stop, which has its own timeouts.
+        if not task.cancelling():
+            logger.info("Stopping")
+            task.cancel()
+
+    for signal_number in (signal.SIGINT, signal.SIGTERM):
+        asyncio.get_running_loop().add_signal_handler(signal_number, request_stop)
+    with contextlib.suppress(asyncio.CancelledError):
+        await task
+
+
+async def _run_deployment(options: SupervisorOptions, plan_deployment: Callable[[], Deployment]) -> None:
+    directory = options.data_directory
+    with _explain_os_errors(directory):
+        deployment = plan_deployment()
+    plans = deployment.nodes
+    _exclude_peers_from_proxy(plans[0])
+    is_resumed = check_identity(directory, deployment.identity)
+    registry = ProcessRegistry(directory)
+    for plan in plans:
+        await _check_ports(plan)
+    roles = frozenset().union(*(plan.roles for plan in plans if not options.stores_only))
+    requires_endpoint = deployment.is_self_contained and not is_resumed
+    forks = ForkClient(Initialize(options.config_path, roles, options.is_json_log, requires_endpoint))
+
+    # The stack unwinds in reverse: the indexer stops while its stores still run.
+    async with contextlib.AsyncExitStack() as cleanup:
+        cleanup.push_async_callback(forks.close)
+        await forks.connect()
+        with _explain_os_errors(directory):
+            write_identity(directory, deployment.identity)
+            write_store_access(directory, plans[0])
+        if not isinstance(plans[0].stores.metadata, SqliteLocation):
+            from chainfill.supervisor.store_servers import create_store_servers
+
+            with _explain_os_errors(directory):
+                servers = await create_store_servers(plans, cleanup)
+            await cleanup.enter_async_context(_run_processes((server.spec for server in servers), registry))
+            # Later, a node has to serve while the others make up for one of its stores.
+            if deployment.is_self_contained and not is_resumed:
+                for server in servers:
+                    await server.is_ready.wait()
+        if options.stores_only:
+            await asyncio.Future()
+        await _wait_for_metadata(plans[0].stores.metadata)
+        specs = [spec for plan in plans for spec in _list_indexer_processes(plan, forks)]
+        specs.sort(key=lambda spec: spec.role == Role.API)
+        await cleanup.enter_async_context(_run_processes(specs, registry))
+        api_urls = [
+            f"http://{get_connect_host(plan.api_bind_host)}:{plan.peer.base_port}"
+            for plan in plans
+            if Role.API in plan.roles
+        ]
+        logger.info("Data directory: %s. API: %s", directory, ", ".join(api_urls) or "not on this node")
+        try:
+            if api_urls:
+                await options.show_progress(api_urls[0], derive_process_token(plans[0].secret))
+        except Exception:
+            logger.exception("The progress display failed; indexing continues")
+        await asyncio.Future()
+
+
+def _exclude_peers_from_proxy(plan: NodePlan) -> None:
+    """The S3 client and etcd obey HTTP(S)_PROXY, but a proxy cannot reach loopback or private addresses."""
+    hosts = [os.environ.get("NO_PROXY") or os.environ.get("no_proxy"), get_connect_host(plan.bind_host)]
+    hosts += (peer.host for peer in plan.storage_peers + plan.metadata_peers)
+    os.environ["NO_PROXY"] = ",".join(filter(None, hosts))
+
+
+@contextlib.contextmanager
+def _explain_os_errors(directory: Path) -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        raise DataDirectoryError(f"Cannot set up the node in {directory}: {error}") from error
+
+
+@contextlib.asynccontextmanager
+async def _run_processes(specs: Iterable[ProcessSpec], registry: ProcessRegistry) -> AsyncIterator[None]:
+    async with asyncio.TaskGroup() as group:
+        tasks = [group.create_task(supervise_process(spec, registry)) for spec in specs]
+        yield
+        for task in tasks:
+            task.cancel()
+
+
+async def _check_ports(plan: NodePlan) -> None:
+    services_by_role = {
+        Role.API: [Service.API],
+        Role.COORDINATOR: [Service.COORDINATOR] if plan.coordinator_port else [],
+        Role.METADATA: [Service.SUPERVISOR, Service.ETCD_CLIENT]
+        + ([] if plan.peer_socket_directory else [Service.ETCD_PEER]),
+        Role.STORAGE: [Service.SUPERVISOR, Service.GARAGE_S3, Service.GARAGE_RPC],
+    }
+    deadline = time.monotonic() + PORT_RELEASE_SECONDS
+    for service in sorted({service for role in plan.roles for service in services_by_role.get(role, ())}):
+        host = plan.api_bind_host if service == Service.API else plan.bind_host
+        port = plan.peer.get_port(service)
+        while True:
+            try:
+                socket.create_server((host, port)).close()
+                break
+            except OSError as error:
+                purpose = f"{service.name.lower().replace('_', ' ')} port of {plan.name}"
+                if error.errno != errno.EADDRINUSE:
+                    raise ChainfillError(f"Cannot listen on {host}:{port} ({purpose}): {error}") from error
+                if time.monotonic() > deadline:
+                    raise ChainfillError(
+                        f"Port {port} on {host} is already in use ({purpose}). Choose another --port."
+                    ) from error
+                await asyncio.sleep(0.05)
+
+
+async def _wait_for_metadata(location: MetadataLocation) -> None:
+    """Wait until the store answers, and refuse another format version."""
+    from chainfill.metastore.connect import open_metadata_store
+
+    waiter = Waiter()
+    while True:
+        try:
+            await (await open_metadata_store(location)).close()
+            return
+        except MetadataUnavailableError as error:
+            if isinstance(location, SqliteLocation):
+                raise
+            await waiter.sleep(f"Waiting for the metadata store: {error}")
+
+
+def _list_indexer_processes(plan: NodePlan, forks: ForkClient) -> Iterator[ProcessSpec]:
+    names = {
+        Role.COORDINATOR: ["coordinator"],
+        Role.WORKER: [f"worker{index}" for index in range(plan.worker_count)],
+        Role.API: [f"api{index}" for index in range(plan.api_process_count)],
+    }
+    for role in names:
+        for name in names[role] if role in plan.roles else ():
+            yield _create_indexer_spec(plan, role, name, forks)
+
+
+def _create_indexer_spec(plan: NodePlan, role: Role, name: str, forks: ForkClient) -> ProcessSpec:
+    objects = plan.stores.objects
+    if isinstance(objects, S3Location):
+        objects = dataclasses.replace(objects, has_local_gateway=Role.STORAGE in plan.roles)
+    settings = ProcessSettings(
+        node=plan.name,
+        name=f"{plan.name}/{name}",
+        metadata=plan.stores.metadata,
+        objects=objects,
+        replication_factor=plan.stores.replication_factor,
+        secret=derive_process_token(plan.secret),
+        cache_directory=plan.cache_directory,
+        scratch_directory=plan.directory / "scratch" / name,
+        cache_bytes=plan.cache_bytes,
+        bind_host=plan.api_bind_host if role == Role.API else plan.bind_host,
+        advertised_host=plan.peer.host,
+        port={Role.API: plan.peer.base_port, Role.COORDINATOR: plan.coordinator_port}.get(role, 0),
+        api_process_count=plan.api_process_count,
+    )
+
+    async def start_process() -> Process:
+        return await forks.start_process(role, settings)
+
+    directories = {Role.WORKER: settings.scratch_directory, Role.API: settings.cache_directory}
+    return ProcessSpec(settings.name, role, plan.name, directories.get(role), start_process)

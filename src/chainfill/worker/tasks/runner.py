@@ -1,0 +1,298 @@
+"""Runs one leased task.
+
+The fetched ranges pass through stages: the children of each factory depth, then the events. A stage whose
+child sets are not complete yet reads through a spool, so the fetch never waits for the frontier.
+"""
+
+import asyncio
+import contextlib
+from collections.abc import AsyncGenerator
+from dataclasses import dataclass
+from functools import partial
+
+import msgspec
+import numpy as np
+
+from chainfill.ingest.sources.get_logs.merge_memory import MergeBudget
+from chainfill.ingest.sources.get_logs.planner import FetchHint
+from chainfill.ingest.sources.get_logs.range_fetcher import FetchedRange, RangeFetcher
+from chainfill.metastore.coverage import get_gate_mask, get_parent_mask, split_by_depth
+from chainfill.metastore.manifest import Record, RecordKind
+from chainfill.model.config.model import ChainConfig, Endpoint
+from chainfill.model.logs import LogBatch
+from chainfill.model.matching import Children
+from chainfill.protocol import LateChild, Offer, Task, TaskStatus
+from chainfill.rpc.client import ChainClient, RpcTransport
+from chainfill.runtime.errors import ChainfillError
+from chainfill.storage import BlobStore
+from chainfill.storage.record_builder import RecordBuilder, list_fingerprints
+from chainfill.worker.chain_view import ChainView
+from chainfill.worker.coordinator_client import LeaderLink
+from chainfill.worker.tasks.sinks import RecordSink, SinkPool, SinkTarget
+from chainfill.worker.tasks.spool import Spool, SpoolSpace
+
+
+class TaskError(ChainfillError):
+    """The task can't finish. The leader schedules its missing blocks again."""
+
+
+@dataclass(frozen=True)
+class WorkerResources:
+    link: LeaderLink
+    transport: RpcTransport
+    blobs: BlobStore
+    sinks: SinkPool
+    spool_space: SpoolSpace
+    merge_budget: MergeBudget
+
+
+class TaskRunner:
+    def __init__(
+        self, task: Task, view: ChainView, endpoints: tuple[Endpoint, ...], resources: WorkerResources
+    ) -> None:
+        self.task = task
+        self._view = view
+        self._resources = resources
+        self._definition = view.definitions[task.definition_version]
+        self._matcher = view.children.create_matcher(self._definition)
+        sources = [source for definition in view.definitions.values() for source in definition.sources]
+        self._client = ChainClient(
+            ChainConfig(self._definition, endpoints), resources.transport, resources.link, sources
+        )
+        self._fetcher: RangeFetcher | None = None
+        self._next_block = task.first_block
+        self._spools: list[Spool] = []
+        self._is_stopped = False
+        self._fetch_timeout: asyncio.Timeout | None = None
+
+    @property
+    def has_started(self) -> bool:
+        """Whether the children that it needs are loaded."""
+        return self._fetcher is not None
+
+    @property
+    def is_fetching(self) -> bool:
+        return self._next_block <= self.task.last_block and not self._is_stopped
+
+    @property
+    def movable_calls(self) -> float:
+        """The calls that `stop` would give back, less those that it would waste."""
+        if self._fetcher is None or not self.is_fetching or self.task.replaces or self.task.ungated_mask:
+            return 0
+        return self._fetcher.remaining_calls - 2 * self._fetcher.hint.calls_per_task
+
+    async def run(self) -> None:
+        try:
+            async with asyncio.TaskGroup() as group:
+                if len(self.task.replaces) > 1:
+                    await self._merge_records(group)
+                else:
+                    await self._start_stages(group)
+        finally:
+            for spool in self._spools:
+                spool.close()
+
+    def split(self, is_forced: bool = False) -> bool:
+        """Give the upper half of the unfetched blocks back."""
+        upper_half = None if self._fetcher is None or self.task.replaces else self._fetcher.split(is_forced)
+        if upper_half is not None:
+            self.task = msgspec.structs.replace(self.task, last_block=upper_half[0] - 1)
+        return upper_half is not None
+
+    def stop(self) -> None:
+        """Save the blocks fetched so far, and finish. The leader schedules the others again."""
+        self._is_stopped = True
+        if self._fetch_timeout is not None:
+            self._fetch_timeout.reschedule(0)
+
+    def get_status(self) -> TaskStatus:
+        task, fetcher = self.task, self._fetcher
+        status = TaskStatus(task.id, self._next_block, task.last_block)
+        if fetcher is not None and self._next_block > task.first_block:
+            hint = fetcher.hint
+            status = msgspec.structs.replace(
+                status,
+                remaining_calls=fetcher.remaining_calls if self.is_fetching else 0.0,
+                waiting_bytes=sum(spool.nbytes for spool in self._spools),
+                calls_per_block=hint.calls_per_block,
+                calls_per_task=hint.calls_per_task,
+                hint=msgspec.msgpack.encode(hint) if fetcher.has_measured else None,
+                discovery_gain=fetcher.discovery_gain,
+            )
+        return status
+
+    async def _start_stages(self, group: asyncio.TaskGroup) -> None:
+        task, definition = self.task, self._definition
+        stages = [(RecordKind.CHILDREN, mask) for mask in split_by_depth(definition, task.child_mask)]
+        if task.event_mask:
+            stages.append((RecordKind.EVENTS, task.event_mask))
+        source_mask = task.event_mask | get_parent_mask(definition, task.child_mask)
+        await self._view.wait_for_frontier(definition, source_mask & ~task.ungated_mask, task.last_block)
+        self._fetcher = RangeFetcher(
+            self._client,
+            self._matcher,
+            source_mask,
+            task.ungated_mask,
+            task.first_block,
+            task.last_block,
+            task.head_block,
+            None if task.hint is None else msgspec.msgpack.decode(task.hint, type=FetchHint),
+            creation_only=not task.event_mask,
+            merge_budget=self._resources.merge_budget,
+        )
+        ranges = self._fetch_ranges(self._fetcher)
+        for kind, mask in stages:
+            if gate_mask := get_gate_mask(definition, kind, mask) & task.ungated_mask:
+                spool = Spool(self._resources.spool_space)
+                self._spools.append(spool)
+                group.create_task(_fill_spool(ranges, spool))
+                ranges = spool.read_ranges(partial(self._view.wait_for_frontier, definition, gate_mask))
+            ranges = self._run_stage(group, kind, mask, ranges)
+        async with contextlib.aclosing(ranges):
+            # Here and in each stage, the variable would hold a response during the next request.
+            async for fetched in ranges:
+                del fetched
+
+    async def _fetch_ranges(self, fetcher: RangeFetcher) -> AsyncGenerator[FetchedRange, None]:
+        async with contextlib.aclosing(aiter(fetcher)) as ranges:
+            while self.is_fetching:
+                try:
+                    async with asyncio.timeout(None) as self._fetch_timeout:
+                        fetched = await anext(ranges)
+                except TimeoutError:
+                    if self._is_stopped:
+                        return
+                    raise
+                finally:
+                    self._fetch_timeout = None
+                self._next_block = fetched.last_block + 1
+                self.task = msgspec.structs.replace(self.task, last_block=fetcher.last_block)
+                if fetcher.needs_split:
+                    self.split()
+                self._resources.link.send_later(self.get_status())
+                yield fetched
+                del fetched
+
+    async def _run_stage(
+        self,
+        group: asyncio.TaskGroup,
+        kind: RecordKind,
+        source_mask: int,
+        ranges: AsyncGenerator[FetchedRange, None],
+    ) -> AsyncGenerator[FetchedRange, None]:
+        gate_mask = get_gate_mask(self._definition, kind, source_mask)
+        frontiers: dict[int, int] = {}
+        target = self._create_target(kind, list_fingerprints(self._definition, source_mask), frontiers)
+        with RecordSink(self._resources.sinks, group, target, self.task.first_block) as sink:
+            async with contextlib.aclosing(ranges):
+                async for fetched in ranges:
+                    frontiers[fetched.last_block] = self._view.get_frontier(self._definition, gate_mask)
+                    if kind is RecordKind.CHILDREN:
+                        row_masks, children = self._matcher.find_children(fetched.logs, source_mask)
+                        rows = fetched.logs.select(row_masks)
+                    else:
+                        rows, children = self._select_events(fetched.logs), None
+                        self._check_discovery(rows, gate_mask)
+                    await sink.append(rows, fetched.last_block, fetched.last_block_hash, children)
+                    yield fetched
+                    del fetched, rows
+
+    def _select_events(self, logs: LogBatch) -> LogBatch:
+        task, fetcher = self.task, self._fetcher
+        if not (task.ungated_mask or task.child_mask):
+            return logs  # The fetcher has filtered them with complete child sets.
+        assert fetcher is not None
+        masks = self._matcher.match(logs, task.event_mask)
+        fetcher.record_matches(logs, masks)
+        self._resources.link.send_later(self.get_status())
+        return logs.select(masks)
+
+    def _check_discovery(self, logs: LogBatch, child_source_mask: int) -> None:
+        """Every child that these logs announce must be known, or discovery was given an incomplete answer."""
+        if not child_source_mask:
+            return
+        parent_mask = get_parent_mask(self._definition, child_source_mask)
+        if not parent_mask & ~self.task.event_mask:
+            # The masks already tell the parents' few rows, which saves matching all rows again.
+            parent_rows = (logs.source_mask & np.uint64(parent_mask)).nonzero()[0]
+            if not len(parent_rows):
+                return
+            logs = logs.take(parent_rows)
+        children = self._matcher.find_children(logs, child_source_mask)[1]
+        creation_blocks = np.empty(len(children), np.int64)
+        for index in np.unique(children.source_index):
+            rows = children.source_index == index
+            child_set = self._matcher.child_sets[self._definition.sources[index].fingerprint]
+            creation_blocks[rows] = child_set.get_creation_blocks(children.address[rows])
+        late_rows = np.flatnonzero((creation_blocks < 0) | (creation_blocks > children.block_number))
+        if len(late_rows):
+            row = late_rows[np.argmin(children.block_number[late_rows])]
+            block_number, address = int(children.block_number[row]), children.address[row].tobytes()
+            self._resources.link.send(
+                LateChild(self.task.chain, self.task.branch_epoch, block_number, address)
+            )
+            raise TaskError(f"discovery missed child 0x{address.hex()} of block {block_number}")
+
+    async def _merge_records(self, group: asyncio.TaskGroup) -> None:
+        records = self.task.replaces
+        target = self._create_target(records[0].kind, records[0].sources, {})
+        with RecordSink(self._resources.sinks, group, target, records[0].first_block) as sink:
+            for record in records:
+                if record.logs is not None:
+                    async for logs in self._resources.blobs.read_logs(record.logs):
+                        rows = logs.slice_blocks(record.first_block, record.last_block)
+                        await sink.append(rows, record.last_block, record.last_block_hash)
+                children = await self._read_children(record)
+                await sink.append(LogBatch.empty(), record.last_block, record.last_block_hash, children)
+                await asyncio.sleep(0)  # Inline records never yield, and heartbeats must go on.
+
+    async def _read_children(self, record: Record) -> Children | None:
+        if record.children is None:
+            return None
+        children = Children.from_bytes(await self._resources.blobs.read_bytes(record.children))
+        rows = children.block_number <= record.last_block
+        return Children(children.address[rows], children.block_number[rows], children.source_index[rows])
+
+    def _create_target(
+        self, kind: RecordKind, sources: tuple[str, ...], frontiers: dict[int, int]
+    ) -> SinkTarget:
+        return SinkTarget(
+            self.task.chain,
+            kind,
+            sources,
+            self._upload_record,
+            partial(self._offer_record, frontiers),
+            self._fetch_block_hash,
+            is_single_record=bool(self.task.replaces),
+            has_block_counts=self.task.keeps_block_counts,
+            start_block=min(source.start_block for source in self._definition.sources),
+        )
+
+    async def _fetch_block_hash(self, block_number: int) -> bytes:
+        return (await self._client.get_finalized_header(block_number)).hash
+
+    async def _upload_record(self, builder: RecordBuilder) -> Record:
+        return await builder.save(self._resources.blobs, self._definition.key, self._view.object_generation)
+
+    async def _offer_record(self, frontiers: dict[int, int], record: Record) -> None:
+        """`frontiers` maps the last block of each range to the frontier that filtered it."""
+        task = self.task
+        # A range that was filtered too early caps the frontier of the whole record.
+        short = [
+            frontier
+            for block, frontier in frontiers.items()
+            if record.first_block <= block <= record.last_block and frontier < block
+        ]
+        frontier = min(short, default=record.last_block)
+        replaces = tuple(replaced.id for replaced in task.replaces)
+        offer = Offer(task.chain, task.definition_version, task.branch_epoch, frontier, record, replaces)
+        if (refusal := await self._resources.link.offer(offer)) is not None:
+            raise TaskError(f"blocks {record.first_block} to {record.last_block} were refused: {refusal}")
+
+
+async def _fill_spool(ranges: AsyncGenerator[FetchedRange, None], spool: Spool) -> None:
+    async with contextlib.aclosing(ranges):
+        async for fetched in ranges:
+            spool.put(fetched)
+            del fetched
+    spool.finish()

@@ -1,0 +1,205 @@
+"""Cuts a task's rows into records, saves them and offers them, under one memory budget per worker."""
+
+import asyncio
+import logging
+import random
+import time
+from collections.abc import Awaitable, Callable, Collection, Mapping
+from dataclasses import dataclass
+
+from chainfill.metastore.manifest import Record, RecordKind
+from chainfill.model.logs import LogBatch
+from chainfill.model.matching import Children
+from chainfill.runtime.budget import Budget
+from chainfill.storage import ObjectStoreError
+from chainfill.storage.record_builder import RecordBuilder
+
+logger = logging.getLogger(__name__)
+
+SEGMENT_ROW_COUNT = 448 * 1024
+"""Usually a whole task. Each object costs Garage dozens of synced metadata writes."""
+SEGMENT_AGE_SECONDS = 10.0
+"""Bounds the work that a crash loses."""
+AWAITED_AGE_SECONDS = 0.5
+"""For the record that the watermark or a frontier waits for."""
+OPEN_BYTES = 80 << 20
+UPLOAD_BYTES = 40 << 20
+MAX_INLINE_BYTES = 8 << 10
+MIN_WINDOW_BYTES = 1 << 20
+MAX_WINDOW_BYTES = 32 << 20
+"""Of the pending uploads, at most this much is being sent."""
+MIN_RETRY_SECONDS = 0.5
+MAX_RETRY_SECONDS = 4.0
+ERROR_SECONDS = 6.0
+
+
+@dataclass(frozen=True)
+class SinkTarget:
+    chain: str
+    kind: RecordKind
+    sources: tuple[str, ...]
+    upload_record: Callable[[RecordBuilder], Awaitable[Record]]
+    """Repeated after an `ObjectStoreError`."""
+    offer_record: Callable[[Record], Awaitable[None]]
+    fetch_block_hash: Callable[[int], Awaitable[bytes]]
+    is_single_record: bool = False
+    has_block_counts: bool = False
+    start_block: int = -1
+    """Of the chain. The record that starts there is cut at its first rows, so that queries work at once."""
+
+
+class SinkPool:
+    def __init__(self) -> None:
+        self.sinks: set[RecordSink] = set()
+        self._upload_bytes = 0
+        self._window = Budget(MAX_WINDOW_BYTES)
+        self._has_filled = False
+        self._has_capacity = asyncio.Event()
+        self._has_capacity.set()
+        self._error: tuple[float, str] | None = None
+
+    @property
+    def is_full(self) -> bool:
+        return not self._has_capacity.is_set()
+
+    def has_filled(self) -> bool:
+        """Tell whether pending uploads have stopped the fetching since the last call."""
+        has_filled, self._has_filled = self._has_filled, self.is_full
+        return has_filled
+
+    def get_error(self) -> str | None:
+        return self._error[1] if self._error and time.monotonic() - self._error[0] < ERROR_SECONDS else None
+
+    def set_error(self, error: Exception) -> None:
+        if self.get_error() is None:
+            logger.warning("Cannot use the store: %s", error)
+        self._error = (time.monotonic(), str(error))
+
+    async def wait_for_capacity(self) -> None:
+        while self.is_full:
+            await self._has_capacity.wait()
+
+    def flush_due(self, awaited_blocks: Mapping[str, Collection[tuple[RecordKind, int]]]) -> None:
+        now = time.monotonic()
+        for sink in self.sinks:
+            if sink.is_due(now, awaited_blocks.get(sink.target.chain, ())):
+                sink.flush()
+
+    def limit_open_bytes(self) -> None:
+        if sum(sink.nbytes for sink in self.sinks) > OPEN_BYTES:
+            max(self.sinks, key=lambda sink: sink.nbytes).flush()
+
+    def add_upload_bytes(self, size: int) -> None:
+        self._upload_bytes += size
+        if self._upload_bytes > UPLOAD_BYTES:
+            self._has_capacity.clear()
+            self._has_filled = True
+        else:
+            self._has_capacity.set()
+
+    async def save_record(self, builder: RecordBuilder, target: SinkTarget) -> None:
+        if builder.last_block_hash is None:
+            builder.last_block_hash = await target.fetch_block_hash(builder.last_block)
+        await target.offer_record(await self._upload_record(builder, target))
+
+    async def _upload_record(self, builder: RecordBuilder, target: SinkTarget) -> Record:
+        """An overloaded store times out, and immediate retries at full concurrency keep it overloaded."""
+        size, window, delay = builder.nbytes, self._window, MIN_RETRY_SECONDS
+        if size <= MAX_INLINE_BYTES:
+            size = 0
+        while True:
+            if size:
+                await window.acquire(size)
+            try:
+                record = await target.upload_record(builder)
+            except ObjectStoreError as error:
+                self.set_error(error)
+                window.capacity = max(MIN_WINDOW_BYTES, window.capacity // 2)
+            else:
+                if size:
+                    self._error = None
+                    window.capacity = min(MAX_WINDOW_BYTES, window.capacity + size // 4)
+                return record
+            finally:
+                window.release(size)
+            await asyncio.sleep(delay * random.uniform(0.5, 1))
+            delay = min(2 * delay, MAX_RETRY_SECONDS)
+
+
+class RecordSink:
+    """One timeline of one task. Uploads run in `group`, beside the fetch."""
+
+    def __init__(
+        self, pool: SinkPool, group: asyncio.TaskGroup, target: SinkTarget, first_block: int
+    ) -> None:
+        self.target = target
+        self._pool = pool
+        self._group = group
+        self._builder = self._create_builder(first_block)
+        self._start_time = 0.0
+
+    def __enter__(self) -> "RecordSink":
+        if not self.target.is_single_record:
+            self._pool.sinks.add(self)
+        return self
+
+    def __exit__(self, exception_type: type[BaseException] | None, *_: object) -> None:
+        self._pool.sinks.discard(self)
+        if exception_type is None:
+            self.flush()
+
+    @property
+    def nbytes(self) -> int:
+        return self._builder.nbytes
+
+    @property
+    def _is_empty(self) -> bool:
+        return self._builder.last_block < self._builder.first_block
+
+    async def append(
+        self, logs: LogBatch, last_block: int, last_block_hash: bytes | None, children: Children | None = None
+    ) -> None:
+        if self._is_empty:
+            self._start_time = time.monotonic()
+        self._builder.append(logs, last_block, last_block_hash, children)
+        is_first = (
+            self.target.kind is RecordKind.EVENTS and self._builder.first_block <= self.target.start_block
+        )
+        if (
+            self._builder.row_count >= (1 if is_first else SEGMENT_ROW_COUNT)
+            and not self.target.is_single_record
+        ):
+            self.flush()
+        self._pool.limit_open_bytes()
+        await self._pool.wait_for_capacity()
+
+    def is_due(self, now: float, awaited_blocks: Collection[tuple[RecordKind, int]]) -> bool:
+        builder = self._builder
+        # Without the hash, each cut would cost a call for a header.
+        is_awaited = (
+            builder.last_block_hash is not None and (self.target.kind, builder.first_block) in awaited_blocks
+        )
+        return now - self._start_time >= (AWAITED_AGE_SECONDS if is_awaited else SEGMENT_AGE_SECONDS)
+
+    def flush(self) -> None:
+        if self._is_empty:
+            return
+        builder, self._builder = self._builder, self._create_builder(self._builder.last_block + 1)
+        builder.finish()
+        size = builder.nbytes
+        upload = self._pool.save_record(builder, self.target)
+        try:
+            task = self._group.create_task(upload)
+        except RuntimeError:
+            upload.close()  # The task is being cancelled.
+            return
+        self._pool.add_upload_bytes(size)
+        task.add_done_callback(lambda _: self._pool.add_upload_bytes(-size))
+
+    def _create_builder(self, first_block: int) -> RecordBuilder:
+        target = self.target
+        # A merge exists to move rows out of the metadata store.
+        max_inline_bytes = 0 if target.is_single_record else MAX_INLINE_BYTES
+        return RecordBuilder(
+            target.kind, target.sources, first_block, max_inline_bytes, target.has_block_counts
+        )

@@ -1,0 +1,54 @@
+import asyncio
+
+import pytest
+from aiohttp import web
+
+from chainfill.rpc import endpoint_client
+from chainfill.runtime.hedging import MIN_SAMPLE_COUNT
+from tests.rpc.fake_provider import FakeProvider, open_client
+
+
+class StallingProvider(FakeProvider):
+    """`handlers` answer the next requests."""
+
+    def __init__(self):
+        super().__init__([], head_block=10)
+        self.handlers = []
+
+    async def handle_request(self, request):
+        response = await self.handlers.pop(0)() if self.handlers else None
+        return await super().handle_request(request) if response is None else response
+
+
+async def poll_head(monkeypatch, *handlers):
+    """Return the endpoint's status after a poll whose requests go to `handlers`, with no retry."""
+    monkeypatch.setattr(endpoint_client, "FIRST_TIMEOUT", 20)
+    monkeypatch.setattr(endpoint_client, "MAX_ATTEMPTS", 1)
+    provider = StallingProvider()
+    async with open_client(provider) as (client, permits):
+        for _ in range(MIN_SAMPLE_COUNT):
+            await client.get_header("latest", 0)
+        provider.handlers += handlers
+        assert (await client.get_header("latest", 0)).number == provider.head_block
+        return permits.describe_endpoints("test")[0]
+
+
+@pytest.mark.parametrize("hanging_count", [1, 3])
+async def test_later_request_answers_for_those_that_hang(monkeypatch, hanging_count):
+    assert (await poll_head(monkeypatch, *[asyncio.Event().wait] * hanging_count)).error_count == 0
+
+
+async def test_failure_of_the_second_request_does_not_end_the_first(monkeypatch):
+    has_failed = asyncio.Event()
+
+    async def answer_after_failure():
+        await has_failed.wait()
+        await asyncio.sleep(0.2)
+
+    async def fail_request():
+        has_failed.set()
+        return web.Response(status=503)
+
+    await poll_head(monkeypatch, answer_after_failure, fail_request)
+
+    assert has_failed.is_set()

@@ -1,0 +1,154 @@
+"""`chainfill node`: machines with different roles, existing stores, and closed internal ports."""
+
+import dataclasses
+import socket
+import ssl
+import subprocess
+import urllib.error
+import urllib.request
+
+import psutil
+import pytest
+
+from chainfill.metastore.connect import create_metadata_store
+from chainfill.metastore.store import MetadataUnavailableError
+from chainfill.protocol import WORKER_PATH
+from chainfill.settings import EtcdLocation
+from chainfill.supervisor.binaries import find_program
+from chainfill.supervisor.topology import Service
+from chainfill.testbed.api_client import ApiClient
+from chainfill.testbed.processes import BackgroundProcess
+from chainfill.testbed.verification import split_blocks, verify_ranges
+from chainfill.testbed.waiting import wait_until
+from tests.supervisor.nodes import START_TIMEOUT, NodeCluster, assert_watch_delivers_changes, call_gateway
+
+
+def assert_indexes_chain(node, chain):
+    client = ApiClient(f"http://127.0.0.1:{node.port}", chain.chain)
+    head = chain.run_action("pause")
+
+    def is_at_head():
+        node.process.check_running()
+        return (client.get_status() or {}).get("watermark_hash") == head["head_hash"]
+
+    wait_until(is_at_head, "the head", START_TIMEOUT)
+    event_count = verify_ranges([client], [chain], split_blocks(0, head["head_block"], 2), thread_count=2)
+    assert event_count == chain.get("truth")["event_count"] > 0
+
+
+def list_roles(node):
+    return sorted(entry["role"] for entry in node.list_processes())
+
+
+def test_worker_and_api_machines_join_a_running_cluster(testbed):
+    simulator = testbed.start_simulator("small", scale=0.2)
+    cluster = NodeCluster(testbed, roles="metadata,storage,coordinator", config_path=simulator.config_path)
+    cluster.start()
+    api_node = cluster.add_node("api", "--api-processes=1").start()
+    for node in cluster.peers:
+        wait_until(lambda node=node: "coordinator" in list_roles(node), "a coordinator", START_TIMEOUT)
+    processes = [node.list_processes() for node in cluster.peers]
+    worker_node = cluster.add_node("worker", "--workers=2").start()
+    assert_indexes_chain(api_node, simulator.chain)
+    assert (list_roles(api_node), list_roles(worker_node)) == (["api"], ["worker", "worker"])
+    assert [node.list_processes() for node in cluster.peers] == processes
+
+    cluster.peers[0].kill()
+    simulator.chain.run_action("mine", blocks=5)
+    assert_indexes_chain(api_node, simulator.chain)
+
+
+async def test_existing_etcd_with_a_login_and_existing_bucket(testbed):
+    simulator = testbed.start_simulator("small", scale=0.1)
+    cluster = NodeCluster(testbed, peer_count=1, roles="metadata,storage", config_path=simulator.config_path)
+    cluster.start().peers[0].wait_for_log("Garage on n0 is ready")
+    bucket = cluster.peers[0].stores.objects
+    url, peer_url = (f"http://127.0.0.1:{cluster.first_port + offset}" for offset in (190, 191))
+    command = [await find_program("etcd"), f"--data-dir={testbed.directory / 'etcd'}", "--bcrypt-cost=4"]
+    command += [
+        f"--listen-client-urls={url}",
+        f"--advertise-client-urls={url}",
+        f"--listen-peer-urls={peer_url}",
+    ]
+    testbed.call_on_exit(BackgroundProcess(command, testbed.directory / "etcd.log").kill)
+    wait_until(
+        lambda: socket.create_connection(("127.0.0.1", cluster.first_port + 190)).close() is None, "etcd"
+    )
+    for method, request in {
+        "user/add": {"name": "root", "password": "pass:word"},
+        "role/add": {"name": "root"},
+        "user/grant": {"user": "root", "role": "root"},
+        "enable": {},
+    }.items():
+        await call_gateway(EtcdLocation((url,)), f"auth/{method}", request, START_TIMEOUT)
+
+    cluster.arguments = [f"--etcd={url}", "--etcd-prefix=indexer", f"--s3-bucket={bucket.bucket}"]
+    cluster.arguments += [f"--s3-endpoint={bucket.endpoints[0]}", f"--s3-region={bucket.region}"]
+    node = cluster.add_node("coordinator,worker,api")
+    node.environment |= {
+        "CHAINFILL_ETCD_USER": "root:pass:word",
+        "AWS_ACCESS_KEY_ID": bucket.access_key_id,
+        "AWS_SECRET_ACCESS_KEY": bucket.secret_access_key,
+    }
+    assert_indexes_chain(node.start(), simulator.chain)
+    async with create_metadata_store(dataclasses.replace(node.stores.metadata, key_prefix="")) as store:
+        assert await store.get("indexer/format_version") is not None
+        store._client._tokens[url] = "expired.1"
+        assert await store.transact({}, {"after expiry": b"1"})
+    await assert_watch_delivers_changes(node.stores.metadata)
+    async with create_metadata_store(dataclasses.replace(node.stores.metadata, password="wrong")) as store:
+        with pytest.raises(MetadataUnavailableError, match="authentication failed"):
+            await store.get("format_version")
+
+
+def request_status(url, context=None):
+    """Return the HTTP status, or None if the connection is refused at the TLS level."""
+    opener = urllib.request.build_opener(
+        urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=context)
+    )
+    try:
+        with opener.open(url, timeout=10) as response:
+            return response.status
+    except urllib.error.HTTPError as error:
+        return error.code
+    except (urllib.error.URLError, ssl.SSLError, ConnectionError):
+        return None
+
+
+async def test_no_internal_port_is_usable_without_credentials(testbed):
+    cluster = NodeCluster(testbed, peer_count=1, roles="metadata,storage,coordinator")
+    node = cluster.start().peers[0]
+    node.wait_for_log("Garage on n0 is ready")
+    node.wait_for_log("leads term")
+    pids = [node.process.pid, *(entry["pid"] for entry in node.list_processes())]
+    connections = [connection for pid in pids for connection in psutil.Process(pid).net_connections()]
+    listeners = {connection.laddr for connection in connections if connection.status == psutil.CONN_LISTEN}
+    assert listeners == {("127.0.0.1", node.port + service) for service in Service if service != Service.API}
+
+    unauthorized = cluster.add_node("worker")
+    unauthorized.environment["CHAINFILL_SECRET"] = "the secret of another cluster"
+    unauthorized.start().wait_for_log("Check the host name, and the secret")
+    assert unauthorized.list_processes() == []
+
+    def create_context(client):
+        context = ssl.create_default_context(cafile=node.stores.metadata.ca_file)
+        if client is not None:
+            context.load_cert_chain(client.stores.metadata.certificate_file)
+        return context
+
+    paths = {Service.SUPERVISOR: "n0/metadata", Service.ETCD_CLIENT: "version", Service.ETCD_PEER: "members"}
+    for service, path in paths.items():
+        address = f"127.0.0.1:{node.port + service}/{path}"
+        statuses = [
+            request_status(f"https://{address}", create_context(client))
+            for client in (node, unauthorized, None)
+        ]
+        assert statuses == [200, None, None]
+        assert request_status(f"http://{address}") in (None, 400)
+    assert request_status(f"http://127.0.0.1:{node.port + Service.COORDINATOR}{WORKER_PATH}") == 401
+    assert request_status(f"http://127.0.0.1:{node.port + Service.GARAGE_S3}/chainfill") == 403
+    command = [await find_program("garage"), "--config", node.directory / "runtime" / "garage.toml"]
+    assert subprocess.run([*command, "status"], capture_output=True).returncode == 0
+    assert (
+        subprocess.run([*command, "--rpc-secret", "00" * 32, "status"], capture_output=True).returncode == 1
+    )

@@ -1,0 +1,63 @@
+import pytest
+
+from chainfill.rpc.endpoints.permits import CallReport, EndpointLimits, Outcome, Permit, PermitRequest
+from chainfill.worker.prefetched_permits import SparePermits, lowers_limits
+
+
+def build_permit(*spare_ids):
+    return Permit(99, 0, 1, EndpointLimits(), spare_ids=list(spare_ids))
+
+
+def build_spares(*permit_ids):
+    spares = SparePermits()
+    spares.add(PermitRequest("a", 0), build_permit(*permit_ids), 0)
+    return spares
+
+
+def test_request_asks_for_as_many_spares_as_recent_calls():
+    spares, requests = SparePermits(), [PermitRequest("a", 0) for _ in range(4)]
+    for request, now in zip(requests, (0, 0.1, 0.2, 10), strict=True):
+        assert spares.take(request, now) is None
+        spares.add(request, build_permit(), now)
+    assert [request.spare_count for request in requests] == [0, 1, 2, 0]
+
+
+def test_only_one_open_request_asks_for_spares():
+    spares, requests = build_spares(1), [PermitRequest("a", 0) for _ in range(3)]
+    for request in requests:
+        spares.take(request, 0)
+    assert [request.spare_count for request in requests] == [0, 1, 0]
+
+
+def test_each_spare_is_used_or_refunded_once():
+    spares = build_spares(1, 2, 3)
+    used = spares.take(PermitRequest("a", 500), 0.1)
+    assert spares.release(0.2) == []
+    assert spares.take(PermitRequest("a", 500), spares.lifetime_seconds + 0.1) is None
+    refunds = spares.release(spares.lifetime_seconds + 0.1)
+    assert sorted([used.permit_id, *(report.permit_id for report in refunds)]) == [1, 2, 3]
+    assert {(report.outcome, report.call_count) for report in refunds} == {(Outcome.CANCELLED, 0)}
+
+
+@pytest.mark.parametrize(
+    "fields",
+    [
+        {"chain": "b"},
+        {"endpoint_index": 0},
+        {"avoided_endpoints": 1},
+        {"call_count": 2},
+        {"is_topic_scan": True},
+    ],
+)
+def test_spares_serve_only_equivalent_requests(fields):
+    assert build_spares(1).take(PermitRequest(**{"chain": "a", "priority": 0} | fields), 0) is None
+
+
+def test_refusals_and_contradictions_outdate_the_spares_of_their_chain():
+    assert not lowers_limits(CallReport("a", 0, log_count=9000))
+    for fields in ({"outcome": Outcome.RATE_LIMITED}, {"omission_count": 1}, {"truncation_count": 1000}):
+        assert lowers_limits(CallReport("a", 0, **fields))
+    spares = build_spares(1)
+    assert spares.release(0, "b") == []
+    assert len(spares.release(0, "a")) == 1
+    assert spares.take(PermitRequest("a", 0), 0) is None
