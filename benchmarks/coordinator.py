@@ -23,17 +23,17 @@ import uvloop
 
 from chainfill.metastore.connect import open_metadata_store
 from chainfill.metastore.election import get_leader
-from chainfill.metastore.manifest import ObjectBlob, Record, RecordKind, RowCount
+from chainfill.metastore.manifest import ManifestEntry, ObjectBlob, RecordKind, RowCount
 from chainfill.metastore.object_keys import build_object_key
 from chainfill.metastore.replica import ChainReplica
 from chainfill.model.matching import Children
 from chainfill.protocol import (
     AssignTask,
     ChainUpdate,
+    CommitRequest,
     Heartbeat,
     Hello,
     LoadedChildren,
-    Offer,
     TaskFinished,
     TaskStatus,
 )
@@ -111,7 +111,7 @@ class SimulatedWorker:
                 )
             record = await self.build_record(task, first_block, last_block)
             await self.link.offer(
-                Offer(task.chain, task.definition_version, task.branch_epoch, last_block, record)
+                CommitRequest(task.chain, task.definition_version, task.branch_epoch, last_block, record)
             )
         del self.tasks[task.id]
         self.link.send(TaskFinished(task.id))
@@ -139,7 +139,7 @@ class SimulatedWorker:
             data = Children(addresses, np.full(count, first_block), np.ones(count, np.uint8)).to_bytes()
             children = await self.blobs.put_bytes(build_object_key(CHAIN_KEY, 0, record_id, "children"), data)
         row_count = block_count * EVENTS_PER_BLOCK // 6
-        return Record(
+        return ManifestEntry(
             record_id,
             RecordKind.EVENTS if task.event_mask else RecordKind.CHILDREN,
             first_block,

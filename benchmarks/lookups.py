@@ -25,7 +25,7 @@ import numpy as np
 from simulated_logs import SimulatedLogs
 
 from chainfill.metastore.chain_state import ChainState
-from chainfill.metastore.manifest import AddRecord, BlockId, Record, RecordKind, RowCount, SetBase
+from chainfill.metastore.manifest import AddRecord, BlockId, ManifestEntry, RecordKind, RowCount, SetBase
 from chainfill.metastore.snapshot import Snapshot
 from chainfill.model.logs import LogBatch
 from chainfill.query.filters import build_event_filter
@@ -49,12 +49,12 @@ def open_source(seed: int) -> SimulatedLogs:
     return SimulatedLogs(seed, "full")
 
 
-async def write_blocks(location: ObjectStoreLocation, seed: int, first_block: int) -> list[Record]:
+async def write_blocks(location: ObjectStoreLocation, seed: int, first_block: int) -> list[ManifestEntry]:
     source = open_source(seed)
     blobs = BlobStore(ObjectStore.open(location), Path(), 0)
     fingerprints = tuple(entry.fingerprint for entry in source.definition.sources)
     last_block = first_block + BLOCKS_PER_TASK - 1
-    records: list[Record] = []
+    records: list[ManifestEntry] = []
     writer = SegmentWriter()
 
     async def add_record(record_last_block: int) -> None:
@@ -63,7 +63,9 @@ async def write_blocks(location: ObjectStoreLocation, seed: int, first_block: in
         blob = await blobs.put_segment(key, writer.finish()) if writer.row_count else None
         counts = (RowCount(record_last_block, 1, writer.row_count),)
         records.append(
-            Record(key, RecordKind.EVENTS, start, record_last_block, b"", fingerprints, blob, None, counts)
+            ManifestEntry(
+                key, RecordKind.EVENTS, start, record_last_block, b"", fingerprints, blob, None, counts
+            )
         )
 
     for logs in source.iterate_batches(first_block, last_block):
@@ -75,14 +77,14 @@ async def write_blocks(location: ObjectStoreLocation, seed: int, first_block: in
     return records
 
 
-def run_write_task(location: ObjectStoreLocation, seed: int, first_block: int) -> list[Record]:
+def run_write_task(location: ObjectStoreLocation, seed: int, first_block: int) -> list[ManifestEntry]:
     return asyncio.run(write_blocks(location, seed, first_block))
 
 
 def write_store(
     location: ObjectStoreLocation, seed: int, event_count: int, process_count: int
-) -> list[Record]:
-    records: list[Record] = []
+) -> list[ManifestEntry]:
+    records: list[ManifestEntry] = []
     with ProcessPoolExecutor(process_count) as executor:
         while sum(record.row_count for record in records) < event_count:
             start = records[-1].last_block + 1 if records else 0
@@ -92,15 +94,15 @@ def write_store(
     return records
 
 
-def build_snapshot(source: SimulatedLogs, records: Sequence[Record]) -> Snapshot:
+def build_snapshot(source: SimulatedLogs, records: Sequence[ManifestEntry]) -> Snapshot:
     state = ChainState()
     last_block = records[-1].last_block
-    discovery = Record("discovery", RecordKind.CHILDREN, 0, last_block, b"", records[0].sources)
+    discovery = ManifestEntry("discovery", RecordKind.CHILDREN, 0, last_block, b"", records[0].sources)
     state.apply(1, [SetBase(BlockId(last_block, b"")), AddRecord(discovery), *map(AddRecord, records)])
     return state.get_snapshot(source.definition)
 
 
-def sample_logs(source: SimulatedLogs, records: Sequence[Record], random: Random) -> LogBatch:
+def sample_logs(source: SimulatedLogs, records: Sequence[ManifestEntry], random: Random) -> LogBatch:
     sampled = random.choices(records, [record.row_count for record in records], k=40)
     blocks = [
         (random.randint(record.first_block, record.last_block), record.last_block) for record in sampled
@@ -224,7 +226,7 @@ async def measure_merge(scanner: Scanner, snapshot: Snapshot) -> None:
 
 
 async def measure_store(
-    location: ObjectStoreLocation, seed: int, records: Sequence[Record], arguments: argparse.Namespace
+    location: ObjectStoreLocation, seed: int, records: Sequence[ManifestEntry], arguments: argparse.Namespace
 ) -> None:
     source, random = open_source(seed), Random()
     snapshot, last_block = build_snapshot(source, records), records[-1].last_block
@@ -265,7 +267,7 @@ def main() -> None:
     if not manifest_path.exists():
         records = write_store(location, arguments.seed, arguments.events, arguments.processes)
         manifest_path.write_bytes(msgspec.msgpack.encode((arguments.seed, records)))
-    seed, records = msgspec.msgpack.decode(manifest_path.read_bytes(), type=tuple[int, list[Record]])
+    seed, records = msgspec.msgpack.decode(manifest_path.read_bytes(), type=tuple[int, list[ManifestEntry]])
     asyncio.run(measure_store(location, seed, records, arguments))
 
 

@@ -14,7 +14,7 @@ import msgspec
 from aiohttp import web
 from msgspec import Struct
 
-from chainfill.metastore.manifest import Record, RecordKind
+from chainfill.metastore.manifest import ManifestEntry, RecordKind
 from chainfill.model.config.model import ChainDefinition
 from chainfill.rpc.endpoints.permits import CallReport, Permit, PermitRequest
 
@@ -46,11 +46,11 @@ class Task(Struct, frozen=True):
     """Sources whose events the task saves."""
     child_mask: int = 0
     """Sources whose children the task discovers."""
-    ungated_mask: int = 0
+    pending_discovery_mask: int = 0
     """Sources whose children are not known yet: their logs wait for the frontier after the fetch."""
     head_block: int = 0
     hint: bytes | None = None
-    replaces: tuple[Record, ...] = ()
+    replaces: tuple[ManifestEntry, ...] = ()
     """The task yields one record in place of these: it fetches one again, or merges several."""
     keeps_block_counts: bool = False
     """The merged record has unfinalized blocks, so a rollback must be able to clip it."""
@@ -96,7 +96,7 @@ class Heartbeat(Struct, frozen=True, tag=2):
     """Why the worker can't save segments."""
 
 
-class Offer(Struct, frozen=True, tag=3):
+class CommitRequest(Struct, frozen=True, tag=3):
     """A record whose objects are durable, with the evidence that the leader checks."""
 
     chain: str
@@ -104,7 +104,7 @@ class Offer(Struct, frozen=True, tag=3):
     branch_epoch: int
     frontier: int
     """The child sets that filtered the rows were complete through this block."""
-    record: Record
+    record: ManifestEntry
     replaces: tuple[str, ...] = ()
 
 
@@ -143,7 +143,7 @@ class ChainUpdate(Struct, frozen=True, tag=9):
     ancestor_block: int | None
     """The lowest ancestor since the epoch that the worker last knew."""
     object_generation: int
-    child_records: list[Record]
+    child_records: list[ManifestEntry]
 
 
 class AssignTask(Struct, frozen=True, tag=10):
@@ -160,7 +160,7 @@ class SplitTask(Struct, frozen=True, tag=12):
     """Split the task however few calls it expects to have left."""
 
 
-class OfferResult(Struct, frozen=True, tag=13):
+class CommitResult(Struct, frozen=True, tag=13):
     record_id: str
     refusal: str | None
 
@@ -182,7 +182,7 @@ class ShedTasks(Struct, frozen=True, tag=16):
     count: int
 
 
-class RevokeSpares(Struct, frozen=True, tag=17):
+class RevokePrefetchedPermits(Struct, frozen=True, tag=17):
     """The limits in the worker's spare permits are outdated."""
 
     chain: str
@@ -207,7 +207,7 @@ def get_batch_seconds(worker_count: int) -> float:
     return min(max(MIN_BATCH_SECONDS, seconds * (1 + seconds)), MAX_BATCH_SECONDS)
 
 
-def get_spare_lifetime(worker_count: int) -> float:
+def get_prefetch_lifetime(worker_count: int) -> float:
     """Return the seconds for which a worker may use spare permits, unless the leader revokes them."""
     return max(MIN_SPARE_LIFETIME_SECONDS, BATCHES_PER_SPARE_LIFETIME * get_batch_seconds(worker_count))
 
@@ -216,7 +216,7 @@ WorkerMessage = (
     Hello
     | Heartbeat
     | TaskStatus
-    | Offer
+    | CommitRequest
     | TaskFinished
     | LateChild
     | AcquirePermit
@@ -229,10 +229,10 @@ LeaderMessage = (
     | AssignTask
     | CancelTask
     | SplitTask
-    | OfferResult
+    | CommitResult
     | GrantPermit
     | ShedTasks
-    | RevokeSpares
+    | RevokePrefetchedPermits
 )
 
 WORKER_DECODER = msgspec.msgpack.Decoder(list[WorkerMessage])

@@ -16,7 +16,7 @@ from chainfill.metastore import manifest as records
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.commit_log import CommitLog
 from chainfill.metastore.election import acquire_leadership
-from chainfill.metastore.manifest import BlockId, InlineBlob, Record, RecordKind, RowCount
+from chainfill.metastore.manifest import BlockId, InlineBlob, ManifestEntry, RecordKind, RowCount
 from chainfill.metastore.progress import PROGRESS_KEY, ChainProgress, Progress
 from chainfill.model.abi import parse_signature
 from chainfill.model.config import parse_config
@@ -200,7 +200,7 @@ class ScriptedLeader:
             key = f"{self.definition.key}/0/{secrets.token_hex(8)}.parquet"
             blob = await self._blobs.put_segment(key, writer.finish())
         counts = Counter((log.block_number if is_inline else last_block, log.source_mask) for log in logs)
-        record = Record(
+        record = ManifestEntry(
             id=secrets.token_hex(8),
             kind=kind,
             first_block=first_block,

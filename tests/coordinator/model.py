@@ -23,14 +23,14 @@ from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.coverage import get_gate_mask, split_by_depth
 from chainfill.metastore.manifest import (
     InlineBlob,
+    ManifestEntry,
     Mutation,
     ProposeDefinition,
-    Record,
     RecordKind,
     RowCount,
 )
 from chainfill.model.config import parse_config
-from chainfill.protocol import Offer, TaskStatus
+from chainfill.protocol import CommitRequest, TaskStatus
 from chainfill.rpc.client import BlockHeader
 from chainfill.rpc.errors import RpcError
 from chainfill.storage.record_builder import list_fingerprints
@@ -214,7 +214,7 @@ class World:
     def build_record(self, kind, sources, first_block, header, logs, has_block_counts):
         shift = int(kind is RecordKind.CHILDREN)
         counts = Counter((log.block_number if has_block_counts else header.number, log.level) for log in logs)
-        record = Record(
+        record = ManifestEntry(
             id=next(self.ids),
             kind=kind,
             first_block=first_block,
@@ -233,7 +233,7 @@ class World:
     def lease_task(self):
         task = self.scheduler.lease_task(self.limits, 1 << 30)
         if task is not None:
-            assert self.limits.allows_topic_scans or not task.ungated_mask
+            assert self.limits.allows_topic_scans or not task.pending_discovery_mask
             self.counts["combined"] += bool(task.event_mask and task.child_mask)
             self.tasks[task.id] = RunningTask(task, dict.fromkeys(list_stages(task), task.first_block))
 
@@ -260,7 +260,7 @@ class World:
         sources = list_fingerprints(DEFINITION, mask)
         record = self.build_record(kind, sources, first_block, blocks[-1].header, logs, False)
         replaces = tuple(replaced.id for replaced in task.replaces)
-        offer = Offer("test", task.definition_version, task.branch_epoch, frontier, record, replaces)
+        offer = CommitRequest("test", task.definition_version, task.branch_epoch, frontier, record, replaces)
         self.offers.append(offer)
         running.next_blocks[kind, mask] = last_block + 1
         if task.id in self.scheduler.leases:
@@ -299,7 +299,7 @@ class World:
         self.offers = self.offers[len(batch) :] + [
             offer for offer in batch if self.rng.random() < duplicate_share
         ]
-        mutations, refusals = commit_rules.review_offers(self.state, batch)
+        mutations, refusals = commit_rules.validate_commit_requests(self.state, batch)
         self.counts["refusals"] += sum(refusal is not None for refusal in refusals)
         self.commit(mutations)
 
@@ -314,7 +314,9 @@ class World:
                 first.kind, first.sources, first.first_block, header, logs, task.keeps_block_counts
             )
             ids = tuple(record.id for record in records)
-            self.offers.append(Offer("test", task.definition_version, task.branch_epoch, 0, record, ids))
+            self.offers.append(
+                CommitRequest("test", task.definition_version, task.branch_epoch, 0, record, ids)
+            )
             self.scheduler.release_task(task.id)
 
     def request_repair(self):

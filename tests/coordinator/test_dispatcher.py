@@ -16,8 +16,8 @@ from chainfill.metastore.manifest import (
     AddRecord,
     BlockId,
     InlineBlob,
+    ManifestEntry,
     ProposeDefinition,
-    Record,
     RecordKind,
     SetBase,
     SetFinalized,
@@ -32,7 +32,7 @@ from chainfill.protocol import (
     Hello,
     LeaderHeartbeat,
     ReportCall,
-    RevokeSpares,
+    RevokePrefetchedPermits,
     SplitTask,
     Task,
     TaskStatus,
@@ -110,7 +110,7 @@ async def leader(monkeypatch):
 
 
 def build_record(kind, source_mask, **fields):
-    return Record(
+    return ManifestEntry(
         "record", kind, 0, LAST_BLOCK, bytes(32), list_fingerprints(DEFINITION, source_mask), **fields
     )
 
@@ -155,14 +155,14 @@ async def test_task_that_hangs_before_its_first_estimate_is_split_for_an_idle_wo
 
 
 async def test_omission_revokes_the_spare_permits_of_other_workers(leader):
-    holder = leader.connect_worker(AcquirePermit(0, PermitRequest("test", 0, spare_count=5)))
-    assert (await holder.wait_for_message(GrantPermit)).permit.spare_ids
-    assert holder.list_messages(RevokeSpares) == []
+    holder = leader.connect_worker(AcquirePermit(0, PermitRequest("test", 0, prefetch_count=5)))
+    assert (await holder.wait_for_message(GrantPermit)).permit.prefetched_ids
+    assert holder.list_messages(RevokePrefetchedPermits) == []
 
     reporter = leader.connect_worker(ReportCall(CallReport("test", 0, omission_count=1)))
 
-    assert await holder.wait_for_message(RevokeSpares) == RevokeSpares("test")
-    assert reporter.list_messages(RevokeSpares) == []
+    assert await holder.wait_for_message(RevokePrefetchedPermits) == RevokePrefetchedPermits("test")
+    assert reporter.list_messages(RevokePrefetchedPermits) == []
 
 
 async def test_busy_worker_learns_that_the_cluster_has_grown(leader):

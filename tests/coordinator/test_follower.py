@@ -148,7 +148,7 @@ def test_lagging_endpoint_does_not_displace_one_that_waits_for_a_slow_block(poll
 @pytest.mark.parametrize("blocks_per_poll", [1, 3])
 def test_pending_definition_catches_up_although_every_poll_finds_new_blocks(poller, blocks_per_poll):
     config = CONFIG + '[sources.Added]\nevents = ["Ping()"]\n'
-    config += f'chains.test = {{ addresses = "*", start_block = {poller.state.base_block + 1} }}'
+    config += f'chains.test = {{ addresses = "*", start_block = {poller.state.backfill_end_block + 1} }}'
     pending = parse_config(config, Path()).chains["test"].definition
     poller.world.commit([ProposeDefinition(pending)])
     blocks = poller.world.chain.blocks

@@ -7,10 +7,10 @@ from chainfill.coordinator.committer import Committer
 from chainfill.coordinator.maintenance.garbage_collection import GarbageCollector
 from chainfill.metastore.connect import open_metadata_store
 from chainfill.metastore.election import NotLeaderError, acquire_leadership
-from chainfill.metastore.manifest import AddRecord, ObjectBlob, Record, RecordKind, RemoveRecords
+from chainfill.metastore.manifest import AddRecord, ManifestEntry, ObjectBlob, RecordKind, RemoveRecords
 from chainfill.metastore.object_keys import build_object_key
 from chainfill.metastore.replica import ChainReplica
-from chainfill.protocol import Offer
+from chainfill.protocol import CommitRequest
 from chainfill.settings import DirectoryLocation, SqliteLocation
 from chainfill.storage import ObjectStore
 
@@ -25,7 +25,7 @@ class Leader:
     async def upload(self, record_id, block_number):
         key = build_object_key("chain", self.state.object_generation, record_id, "parquet")
         await self.objects.put(key, b"rows")
-        return Record(
+        return ManifestEntry(
             record_id, RecordKind.EVENTS, block_number, block_number, b"", ("a",), ObjectBlob(key, 4, 0)
         )
 
@@ -46,7 +46,7 @@ async def test_orphan_is_deleted_only_after_its_offer_would_be_refused(leader):
     observations = []
     for _ in range(4):
         await leader.collector.collect()
-        can_commit = check_objects(leader.state, Offer("chain", "", 0, 2, orphan)) is None
+        can_commit = check_objects(leader.state, CommitRequest("chain", "", 0, 2, orphan)) is None
         observations.append((can_commit, await leader.is_stored(orphan)))
     assert observations == [(True, True), (False, True), (False, False), (False, False)]
     assert await leader.is_stored(committed)

@@ -10,8 +10,8 @@ from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.manifest import (
     AddRecord,
     BlockId,
+    ManifestEntry,
     ProposeDefinition,
-    Record,
     RecordKind,
     ReportHead,
     Rollback,
@@ -152,7 +152,7 @@ def test_a_data_task_stops_at_a_moving_frontier_only_while_the_rate_is_spare():
     state, scheduler = create_scheduler()
     assert scheduler.adopt_task(Task("discovery", "test", DEFINITION.version, 0, 0, 1000, 0, 0b110))
     sources = ("", *(source.fingerprint for source in DEFINITION.sources[1:]))
-    state.apply(2, [AddRecord(Record("children", RecordKind.CHILDREN, 0, 2, bytes(32), sources))])
+    state.apply(2, [AddRecord(ManifestEntry("children", RecordKind.CHILDREN, 0, 2, bytes(32), sources))])
 
     assert scheduler.lease_task(ProviderLimits(has_spare_rate=False), 1 << 30) is None
     assert scheduler.lease_task(ProviderLimits(has_spare_rate=True), 1 << 30).last_block == 2

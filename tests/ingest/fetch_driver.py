@@ -29,12 +29,12 @@ class FetchDriver:
         self.hint = None
         self.merge_budget = MergeBudget()
 
-    def create_fetcher(self, first_block, last_block, ungated_mask=0, **options):
+    def create_fetcher(self, first_block, last_block, pending_discovery_mask=0, **options):
         return RangeFetcher(
             self.client,
             self.matcher,
             self.source_mask,
-            ungated_mask,
+            pending_discovery_mask,
             first_block,
             last_block,
             self.head_block,

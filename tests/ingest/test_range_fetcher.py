@@ -187,8 +187,8 @@ async def test_ungated_sources_keep_rows_of_unknown_contracts(provider):
     provider.configure()
     async with provider.open_driver() as driver:
         sources = driver.chain.definition.sources
-        ungated_mask = sum(1 << index for index, source in enumerate(sources) if source.factories)
-        fetcher = driver.create_fetcher(0, 5_000, ungated_mask)
+        pending_discovery_mask = sum(1 << index for index, source in enumerate(sources) if source.factories)
+        fetcher = driver.create_fetcher(0, 5_000, pending_discovery_mask)
         logs = LogBatch.concatenate([fetched.logs async for fetched in fetcher])
         masks = driver.matcher.match(logs, driver.source_mask)
         assert (masks == 0).any()
@@ -197,7 +197,7 @@ async def test_ungated_sources_keep_rows_of_unknown_contracts(provider):
 
         provider.configure(require_address=True)
         with pytest.raises(AddressFilterRequiredError):
-            await anext(aiter(driver.create_fetcher(0, 5_000, ungated_mask)))
+            await anext(aiter(driver.create_fetcher(0, 5_000, pending_discovery_mask)))
         assert not driver.permits.allows_topic_scans("sim")
 
 
@@ -335,7 +335,7 @@ async def test_an_ungated_scan_ends_where_decoys_cost_more_than_discovery(testbe
     settings = {"chain.event_count": 40_000, "chain.decoy_share": decoy_share, "chain.density_ratio": 1}
     settings |= {"provider.max_block_range": 500, "provider.max_results": 1_000}
     async with open_driver(testbed.start_simulator("small,random-empty", settings)) as driver:
-        fetcher = driver.create_fetcher(0, driver.finalized_block, ungated_mask=driver.source_mask)
+        fetcher = driver.create_fetcher(0, driver.finalized_block, pending_discovery_mask=driver.source_mask)
         digest, last_block = Digest(), None
         async for fetched in fetcher:
             if last_block is None and fetcher.split():

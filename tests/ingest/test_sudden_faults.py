@@ -201,5 +201,5 @@ async def test_padded_overlap_leaves_room_for_the_first_block_of_the_task():
     provider.max_range = MAX_RANGE
     async with open_client(provider) as (client, permits):
         await report_clean_answers(client, permits)
-        client.report(has_stray_logs=True)
+        client.report(has_unrequested_logs=True)
         assert await fetch_keys(client, FIRST_BLOCK, 1_399) == provider.list_keys(FIRST_BLOCK, 1_399)

@@ -10,8 +10,8 @@ from chainfill.metastore.manifest import (
     AddRecord,
     BlockId,
     InlineBlob,
+    ManifestEntry,
     ProposeDefinition,
-    Record,
     RecordKind,
     RowCount,
     SetBase,
@@ -93,7 +93,7 @@ class StoredChain:
             blob = InlineBlob(batch.to_bytes())
         else:
             blob = await self.blobs.put_bytes(key, batch.to_bytes())
-        record = Record(
+        record = ManifestEntry(
             key,
             fields.pop("kind", RecordKind.EVENTS),
             first_block,

@@ -1,32 +1,32 @@
 import pytest
 
 from chainfill.rpc.endpoints.permits import CallReport, EndpointLimits, Outcome, Permit, PermitRequest
-from chainfill.worker.prefetched_permits import SparePermits, lowers_limits
+from chainfill.worker.prefetched_permits import PrefetchedPermits, lowers_limits
 
 
-def build_permit(*spare_ids):
-    return Permit(99, 0, 1, EndpointLimits(), spare_ids=list(spare_ids))
+def build_permit(*prefetched_ids):
+    return Permit(99, 0, 1, EndpointLimits(), prefetched_ids=list(prefetched_ids))
 
 
 def build_spares(*permit_ids):
-    spares = SparePermits()
+    spares = PrefetchedPermits()
     spares.add(PermitRequest("a", 0), build_permit(*permit_ids), 0)
     return spares
 
 
 def test_request_asks_for_as_many_spares_as_recent_calls():
-    spares, requests = SparePermits(), [PermitRequest("a", 0) for _ in range(4)]
+    spares, requests = PrefetchedPermits(), [PermitRequest("a", 0) for _ in range(4)]
     for request, now in zip(requests, (0, 0.1, 0.2, 10), strict=True):
         assert spares.take(request, now) is None
         spares.add(request, build_permit(), now)
-    assert [request.spare_count for request in requests] == [0, 1, 2, 0]
+    assert [request.prefetch_count for request in requests] == [0, 1, 2, 0]
 
 
 def test_only_one_open_request_asks_for_spares():
     spares, requests = build_spares(1), [PermitRequest("a", 0) for _ in range(3)]
     for request in requests:
         spares.take(request, 0)
-    assert [request.spare_count for request in requests] == [0, 1, 0]
+    assert [request.prefetch_count for request in requests] == [0, 1, 0]
 
 
 def test_each_spare_is_used_or_refunded_once():

@@ -4,10 +4,10 @@ from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.coverage import Coverage, get_gate_mask
 from chainfill.metastore.manifest import AddRecord, Mutation, ObjectBlob, RemoveRecords
 from chainfill.metastore.object_keys import get_object_generation
-from chainfill.protocol import Offer
+from chainfill.protocol import CommitRequest
 
 
-def check_gate(state: ChainState, offer: Offer) -> str | None:
+def check_gate(state: ChainState, offer: CommitRequest) -> str | None:
     """A record that a child set filtered is complete only if that set was."""
     record = offer.record
     if len(offer.replaces) > 1:
@@ -25,18 +25,20 @@ def check_gate(state: ChainState, offer: Offer) -> str | None:
     return None
 
 
-def check_branch(state: ChainState, offer: Offer) -> str | None:
+def check_branch(state: ChainState, offer: CommitRequest) -> str | None:
     record = offer.record
     if state.is_abandoned(offer.branch_epoch, record.last_block):
         return f"block {record.last_block} was rolled back after branch epoch {offer.branch_epoch}"
-    if not offer.replaces and (state.base_block is None or record.last_block > state.base_block):
-        return f"block {record.last_block} is above the base block {state.base_block}"
+    if not offer.replaces and (
+        state.backfill_end_block is None or record.last_block > state.backfill_end_block
+    ):
+        return f"block {record.last_block} is above the base block {state.backfill_end_block}"
     if state.get_block_hash(record.last_block) not in (None, record.last_block_hash):
         return f"block {record.last_block} has another hash on the stored branch"
     return None
 
 
-def check_overlap(state: ChainState, offer: Offer) -> str | None:
+def check_overlap(state: ChainState, offer: CommitRequest) -> str | None:
     record = offer.record
     if not offer.replaces:
         return "the range is already committed" if state.coverage.overlaps(record) else None
@@ -48,7 +50,7 @@ def check_overlap(state: ChainState, offer: Offer) -> str | None:
     return None if replaced.contains(record) else "the record reaches beyond those that it replaces"
 
 
-def check_objects(state: ChainState, offer: Offer) -> str | None:
+def check_objects(state: ChainState, offer: CommitRequest) -> str | None:
     """The garbage collector deletes unreferenced objects of older generations."""
     for blob in offer.record.blobs:
         if isinstance(blob, ObjectBlob) and get_object_generation(blob.key) < state.object_generation - 1:
@@ -56,7 +58,9 @@ def check_objects(state: ChainState, offer: Offer) -> str | None:
     return None
 
 
-def review_offers(state: ChainState, offers: list[Offer]) -> tuple[list[Mutation], list[str | None]]:
+def validate_commit_requests(
+    state: ChainState, offers: list[CommitRequest]
+) -> tuple[list[Mutation], list[str | None]]:
     """Return the mutations of one log entry, and for each offer the reason of its refusal or None."""
     mutations: list[Mutation] = []
     refusals: list[str | None] = []

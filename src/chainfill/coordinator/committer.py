@@ -6,13 +6,13 @@ from collections.abc import Callable
 
 import msgspec
 
-from chainfill.coordinator.commit_rules import review_offers
+from chainfill.coordinator.commit_rules import validate_commit_requests
 from chainfill.metastore.chain_state import ChainState, count_inline_bytes
 from chainfill.metastore.commit_log import MAX_PAYLOAD_BYTES, CommitLog
 from chainfill.metastore.election import Leadership
 from chainfill.metastore.manifest import Mutation
 from chainfill.metastore.store import MetadataUnavailableError
-from chainfill.protocol import Offer
+from chainfill.protocol import CommitRequest
 
 logger = logging.getLogger(__name__)
 
@@ -23,7 +23,7 @@ OFFER_INTERVAL_SECONDS_PER_WORKER = 0.00015
 ENTRY_OVERHEAD_BYTES = 512
 """What an entry costs a starting reader beyond its payload, in equivalent bytes."""
 
-OfferCallback = Callable[[str | None], None]
+CommitCallback = Callable[[str | None], None]
 
 
 class Committer:
@@ -40,13 +40,13 @@ class Committer:
         self._leadership = leadership
         self._on_commit = on_commit
         self._lock = asyncio.Lock()
-        self._offers: list[tuple[Offer, OfferCallback]] = []
-        self._has_offers = asyncio.Event()
+        self._commit_requests: list[tuple[CommitRequest, CommitCallback]] = []
+        self._has_commit_requests = asyncio.Event()
         self._log_bytes = 0
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:
-            group.create_task(self._commit_offers())
+            group.create_task(self._process_commit_requests())
             group.create_task(self._write_checkpoints())
 
     async def commit(self, decide: Callable[[], list[Mutation]]) -> bool:
@@ -56,10 +56,10 @@ class Committer:
             await self._append(mutations)
         return bool(mutations)
 
-    def submit_offer(self, offer: Offer, callback: OfferCallback) -> None:
+    def submit_commit_request(self, offer: CommitRequest, callback: CommitCallback) -> None:
         """Call `callback` with None once the record is committed, or with the reason of its refusal."""
-        self._offers.append((offer, callback))
-        self._has_offers.set()
+        self._commit_requests.append((offer, callback))
+        self._has_commit_requests.set()
 
     async def _append(self, mutations: list[Mutation]) -> None:
         if mutations:
@@ -70,21 +70,21 @@ class Committer:
             self._log_bytes += len(payload) + ENTRY_OVERHEAD_BYTES
             self._on_commit(mutations)
 
-    async def _commit_offers(self) -> None:
+    async def _process_commit_requests(self) -> None:
         """Offers that arrive during one commit share the next."""
-        while await self._has_offers.wait():
+        while await self._has_commit_requests.wait():
             async with self._lock:
                 batch = self._take_batch()
-                mutations, refusals = review_offers(self._state, [offer for offer, _ in batch])
+                mutations, refusals = validate_commit_requests(self._state, [offer for offer, _ in batch])
                 await self._append(mutations)
             for (_, callback), refusal in zip(batch, refusals, strict=True):
                 callback(refusal)
             interval = self.worker_count * OFFER_INTERVAL_SECONDS_PER_WORKER
             await asyncio.sleep(max(MIN_OFFER_INTERVAL_SECONDS, interval))
 
-    def _take_batch(self) -> list[tuple[Offer, OfferCallback]]:
+    def _take_batch(self) -> list[tuple[CommitRequest, CommitCallback]]:
         size = count = 0
-        for offer, _ in self._offers:
+        for offer, _ in self._commit_requests:
             record = offer.record
             size += count_inline_bytes(record) + 32 * (
                 16 + len(record.sources) + len(record.row_counts) + len(offer.replaces)
@@ -92,9 +92,9 @@ class Committer:
             if count and size > MAX_PAYLOAD_BYTES:
                 break
             count += 1
-        batch, self._offers = self._offers[:count], self._offers[count:]
-        if not self._offers:
-            self._has_offers.clear()
+        batch, self._commit_requests = self._commit_requests[:count], self._commit_requests[count:]
+        if not self._commit_requests:
+            self._has_commit_requests.clear()
         return batch
 
     async def _write_checkpoints(self) -> None:

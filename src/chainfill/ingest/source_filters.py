@@ -13,7 +13,7 @@ from chainfill.rpc.log_filter import collect_topics, pack_addresses
 
 
 @dataclass(frozen=True, eq=False)
-class Demand:
+class SourceFilter:
     """The logs of one source that a task needs."""
 
     key: str
@@ -41,9 +41,9 @@ class Demand:
         return np.concatenate([addresses, children.get_addresses(self.last_block)])
 
 
-def build_demands(
-    matcher: Matcher, source_mask: int, ungated_mask: int, last_block: int, creation_only: bool
-) -> list[Demand]:
+def build_source_filters(
+    matcher: Matcher, source_mask: int, pending_discovery_mask: int, last_block: int, creation_only: bool
+) -> list[SourceFilter]:
     sources = matcher.definition.sources
     creation_events = {(rule.parent_index, rule.event) for source in sources for rule in source.factories}
     omitted_names = {source.name for index, source in enumerate(sources) if not source_mask >> index & 1}
@@ -55,7 +55,7 @@ def build_demands(
             event for event in source.events if not creation_only or (index, event) in creation_events
         )
         address_count: int | None = len(source.addresses)
-        if source.matches_any_address or (source.factories and ungated_mask >> index & 1):
+        if source.matches_any_address or (source.factories and pending_discovery_mask >> index & 1):
             address_count = None
         elif source.factories:
             child_count = matcher.child_sets[source.fingerprint].count_children(last_block)
@@ -64,6 +64,8 @@ def build_demands(
             key = source.fingerprint + "c" * creation_only
             contracts = frozenset[bytes | FactoryRule]((*source.addresses, *source.factories))
             demands.append(
-                Demand(key, index, last_block, events, address_count, contracts, source.name in omitted_names)
+                SourceFilter(
+                    key, index, last_block, events, address_count, contracts, source.name in omitted_names
+                )
             )
     return demands

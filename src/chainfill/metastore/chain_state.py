@@ -4,7 +4,7 @@ Rules:
 
 - Records of one kind never overlap for one source fingerprint.
 - The watermark is the end of the gap-free prefix of every source's events and children.
-- `blocks` is a hash-linked run that contains `base_block`. Workers cover blocks at or below the
+- `blocks` is a hash-linked run that contains `backfill_end_block`. Workers cover blocks at or below the
   base, which are finalized. The head follower covers those above it.
 - A rollback cuts records and blocks back to the ancestor and raises the branch epoch.
 - Queries see the config's sources, in `query_definitions`. Records and tasks see their parts, in
@@ -36,10 +36,10 @@ from chainfill.metastore.manifest import (
     BlockId,
     CountEvents,
     InlineBlob,
+    ManifestEntry,
     Mutation,
     ProposeDefinition,
     RaiseObjectGeneration,
-    Record,
     RecordKind,
     RemoveRecords,
     ReportHead,
@@ -67,7 +67,7 @@ class _Checkpoint(Struct):
     query_definition: ChainDefinition | None = field(name="definition")
     pending_query_definition: ChainDefinition | None = field(name="pending_definition")
     blocks: list[BlockId]
-    base_block: int | None
+    backfill_end_block: int | None = field(name="base_block")
     finalized_block: int | None
     branch_epoch: int
     rollbacks: tuple[RollbackEntry, ...]
@@ -93,7 +93,7 @@ class ChainState:
         self.event_tallies: dict[str, EventTally] = {}
         """By the version of a query definition."""
         self.blocks: list[BlockId] = []
-        self.base_block: int | None = None
+        self.backfill_end_block: int | None = None
         self.finalized_block: int | None = None
         """The provider's finalized block, which may be far above the watermark."""
         self.branch_epoch = 0
@@ -110,10 +110,10 @@ class ChainState:
         After a reorg below the base they may hold blocks of either branch, or of both.
         """
 
-        self.records: dict[str, Record] = {}
+        self.records: dict[str, ManifestEntry] = {}
         self.coverage = Coverage()
         self.inline_bytes = 0
-        self.layers: dict[LayerKey, list[Record]] = {}
+        self.layers: dict[LayerKey, list[ManifestEntry]] = {}
         self._row_counts: dict[LayerKey, Counter[int]] = {}
         self._snapshots: dict[tuple[str, str], Snapshot] = {}
 
@@ -147,7 +147,7 @@ class ChainState:
 
     def get_records(
         self, kind: RecordKind, first_block: int = 0, last_block: int = MAX_BLOCK
-    ) -> list[Record]:
+    ) -> list[ManifestEntry]:
         return find_records(self.layers, kind, first_block, last_block)
 
     def get_ancestor(self, epoch: int) -> int | None:
@@ -293,7 +293,7 @@ class ChainState:
         self.match_rules.update((rule.fingerprint, rule) for rule in new_rules)
         return definition
 
-    def _add_record(self, record: Record) -> None:
+    def _add_record(self, record: ManifestEntry) -> None:
         key = (record.kind, record.sources)
         layer = self.layers.setdefault(key, [])
         layer.insert(bisect_left(layer, record.first_block, key=_get_first_block), record)
@@ -301,7 +301,7 @@ class ChainState:
         self.coverage.add(record)
         self._update_totals(record, self._row_counts.setdefault(key, Counter()), 1)
 
-    def _remove_record(self, record: Record) -> None:
+    def _remove_record(self, record: ManifestEntry) -> None:
         key = (record.kind, record.sources)
         layer = self.layers[key]
         del layer[bisect_left(layer, record.first_block, key=_get_first_block)]
@@ -311,13 +311,13 @@ class ChainState:
         if not layer:
             del self.layers[key], self._row_counts[key]
 
-    def _update_totals(self, record: Record, row_counts: Counter[int], sign: int) -> None:
+    def _update_totals(self, record: ManifestEntry, row_counts: Counter[int], sign: int) -> None:
         self.inline_bytes += sign * count_inline_bytes(record)
         for entry in record.row_counts:
             row_counts[entry.source_mask] += sign * entry.count
 
     def _set_base(self, block: BlockId) -> None:
-        self.base_block = block.number
+        self.backfill_end_block = block.number
         if self.blocks and self.blocks[0].number <= block.number <= self.blocks[-1].number:
             del self.blocks[: max(0, block.number - RETAINED_FINALIZED_HASHES - self.blocks[0].number)]
         else:
@@ -342,8 +342,8 @@ class ChainState:
         if rollback.ancestor_hash is not None:
             self.blocks = [block for block in self.blocks if block.number < ancestor]
             self.blocks.append(BlockId(ancestor, rollback.ancestor_hash))
-            assert self.base_block is not None and self.finalized_block is not None
-            self.base_block = min(self.base_block, ancestor)
+            assert self.backfill_end_block is not None and self.finalized_block is not None
+            self.backfill_end_block = min(self.backfill_end_block, ancestor)
             self.finalized_block = min(self.finalized_block, ancestor)
             self.confirmation = None
         if self.end_block is not None and self.end_block.number > ancestor:
@@ -365,7 +365,7 @@ class ChainState:
 
     @classmethod
     def decode_checkpoint(cls, sequence: int, payload: bytes) -> "ChainState":
-        fields, records = msgspec.msgpack.decode(payload, type=tuple[_Checkpoint, list[Record]])
+        fields, records = msgspec.msgpack.decode(payload, type=tuple[_Checkpoint, list[ManifestEntry]])
         state = cls()
         state.sequence = sequence
         vars(state).update(msgspec.structs.asdict(fields))
@@ -374,5 +374,5 @@ class ChainState:
         return state
 
 
-def count_inline_bytes(record: Record) -> int:
+def count_inline_bytes(record: ManifestEntry) -> int:
     return sum(len(blob.data) for blob in record.blobs if isinstance(blob, InlineBlob))

@@ -4,7 +4,7 @@ from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 
-from chainfill.metastore.manifest import Record, RecordKind
+from chainfill.metastore.manifest import ManifestEntry, RecordKind
 from chainfill.model.config.model import MAX_BLOCK, ChainDefinition, Source
 
 
@@ -80,14 +80,14 @@ class Coverage:
     def get_blocks(self, kind: RecordKind, fingerprint: str) -> BlockSet:
         return self._sets[kind, fingerprint]
 
-    def _get_record_sets(self, record: Record) -> list[BlockSet]:
+    def _get_record_sets(self, record: ManifestEntry) -> list[BlockSet]:
         return [self._sets[record.kind, fingerprint] for fingerprint in record.sources if fingerprint]
 
-    def add(self, record: Record) -> None:
+    def add(self, record: ManifestEntry) -> None:
         for blocks in self._get_record_sets(record):
             blocks.add(record.first_block, record.last_block)
 
-    def remove(self, record: Record) -> None:
+    def remove(self, record: ManifestEntry) -> None:
         self.removal_count += 1
         for blocks in self._get_record_sets(record):
             blocks.remove(record.first_block, record.last_block)
@@ -96,11 +96,11 @@ class Coverage:
         for blocks in self._sets.values():
             blocks.remove(last_block + 1, MAX_BLOCK)
 
-    def overlaps(self, record: Record) -> bool:
+    def overlaps(self, record: ManifestEntry) -> bool:
         sets = self._get_record_sets(record)
         return any(blocks.overlaps(record.first_block, record.last_block) for blocks in sets)
 
-    def contains(self, record: Record) -> bool:
+    def contains(self, record: ManifestEntry) -> bool:
         sets = self._get_record_sets(record)
         return all(blocks.find_first_missing(record.first_block) > record.last_block for blocks in sets)
 

@@ -16,8 +16,8 @@ from chainfill.metastore.manifest import (
     AddRecord,
     CountEvents,
     DuplicateRange,
+    ManifestEntry,
     Mutation,
-    Record,
     RecordKind,
     RemoveRecords,
     Rollback,
@@ -58,7 +58,7 @@ class EventTally(Struct, frozen=True, array_like=True):
 
 
 class EventLayer(NamedTuple):
-    records: Sequence[Record]
+    records: Sequence[ManifestEntry]
     row_mask: int
     """The definition's parts, in the bit order of the layer's rows."""
     part_mask: int
@@ -66,14 +66,14 @@ class EventLayer(NamedTuple):
     start_block: int
     """The lowest of those parts. A record may begin below it."""
 
-    def iterate_records(self, first_block: int, last_block: int) -> Iterator[Record]:
+    def iterate_records(self, first_block: int, last_block: int) -> Iterator[ManifestEntry]:
         """Yield the records that intersect the range and have rows."""
         if (first_block := max(first_block, self.start_block)) <= last_block:
             yield from (
                 item for item in slice_layer(self.records, first_block, last_block) if item.row_counts
             )
 
-    def list_straddling_records(self, block_number: int) -> list[Record]:
+    def list_straddling_records(self, block_number: int) -> list[ManifestEntry]:
         """Return the record, if any, whose `row_counts` don't give its rows through `block_number`."""
         records = self.iterate_records(block_number, block_number)
         return [item for item in records if item.last_block > block_number and not item.has_block_counts]
@@ -87,7 +87,7 @@ def list_event_layers(snapshot: Snapshot) -> list[EventLayer]:
 
 
 def _build_layer(
-    records: Sequence[Record], fingerprints: Sequence[str], parts: ChainDefinition
+    records: Sequence[ManifestEntry], fingerprints: Sequence[str], parts: ChainDefinition
 ) -> EventLayer:
     covered = {index: part for index, part in enumerate(parts.sources) if part.fingerprint in fingerprints}
     return EventLayer(

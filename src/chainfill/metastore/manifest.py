@@ -41,7 +41,7 @@ class RowCount(Struct, frozen=True, array_like=True, gc=False):
     count: int
 
 
-class Record(Struct, frozen=True, array_like=True, gc=False):
+class ManifestEntry(Struct, frozen=True, array_like=True, gc=False):
     """All rows of `sources` in a block range. Blob rows outside the range or the sources are void."""
 
     id: str
@@ -77,7 +77,7 @@ class BlockId(Struct, frozen=True, array_like=True):
 
 
 class AddRecord(Struct, frozen=True, array_like=True, tag=0):
-    record: Record
+    record: ManifestEntry
 
 
 class RemoveRecords(Struct, frozen=True, array_like=True, tag=1):
@@ -150,7 +150,7 @@ class DuplicateRange(Struct, frozen=True, array_like=True, gc=False):
 
 
 class CountEvents(Struct, frozen=True, array_like=True, tag=12):
-    """What the rows of a block range show under one definition, and `Record.row_counts` don't."""
+    """What the rows of a block range show under one definition, and `ManifestEntry.row_counts` don't."""
 
     definition_version: str
     first_block: int

@@ -27,7 +27,7 @@ async def submit_repair_request(store: MetadataStore, request: RepairRequest) ->
     await store.transact({}, {request.key: msgspec.msgpack.encode(request)})
 
 
-async def report_damage(store: MetadataStore, chain_key: str, object_key: str) -> None:
+async def report_corrupt_object(store: MetadataStore, chain_key: str, object_key: str) -> None:
     """Request the repair of a missing or corrupt object. If that fails, its next reader does it again."""
     with contextlib.suppress(MetadataUnavailableError):
         await submit_repair_request(store, RepairRequest(chain_key, object_key=object_key))

@@ -16,7 +16,7 @@ import msgspec
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.commit_log import CommitLog
 from chainfill.metastore.manifest import Mutation, ReportHead
-from chainfill.metastore.repair_requests import report_damage
+from chainfill.metastore.repair_requests import report_corrupt_object
 from chainfill.metastore.store import MetadataStore, MetadataUnavailableError
 from chainfill.model.config.model import ChainDefinition
 
@@ -108,6 +108,6 @@ class ChainReplica:
         is_fresh = self.get_report_age(confirmation) < MAX_REPORT_AGE_SECONDS
         return is_fresh and block_number <= confirmation.confirmed_block
 
-    async def report_damage(self, object_key: str) -> None:
+    async def report_corrupt_object(self, object_key: str) -> None:
         """Ask the leader to fetch the blocks of a missing or corrupt object again."""
-        await report_damage(self._store, self._chain_key, object_key)
+        await report_corrupt_object(self._store, self._chain_key, object_key)

@@ -10,7 +10,7 @@ from operator import attrgetter
 from msgspec import Struct
 
 from chainfill.metastore.manifest import (
-    Record,
+    ManifestEntry,
     RecordKind,
 )
 from chainfill.model.config.model import MAX_BLOCK, ChainDefinition, Source
@@ -30,14 +30,14 @@ class RollbackEntry(Struct, frozen=True, array_like=True):
     depth: int
 
 
-def slice_layer(layer: Sequence[Record], first_block: int, last_block: int) -> Sequence[Record]:
+def slice_layer(layer: Sequence[ManifestEntry], first_block: int, last_block: int) -> Sequence[ManifestEntry]:
     start = bisect_left(layer, first_block, key=_get_last_block)
     return layer[start : bisect_right(layer, last_block, key=_get_first_block)]
 
 
 def find_records(
-    layers: Mapping[LayerKey, Sequence[Record]], kind: RecordKind, first_block: int, last_block: int
-) -> list[Record]:
+    layers: Mapping[LayerKey, Sequence[ManifestEntry]], kind: RecordKind, first_block: int, last_block: int
+) -> list[ManifestEntry]:
     slices = [slice_layer(layer, first_block, last_block) for key, layer in layers.items() if key[0] is kind]
     slices = [records for records in slices if records]
     if len(slices) == 1:
@@ -62,13 +62,13 @@ class Snapshot:
     discovery_frontier: int | None
     branch_epoch: int
     rollbacks: tuple[RollbackEntry, ...]
-    layers: Mapping[LayerKey, tuple[Record, ...]]
+    layers: Mapping[LayerKey, tuple[ManifestEntry, ...]]
     """Only layers that cover a source of `definition`."""
     row_counts: Mapping[LayerKey, Mapping[int, int]]
 
     def get_records(
         self, kind: RecordKind, first_block: int = 0, last_block: int = MAX_BLOCK
-    ) -> list[Record]:
+    ) -> list[ManifestEntry]:
         """Return the records that intersect the range, ordered by first block."""
         return find_records(self.layers, kind, first_block, last_block)
 

@@ -345,7 +345,7 @@ class ChainReader:
         except (MissingObjectError, CorruptObjectError) as error:
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(1.0):
-                    await self.replica.report_damage(error.key)
+                    await self.replica.report_corrupt_object(error.key)
             raise UnavailableError(f"{error} Its blocks will be fetched again.") from error
         except ObjectStoreError as error:
             raise UnavailableError("The object store cannot be reached.") from error

@@ -22,7 +22,7 @@ from chainfill.rpc.headers import BlockHeader
 from chainfill.rpc.log_filter import LogFilter
 from chainfill.rpc.validation import (
     MIN_HIDDEN_CAP,
-    drop_stray_logs,
+    drop_unrequested_logs,
     is_possibly_truncated,
     is_sequential,
     is_suspicious_count,
@@ -87,7 +87,7 @@ async def _fetch_witnessed_blocks(
     if result.failure is not None and result.failure.outcome is Outcome.TOO_MANY_RESULTS:
         return None
     received = result.logs or LogBatch.empty()
-    requested = drop_stray_logs(received, log_filter, first_block, last_block)
+    requested = drop_unrequested_logs(received, log_filter, first_block, last_block)
     indexes = requested.block_number - first_block
     hashes = np.frombuffer(b"".join(header.hash for header in headers), np.uint8).reshape(-1, 32)
     if not is_sequential(received, requested, client.limits):
@@ -130,13 +130,13 @@ async def _fetch_untruncated(
     if receipt_logs is None and log_filter.addresses is None and client.limits.requires_address:
         receipt_logs = await fetch_transaction_logs(client, header) if header.has_transactions else partial
     if receipt_logs is not None and (len(receipt_logs) or not len(partial)):
-        parts = [drop_stray_logs(receipt_logs, log_filter, header.number, header.number)]
+        parts = [drop_unrequested_logs(receipt_logs, log_filter, header.number, header.number)]
     elif halves := log_filter.split():
         parts = [await _fetch_untruncated(client, header, half, len(partial) or math.inf) for half in halves]
     elif len(partial) and await _is_below_cap(client, header, log_filter, len(partial)):
         parts = []
     elif transaction_logs := await fetch_transaction_logs(client, header):
-        parts = [drop_stray_logs(transaction_logs, log_filter, header.number, header.number)]
+        parts = [drop_unrequested_logs(transaction_logs, log_filter, header.number, header.number)]
     else:
         cause = (
             result.failure.message

@@ -17,7 +17,7 @@ from chainfill.rpc.log_filter import LogFilter, pack_addresses
 from chainfill.rpc.log_scan import ENDPOINT_FAILURES, UNFILTERED
 from chainfill.rpc.parser.responses import MalformedResponseError, parse_response
 from chainfill.rpc.request_context import Call, CallResult
-from chainfill.rpc.validation import drop_stray_logs, is_possibly_truncated, sort_logs
+from chainfill.rpc.validation import drop_unrequested_logs, is_possibly_truncated, sort_logs
 
 ANSWERS_WITHOUT_RECEIPTS = 5
 ATTEMPTS_PER_ANSWER = 4
@@ -200,7 +200,7 @@ def _has_other_blocks(result: CallResult, header: BlockHeader) -> bool:
 
 
 def _select_logs(logs: LogBatch, header: BlockHeader, log_filter: LogFilter) -> LogBatch:
-    return drop_stray_logs(logs, log_filter, header.number, header.number)
+    return drop_unrequested_logs(logs, log_filter, header.number, header.number)
 
 
 def _has_hash(value: object, key: str, header: BlockHeader) -> bool:

@@ -1,13 +1,13 @@
 """Requests a log that an endpoint has served before, to test whether it omits logs."""
 
 from chainfill.model.logs import LogBatch
-from chainfill.rpc.endpoints.permits import Canary
+from chainfill.rpc.endpoints.permits import ReferenceLog
 from chainfill.rpc.log_filter import LogFilter, pack_addresses
 from chainfill.rpc.request_context import Call
 
 
-def build_canary(logs: LogBatch, row: int) -> Canary:
-    return Canary(
+def build_reference_log(logs: LogBatch, row: int) -> ReferenceLog:
+    return ReferenceLog(
         int(logs.block_number[row]),
         logs.address[row].tobytes(),
         next(iter(logs.get_topics(row)), None),
@@ -15,10 +15,10 @@ def build_canary(logs: LogBatch, row: int) -> Canary:
     )
 
 
-def build_canary_call(canary: Canary) -> Call:
+def build_reference_call(canary: ReferenceLog) -> Call:
     log_filter = LogFilter((canary.topic,) if canary.topic else None, pack_addresses([canary.address]))
     return log_filter.build_range_call(canary.block_number, canary.block_number)
 
 
-def has_canary(logs: LogBatch, canary: Canary) -> bool:
+def has_canary(logs: LogBatch, canary: ReferenceLog) -> bool:
     return canary.block_number in logs.block_number

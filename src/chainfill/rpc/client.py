@@ -25,7 +25,7 @@ from chainfill.rpc.headers import BlockHeader, build_header_call, is_block_missi
 from chainfill.rpc.history_probe import find_history_start
 from chainfill.rpc.log_filter import LogFilter
 from chainfill.rpc.recent_log_probe import find_recent_log
-from chainfill.rpc.request_context import Exchange, wait_before_retry
+from chainfill.rpc.request_context import RequestContext, wait_before_retry
 from chainfill.rpc.stall_tracker import StallTracker
 from chainfill.rpc.transport.http import RpcTransport
 
@@ -119,13 +119,13 @@ class ChainClient:
         name = self.chain.definition.name
         return PermitRequest(name, first_block, call_count, None, avoided_endpoints, last_block)
 
-    async def open_exchange(self, request: PermitRequest) -> Exchange:
+    async def open_exchange(self, request: PermitRequest) -> RequestContext:
         """Wait for a backfill permit, and run any probe that the pool hands out meanwhile."""
         while (permit := await self._permits.acquire(request)).probe_from_block is not None:
             self.transport.start_background_task(self._probe_endpoint(permit, permit.probe_from_block))
         self.limits[permit.endpoint_index] = permit.limits
         endpoint = self.chain.endpoints[permit.endpoint_index]
-        return Exchange(request.chain, endpoint, permit, self.transport, self._permits)
+        return RequestContext(request.chain, endpoint, permit, self.transport, self._permits)
 
     def report(self, endpoint_index: int = 0, **findings: Any) -> None:
         self._permits.report(CallReport(self.chain.definition.name, endpoint_index, **findings))
@@ -157,7 +157,9 @@ class ChainClient:
             self._permits.report(report)
 
 
-async def _request_headers(exchange: Exchange, numbers: list[int], timeout: float) -> dict[int, BlockHeader]:
+async def _request_headers(
+    exchange: RequestContext, numbers: list[int], timeout: float
+) -> dict[int, BlockHeader]:
     headers = {}
     results = await exchange.send([build_header_call(number) for number in numbers], timeout)
     for number, result in zip(numbers, results, strict=True):

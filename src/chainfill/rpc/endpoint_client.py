@@ -26,7 +26,7 @@ from chainfill.rpc.headers import (
     parse_header,
     parse_quantity,
 )
-from chainfill.rpc.request_context import Call, CallResult, Exchange, wait_before_retry
+from chainfill.rpc.request_context import Call, CallResult, RequestContext, wait_before_retry
 from chainfill.rpc.transport.http import RpcTransport
 from chainfill.runtime.hedging import Hedger
 
@@ -133,7 +133,7 @@ class EndpointClient:
     async def _send_batch(
         self, permit: Permit, calls: Sequence[Call], timeout: float, is_final: Callable[[CallResult], bool]
     ) -> tuple[list[CallResult], Outcome]:
-        with Exchange(
+        with RequestContext(
             self._definition.name, self.endpoint, permit, self._transport, self._permits
         ) as exchange:
             results = await exchange.send(calls, timeout)

@@ -14,9 +14,9 @@ from itertools import islice
 
 from chainfill.model.config.model import Source
 from chainfill.model.logs import LogBatch
-from chainfill.rpc.canary import build_canary, build_canary_call, has_canary
+from chainfill.rpc.canary import build_reference_call, build_reference_log, has_canary
 from chainfill.rpc.endpoint_client import EndpointClient
-from chainfill.rpc.endpoints.permits import Canary, Outcome
+from chainfill.rpc.endpoints.permits import Outcome, ReferenceLog
 from chainfill.rpc.headers import BlockHeader
 from chainfill.rpc.log_scan import (
     EXPECTED_BLOCK_COUNT,
@@ -238,12 +238,12 @@ async def _examine_receipts(
 
 async def _examine_filtered(client: EndpointClient, logs: LogBatch) -> _ProbeResult:
     """Ask for a known log by its address and topic: a node may keep logs longer than their index."""
-    return await _examine_canary(client, build_canary(logs, int(logs.block_number.argmin())))
+    return await _examine_canary(client, build_reference_log(logs, int(logs.block_number.argmin())))
 
 
-async def _examine_canary(client: EndpointClient, canary: Canary) -> _ProbeResult:
+async def _examine_canary(client: EndpointClient, canary: ReferenceLog) -> _ProbeResult:
     for empty_count in range(EMPTY_ANSWER_COUNT):
-        result = await call_endpoint(client, build_canary_call(canary))
+        result = await call_endpoint(client, build_reference_call(canary))
         if result.failure is not None and result.failure.outcome is not Outcome.PRUNED:
             return _ProbeResult.UNKNOWN
         if result.logs is not None and has_canary(result.logs, canary):

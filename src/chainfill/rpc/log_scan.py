@@ -10,7 +10,7 @@ from chainfill.rpc.endpoint_client import EndpointClient
 from chainfill.rpc.endpoints.permits import Outcome
 from chainfill.rpc.log_filter import LogFilter
 from chainfill.rpc.request_context import Call, CallResult
-from chainfill.rpc.validation import drop_stray_logs
+from chainfill.rpc.validation import drop_unrequested_logs
 
 UNFILTERED = LogFilter(None, None)
 WINDOW_BLOCKS = 1_024
@@ -64,7 +64,7 @@ async def scan_blocks(
             result = await call_endpoint(client, call)
         call_count += result.failure is not None or last_block >= counted_block
         if result.failure is None:
-            logs = drop_stray_logs(result.logs or LogBatch.empty(), UNFILTERED, first_block, last_block)
+            logs = drop_unrequested_logs(result.logs or LogBatch.empty(), UNFILTERED, first_block, last_block)
             blocks += np.unique(logs.block_number).tolist()
             first_logs = first_logs or logs or None
             first_block, width = last_block + 1, width * growth

@@ -5,13 +5,13 @@ from collections.abc import Sequence
 
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.block_query import MissingLogsError, fetch_receipt_logs, query_block, validate_block_logs
-from chainfill.rpc.canary import build_canary
+from chainfill.rpc.canary import build_reference_log
 from chainfill.rpc.endpoint_client import EndpointClient
-from chainfill.rpc.endpoints.permits import Canary
+from chainfill.rpc.endpoints.permits import ReferenceLog
 from chainfill.rpc.errors import RpcError
 from chainfill.rpc.headers import BlockHeader
 from chainfill.rpc.log_scan import UNFILTERED, is_conclusive
-from chainfill.rpc.validation import drop_stray_logs
+from chainfill.rpc.validation import drop_unrequested_logs
 
 SCAN_BLOCK_COUNTS = (16, 64, 256, 1_024, 4_096)
 SAFE_DEPTH = 256
@@ -20,7 +20,7 @@ SAFE_DEPTH = 256
 
 async def find_recent_log(
     client: EndpointClient, head_block: int, finalized: BlockHeader | None
-) -> Canary | None:
+) -> ReferenceLog | None:
     """Raises `MissingLogsError`. Other failures of the newest blocks must not hold up the older ones."""
     previous = client.limits.recent_canary
     try:
@@ -38,7 +38,7 @@ async def find_recent_log(
         return previous
 
 
-async def _find_log_through(client: EndpointClient, header: BlockHeader) -> Canary | None:
+async def _find_log_through(client: EndpointClient, header: BlockHeader) -> ReferenceLog | None:
     logs = await _fetch_some_logs(client, [header])
     for block_count in SCAN_BLOCK_COUNTS:
         if logs:
@@ -46,11 +46,11 @@ async def _find_log_through(client: EndpointClient, header: BlockHeader) -> Cana
         blocks = max(0, header.number - block_count), header.number
         [result] = await client.call([UNFILTERED.build_range_call(*blocks)], is_conclusive)
         if result.logs is not None:
-            logs = drop_stray_logs(result.logs, UNFILTERED, *blocks)
+            logs = drop_unrequested_logs(result.logs, UNFILTERED, *blocks)
     if not logs:
         numbers = range(header.number - 1, -1, -1)[: SCAN_BLOCK_COUNTS[0]]
         logs = await _fetch_some_logs(client, await client.get_headers(numbers))
-    return build_canary(logs, int(logs.block_number.argmax())) if logs else None
+    return build_reference_log(logs, int(logs.block_number.argmax())) if logs else None
 
 
 async def _fetch_some_logs(client: EndpointClient, headers: Sequence[BlockHeader | None]) -> LogBatch | None:

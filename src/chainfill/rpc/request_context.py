@@ -35,7 +35,7 @@ class CallResult:
     failure: Failure | None = None
 
 
-class Exchange:
+class RequestContext:
     """A context manager that sends `report` when it exits. The holder may add its findings to it."""
 
     def __init__(

@@ -16,7 +16,9 @@ MAX_STRAY_LOG_COUNT = 8
 SURPRISING_GAP_LOG_COUNT = 12
 
 
-def drop_stray_logs(logs: LogBatch, log_filter: LogFilter, first_block: int, last_block: int) -> LogBatch:
+def drop_unrequested_logs(
+    logs: LogBatch, log_filter: LogFilter, first_block: int, last_block: int
+) -> LogBatch:
     """Drop the logs that the request did not ask for, which must not serve as witnesses."""
     is_requested = (
         log_filter.match(logs) & (logs.block_number >= first_block) & (logs.block_number <= last_block)
@@ -50,7 +52,7 @@ def is_sequential(received: LogBatch, requested: LogBatch, limits: EndpointLimit
 
     An endpoint that adds logs from outside the request may also add one from beyond the cut.
     """
-    if len(requested) < len(received) or limits.has_sent_stray_logs:
+    if len(requested) < len(received) or limits.has_sent_unrequested_logs:
         return False
     blocks = requested.block_number
     if (blocks[1:] < blocks[:-1]).any():

@@ -5,7 +5,7 @@ from collections import defaultdict
 from collections.abc import Iterable
 
 from chainfill.metastore.coverage import Coverage
-from chainfill.metastore.manifest import Record, RecordKind
+from chainfill.metastore.manifest import ManifestEntry, RecordKind
 from chainfill.metastore.snapshot import Snapshot
 from chainfill.model.config.model import MAX_BLOCK, ChainDefinition
 from chainfill.model.matching import Children, ChildSet, Matcher
@@ -63,7 +63,7 @@ class ChildIndex:
                     addresses = loaded.get_addresses(MAX_BLOCK)
                     self.child_sets[source.fingerprint].add(addresses, loaded.get_creation_blocks(addresses))
 
-    async def load(self, records: Iterable[Record]) -> None:
+    async def load(self, records: Iterable[ManifestEntry]) -> None:
         """Load records of the current branch epoch. Those that a rollback overtakes are discarded."""
         missing = [record for record in records if not self.coverage.contains(record)]
         results = await asyncio.gather(
@@ -73,7 +73,7 @@ class ChildIndex:
             if result is not None:
                 raise result
 
-    async def _load_record(self, record: Record, branch_epoch: int) -> None:
+    async def _load_record(self, record: ManifestEntry, branch_epoch: int) -> None:
         children = Children.empty()
         if record.children is not None:
             async with self._read_slots:

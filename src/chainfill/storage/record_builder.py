@@ -5,7 +5,7 @@ from collections import Counter
 
 import numpy as np
 
-from chainfill.metastore.manifest import Blob, InlineBlob, Record, RecordKind, RowCount
+from chainfill.metastore.manifest import Blob, InlineBlob, ManifestEntry, RecordKind, RowCount
 from chainfill.metastore.object_keys import build_object_key
 from chainfill.model.config.model import ChainDefinition
 from chainfill.model.logs import LogBatch
@@ -88,7 +88,7 @@ class RecordBuilder:
             self._encoded = self._writer.finish()
         self._writer, self._batches = None, []
 
-    async def save(self, blobs: BlobStore, chain_key: str, generation: int) -> Record:
+    async def save(self, blobs: BlobStore, chain_key: str, generation: int) -> ManifestEntry:
         """Return the finished record once its objects are durable. Each attempt uses new keys."""
         assert self.last_block_hash is not None
         record_id = create_id()
@@ -104,7 +104,7 @@ class RecordBuilder:
             if len(children.data) > self._max_inline_bytes:
                 key = build_object_key(chain_key, generation, record_id, "children")
                 children = await blobs.put_bytes(key, children.data)
-        return Record(
+        return ManifestEntry(
             id=record_id,
             kind=self._kind,
             first_block=self.first_block,

@@ -60,7 +60,7 @@ STOP_TIMEOUT_SECONDS = 1.0
 """Enough to hand over the Raft leadership. etcd keeps trying for seconds if the others stop too."""
 
 
-class _NotYetError(ChainfillError):
+class StartPreconditionError(ChainfillError):
     """The member cannot start now. The message says what it waits for."""
 
 
@@ -104,7 +104,7 @@ class EtcdMember:
                 if (url := await self._find_quorum()) is not None:
                     return await self._join_as_learner(url)
                 return await self._start_without_quorum(waiter.elapsed_seconds > ELECTION_WAIT_SECONDS)
-            except (_NotYetError, EtcdCallError) as error:
+            except (StartPreconditionError, EtcdCallError) as error:
                 if self._state == MemberState.JOINING:
                     self._state = MemberState.WAITING
                     await asyncio.sleep(random.uniform(0, MAX_JOIN_BACKOFF_SECONDS))
@@ -138,11 +138,13 @@ class EtcdMember:
         if len(self._others) > get_quorum(len(self._others)):
             reports, _ = await self._reports.collect(Role.METADATA, self._others, MemberReport)
             if joining := [other for other, report in reports.items() if report.state == MemberState.JOINING]:
-                raise _NotYetError(f"{', '.join(joining)} joins first")
+                raise StartPreconditionError(f"{', '.join(joining)} joins first")
         members = (await self._client.call(url, MemberListRequest(), CALL_TIMEOUT_SECONDS)).members
         kept = [member for member in members if not member.is_learner and self._get_name(member) != name]
         if len(kept) < len(self._others):
-            raise _NotYetError("another member has to join first, or a minority could commit writes")
+            raise StartPreconditionError(
+                "another member has to join first, or a minority could commit writes"
+            )
         # etcd allows one learner, so one that another node left behind is removed too.
         for member in members:
             if member not in kept:
@@ -171,7 +173,7 @@ class EtcdMember:
         reports[self._plan.name] = MemberReport(MemberState.WAITING, await self._read_position())
         has_majority = len(reports) >= get_quorum(len(self._plan.metadata_peers))
         if failures and not (self._allow_missing_peers and has_majority and has_timed_out):
-            raise _NotYetError(
+            raise StartPreconditionError(
                 f"without a quorum it needs all peers, and misses {describe_failures(failures)}. "
                 "If they are lost, start the remaining majority with --allow-missing-peers."
             )
@@ -194,16 +196,18 @@ class EtcdMember:
         return await self._launch(members)
 
     async def _check_start_rules(self, reports: dict[str, MemberReport], has_timed_out: bool) -> list[Member]:
-        """Return the members to join, or raise `_NotYetError`."""
+        """Return the members to join, or raise `StartPreconditionError`."""
         members = await self._get_configuration(reports)
         voters, most_advanced = self._get_voters(members), find_most_advanced(reports)
         if most_advanced.isdisjoint(voters):
-            raise _NotYetError(
+            raise StartPreconditionError(
                 f"etcd on {', '.join(sorted(most_advanced))} has the most recent log and is no voter. "
                 "If this persists and no other disk is old, stop that node and delete its metadata directory."
             )
         if not may_start_lagging_member(self._plan.name, reports, voters, has_timed_out):
-            raise _NotYetError("other members have more recent logs and have to elect a leader first")
+            raise StartPreconditionError(
+                "other members have more recent logs and have to elect a leader first"
+            )
         return members
 
     def _get_voters(self, members: Sequence[Member]) -> list[str]:
@@ -225,7 +229,9 @@ class EtcdMember:
         for name in most_advanced:
             if name in configurations:
                 return configurations[name]
-        raise _NotYetError(f"etcd on {', '.join(most_advanced)} has the most recent log and is not running")
+        raise StartPreconditionError(
+            f"etcd on {', '.join(most_advanced)} has the most recent log and is not running"
+        )
 
     async def _fetch_members(self, peer: Peer) -> list[Member]:
         url = get_peer_url(self._plan, peer)
@@ -246,7 +252,7 @@ class EtcdMember:
                 ):
                     items = msgspec.json.decode(await response.read(), type=list[dict[str, Any]])
             except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
-                raise _NotYetError(
+                raise StartPreconditionError(
                     f"etcd on {peer.name} does not answer: {str(error) or 'timeout'}"
                 ) from error
         return [

@@ -5,7 +5,7 @@ from collections.abc import Awaitable, Callable
 
 import msgspec
 
-from chainfill.metastore.manifest import Record, RecordKind
+from chainfill.metastore.manifest import ManifestEntry, RecordKind
 from chainfill.model.config.model import ChainDefinition
 from chainfill.protocol import ChainUpdate, LoadedChildren
 from chainfill.storage import BlobStore, ObjectStoreError
@@ -19,7 +19,7 @@ class ChainView:
         self.definitions: dict[str, ChainDefinition] = {}
         self.object_generation = 0
         self.children = ChildIndex(blobs)
-        self._unloaded: list[Record] = []
+        self._unloaded: list[ManifestEntry] = []
         self._has_unloaded = asyncio.Event()
         self._progress = asyncio.Condition()
 

@@ -21,20 +21,20 @@ from chainfill.protocol import (
     AcquirePermit,
     CancelPermit,
     Channel,
+    CommitRequest,
+    CommitResult,
     GrantPermit,
     LeaderHeartbeat,
     LeaderMessage,
-    Offer,
-    OfferResult,
     ReportCall,
-    RevokeSpares,
+    RevokePrefetchedPermits,
     get_batch_seconds,
     get_leader_idle_seconds,
-    get_spare_lifetime,
+    get_prefetch_lifetime,
     get_worker_idle_seconds,
 )
 from chainfill.rpc.endpoints.permits import CallReport, Permit, PermitRequest
-from chainfill.worker.prefetched_permits import SparePermits, lowers_limits
+from chainfill.worker.prefetched_permits import PrefetchedPermits, lowers_limits
 
 logger = logging.getLogger(__name__)
 
@@ -73,7 +73,7 @@ class LeaderLink:
         self._request_ids = itertools.count()
         self._must_reconnect = False
         self._worker_count = 0
-        self._spares = SparePermits()
+        self._spares = PrefetchedPermits()
 
     def send(self, message: Struct) -> None:
         """Send a message that may be lost."""
@@ -126,7 +126,7 @@ class LeaderLink:
         else:
             self.send_later(ReportCall(report))
 
-    async def offer(self, offer: Offer) -> str | None:
+    async def offer(self, offer: CommitRequest) -> str | None:
         """Return None once the record is committed, or the reason of its refusal."""
         refusal: str | None = await self._request(offer.record.id, offer)
         return refusal
@@ -187,7 +187,7 @@ class LeaderLink:
             )
         self._channel = channel = Channel(socket, LEADER_DECODER)
         self._must_reconnect = False
-        self._spares = SparePermits()  # This session could not revoke those of an earlier one.
+        self._spares = PrefetchedPermits()  # This session could not revoke those of an earlier one.
         try:
             for greeting in self._start_session():
                 channel.send(greeting)
@@ -215,13 +215,13 @@ class LeaderLink:
                     match message:
                         case GrantPermit(request_id, permit):
                             self._accept_permit(request_id, permit)
-                        case RevokeSpares(chain):
+                        case RevokePrefetchedPermits(chain):
                             self._release_spares(chain)
-                        case OfferResult(record_id, refusal):
+                        case CommitResult(record_id, refusal):
                             self._resolve(record_id, refusal)
                         case LeaderHeartbeat(worker_count=worker_count):
                             self._worker_count = worker_count
-                            self._spares.lifetime_seconds = get_spare_lifetime(worker_count)
+                            self._spares.lifetime_seconds = get_prefetch_lifetime(worker_count)
                             self._handle_message(message)
                         case _:
                             self._handle_message(message)

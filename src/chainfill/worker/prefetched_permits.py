@@ -15,7 +15,7 @@ from chainfill.rpc.endpoints.permits import (
 _Key = tuple[str, bool]
 
 
-class SparePermits:
+class PrefetchedPermits:
     def __init__(self) -> None:
         self.lifetime_seconds = MIN_SPARE_LIFETIME_SECONDS
         self._permits: defaultdict[_Key, deque[tuple[float, Permit]]] = defaultdict(deque)
@@ -23,7 +23,7 @@ class SparePermits:
         self._refilling_keys: set[_Key] = set()
 
     def take(self, request: PermitRequest, now: float) -> Permit | None:
-        """Return a permit for `request`, or else set its `spare_count` from the recent demand."""
+        """Return a permit for `request`, or else set its `prefetch_count` from the recent demand."""
         if request.endpoint_index is not None or request.avoided_endpoints or request.call_count > 1:
             return None
         key = _get_key(request)
@@ -34,14 +34,15 @@ class SparePermits:
         if permits and now - permits[-1][0] <= self.lifetime_seconds:
             return permits.pop()[1]
         # Requests that miss together must not each ask for the whole demand.
-        request.spare_count = len(times) - 1 if key not in self._refilling_keys else 0
+        request.prefetch_count = len(times) - 1 if key not in self._refilling_keys else 0
         self._refilling_keys.add(key)
         return None
 
     def add(self, request: PermitRequest, permit: Permit, now: float) -> None:
         self._refilling_keys.discard(_get_key(request))
         self._permits[_get_key(request)].extend(
-            (now, Permit(spare_id, permit.endpoint_index, 1, permit.limits)) for spare_id in permit.spare_ids
+            (now, Permit(spare_id, permit.endpoint_index, 1, permit.limits))
+            for spare_id in permit.prefetched_ids
         )
 
     def release(self, now: float, outdated_chain: str | None = None) -> list[CallReport]:

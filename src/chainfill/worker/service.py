@@ -8,7 +8,7 @@ from functools import partial
 from chainfill.ingest.sources.get_logs.merge_memory import MergeBudget
 from chainfill.metastore.active_config import ActiveConfig
 from chainfill.metastore.connect import open_metadata_store
-from chainfill.metastore.repair_requests import report_damage
+from chainfill.metastore.repair_requests import report_corrupt_object
 from chainfill.metastore.store import MetadataStore
 from chainfill.model.config.model import Config, Endpoint
 from chainfill.protocol import (
@@ -195,7 +195,7 @@ class Worker:
 
     async def _handle_store_error(self, chain: str, error: Exception) -> None:
         if isinstance(error, MissingObjectError | CorruptObjectError):
-            await report_damage(self._store, chain, error.key)
+            await report_corrupt_object(self._store, chain, error.key)
         else:
             self._sinks.set_error(error)
 

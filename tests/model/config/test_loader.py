@@ -207,5 +207,6 @@ def test_changes_name_each_chain_source_and_key_but_no_url(load):
 
 
 def test_import_loads_no_heavy_library():
-    code = "import sys, chainfill.model.config; print({'numba', 'numpy', 'pyarrow', 'eth_abi'} & set(sys.modules))"
+    code = "import sys, chainfill.model.config; "
+    code += "print({'numba', 'numpy', 'pyarrow', 'eth_abi'} & set(sys.modules))"
     assert subprocess.check_output([sys.executable, "-c", code], text=True).strip() == "set()"

@@ -22,7 +22,7 @@ from chainfill.coordinator.head.indexer import build_head_records
 from chainfill.coordinator.head.poll_schedule import MAX_LIVE_POLL_SECONDS, ROUND_TRIPS_PER_POLL, PollSchedule
 from chainfill.coordinator.head.prefetcher import MAX_HEADER_COUNT, HeadPrefetcher
 from chainfill.metastore.chain_state import ChainState
-from chainfill.metastore.manifest import Mutation, Record, RecordKind, ReportHead
+from chainfill.metastore.manifest import ManifestEntry, Mutation, RecordKind, ReportHead
 from chainfill.metastore.replica import ChainReplica
 from chainfill.model.config.model import ChainConfig
 from chainfill.rpc.client import BlockHeader, ChainClient, RpcTransport
@@ -102,16 +102,17 @@ class HeadDriver:
 
     def _has_backlog(self) -> bool:
         """Nobody can read the head while lower blocks are missing, so it gets only calls that are spare."""
-        definition, base_block = self._state.definition, self._state.base_block
+        definition, backfill_end_block = self._state.definition, self._state.backfill_end_block
         if self._has_scheduler_backlog():
             return True
         name = self._chain.definition.name
         is_paced = self._permits.is_backfill_paced(name) or self._permits.get_waiting_count(name)
-        if definition is None or base_block is None or not is_paced:
+        if definition is None or backfill_end_block is None or not is_paced:
             return False
         coverage = self._state.coverage
         return any(
-            coverage.get_prefix_end(RecordKind.EVENTS, source) < base_block for source in definition.sources
+            coverage.get_prefix_end(RecordKind.EVENTS, source) < backfill_end_block
+            for source in definition.sources
         )
 
     def _is_following(self) -> bool:
@@ -308,7 +309,7 @@ class HeadDriver:
                     raise StaleDecisionError
                 return None
 
-    async def _index_blocks(self, command: IndexBlocks, observation: Observation) -> list[Record]:
+    async def _index_blocks(self, command: IndexBlocks, observation: Observation) -> list[ManifestEntry]:
         state, definition, gap = self._state, command.definition, command.gap
         logs = await self._prefetcher.fetch_logs(definition, command.headers, observation.endpoint_index)
         await self._load_children()
@@ -328,7 +329,7 @@ class HeadDriver:
             for definition in self._state.definitions:
                 await self._children.synchronize(self._state.build_child_snapshot(definition))
         except (MissingObjectError, CorruptObjectError) as error:
-            await self._replica.report_damage(error.key)
+            await self._replica.report_corrupt_object(error.key)
             raise
 
     async def _preload_children(self) -> None:

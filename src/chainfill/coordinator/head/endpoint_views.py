@@ -34,7 +34,7 @@ class EndpointView:
                 self.advance_time = now
         self.head = head
 
-    def is_outranked_by(self, other: "EndpointView") -> bool:
+    def is_stale_relative_to(self, other: "EndpointView") -> bool:
         if self.head is None or other.head is None or other.head.hash == self.head.hash:
             return False
         if other.advance_time > self.advance_time + ADVANCE_TOLERANCE_SECONDS:

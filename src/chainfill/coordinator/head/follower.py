@@ -26,8 +26,8 @@ from chainfill.metastore.manifest import (
     AddRecord,
     AppendBlocks,
     BlockId,
+    ManifestEntry,
     Mutation,
-    Record,
     RecordKind,
     ReportHead,
     Rollback,
@@ -115,10 +115,12 @@ class HeadFollower:
 
     def can_index(self, definition: ChainDefinition) -> bool:
         """Blocks above the base can be filtered only when all children through the base are known."""
-        base_block = self._state.base_block
-        if base_block is None or (definition.end_block is not None and definition.end_block <= base_block):
+        backfill_end_block = self._state.backfill_end_block
+        if backfill_end_block is None or (
+            definition.end_block is not None and definition.end_block <= backfill_end_block
+        ):
             return False
-        return self._state.coverage.get_frontier(definition, -1) >= base_block
+        return self._state.coverage.get_frontier(definition, -1) >= backfill_end_block
 
     def list_current_definitions(self, head_block: int) -> list[ChainDefinition]:
         """Return the definitions that are indexed through the tip, and need the blocks up to `head_block`."""
@@ -156,7 +158,7 @@ class HeadFollower:
         if not all(other.has_been_polled for other in self.views):
             self.is_behind = state.tip is None
             return
-        is_outranked = any(view.is_outranked_by(other) for other in self.views)
+        is_outranked = any(view.is_stale_relative_to(other) for other in self.views)
         finalized = None
         if observation.finality is not None and not is_outranked:
             depth, now = state.definitions[-1].finality_depth, observation.monotonic_time
@@ -270,7 +272,7 @@ class HeadFollower:
 
     def _find_gap(self, tip_number: int, new_block_count: int = 0) -> tuple[ChainDefinition, Gap] | None:
         state = self._state
-        assert state.base_block is not None
+        assert state.backfill_end_block is not None
         for definition in filter(self.can_index, state.definitions):
             timelines = list_timelines(definition, RecordKind, [state.coverage])
             first_block = self._find_first_missing(definition)
@@ -285,13 +287,13 @@ class HeadFollower:
 
     def _find_first_missing(self, definition: ChainDefinition) -> int:
         state = self._state
-        assert state.base_block is not None
+        assert state.backfill_end_block is not None
         timelines = list_timelines(definition, RecordKind, [state.coverage])
-        return min(timeline.find_unclaimed(state.base_block + 1) for timeline in timelines)
+        return min(timeline.find_unclaimed(state.backfill_end_block + 1) for timeline in timelines)
 
     def _index_gap(
         self, definition: ChainDefinition, gap: Gap, new_headers: list[BlockHeader]
-    ) -> Steps[list[Record]]:
+    ) -> Steps[list[ManifestEntry]]:
         state = self._state
         stored = yield from _fetch_headers(
             range(gap.first_block, min(gap.last_block, state.blocks[-1].number) + 1)
@@ -301,14 +303,14 @@ class HeadFollower:
         headers = stored + [
             header for header in new_headers if gap.first_block <= header.number <= gap.last_block
         ]
-        records: list[Record] = yield IndexBlocks(definition, gap, headers)
+        records: list[ManifestEntry] = yield IndexBlocks(definition, gap, headers)
         return records
 
     def _advance_finality(
         self, finalized: FinalizedBlock | None, new_headers: list[BlockHeader]
     ) -> list[Mutation]:
         state = self._state
-        assert state.base_block is not None and state.finalized_block is not None
+        assert state.backfill_end_block is not None and state.finalized_block is not None
         new_hashes = {header.number: header.hash for header in new_headers}
 
         def get_hash(number: int) -> bytes | None:
@@ -328,10 +330,10 @@ class HeadFollower:
         lag_limit = MAX_BACKFILL_LAG_BLOCKS if state.pending_definition else MAX_FOLLOWER_LAG_BLOCKS
         if finalized_block - covered > lag_limit:
             covered = finalized_block
-        base_block = min(finalized_block, covered)
-        base_hash = get_hash(base_block)
-        if base_block > state.base_block and base_hash is not None:
-            mutations.append(SetBase(BlockId(base_block, base_hash)))
+        backfill_end_block = min(finalized_block, covered)
+        base_hash = get_hash(backfill_end_block)
+        if backfill_end_block > state.backfill_end_block and base_hash is not None:
+            mutations.append(SetBase(BlockId(backfill_end_block, base_hash)))
         return mutations
 
     def _handle_conflict(self, observation: Observation, conflict: BlockId) -> Steps[None]:

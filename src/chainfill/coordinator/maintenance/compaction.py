@@ -3,7 +3,7 @@
 from collections.abc import Callable, Iterator
 
 from chainfill.metastore.chain_state import ChainState, count_inline_bytes
-from chainfill.metastore.manifest import ObjectBlob, Record
+from chainfill.metastore.manifest import ManifestEntry, ObjectBlob
 
 MERGED_ROW_COUNT = 256 * 1024
 MAX_MERGED_COUNTS = 8192
@@ -18,8 +18,8 @@ UNFINALIZED_RECORD_COUNT = 2048
 
 
 def plan_merge(
-    state: ChainState, is_busy: Callable[[Record], bool], is_backfilling: bool
-) -> list[Record] | None:
+    state: ChainState, is_busy: Callable[[ManifestEntry], bool], is_backfilling: bool
+) -> list[ManifestEntry] | None:
     """During a backfill only inline records are merged: rewriting objects would slow it down."""
     if state.finalized_block is None:
         return None
@@ -34,7 +34,7 @@ def plan_merge(
         or sum(map(count_inline_bytes, unfinalized)) > UNFINALIZED_INLINE_BYTES
     )
 
-    def get_group(record: Record) -> str | None:
+    def get_group(record: ManifestEntry) -> str | None:
         assert state.finalized_block is not None
         if isinstance(record.logs, ObjectBlob) and record.logs.size > LARGE_OBJECT_BYTES:
             return None
@@ -57,17 +57,19 @@ def plan_merge(
     return None
 
 
-def _has_object(record: Record) -> bool:
+def _has_object(record: ManifestEntry) -> bool:
     return any(isinstance(blob, ObjectBlob) for blob in record.blobs)
 
 
-def _is_large_inline_run(run: list[Record]) -> bool:
+def _is_large_inline_run(run: list[ManifestEntry]) -> bool:
     return len(run) > 1 and sum(map(count_inline_bytes, run)) >= MIN_INLINE_BYTES
 
 
-def _split_runs(layer: list[Record], get_group: Callable[[Record], str | None]) -> Iterator[list[Record]]:
+def _split_runs(
+    layer: list[ManifestEntry], get_group: Callable[[ManifestEntry], str | None]
+) -> Iterator[list[ManifestEntry]]:
     """Yield runs of adjacent records of one group that fit in a merged record."""
-    run: list[Record] = []
+    run: list[ManifestEntry] = []
     run_group, row_count, entry_count = None, 0, 0
     for record in layer:
         group = get_group(record)
@@ -87,7 +89,7 @@ def _split_runs(layer: list[Record], get_group: Callable[[Record], str | None]) 
         yield run
 
 
-def _drop_dominant_records(run: list[Record]) -> list[Record]:
+def _drop_dominant_records(run: list[ManifestEntry]) -> list[ManifestEntry]:
     """Rewrite a record only when that at least doubles it, so each row is rewritten O(log n) times."""
     row_count = sum(record.row_count for record in run)
     for index, record in enumerate(run):

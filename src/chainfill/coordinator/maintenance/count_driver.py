@@ -48,7 +48,7 @@ class CountDriver:
         try:
             counted = await counter.count_events(previous.last_block + 1)
         except (MissingObjectError, CorruptObjectError) as error:
-            await self._replica.report_damage(error.key)
+            await self._replica.report_corrupt_object(error.key)
             raise
 
         def decide_mutations() -> list[Mutation]:

@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 
 from chainfill.metastore.coverage import BlockSet
 from chainfill.metastore.event_count import EventLayer, list_event_layers, list_part_pairs
-from chainfill.metastore.manifest import CountEvents, DuplicateRange, ObjectBlob, Record
+from chainfill.metastore.manifest import CountEvents, DuplicateRange, ManifestEntry, ObjectBlob
 from chainfill.metastore.snapshot import Snapshot, slice_layer
 from chainfill.model.config.model import Source
 from chainfill.model.logs import LogBatch
@@ -30,7 +30,7 @@ MAX_UNFINALIZED_BLOCKS_PER_STEP = 8192
 
 
 class _Comparison(NamedTuple):
-    record: Record
+    record: ManifestEntry
     row_mask: int
     overlaps: list[tuple[int, int, int]]
     """The part mask, first block and last block of each run of records in a larger layer."""
@@ -53,7 +53,7 @@ def _share_contracts(matcher: Matcher, first: Source, second: Source, last_block
     return bool((contract_set.get_creation_blocks(larger) >= 0).any())
 
 
-def _build_comparison(record: Record, row_mask: int, larger_layers: list[EventLayer]) -> _Comparison:
+def _build_comparison(record: ManifestEntry, row_mask: int, larger_layers: list[EventLayer]) -> _Comparison:
     overlaps = []
     for layer in larger_layers:
         blocks = BlockSet()
@@ -149,7 +149,7 @@ class EventCounter:
         return counts
 
     async def _read_rows(
-        self, record: Record, row_mask: int, first_block: int, last_block: int
+        self, record: ManifestEntry, row_mask: int, first_block: int, last_block: int
     ) -> AsyncIterator[tuple[LogBatch, NDArray[np.bool_]]]:
         """Yield the logs of `record` in the range, and which of them have a bit of `row_mask`."""
         assert record.logs is not None

@@ -5,11 +5,11 @@ from collections.abc import Sequence
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.repair_requests import RepairRequest, submit_repair_request
 from chainfill.metastore.store import MetadataStore
-from chainfill.rpc.endpoints.omission_stats import EndpointTrust
+from chainfill.rpc.endpoints.omission_stats import EndpointOmissionStats
 
 
 async def repair_suspect_ranges(
-    store: MetadataStore, state: ChainState, trust_states: Sequence[EndpointTrust]
+    store: MetadataStore, state: ChainState, trust_states: Sequence[EndpointOmissionStats]
 ) -> None:
     """Raises `MetadataUnavailableError`."""
     for trust in trust_states:

@@ -20,12 +20,12 @@ from chainfill.protocol import (
     CancelPermit,
     CancelTask,
     Channel,
+    CommitRequest,
+    CommitResult,
     Heartbeat,
     Hello,
     LateChild,
     LeaderHeartbeat,
-    Offer,
-    OfferResult,
     ReportCall,
     TaskFinished,
     TaskStatus,
@@ -185,9 +185,9 @@ class Dispatcher:
                         assigner.idle_sessions.add(session)
                 session.capacity = capacity
                 session.set_error(error)
-            case Offer() if message.chain in self._assigners:
-                callback = partial(_send_offer_result, session, message.record.id)
-                self._assigners[message.chain].chain.committer.submit_offer(message, callback)
+            case CommitRequest() if message.chain in self._assigners:
+                callback = partial(_send_commit_result, session, message.record.id)
+                self._assigners[message.chain].chain.committer.submit_commit_request(message, callback)
             case TaskFinished(task_id, error) if task_id in session.task_chains:
                 assigner = self._assigners[session.task_chains[task_id]]
                 if error is not None:
@@ -203,7 +203,7 @@ class Dispatcher:
         if epoch > revoked_epoch and now - revocation_time >= REVOCATION_INTERVAL_SECONDS:
             self._revocations[chain_name] = (epoch, now)
             for session in self._sessions.values():
-                session.permits.revoke_outdated_spares(chain_name, epoch)
+                session.permits.revoke_outdated_permits(chain_name, epoch)
 
     def _maintain_sessions(self, now: float) -> None:
         # After a stall of its own, the leader has yet to read what the workers sent.
@@ -241,5 +241,5 @@ class Dispatcher:
             chain.worker_error = f"no worker can save segments: {failing[0].error}" if is_blocked else None
 
 
-def _send_offer_result(session: WorkerSession, record_id: str, refusal: str | None) -> None:
-    session.channel.send(OfferResult(record_id, refusal))
+def _send_commit_result(session: WorkerSession, record_id: str, refusal: str | None) -> None:
+    session.channel.send(CommitResult(record_id, refusal))

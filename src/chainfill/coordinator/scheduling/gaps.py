@@ -8,7 +8,7 @@ from chainfill.metastore.manifest import RecordKind
 from chainfill.model.config.model import MAX_BLOCK, ChainDefinition
 
 
-class Timeline(NamedTuple):
+class SourceCoverage(NamedTuple):
     """The events or the children of one source."""
 
     kind: RecordKind
@@ -44,9 +44,9 @@ def list_timelines(
     kinds: Iterable[RecordKind],
     coverages: Sequence[Coverage],
     memo: Coverage | None = None,
-) -> list[Timeline]:
+) -> list[SourceCoverage]:
     return [
-        Timeline(
+        SourceCoverage(
             kind,
             1 << index,
             source.start_block,
@@ -62,11 +62,11 @@ def list_timelines(
     ]
 
 
-def find_lowest_unclaimed(timelines: Iterable[Timeline]) -> int:
+def find_lowest_unclaimed(timelines: Iterable[SourceCoverage]) -> int:
     return min((timeline.find_unclaimed(timeline.start_block) for timeline in timelines), default=MAX_BLOCK)
 
 
-def find_gap(timelines: Sequence[Timeline], first_block: int, last_block: int) -> Gap:
+def find_gap(timelines: Sequence[SourceCoverage], first_block: int, last_block: int) -> Gap:
     """Return the longest range from `first_block` in which the same timelines are unclaimed.
 
     The range ends where another timeline becomes unclaimed, so that the next one fetches both with one

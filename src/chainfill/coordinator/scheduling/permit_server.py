@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from functools import partial
 
-from chainfill.protocol import AcquirePermit, GrantPermit, LeaderMessage, RevokeSpares
+from chainfill.protocol import AcquirePermit, GrantPermit, LeaderMessage, RevokePrefetchedPermits
 from chainfill.rpc.endpoints.local_permits import LocalPermitSource
 from chainfill.rpc.endpoints.permits import Permit, PermitRequest
 
@@ -31,10 +31,10 @@ class PermitServer:
         requests = self._requests.values()
         return any(request.chain == chain_name and request.priority in blocks for _, request in requests)
 
-    def revoke_outdated_spares(self, chain_name: str, limits_epoch: int) -> None:
+    def revoke_outdated_permits(self, chain_name: str, limits_epoch: int) -> None:
         if self._spare_epochs.get(chain_name, limits_epoch) < limits_epoch:
             del self._spare_epochs[chain_name]
-            self._send_message(RevokeSpares(chain_name))
+            self._send_message(RevokePrefetchedPermits(chain_name))
 
     def close(self) -> None:
         for request_id in list(self._requests):
@@ -42,6 +42,6 @@ class PermitServer:
 
     def _send_permit(self, request_id: int, permit: Permit) -> None:
         _, request = self._requests.pop(request_id)
-        if permit.spare_ids:
+        if permit.prefetched_ids:
             self._spare_epochs.setdefault(request.chain, self._permits.get_limits_epoch(request.chain))
         self._send_message(GrantPermit(request_id, permit))

@@ -19,14 +19,14 @@ import msgspec
 
 from chainfill.coordinator.scheduling.gaps import (
     Gap,
-    Timeline,
+    SourceCoverage,
     find_gap,
     find_lowest_unclaimed,
     list_timelines,
 )
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.coverage import BlockSet, Coverage, get_gate_mask, select_sources
-from chainfill.metastore.manifest import Record, RecordKind
+from chainfill.metastore.manifest import ManifestEntry, RecordKind
 from chainfill.model.config.model import MAX_BLOCK, ChainDefinition
 from chainfill.protocol import Task, TaskStatus
 
@@ -132,7 +132,7 @@ class Scheduler:
             if lease.definition.version == definition.version and not lease.task.replaces
         )
 
-    def is_busy(self, record: Record) -> bool:
+    def is_busy(self, record: ManifestEntry) -> bool:
         return record.id in self._replaced_ids or record.id in self.repair_ids
 
     def drop_finished_repairs(self) -> None:
@@ -150,7 +150,7 @@ class Scheduler:
                 return self._lease(definition, gap)
         return self._lease_repair()
 
-    def lease_merge(self, records: list[Record]) -> Task:
+    def lease_merge(self, records: list[ManifestEntry]) -> Task:
         gap = Gap(records[0].first_block, records[-1].last_block, 0, 0)
         return self._lease(self._state.definitions[-1], gap, tuple(records))
 
@@ -339,7 +339,7 @@ class Scheduler:
     def _get_gate_frontier(self, definition: ChainDefinition, kind: RecordKind, source_mask: int) -> int:
         return self._state.coverage.get_frontier(definition, get_gate_mask(definition, kind, source_mask))
 
-    def _is_gate_open(self, definition: ChainDefinition, timeline: Timeline) -> bool:
+    def _is_gate_open(self, definition: ChainDefinition, timeline: SourceCoverage) -> bool:
         frontier = self._get_gate_frontier(definition, RecordKind.CHILDREN, timeline.source_bit)
         return frontier >= self._get_last_block(definition)
 
@@ -399,7 +399,7 @@ class Scheduler:
                 return self._lease(definition, Gap(record.first_block, record.last_block, *masks), (record,))
         return None
 
-    def _lease(self, definition: ChainDefinition, gap: Gap, replaces: tuple[Record, ...] = ()) -> Task:
+    def _lease(self, definition: ChainDefinition, gap: Gap, replaces: tuple[ManifestEntry, ...] = ()) -> Task:
         state = self._state
         gate_mask = get_gate_mask(definition, RecordKind.EVENTS, gap.event_mask)
         gate_mask |= get_gate_mask(definition, RecordKind.CHILDREN, gap.child_mask)
@@ -414,7 +414,7 @@ class Scheduler:
             last_block=gap.last_block,
             event_mask=gap.event_mask,
             child_mask=gap.child_mask,
-            ungated_mask=sum(
+            pending_discovery_mask=sum(
                 bit for bit in bits if state.coverage.get_frontier(definition, bit) < gap.last_block
             ),
             head_block=state.head_report.head_block if state.head_report else gap.last_block,
@@ -427,7 +427,7 @@ class Scheduler:
 
     def _add_lease(self, task: Task, definition: ChainDefinition) -> None:
         self.leases[task.id] = Lease(task, definition, TaskStatus(task.id, task.first_block, task.last_block))
-        if task.ungated_mask:
+        if task.pending_discovery_mask:
             self.ungated_leases[task.id] = self.leases[task.id]
         self._replaced_ids.update(record.id for record in task.replaces)
         for kind in _get_gap_masks(task):
@@ -440,7 +440,7 @@ class Scheduler:
             for blocks in _get_sets(coverage, lease.task, lease.definition):
                 blocks.remove(first_block, lease.task.last_block)
 
-    def _list_timelines(self, definition: ChainDefinition, *kinds: RecordKind) -> list[Timeline]:
+    def _list_timelines(self, definition: ChainDefinition, *kinds: RecordKind) -> list[SourceCoverage]:
         coverage = self._state.coverage
         if self._removal_count != coverage.removal_count:
             self._removal_count, self._memo = coverage.removal_count, Coverage()
@@ -450,8 +450,8 @@ class Scheduler:
         return self._data if event_mask else self._discovery
 
     def _get_last_block(self, definition: ChainDefinition) -> int:
-        base_block = -1 if self._state.base_block is None else self._state.base_block
-        return min(base_block, MAX_BLOCK if definition.end_block is None else definition.end_block)
+        backfill_end_block = -1 if self._state.backfill_end_block is None else self._state.backfill_end_block
+        return min(backfill_end_block, MAX_BLOCK if definition.end_block is None else definition.end_block)
 
     def _get_min_split_calls(self, status: TaskStatus) -> float:
         """Each filter starts anew after a split, and a task with more filters makes more calls at once."""
@@ -467,7 +467,7 @@ class Scheduler:
 
     def _is_oversized(self, lease: Lease) -> bool:
         max_calls = MAX_TASK_OVERSIZE * self._get_task_calls(lease.status)
-        if lease.task.ungated_mask:
+        if lease.task.pending_discovery_mask:
             max_calls = min(max_calls, MAX_UNGATED_TASK_CALLS)
         return lease.status.remaining_calls > max_calls and not lease.task.replaces
 
@@ -482,7 +482,7 @@ def _start_splits(leases: list[Lease]) -> list[str]:
     return [lease.task.id for lease in leases]
 
 
-def _get_record_mask(definition: ChainDefinition, record: Record) -> int:
+def _get_record_mask(definition: ChainDefinition, record: ManifestEntry) -> int:
     return sum(
         1 << index for index, source in enumerate(definition.sources) if source.fingerprint in record.sources
     )

@@ -12,7 +12,7 @@ import msgspec
 
 from chainfill.coordinator.scheduling.permit_server import PermitServer
 from chainfill.metastore.chain_state import ChainState
-from chainfill.metastore.manifest import Record, RecordKind
+from chainfill.metastore.manifest import ManifestEntry, RecordKind
 from chainfill.metastore.snapshot import slice_layer
 from chainfill.model.config.model import MAX_BLOCK
 from chainfill.protocol import (
@@ -105,7 +105,7 @@ class WorkerSession:
             (max(first - 1, last) for first, last in ranges.values()), default=MAX_BLOCK
         )
         ranges = {key: (first, last) for key, (first, last) in ranges.items() if first <= last}
-        records: list[Record] = []
+        records: list[ManifestEntry] = []
         for (kind, sources), layer in state.layers.items():
             needed = [ranges[key] for key in sources if key in ranges] if kind is RecordKind.CHILDREN else []
             if needed:

@@ -171,7 +171,7 @@ class TaskAssigner:
     def _can_save_block(self, lease: Lease, block: int) -> bool:
         """Tell whether `block` is fetched, and its record waits for nothing but the worker."""
         fetched_blocks = range(block, lease.status.next_block)
-        if not fetched_blocks or lease.task.ungated_mask or self.chain.worker_error:
+        if not fetched_blocks or lease.task.pending_discovery_mask or self.chain.worker_error:
             return False
         # A record needs the header of its last block.
         return not self._owners[lease.task.id].permits.is_waiting(self.chain.name, fetched_blocks)

@@ -44,10 +44,10 @@ def estimate_remaining_calls(state: ChainState, tasks: Iterable[tuple[int, TaskS
         for first_block, status in tasks
         if status.calls_per_block
     )
-    if not measured or state.base_block is None:
+    if not measured or state.backfill_end_block is None:
         return 0.0
     definition = state.definitions[-1]
-    last_block = min(state.base_block, definition.end_block or MAX_BLOCK)
+    last_block = min(state.backfill_end_block, definition.end_block or MAX_BLOCK)
     fetched = state.coverage.find_missing_blocks(definition).list_gaps(0, last_block)
     fetched += [(first_block, next_block - 1) for next_block, _, first_block in measured]
     first_blocks, last_blocks = (

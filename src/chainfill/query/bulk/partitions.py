@@ -4,7 +4,7 @@ import math
 
 import numpy as np
 
-from chainfill.metastore.manifest import Record
+from chainfill.metastore.manifest import ManifestEntry
 from chainfill.query.bulk.tasks import Partition, ScanTask
 from chainfill.query.filters import EventFilter
 from chainfill.query.positions import ScanRange
@@ -65,7 +65,7 @@ class PartitionPlanner:
         return self._count_rows_before(last_block + 1) - self._count_rows_before(first_block)
 
 
-def _count_record_rows(record: Record, source_mask: int, event_filter: EventFilter) -> int:
+def _count_record_rows(record: ManifestEntry, source_mask: int, event_filter: EventFilter) -> int:
     from_time, to_time = event_filter.from_time or 0, event_filter.to_time or math.inf
     if record.last_timestamp < from_time or record.first_timestamp > to_time:
         return 0

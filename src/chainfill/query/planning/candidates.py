@@ -4,7 +4,7 @@ from collections import deque
 from collections.abc import Iterator, Sequence
 from itertools import islice
 
-from chainfill.metastore.manifest import ObjectBlob, Record
+from chainfill.metastore.manifest import ManifestEntry, ObjectBlob
 from chainfill.query.planning.catalog import find_overlap
 from chainfill.query.planning.merged_index import MergedIndex
 from chainfill.query.planning.spans import MAX_UNMERGED_SEGMENTS, Candidate, MergedSpan, Span, get_logs
@@ -30,12 +30,12 @@ class CandidateStream:
         self._blocks = blocks
         self._step = -1 if descending else 1
         self._spans = deque(spans[index] for index in find_overlap(spans, *blocks)[:: self._step])
-        self._unprobed_records: deque[Record] = deque()
+        self._unprobed_records: deque[ManifestEntry] = deque()
         self._batch_size = 1
         self._candidates: Iterator[Candidate] = iter(())
         self._lookahead: deque[Candidate] = deque()
         self.first_span = self._spans[0] if self._spans else None
-        self.last_probed_record: Record | None = None
+        self.last_probed_record: ManifestEntry | None = None
 
     @property
     def is_fully_probed(self) -> bool:
@@ -76,7 +76,7 @@ class CandidateStream:
         self.last_probed_record = records[-1]
         return count
 
-    async def _probe_record(self, record: Record) -> bytes:
+    async def _probe_record(self, record: ManifestEntry) -> bytes:
         if not self._clauses:
             segment = await self._reader.open_segment(get_logs(record))
             return b"\1" * segment.footer.row_group_count
@@ -87,7 +87,7 @@ class CandidateStream:
             return bytes(marks)
         return bytes(mark_row_groups(*await self._reader.read_postings(get_logs(record)), self._clauses))
 
-    async def _probe_merged_index(self, record: Record, blob: ObjectBlob) -> bytearray | None:
+    async def _probe_merged_index(self, record: ManifestEntry, blob: ObjectBlob) -> bytearray | None:
         """Use what the merge has done since the scan began. It has far more reads in flight than a scan."""
         index = None if blob.checksum in self._index.locations else await self._index.wait_for_index(blob)
         if location := self._index.locations.get(blob.checksum):

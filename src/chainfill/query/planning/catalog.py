@@ -6,7 +6,7 @@ from functools import cached_property
 from itertools import chain
 from operator import attrgetter
 
-from chainfill.metastore.manifest import Record
+from chainfill.metastore.manifest import ManifestEntry
 from chainfill.query.planning.index_runs import RunLocation
 from chainfill.query.planning.spans import InlineSpan, MergedSpan, Span
 from chainfill.storage.reader import is_segment
@@ -15,7 +15,7 @@ _get_first_block = attrgetter("first_block")
 _get_last_block = attrgetter("last_block")
 
 
-def find_overlap(items: Sequence[Record | Span], first_block: int, last_block: int) -> range:
+def find_overlap(items: Sequence[ManifestEntry | Span], first_block: int, last_block: int) -> range:
     if items and first_block <= items[0].last_block and items[-1].first_block <= last_block:
         # The common case. Each step of a search would miss the CPU cache.
         return range(len(items))
@@ -24,7 +24,7 @@ def find_overlap(items: Sequence[Record | Span], first_block: int, last_block: i
 
 
 def _build_spans(
-    layer: Sequence[Record], start: int, locations: Mapping[int, RunLocation]
+    layer: Sequence[ManifestEntry], start: int, locations: Mapping[int, RunLocation]
 ) -> dict[Span, int]:
     """Return each span from the record `start` on, with the index after that of its last record."""
     stops: dict[Span, int] = {}
@@ -48,7 +48,7 @@ class LayerCatalog:
 
     def __init__(
         self,
-        layer: tuple[Record, ...],
+        layer: tuple[ManifestEntry, ...],
         locations: Mapping[int, RunLocation],
         previous: "LayerCatalog | None" = None,
     ) -> None:
@@ -72,10 +72,10 @@ class LayerCatalog:
         self.spans: list[Span] = list(self._layer_stops)
 
     @cached_property
-    def records(self) -> list[Record]:
+    def records(self) -> list[ManifestEntry]:
         """Those that have rows."""
         return list(chain.from_iterable(span.records for span in self.spans))
 
     @cached_property
-    def untimed_records(self) -> list[Record]:
+    def untimed_records(self) -> list[ManifestEntry]:
         return [record for record in self.records if not (record.first_timestamp and record.last_timestamp)]

@@ -11,7 +11,7 @@ from functools import cached_property
 import numpy as np
 from numpy.typing import NDArray
 
-from chainfill.metastore.manifest import Blob, Record
+from chainfill.metastore.manifest import Blob, ManifestEntry
 from chainfill.query.planning.index_runs import MAX_ROW_GROUPS, CorruptRunError, RunLocation, RunProber
 from chainfill.storage.cache.lru import LruCache
 from chainfill.storage.index.keys import Clause
@@ -27,11 +27,11 @@ MIN_CACHED_MATCHES = 4096
 """The marks of keys in this many row groups are cached: those of sources, events and busy pools."""
 CLAUSE_CACHE_BYTES = 2 << 20
 
-Candidate = tuple[Record, bytes]
+Candidate = tuple[ManifestEntry, bytes]
 """A record and the marks of its row groups."""
 
 
-def get_logs(record: Record) -> Blob:
+def get_logs(record: ManifestEntry) -> Blob:
     assert record.logs is not None
     return record.logs
 
@@ -40,7 +40,7 @@ class Span:
     """Segments that are in no run."""
 
     def __init__(self, first_block: int) -> None:
-        self.records: list[Record] = []
+        self.records: list[ManifestEntry] = []
         self.first_block = self.last_block = first_block
         self.locations: list[RunLocation] = []
         self._group_bounds = [0]
@@ -49,7 +49,7 @@ class Span:
     def can_append(self, location: RunLocation | None) -> bool:
         return len(self.records) < MAX_UNMERGED_SEGMENTS
 
-    def append(self, record: Record, location: RunLocation | None) -> None:
+    def append(self, record: ManifestEntry, location: RunLocation | None) -> None:
         self.records.append(record)
         self.last_block = record.last_block
 
@@ -104,7 +104,7 @@ class MergedSpan(Span):
         assert location is not None
         return location.run is self.locations[-1].run or self._group_bounds[-1] < MIN_MERGED_ROW_GROUPS
 
-    def append(self, record: Record, location: RunLocation | None) -> None:
+    def append(self, record: ManifestEntry, location: RunLocation | None) -> None:
         assert location is not None
         super().append(record, location)
         self.locations.append(location)

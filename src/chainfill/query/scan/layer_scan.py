@@ -10,7 +10,7 @@ from operator import attrgetter
 
 import numpy as np
 
-from chainfill.metastore.manifest import Record
+from chainfill.metastore.manifest import ManifestEntry
 from chainfill.model.logs import LogBatch
 from chainfill.query.filters import EventFilter
 from chainfill.query.planning.candidates import CandidateStream
@@ -157,7 +157,7 @@ class LayerScan:
             else:
                 self._probed_segment_count += await candidates.probe()
 
-    def _get_blocks(self, record: Record) -> tuple[int, int]:
+    def _get_blocks(self, record: ManifestEntry) -> tuple[int, int]:
         return max(self._first_block, record.first_block), min(self._last_block, record.last_block)
 
     async def _fetch_segment(self, candidate: Candidate) -> Segment:
@@ -202,7 +202,7 @@ class LayerScan:
             await gather_or_cancel(downloads)
         return self._prefetched[key]
 
-    async def _download_row_groups(self, record: Record, indexes: Sequence[int]) -> None:
+    async def _download_row_groups(self, record: ManifestEntry, indexes: Sequence[int]) -> None:
         segment, blocks = await self._reader.open_segment(get_logs(record)), self._get_blocks(record)
         groups = {index: segment.footer.get_row_group(index) for index in indexes}
         groups = {

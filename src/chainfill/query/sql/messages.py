@@ -2,7 +2,7 @@
 
 from msgspec import Struct
 
-from chainfill.metastore.manifest import Record
+from chainfill.metastore.manifest import ManifestEntry
 from chainfill.metastore.snapshot import LayerKey, Snapshot
 
 MAX_CONCURRENT_QUERIES = 2
@@ -16,7 +16,7 @@ class LayerRecords(Struct, tag=True):
 
     chain: str
     key: LayerKey
-    records: tuple[Record, ...]
+    records: tuple[ManifestEntry, ...]
 
 
 class ChainInput(Struct):

@@ -13,7 +13,7 @@ from threading import Event
 import duckdb
 import msgspec
 
-from chainfill.metastore.manifest import Record
+from chainfill.metastore.manifest import ManifestEntry
 from chainfill.metastore.snapshot import LayerKey
 from chainfill.model.config.model import ApiConfig
 from chainfill.query.bulk.dispatcher import WorkerChannel, exit_on_hangup
@@ -60,7 +60,7 @@ def _answer_connection(connection: socket.socket, engine: QueryEngine, group: Sc
 
 def _receive_request(connection: socket.socket) -> messages.QueryRequest:
     """Return the request, with the records that preceded it in its snapshots."""
-    records: dict[str, dict[LayerKey, list[Record]]] = defaultdict(lambda: defaultdict(list))
+    records: dict[str, dict[LayerKey, list[ManifestEntry]]] = defaultdict(lambda: defaultdict(list))
     while isinstance(message := _request_decoder.decode(receive_frame(connection)), messages.LayerRecords):
         records[message.chain][message.key] += message.records
     request: messages.QueryRequest = message

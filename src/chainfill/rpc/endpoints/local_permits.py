@@ -5,7 +5,7 @@ import math
 from collections.abc import Callable, Mapping
 
 from chainfill.model.config.model import ChainConfig
-from chainfill.rpc.endpoints.omission_stats import EndpointTrust
+from chainfill.rpc.endpoints.omission_stats import EndpointOmissionStats
 from chainfill.rpc.endpoints.permits import (
     CallReport,
     EndpointStatus,
@@ -94,7 +94,7 @@ class LocalPermitSource:
     def get_stall_reason(self, chain: str) -> str | None:
         return self._pool.get_stall_reason(chain, self._loop.time())
 
-    def list_trust_states(self, chain: str) -> list[EndpointTrust]:
+    def list_trust_states(self, chain: str) -> list[EndpointOmissionStats]:
         return self._pool.list_trust_states(chain)
 
     def describe_endpoints(self, chain: str) -> list[EndpointStatus]:

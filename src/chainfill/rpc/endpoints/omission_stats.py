@@ -4,7 +4,7 @@ import math
 
 from msgspec import Struct
 
-from chainfill.rpc.endpoints.permits import CallReport, Canary
+from chainfill.rpc.endpoints.permits import CallReport, ReferenceLog
 from chainfill.rpc.endpoints.unconfirmed_ranges import BlockRange, UnconfirmedRanges
 
 ACCEPTED_RISK = 1e-9
@@ -23,20 +23,20 @@ RECENT_WEIGHT = 1 / 32
 LAG_MEMORY_SECONDS = 600.0
 
 
-class SavedTrust(Struct):
+class SavedOmissionStats(Struct):
     """What the next leader takes over."""
 
     has_omitted_logs: bool = False
     truncation_count: int | None = None
-    canary: Canary | None = None
+    canary: ReferenceLog | None = None
     history_checksum: int | None = None
     unconfirmed_ranges: list[BlockRange] = []
 
 
-class EndpointTrust:
+class EndpointOmissionStats:
     def __init__(self) -> None:
         self.omission_count = 0
-        self.has_sent_stray_logs = False
+        self.has_sent_unrequested_logs = False
         self.max_anchored_log_count = 0
         self.truncation_count: int | None = None
         self.lowest_log_block: int | None = None
@@ -44,8 +44,8 @@ class EndpointTrust:
         """The highest head seen."""
         self.finalized_block: int | None = None
         self.head_time = -math.inf
-        self.canary: Canary | None = None
-        self.recent_canary: Canary | None = None
+        self.canary: ReferenceLog | None = None
+        self.recent_canary: ReferenceLog | None = None
         self.history_checksum: int | None = None
         self.unconfirmed_ranges = UnconfirmedRanges()
         self._nonempty_count = 0
@@ -58,8 +58,8 @@ class EndpointTrust:
     def lowest_head(self) -> int:
         return (self.head_block or 0) - self._lag
 
-    def export_state(self) -> SavedTrust:
-        return SavedTrust(
+    def export_state(self) -> SavedOmissionStats:
+        return SavedOmissionStats(
             self.omission_count > 0,
             self.truncation_count,
             self.canary,
@@ -67,7 +67,7 @@ class EndpointTrust:
             self.unconfirmed_ranges.list_ranges(),
         )
 
-    def import_state(self, saved: SavedTrust) -> None:
+    def import_state(self, saved: SavedOmissionStats) -> None:
         # The share of omissions is measured anew, from a cautious start.
         self.omission_count = int(saved.has_omitted_logs)
         self.truncation_count = saved.truncation_count
@@ -97,7 +97,7 @@ class EndpointTrust:
         self._recent_omission_share *= (1 - RECENT_WEIGHT) ** nonempty_count
         if not self.omission_count:
             self.unconfirmed_ranges.record_clean_answers(nonempty_count)
-        self.has_sent_stray_logs |= report.has_stray_logs
+        self.has_sent_unrequested_logs |= report.has_unrequested_logs
         self._empty_count += report.is_empty
         # A probe's finding has no permit. It replaces even a lower canary, which may have been pruned.
         if report.canary is not None and not (

@@ -46,11 +46,11 @@ class PermitRequest(Struct, omit_defaults=True):
     """Bit mask of endpoints to use only when no other is healthy."""
     last_block: int = 0
     is_topic_scan: bool = False
-    spare_count: int = 0
+    prefetch_count: int = 0
     """How many more such requests the caller expects to make soon."""
 
 
-class Canary(Struct, frozen=True, array_like=True):
+class ReferenceLog(Struct, frozen=True, array_like=True):
     """A log that the endpoint has served. Asking for it again tests whether the endpoint omits logs."""
 
     block_number: int
@@ -82,10 +82,10 @@ class EndpointLimits(Struct, frozen=True, omit_defaults=True):
     required_answers: int = 20
     """Agreeing answers that prove a range empty when no log witnesses it."""
     has_omitted_logs: bool = False
-    has_sent_stray_logs: bool = False
-    canary: Canary | None = None
+    has_sent_unrequested_logs: bool = False
+    canary: ReferenceLog | None = None
     """The lowest known log."""
-    recent_canary: Canary | None = None
+    recent_canary: ReferenceLog | None = None
     """A log near the block that was finalized during the last probe."""
     max_log_count: int = 0
     """The most logs seen in one response. No hidden cap lies far below it."""
@@ -111,8 +111,8 @@ class Permit(Struct, omit_defaults=True):
     probe_from_block: int | None = None
     """Set when the holder must first examine the endpoint: chain id, head, and history from this block."""
     checks_head_only: bool = False
-    spare_ids: list[int] = []
-    """Further permits for one call each, on any blocks. See `SparePermits`."""
+    prefetched_ids: list[int] = []
+    """Further permits for one call each, on any blocks. See `PrefetchedPermits`."""
 
 
 class QueryShape(Struct, frozen=True, array_like=True):
@@ -152,12 +152,12 @@ class CallReport(Struct, omit_defaults=True):
 
     log_count: int = 0
     lowest_log_block: int | None = None
-    canary: Canary | None = None
+    canary: ReferenceLog | None = None
     canary_count: int = 0
     """Known logs that the endpoint has returned again."""
     is_anchored: bool = False
     is_empty: bool = False
-    has_stray_logs: bool = False
+    has_unrequested_logs: bool = False
     omission_count: int = 0
     """Earlier answers of the endpoint that proved to lack logs."""
     truncation_count: int | None = None
@@ -177,13 +177,13 @@ class CallReport(Struct, omit_defaults=True):
 
     is_probe: bool = False
     history_start: int | None = None
-    recent_canary: Canary | None = None
+    recent_canary: ReferenceLog | None = None
 
 
 def lowers_trust(report: CallReport) -> bool:
     """Tell whether `report` shows that the endpoint's answers prove less than its permits may have said."""
     return (
-        report.has_stray_logs
+        report.has_unrequested_logs
         or report.omission_count > 0
         or report.truncation_count is not None
         or report.missing_block is not None

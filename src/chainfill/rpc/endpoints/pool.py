@@ -17,7 +17,7 @@ import msgspec
 
 from chainfill.model.config.model import ChainConfig
 from chainfill.rpc.endpoints.limits import CapValues
-from chainfill.rpc.endpoints.omission_stats import EndpointTrust, SavedTrust
+from chainfill.rpc.endpoints.omission_stats import EndpointOmissionStats, SavedOmissionStats
 from chainfill.rpc.endpoints.permits import (
     HEAD_PRIORITY,
     STALL_SECONDS,
@@ -61,7 +61,7 @@ class _QueueKey(NamedTuple):
 class _SavedEndpoint(msgspec.Struct):
     caps: CapValues
     estimated_limit: float | None
-    trust: SavedTrust = msgspec.field(default_factory=SavedTrust)
+    trust: SavedOmissionStats = msgspec.field(default_factory=SavedOmissionStats)
     rate: float = 0.0
 
 
@@ -206,7 +206,7 @@ class EndpointPool:
     def allows_topic_scans(self, chain_name: str) -> bool:
         return not all(state.caps.values.requires_address for state in self._get_usable_endpoints(chain_name))
 
-    def list_trust_states(self, chain_name: str) -> list[EndpointTrust]:
+    def list_trust_states(self, chain_name: str) -> list[EndpointOmissionStats]:
         return [state.trust for state in self._chains[chain_name].endpoints]
 
     def describe_endpoints(self, chain_name: str) -> list[EndpointStatus]:
@@ -346,10 +346,10 @@ class EndpointPool:
         call_count = min(
             request.call_count, state.caps.values.max_batch_size, max(2, int(state.limiter.rate / 4))
         )
-        spare_ids = list(itertools.islice(self._tickets, self._count_spares(chain, state, request)))
-        grant = state.grant(call_count + len(spare_ids), key.is_head, key.is_pinned, now)
-        state.in_flight_count += len(spare_ids)
-        self._leases.update(dict.fromkeys(spare_ids, _Lease(state, grant, 1)))
+        prefetched_ids = list(itertools.islice(self._tickets, self._count_spares(chain, state, request)))
+        grant = state.grant(call_count + len(prefetched_ids), key.is_head, key.is_pinned, now)
+        state.in_flight_count += len(prefetched_ids)
+        self._leases.update(dict.fromkeys(prefetched_ids, _Lease(state, grant, 1)))
         self._leases[ticket] = _Lease(state, grant, call_count)
         if not key.is_head:
             chain.grant_time = now
@@ -358,16 +358,18 @@ class EndpointPool:
             if key.is_pinned and state.probe_id:
                 state.next_probe_time = now + PROBE_TIMEOUT
         query_caps = None if key.is_pinned else state.caps.draw_query_caps(now)
-        return Permit(ticket, endpoint_index, call_count, state.get_limits(query_caps), spare_ids=spare_ids)
+        return Permit(
+            ticket, endpoint_index, call_count, state.get_limits(query_caps), prefetched_ids=prefetched_ids
+        )
 
     def _count_spares(self, chain: _Chain, state: EndpointState, request: PermitRequest) -> int:
         """Under a rate limit there are none, since each call has to wait for those of lower blocks."""
-        if not request.spare_count or state.limiter.has_limit or not state.is_healthy:
+        if not request.prefetch_count or state.limiter.has_limit or not state.is_healthy:
             return 0
         widest_request = PermitRequest("", chain.start_block, last_block=chain.get_best_head())
         if self._get_ineligibility(chain, state, widest_request):
             return 0
-        return min(request.spare_count, int(state.limiter.rate * SPARE_PERMIT_SECONDS))
+        return min(request.prefetch_count, int(state.limiter.rate * SPARE_PERMIT_SECONDS))
 
     @staticmethod
     def _is_probed(chain: _Chain, state: EndpointState) -> bool:

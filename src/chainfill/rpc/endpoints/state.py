@@ -4,7 +4,7 @@ import math
 
 from chainfill.model.config.model import Endpoint
 from chainfill.rpc.endpoints.limits import EndpointCaps
-from chainfill.rpc.endpoints.omission_stats import EndpointTrust
+from chainfill.rpc.endpoints.omission_stats import EndpointOmissionStats
 from chainfill.rpc.endpoints.permits import CallReport, EndpointLimits, EndpointStatus, Outcome
 from chainfill.rpc.endpoints.rate_limiter import Grant, RateLimiter
 
@@ -35,7 +35,7 @@ class EndpointState:
         self.endpoint = endpoint
         self.limiter = limiter
         self.caps = EndpointCaps()
-        self.trust = EndpointTrust()
+        self.trust = EndpointOmissionStats()
         self.has_alternative = False
         self.exclusion_reason: str | None = None
         self.wrong_chain_reason: str | None = None
@@ -98,7 +98,7 @@ class EndpointState:
             has_rate_limit=self.limiter.has_limit,
             required_answers=trust.get_required_answers(),
             has_omitted_logs=trust.omission_count > 0,
-            has_sent_stray_logs=trust.has_sent_stray_logs,
+            has_sent_unrequested_logs=trust.has_sent_unrequested_logs,
             canary=trust.canary,
             recent_canary=trust.recent_canary,
             max_log_count=values.max_log_count,

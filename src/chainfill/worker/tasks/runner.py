@@ -17,11 +17,11 @@ from chainfill.ingest.sources.get_logs.merge_memory import MergeBudget
 from chainfill.ingest.sources.get_logs.planner import FetchHint
 from chainfill.ingest.sources.get_logs.range_fetcher import FetchedRange, RangeFetcher
 from chainfill.metastore.coverage import get_gate_mask, get_parent_mask, split_by_depth
-from chainfill.metastore.manifest import Record, RecordKind
+from chainfill.metastore.manifest import ManifestEntry, RecordKind
 from chainfill.model.config.model import ChainConfig, Endpoint
 from chainfill.model.logs import LogBatch
 from chainfill.model.matching import Children
-from chainfill.protocol import LateChild, Offer, Task, TaskStatus
+from chainfill.protocol import CommitRequest, LateChild, Task, TaskStatus
 from chainfill.rpc.client import ChainClient, RpcTransport
 from chainfill.runtime.errors import ChainfillError
 from chainfill.storage import BlobStore
@@ -77,7 +77,12 @@ class TaskRunner:
     @property
     def movable_calls(self) -> float:
         """The calls that `stop` would give back, less those that it would waste."""
-        if self._fetcher is None or not self.is_fetching or self.task.replaces or self.task.ungated_mask:
+        if (
+            self._fetcher is None
+            or not self.is_fetching
+            or self.task.replaces
+            or self.task.pending_discovery_mask
+        ):
             return 0
         return self._fetcher.remaining_calls - 2 * self._fetcher.hint.calls_per_task
 
@@ -127,12 +132,14 @@ class TaskRunner:
         if task.event_mask:
             stages.append((RecordKind.EVENTS, task.event_mask))
         source_mask = task.event_mask | get_parent_mask(definition, task.child_mask)
-        await self._view.wait_for_frontier(definition, source_mask & ~task.ungated_mask, task.last_block)
+        await self._view.wait_for_frontier(
+            definition, source_mask & ~task.pending_discovery_mask, task.last_block
+        )
         self._fetcher = RangeFetcher(
             self._client,
             self._matcher,
             source_mask,
-            task.ungated_mask,
+            task.pending_discovery_mask,
             task.first_block,
             task.last_block,
             task.head_block,
@@ -142,7 +149,7 @@ class TaskRunner:
         )
         ranges = self._fetch_ranges(self._fetcher)
         for kind, mask in stages:
-            if gate_mask := get_gate_mask(definition, kind, mask) & task.ungated_mask:
+            if gate_mask := get_gate_mask(definition, kind, mask) & task.pending_discovery_mask:
                 spool = Spool(self._resources.spool_space)
                 self._spools.append(spool)
                 group.create_task(_fill_spool(ranges, spool))
@@ -199,7 +206,7 @@ class TaskRunner:
 
     def _select_events(self, logs: LogBatch) -> LogBatch:
         task, fetcher = self.task, self._fetcher
-        if not (task.ungated_mask or task.child_mask):
+        if not (task.pending_discovery_mask or task.child_mask):
             return logs  # The fetcher has filtered them with complete child sets.
         assert fetcher is not None
         masks = self._matcher.match(logs, task.event_mask)
@@ -246,7 +253,7 @@ class TaskRunner:
                 await sink.append(LogBatch.empty(), record.last_block, record.last_block_hash, children)
                 await asyncio.sleep(0)  # Inline records never yield, and heartbeats must go on.
 
-    async def _read_children(self, record: Record) -> Children | None:
+    async def _read_children(self, record: ManifestEntry) -> Children | None:
         if record.children is None:
             return None
         children = Children.from_bytes(await self._resources.blobs.read_bytes(record.children))
@@ -261,7 +268,7 @@ class TaskRunner:
             kind,
             sources,
             self._upload_record,
-            partial(self._offer_record, frontiers),
+            partial(self._request_commit, frontiers),
             self._fetch_block_hash,
             is_single_record=bool(self.task.replaces),
             has_block_counts=self.task.keeps_block_counts,
@@ -271,10 +278,10 @@ class TaskRunner:
     async def _fetch_block_hash(self, block_number: int) -> bytes:
         return (await self._client.get_finalized_header(block_number)).hash
 
-    async def _upload_record(self, builder: RecordBuilder) -> Record:
+    async def _upload_record(self, builder: RecordBuilder) -> ManifestEntry:
         return await builder.save(self._resources.blobs, self._definition.key, self._view.object_generation)
 
-    async def _offer_record(self, frontiers: dict[int, int], record: Record) -> None:
+    async def _request_commit(self, frontiers: dict[int, int], record: ManifestEntry) -> None:
         """`frontiers` maps the last block of each range to the frontier that filtered it."""
         task = self.task
         # A range that was filtered too early caps the frontier of the whole record.
@@ -285,7 +292,9 @@ class TaskRunner:
         ]
         frontier = min(short, default=record.last_block)
         replaces = tuple(replaced.id for replaced in task.replaces)
-        offer = Offer(task.chain, task.definition_version, task.branch_epoch, frontier, record, replaces)
+        offer = CommitRequest(
+            task.chain, task.definition_version, task.branch_epoch, frontier, record, replaces
+        )
         if (refusal := await self._resources.link.offer(offer)) is not None:
             raise TaskError(f"blocks {record.first_block} to {record.last_block} were refused: {refusal}")
 

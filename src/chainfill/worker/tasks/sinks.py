@@ -7,7 +7,7 @@ import time
 from collections.abc import Awaitable, Callable, Collection, Mapping
 from dataclasses import dataclass
 
-from chainfill.metastore.manifest import Record, RecordKind
+from chainfill.metastore.manifest import ManifestEntry, RecordKind
 from chainfill.model.logs import LogBatch
 from chainfill.model.matching import Children
 from chainfill.runtime.budget import Budget
@@ -38,9 +38,9 @@ class SinkTarget:
     chain: str
     kind: RecordKind
     sources: tuple[str, ...]
-    upload_record: Callable[[RecordBuilder], Awaitable[Record]]
+    upload_record: Callable[[RecordBuilder], Awaitable[ManifestEntry]]
     """Repeated after an `ObjectStoreError`."""
-    offer_record: Callable[[Record], Awaitable[None]]
+    request_commit: Callable[[ManifestEntry], Awaitable[None]]
     fetch_block_hash: Callable[[int], Awaitable[bytes]]
     is_single_record: bool = False
     has_block_counts: bool = False
@@ -100,9 +100,9 @@ class SinkPool:
     async def save_record(self, builder: RecordBuilder, target: SinkTarget) -> None:
         if builder.last_block_hash is None:
             builder.last_block_hash = await target.fetch_block_hash(builder.last_block)
-        await target.offer_record(await self._upload_record(builder, target))
+        await target.request_commit(await self._upload_record(builder, target))
 
-    async def _upload_record(self, builder: RecordBuilder, target: SinkTarget) -> Record:
+    async def _upload_record(self, builder: RecordBuilder, target: SinkTarget) -> ManifestEntry:
         """An overloaded store times out, and immediate retries at full concurrency keep it overloaded."""
         size, window, delay = builder.nbytes, self._window, MIN_RETRY_SECONDS
         if size <= MAX_INLINE_BYTES:

@@ -4,13 +4,13 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from chainfill.ingest.sources.get_logs.gap_checks import Check
-from chainfill.rpc.canary import build_canary_call, has_canary
-from chainfill.rpc.endpoints.permits import Canary, Outcome, QueryShape
+from chainfill.rpc.canary import build_reference_call, has_canary
+from chainfill.rpc.endpoints.permits import Outcome, QueryShape, ReferenceLog
 from chainfill.rpc.headers import build_header_call, is_block_missing
 from chainfill.rpc.log_filter import LogFilter
 from chainfill.rpc.request_context import Call, CallResult
 
-CheckTarget = Canary | int
+CheckTarget = ReferenceLog | int
 """A known log, or the number of a header."""
 
 
@@ -36,7 +36,9 @@ class Batch(NamedTuple):
             self.log_filter.build_range_call(query.first_block, query.last_block) for query in self.queries
         ]
         for _, target in self.checks:
-            calls.append(build_header_call(target) if isinstance(target, int) else build_canary_call(target))
+            calls.append(
+                build_header_call(target) if isinstance(target, int) else build_reference_call(target)
+            )
         return calls
 
     def evaluate_checks(self, results: Sequence[CallResult]) -> list[CheckResult]:
@@ -44,7 +46,7 @@ class Batch(NamedTuple):
         evaluated = []
         for (check, target), result in zip(self.checks, results[len(self.queries) :], strict=True):
             if result.failure is not None:
-                if result.failure.outcome is Outcome.TOO_MANY_RESULTS and isinstance(target, Canary):
+                if result.failure.outcome is Outcome.TOO_MANY_RESULTS and isinstance(target, ReferenceLog):
                     evaluated.append(CheckResult(check, True, target, has_log_array=False))
                 elif is_block_missing(result):
                     evaluated.append(CheckResult(check, False, target, has_log_array=False))

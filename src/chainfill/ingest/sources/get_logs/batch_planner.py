@@ -16,7 +16,7 @@ from chainfill.ingest.sources.get_logs.range_sizer import RangeSizer
 from chainfill.ingest.sources.get_logs.sentinel_events import is_sparse
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.endpoints.omission_stats import MIN_ANSWERS
-from chainfill.rpc.endpoints.permits import Canary, EndpointLimits, QueryShape
+from chainfill.rpc.endpoints.permits import EndpointLimits, QueryShape, ReferenceLog
 from chainfill.rpc.log_filter import LogFilter
 from chainfill.rpc.validation import MIN_HIDDEN_CAP
 
@@ -90,7 +90,7 @@ class BatchPlanner:
             return len(ranges) + len(Check)
         return 1 + sum(self._count_checks(limits).values())
 
-    def plan_batch(self, limits: EndpointLimits, call_count: int, canary: Canary | None) -> Batch:
+    def plan_batch(self, limits: EndpointLimits, call_count: int, canary: ReferenceLog | None) -> Batch:
         """`canary` is the filter's last log below the frontier, which outlasts a rolling pruning window."""
         if self._window.step > (limits.max_range or self._window.step):
             self.close_window()
@@ -185,12 +185,12 @@ class BatchPlanner:
         return counts
 
     def _choose_targets(
-        self, last_block: int, own_canary: Canary | None, limits: EndpointLimits
+        self, last_block: int, own_canary: ReferenceLog | None, limits: EndpointLimits
     ) -> dict[Check, CheckTarget]:
         # Some backends answer `[]` for the whole range if they lack `last_block`.
         header_block = max(last_block, self._proof.last_claimed_block)
 
-        def choose_target(lowest_block: int, *canaries: Canary | None) -> CheckTarget:
+        def choose_target(lowest_block: int, *canaries: ReferenceLog | None) -> CheckTarget:
             for canary in filter(None, canaries):
                 if canary.block_number >= lowest_block and self._error_counts[canary] < MAX_CANARY_ERRORS:
                     return canary
@@ -210,12 +210,12 @@ class BatchPlanner:
         block_count = self._sizer.get_block_count(first_block, limits)
         margin = self._get_margin() * (MARGIN_GROWTH if self._answer_count else 1)
         # Stray logs come from a range's first and last block, so the logs that join spans must lie inside.
-        padding = int(limits.has_sent_stray_logs and block_count >= MIN_PADDED_BLOCKS)
+        padding = int(limits.has_sent_unrequested_logs and block_count >= MIN_PADDED_BLOCKS)
         next_log_block = None
         if self._has_large_answer or not self.is_in_window:
             next_log_block = self._proof.next_log_block
-            spare_count = first_block + block_count - 1 - (next_log_block or task_end + margin)
-            overlap = self._choose_overlap(block_count, spare_count - 1 - padding, limits) + padding
+            prefetch_count = first_block + block_count - 1 - (next_log_block or task_end + margin)
+            overlap = self._choose_overlap(block_count, prefetch_count - 1 - padding, limits) + padding
             first_block = min(
                 first_block, max(first_block - overlap, limits.history_start, self.lowest_block)
             )
@@ -233,16 +233,16 @@ class BatchPlanner:
             last_block = max(task_end, min(last_block, task_end + margin, ceiling))
         return first_block, last_block
 
-    def _choose_overlap(self, block_count: int, spare_count: int, limits: EndpointLimits) -> int:
-        """Return the blocks to repeat below the frontier. `spare_count` of `block_count` cost nothing."""
+    def _choose_overlap(self, block_count: int, prefetch_count: int, limits: EndpointLimits) -> int:
+        """Return the blocks to repeat below the frontier. `prefetch_count` of `block_count` cost nothing."""
         if (anchor_block := self._proof.anchor_block) is not None:
             overlap = self._proof.next_block - anchor_block
-            return overlap if overlap <= max(spare_count, block_count * MAX_OVERLAP_SHARE) else 0
+            return overlap if overlap <= max(prefetch_count, block_count * MAX_OVERLAP_SHARE) else 0
         if self._sizer.forecast.density is None:
             return 0
         share = MAX_CAPPED_OVERLAP_SHARE if block_count == limits.max_range else MAX_OVERLAP_SHARE
         return min(
-            self._get_margin() * max(1, self._proof.vote_count), max(spare_count, int(block_count * share))
+            self._get_margin() * max(1, self._proof.vote_count), max(prefetch_count, int(block_count * share))
         )
 
     def _get_margin(self) -> int:

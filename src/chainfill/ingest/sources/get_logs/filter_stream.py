@@ -10,28 +10,36 @@ from itertools import takewhile
 from chainfill.ingest.sources.get_logs.batch import Batch, CheckResult
 from chainfill.ingest.sources.get_logs.batch_planner import BatchPlanner
 from chainfill.ingest.sources.get_logs.range_proof import RangeProof
-from chainfill.ingest.sources.get_logs.range_response import Answer, drop_sparse_last_block, may_be_truncated
+from chainfill.ingest.sources.get_logs.range_response import (
+    RangeResponse,
+    drop_sparse_last_block,
+    may_be_truncated,
+)
 from chainfill.ingest.sources.get_logs.range_sizer import (
     FAILURES_BEFORE_SHRINKING,
     WITNESS_LOG_COUNT,
     RangeSizer,
 )
-from chainfill.ingest.sources.get_logs.sentinel_events import MIN_REMAINING_RANGES, WitnessSet, fetch_sample
+from chainfill.ingest.sources.get_logs.sentinel_events import (
+    MIN_REMAINING_RANGES,
+    SentinelEvents,
+    fetch_sample,
+)
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.address_probe import probe_address_limit
 from chainfill.rpc.block_logs import fetch_whole_block
-from chainfill.rpc.canary import build_canary
+from chainfill.rpc.canary import build_reference_log
 from chainfill.rpc.client import ChainClient
 from chainfill.rpc.endpoint_client import EndpointClient
-from chainfill.rpc.endpoints.permits import Canary, EndpointLimits, Outcome, QueryShape
+from chainfill.rpc.endpoints.permits import EndpointLimits, Outcome, QueryShape, ReferenceLog
 from chainfill.rpc.errors import InvalidResponseError, OversizedBlockError, RpcError
 from chainfill.rpc.failures import Failure
 from chainfill.rpc.log_filter import LogFilter
-from chainfill.rpc.request_context import CallResult, Exchange, wait_before_retry
+from chainfill.rpc.request_context import CallResult, RequestContext, wait_before_retry
 from chainfill.rpc.stall_tracker import StallTracker
 from chainfill.rpc.validation import (
     MIN_HIDDEN_CAP,
-    drop_stray_logs,
+    drop_unrequested_logs,
     is_possibly_truncated,
     is_sequential,
     sort_logs,
@@ -91,11 +99,11 @@ class FilterStream:
         self._hedge_count = 0
         self._rejected_count = 0
         self._wakeup = asyncio.Event()
-        self._in_flight: tuple[Exchange, Batch] | None = None
-        self._witnesses = WitnessSet(log_filter)
+        self._in_flight: tuple[RequestContext, Batch] | None = None
+        self._witnesses = SentinelEvents(log_filter)
         self._endpoint_index = 0
         """Of the last answer."""
-        self._canary: Canary | None = None
+        self._canary: ReferenceLog | None = None
         """The last log that `fetch_next` has returned."""
         self._restart()
 
@@ -110,7 +118,7 @@ class FilterStream:
         # A copy, so that these few rows don't keep the whole response in memory.
         self._pending = self._pending.take(self._pending.block_number > last_block)
         self.next_block = last_block + 1
-        self._canary = build_canary(logs, len(logs) - 1) if len(logs) else self._canary
+        self._canary = build_reference_log(logs, len(logs) - 1) if len(logs) else self._canary
         return logs
 
     async def _update_witnesses(self) -> None:
@@ -230,7 +238,7 @@ class FilterStream:
             raise FilterRefusedError(is_scan_refused)
         return is_scan_refused
 
-    async def _send_batch(self, exchange: Exchange, batch: Batch, is_fallback: bool) -> _Step:
+    async def _send_batch(self, exchange: RequestContext, batch: Batch, is_fallback: bool) -> _Step:
         planner = self._planner
         query = exchange.report.query = batch.queries[0]
         self._in_flight = exchange, batch
@@ -265,7 +273,9 @@ class FilterStream:
             exchange.report.unconfirmed_blocks = query.first_block, queries[-1].last_block
         return steps[0]
 
-    async def _drop_orphaned_checks(self, exchange: Exchange, checks: list[CheckResult]) -> list[CheckResult]:
+    async def _drop_orphaned_checks(
+        self, exchange: RequestContext, checks: list[CheckResult]
+    ) -> list[CheckResult]:
         """A reorg below finality may have removed the recent canary. A new probe then finds another."""
         canary = exchange.limits.recent_canary
         if canary is not None and any(check.target == canary and not check.has_passed for check in checks):
@@ -277,7 +287,7 @@ class FilterStream:
                     return [check for check in checks if check.target != canary]
         return checks
 
-    def _record_checks(self, exchange: Exchange, batch: Batch, checks: list[CheckResult]) -> None:
+    def _record_checks(self, exchange: RequestContext, batch: Batch, checks: list[CheckResult]) -> None:
         query = batch.queries[0]
         self._proof.start_batch([(result.check, result.has_passed) for result in checks])
         if not exchange.report.refused_count:
@@ -302,19 +312,19 @@ class FilterStream:
             )
 
     def _record_answer(
-        self, exchange: Exchange, query: QueryShape, result: CallResult, is_fallback: bool
+        self, exchange: RequestContext, query: QueryShape, result: CallResult, is_fallback: bool
     ) -> _Step:
         if result.logs is None:
             raise InvalidResponseError("eth_getLogs returned no array")
         query_filter = self._planner.log_filter
-        requested = drop_stray_logs(result.logs, query_filter, query.first_block, query.last_block)
+        requested = drop_unrequested_logs(result.logs, query_filter, query.first_block, query.last_block)
         logs = sort_logs(requested)
         own_logs = logs if query_filter is self.log_filter else logs.take(self.log_filter.match(logs))
         self._witnesses.record_response(logs, len(own_logs), exchange.limits)
         self._merge_pending(own_logs)
         endpoint_index = self._endpoint_index = exchange.permit.endpoint_index
-        exchange.report.has_stray_logs |= len(requested) < len(result.logs)
-        answer = Answer(
+        exchange.report.has_unrequested_logs |= len(requested) < len(result.logs)
+        answer = RangeResponse(
             logs,
             query.first_block,
             min(query.last_block, self._get_last_block()),
@@ -322,7 +332,7 @@ class FilterStream:
             endpoint_index,
             len(result.logs),
             is_sequential(result.logs, requested, exchange.limits),
-            exchange.report.has_stray_logs or exchange.limits.has_sent_stray_logs,
+            exchange.report.has_unrequested_logs or exchange.limits.has_sent_unrequested_logs,
             is_fallback,
         )
         if not answer.is_sequential:
@@ -352,7 +362,7 @@ class FilterStream:
         exchange.report.needs_probe = True
         return _Step.BACK_OFF
 
-    def _prove(self, exchange: Exchange, query: QueryShape, answer: Answer) -> None:
+    def _prove(self, exchange: RequestContext, query: QueryShape, answer: RangeResponse) -> None:
         """Add `answer` to the proof, and tell the pool what it shows about the endpoints."""
         logs, report = answer.logs, exchange.report
         report.log_count, report.is_empty = len(logs), len(logs) == 0
@@ -361,7 +371,7 @@ class FilterStream:
             report.is_anchored = report.lowest_log_block == self._proof.anchor_block == query.first_block
             canary = exchange.limits.canary
             if report.lowest_log_block < (canary.block_number if canary else answer.last_block + 1):
-                report.canary = build_canary(logs, 0)
+                report.canary = build_reference_log(logs, 0)
         for refutation in self._proof.add_answer(answer):
             is_truncation = refutation.truncation_count is not None
             self._client.report(
@@ -405,7 +415,7 @@ class FilterStream:
                 logs = LogBatch.concatenate([merged, logs.slice(len(overlap), len(logs))])
         self._pending = logs
 
-    def _handle_failure(self, exchange: Exchange, query: QueryShape, failure: Failure) -> _Step:
+    def _handle_failure(self, exchange: RequestContext, query: QueryShape, failure: Failure) -> _Step:
         if failure.outcome is not Outcome.RATE_LIMITED:
             self._planner.close_window()
         if self._planner.log_filter is not self.log_filter and (
@@ -426,7 +436,7 @@ class FilterStream:
             self._proof.discard_votes(query.first_block, query.last_block)
         return _Step.FETCH_SINGLE_BLOCK if query.block_count == 1 else _Step.CONTINUE
 
-    def _record_failure(self, exchange: Exchange, query: QueryShape, cause: str) -> None:
+    def _record_failure(self, exchange: RequestContext, query: QueryShape, cause: str) -> None:
         self._failed_endpoints = 1 << exchange.permit.endpoint_index
         self._stall.record_failure(exchange.endpoint, query.first_block, query.last_block, cause)
 
@@ -435,7 +445,7 @@ class FilterStream:
         client.limits = self._client.limits[endpoint_index]
         return client
 
-    async def _fetch_single_block(self, exchange: Exchange) -> None:
+    async def _fetch_single_block(self, exchange: RequestContext) -> None:
         block_number = self._proof.next_block
         client = self._select_endpoint(exchange.permit.endpoint_index)
         try:

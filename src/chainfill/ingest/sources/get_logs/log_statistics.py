@@ -10,7 +10,7 @@ import numpy as np
 from msgspec import Struct, field
 from numpy.typing import NDArray
 
-from chainfill.ingest.source_filters import Demand
+from chainfill.ingest.source_filters import SourceFilter
 from chainfill.ingest.sources.get_logs.density_forecast import MIN_DENSITY, ForecastErrors
 from chainfill.ingest.sources.get_logs.plans import Group
 from chainfill.ingest.sources.get_logs.range_sizer import INITIAL_BLOCK_COUNT
@@ -49,7 +49,7 @@ class LogStatistics(Struct):
             density += decoy_ratio * self.total_density
         return density
 
-    def select_demands(self, demands: Sequence[Demand]) -> "LogStatistics":
+    def select_source_filters(self, demands: Sequence[SourceFilter]) -> "LogStatistics":
         """Return a copy without the measurements of other demands."""
         keys = {demand.key for demand in demands}
         topics = {topic for demand in demands for topic in demand.topics or ()}
@@ -65,19 +65,23 @@ class LogStatistics(Struct):
 class LogMeter:
     """Updates `statistics`, which start as those of another task."""
 
-    def __init__(self, demands: Sequence[Demand], ungated_mask: int, statistics: LogStatistics) -> None:
-        statistics = self.statistics = statistics.select_demands(demands)
+    def __init__(
+        self, demands: Sequence[SourceFilter], pending_discovery_mask: int, statistics: LogStatistics
+    ) -> None:
+        statistics = self.statistics = statistics.select_source_filters(demands)
         if statistics.range_count > MEASUREMENT_LIFETIME:
             statistics.decoy_ratios, statistics.range_count = {}, 0
             errors = statistics.errors
             errors.from_siblings = min(errors.from_siblings, errors.extrapolated / 2)
         self._demands = demands
-        self._ungated_demands = [demand for demand in demands if ungated_mask >> demand.source_index & 1]
+        self._ungated_demands = [
+            demand for demand in demands if pending_discovery_mask >> demand.source_index & 1
+        ]
         """Their decoys pass for matches until the frontier arrives."""
         self._topics = {topic for demand in demands for topic in demand.topics or ()}
         self._decoy_densities: dict[bytes | None, float] = {}
         """By topic. None stands for any topic, which is what a demand with an anonymous event scans for."""
-        self._scanned_demands: set[Demand] = set()
+        self._scanned_demands: set[SourceFilter] = set()
         """Those whose decoys were measured since the last range."""
         self._address_keys = np.empty(0, np.uint64)
         """Of the last range's logs."""
@@ -147,7 +151,7 @@ class LogMeter:
         return 1 / (1 + sum(ratios.get(demand.key, 0.0) for demand in self._ungated_demands))
 
 
-def _count_rows(masks: NDArray[np.uint64], demand: Demand) -> int:
+def _count_rows(masks: NDArray[np.uint64], demand: SourceFilter) -> int:
     return int(np.count_nonzero(masks & np.uint64(1 << demand.source_index)))
 
 

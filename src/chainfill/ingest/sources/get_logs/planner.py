@@ -12,7 +12,7 @@ import numpy as np
 from msgspec import Struct, field
 from numpy.typing import NDArray
 
-from chainfill.ingest.source_filters import Demand, build_demands
+from chainfill.ingest.source_filters import SourceFilter, build_source_filters
 from chainfill.ingest.sources.get_logs.density_forecast import estimate_call_ratio
 from chainfill.ingest.sources.get_logs.log_statistics import LogMeter, LogStatistics
 from chainfill.ingest.sources.get_logs.merge_memory import MergeReservation, get_filter_memory
@@ -61,7 +61,7 @@ class Planner:
         self,
         matcher: Matcher,
         source_mask: int,
-        ungated_mask: int,
+        pending_discovery_mask: int,
         last_block: int,
         statistics: LogStatistics,
         creation_only: bool,
@@ -71,21 +71,23 @@ class Planner:
         self._reservation = reservation
         self._source_mask = source_mask
         self._matcher = matcher
-        self._ungated_mask = ungated_mask & source_mask
-        self._build_demands = partial(build_demands, matcher, source_mask, creation_only=creation_only)
-        self._demands = self._build_demands(ungated_mask, last_block)
-        self.meter = LogMeter(self._demands, 0 if creation_only else ungated_mask, statistics)
+        self._pending_discovery_mask = pending_discovery_mask & source_mask
+        self._build_source_filters = partial(
+            build_source_filters, matcher, source_mask, creation_only=creation_only
+        )
+        self._demands = self._build_source_filters(pending_discovery_mask, last_block)
+        self.meter = LogMeter(self._demands, 0 if creation_only else pending_discovery_mask, statistics)
         self.statistics = self.meter.statistics
 
     def lower_last_block(self, last_block: int) -> None:
         """Leave the children that are created after `last_block` out of later plans."""
-        self._demands = self._build_demands(self._ungated_mask, last_block)
+        self._demands = self._build_source_filters(self._pending_discovery_mask, last_block)
 
     def build_hint(self, plan: Plan, limits: EndpointLimits) -> FetchHint:
         return FetchHint(
             calls_per_block=self.estimate_calls(plan, LONG_BLOCK_COUNT, limits) / LONG_BLOCK_COUNT,
             calls_per_task=float(max(1, plan.filter_count)),
-            statistics=self.statistics.select_demands(self._demands),
+            statistics=self.statistics.select_source_filters(self._demands),
             limits=EndpointLimits(
                 max_range=limits.max_range,
                 max_results=limits.max_results,
@@ -146,7 +148,7 @@ class Planner:
         """Estimate the calls that the lower half saves if its lists omit the children of the upper half."""
         middle = (first_block + last_block) // 2
         whole_cost, half_cost = (
-            self._estimate_calls_per_block(self._ungated_mask, block, limits)
+            self._estimate_calls_per_block(self._pending_discovery_mask, block, limits)
             for block in (last_block, middle)
         )
         return (whole_cost - half_cost) * (middle - first_block)
@@ -175,16 +177,18 @@ class Planner:
     def match_logs(self, logs: LogBatch) -> NDArray[np.uint64]:
         """Return the sources that each row matches, or may match once children are known."""
         masks = self._matcher.match(logs, self._source_mask)
-        if self._ungated_mask:
-            masks |= self._matcher.match_events(logs, self._ungated_mask)
+        if self._pending_discovery_mask:
+            masks |= self._matcher.match_events(logs, self._pending_discovery_mask)
         return masks
 
-    def _estimate_calls_per_block(self, ungated_mask: int, last_block: int, limits: EndpointLimits) -> float:
-        """Of the cheapest plan for a task with this `ungated_mask` and `last_block`."""
-        plans = self._list_plans(self._build_demands(ungated_mask, last_block), limits)
+    def _estimate_calls_per_block(
+        self, pending_discovery_mask: int, last_block: int, limits: EndpointLimits
+    ) -> float:
+        """Of the cheapest plan for a task with this `pending_discovery_mask` and `last_block`."""
+        plans = self._list_plans(self._build_source_filters(pending_discovery_mask, last_block), limits)
         return min(self.estimate_calls(plan, LONG_BLOCK_COUNT, limits) for plan in plans) / LONG_BLOCK_COUNT
 
-    def _list_plans(self, demands: Sequence[Demand], limits: EndpointLimits) -> Iterator[Plan]:
+    def _list_plans(self, demands: Sequence[SourceFilter], limits: EndpointLimits) -> Iterator[Plan]:
         optional = [demand for demand in demands if demand.address_count is not None]
         required = [demand for demand in demands if demand.address_count is None]
         optional.sort(
@@ -201,7 +205,9 @@ class Planner:
 
     def _add_siblings(self, plan: Plan, limits: EndpointLimits) -> Iterator[Plan]:
         """Yield `plan` with one of its groups divided into more filters, as far as memory allows."""
-        spare_count = self._reservation.get_available_logs() // limits.max_results - plan.filter_count
+        prefetch_count = self._reservation.get_available_logs() // limits.max_results - plan.filter_count
         for index, group in enumerate(plan.groups):
-            for divided in divide_group(group, self.statistics.topic_shares, group.list_count + spare_count):
+            for divided in divide_group(
+                group, self.statistics.topic_shares, group.list_count + prefetch_count
+            ):
                 yield Plan((*plan.groups[:index], divided, *plan.groups[index + 1 :]), True)

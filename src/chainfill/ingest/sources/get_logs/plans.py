@@ -10,7 +10,7 @@ from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import replace
 from typing import NamedTuple
 
-from chainfill.ingest.source_filters import Demand
+from chainfill.ingest.source_filters import SourceFilter
 from chainfill.rpc.endpoints.permits import EndpointLimits
 from chainfill.rpc.log_filter import collect_topics
 
@@ -29,7 +29,7 @@ class TopicSet(NamedTuple):
 class Group(NamedTuple):
     """Demands that share their filters: one for each address list and topic set."""
 
-    demands: tuple[Demand, ...]
+    demands: tuple[SourceFilter, ...]
     list_count: int
     is_scan: bool
     topic_sets: tuple[TopicSet, ...] = ()
@@ -76,7 +76,9 @@ def divide_group(group: Group, topic_shares: dict[bytes, float], max_filter_coun
             yield divided._replace(list_count=list_count)
 
 
-def build_plan(scanned: Sequence[Demand], listed: Sequence[Demand], limits: EndpointLimits) -> Plan:
+def build_plan(
+    scanned: Sequence[SourceFilter], listed: Sequence[SourceFilter], limits: EndpointLimits
+) -> Plan:
     # A scan would return the logs of the stored part, so it must save more than one address list.
     short_lists = [
         demand
@@ -85,7 +87,7 @@ def build_plan(scanned: Sequence[Demand], listed: Sequence[Demand], limits: Endp
     ]
     scanned, listed = [demand for demand in scanned if demand not in short_lists], [*listed, *short_lists]
     groups = [Group(tuple(scanned), 1, True)] if scanned else []
-    listed_groups: dict[object, list[Demand]] = {}
+    listed_groups: dict[object, list[SourceFilter]] = {}
     for demand in listed:
         # A filter returns each of its topics for each of its addresses, and an anonymous event lifts the
         # topic condition. Under a range cap, fetching a stored part again costs less than another filter.
@@ -97,7 +99,7 @@ def build_plan(scanned: Sequence[Demand], listed: Sequence[Demand], limits: Endp
     return Plan(tuple(groups))
 
 
-def _list_contracts_once(demands: Sequence[Demand]) -> tuple[Demand, ...]:
+def _list_contracts_once(demands: Sequence[SourceFilter]) -> tuple[SourceFilter, ...]:
     """Clear `address_count` where a larger or earlier demand has the same contracts for other events."""
     ordered = sorted(demands, key=lambda demand: -len(demand.contracts))
     repeated = {

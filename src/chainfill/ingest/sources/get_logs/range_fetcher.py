@@ -52,11 +52,11 @@ class FetchedRange:
 class RangeFetcher:
     """Iterate it once, under `contextlib.aclosing`. It retries until cancelled.
 
-    Rows carry their matches within `source_mask`. The children of the sources in `ungated_mask` are not
-    known yet, so all rows with their events match; where that costs more than a discovery pass, the fetcher
-    lowers `last_block`. `creation_only` fetches only creation events. Fetchers that run at the same time
-    must share one `merge_budget`.
-    Raises `AddressFilterRequiredError` if there are ungated sources and no endpoint serves a topic scan.
+    Rows carry their matches within `source_mask`. The children of the sources in `pending_discovery_mask`
+    are not known yet, so all rows with their events match; where that costs more than a discovery pass, the
+    fetcher lowers `last_block`. `creation_only` fetches only creation events. Fetchers that run at the same
+    time must share one `merge_budget`. Raises `AddressFilterRequiredError` if there are ungated sources and
+    no endpoint serves a topic scan.
     """
 
     def __init__(
@@ -64,7 +64,7 @@ class RangeFetcher:
         client: ChainClient,
         matcher: Matcher,
         source_mask: int,
-        ungated_mask: int,
+        pending_discovery_mask: int,
         first_block: int,
         last_block: int,
         head_block: int,
@@ -83,7 +83,7 @@ class RangeFetcher:
         """The last block that `_excess_scan_calls` includes."""
         self._client = client
         self._matcher = matcher
-        self._ungated_mask = ungated_mask & source_mask
+        self._pending_discovery_mask = pending_discovery_mask & source_mask
         self._creation_only = creation_only
         self._next_block = first_block
         self._head_block = head_block
@@ -93,7 +93,13 @@ class RangeFetcher:
             merge_budget or MergeBudget(), matcher.definition.key, first_block
         )
         self._planner = Planner(
-            matcher, source_mask, ungated_mask, last_block, hint.statistics, creation_only, self._reservation
+            matcher,
+            source_mask,
+            pending_discovery_mask,
+            last_block,
+            hint.statistics,
+            creation_only,
+            self._reservation,
         )
         self._runner: PlanRunner | None = None
         self._needs_addresses = False
@@ -152,7 +158,7 @@ class RangeFetcher:
                             yield fetched
                             del fetched  # Free its logs during the next request.
                 except FilterRefusedError as error:
-                    if error.needs_addresses and self._ungated_mask:
+                    if error.needs_addresses and self._pending_discovery_mask:
                         raise AddressFilterRequiredError(
                             f"blocks from {self._next_block} can only be fetched by address, "
                             "and their children are not known yet"
@@ -196,7 +202,9 @@ class RangeFetcher:
 
     def _limit_excess_scan(self, complete_block: int) -> None:
         """End at `complete_block` if decoys have long cost more calls than a discovery pass would have."""
-        if not (self._ungated_mask and self.has_measured and (max_range := self._get_limits().max_range)):
+        if not (
+            self._pending_discovery_mask and self.has_measured and (max_range := self._get_limits().max_range)
+        ):
             return
         excess_per_block = self.discovery_gain - 1 / max_range
         block_count, self._counted_block = complete_block - self._counted_block, complete_block
@@ -219,7 +227,7 @@ class RangeFetcher:
             self._next_block,
             lambda: self.last_block,
             self._head_block,
-            is_scan_avoidable=self._ungated_mask != 0 or group.address_count > 0,
+            is_scan_avoidable=self._pending_discovery_mask != 0 or group.address_count > 0,
         )
 
     async def _finish_range(self, logs: LogBatch, last_block: int) -> FetchedRange:

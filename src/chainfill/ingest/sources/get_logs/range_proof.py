@@ -25,7 +25,7 @@ from chainfill.ingest.sources.get_logs.gap_checks import (
     get_accepted_risk,
 )
 from chainfill.ingest.sources.get_logs.range_response import (
-    Answer,
+    RangeResponse,
     find_inner_rows,
     is_arbitrary_subset,
     may_be_truncated,
@@ -43,7 +43,7 @@ _BLOCK_SHIFT = 65
 """A position orders the start of a block before its logs, and its logs by transaction index and log index."""
 
 
-class Refutation(NamedTuple):
+class DetectedOmission(NamedTuple):
     endpoint_index: int
     truncation_count: int | None
     """None if the response was too small to be truncated."""
@@ -51,7 +51,7 @@ class Refutation(NamedTuple):
 
 
 @dataclass(frozen=True, slots=True)
-class _Claim:
+class EmptyInterval:
     """That no log lies strictly between `start` and `end`."""
 
     start: int
@@ -59,7 +59,7 @@ class _Claim:
     is_cap_suspected: bool
     is_tail: bool
     """No log of the response, other than a possibly stray one, follows the claim."""
-    answer: Answer
+    answer: RangeResponse
     """Without its logs."""
     log_count: int
     lowest_log_block: int | None
@@ -82,7 +82,7 @@ class RangeProof:
         self._endpoint_count = endpoint_count
         self._limits = limits_by_endpoint
         self._spans: list[tuple[int, int]] = []
-        self._claims: list[_Claim] = []
+        self._claims: list[EmptyInterval] = []
         """In the order of their arrival."""
         self._checks = dict.fromkeys(Check, CheckInterval())
         """Of the current batch."""
@@ -137,7 +137,7 @@ class RangeProof:
             for check, interval in self._checks.items()
         }
 
-    def add_answer(self, answer: Answer) -> list[Refutation]:
+    def add_answer(self, answer: RangeResponse) -> list[DetectedOmission]:
         logs, limits = answer.logs, self._limits[answer.endpoint_index]
         inner = find_inner_rows(answer)
         runs = [rows for rows in (range(inner.start), inner, range(inner.stop, len(logs))) if rows]
@@ -172,8 +172,8 @@ class RangeProof:
             self._advance()
 
     def _build_claims(
-        self, answer: Answer, spans: list[tuple[int, int]], inner_index: int | None
-    ) -> list[_Claim]:
+        self, answer: RangeResponse, spans: list[tuple[int, int]], inner_index: int | None
+    ) -> list[EmptyInterval]:
         """Return the claims around `spans`. Only the span at `inner_index` certainly has no stray logs."""
         limits, log_count = self._limits[answer.endpoint_index], len(answer.logs)
         starts = [_get_block_start(answer.first_block), *(end for _, end in spans)]
@@ -187,26 +187,28 @@ class RangeProof:
             may_be_cut = may_be_truncated if is_tail else may_lack_start
             is_cap_suspected = log_count > 0 and may_be_cut(answer, limits)
             claims.append(
-                _Claim(start, end, is_cap_suspected, is_tail, *origin, is_before_history and index == 0)
+                EmptyInterval(
+                    start, end, is_cap_suspected, is_tail, *origin, is_before_history and index == 0
+                )
             )
         return claims
 
-    def _list_votes(self) -> list[_Claim]:
+    def _list_votes(self) -> list[EmptyInterval]:
         return [
             claim for claim in self._claims if claim.start <= self._frontier < claim.end and claim.is_vote
         ]
 
-    def _collect_voters(self, votes: list[_Claim]) -> set[int]:
+    def _collect_voters(self, votes: list[EmptyInterval]) -> set[int]:
         counts = self._refutation_counts
         abstainers = {index for index in counts if counts[index] >= ABSTENTION_REFUTATION_COUNT}
         return abstainers | {vote.answer.endpoint_index for vote in votes}
 
-    def _has_history(self, votes: list[_Claim]) -> bool:
+    def _has_history(self, votes: list[EmptyInterval]) -> bool:
         """An endpoint that has shown no older log may be pruned here, so then every endpoint must agree."""
         is_known = any(not vote.is_before_known_history or vote.answer.is_fallback for vote in votes)
         return is_known or len(self._collect_voters(votes)) == self._endpoint_count
 
-    def _replaces_check(self, claim: _Claim, check: Check) -> bool:
+    def _replaces_check(self, claim: EmptyInterval, check: Check) -> bool:
         """Whether the logs of the claim's own response show what `check` would."""
         if check is Check.UPPER:
             return not claim.is_tail
@@ -214,7 +216,9 @@ class RangeProof:
         retained_block = max(self.next_block, canary.block_number if canary else 0)
         return claim.lowest_log_block is not None and claim.lowest_log_block <= retained_block
 
-    def _count_missing_checks(self, check: Check, votes: list[_Claim], future_vote_count: int = 0) -> int:
+    def _count_missing_checks(
+        self, check: Check, votes: list[EmptyInterval], future_vote_count: int = 0
+    ) -> int:
         limits = [self._limits[index] for index in {vote.answer.endpoint_index for vote in votes}]
         if any(self._replaces_check(vote, check) for vote in votes):
             return 0
@@ -227,15 +231,15 @@ class RangeProof:
         risk = get_accepted_risk(any(entry.has_omitted_logs for entry in limits))
         return count_missing_checks(intervals, risk, is_within_lag)
 
-    def _remove_refuted_claims(self) -> list[Refutation]:
+    def _remove_refuted_claims(self) -> list[DetectedOmission]:
         positions = sorted(position for span in self._spans for position in span)
-        refutations: dict[int, Refutation] = {}
+        refutations: dict[int, DetectedOmission] = {}
         kept = []
         for claim in self._claims:
             if bisect_right(positions, claim.start) < bisect_left(positions, claim.end):
                 truncation_count = claim.log_count if claim.is_cap_suspected else None
                 is_prefix = claim.is_tail and claim.answer.is_sequential
-                refutations[id(claim.answer)] = Refutation(
+                refutations[id(claim.answer)] = DetectedOmission(
                     claim.answer.endpoint_index, truncation_count, is_prefix
                 )
             else:
@@ -270,7 +274,7 @@ class RangeProof:
         )
         return min(vote.end for vote in votes) if is_sufficient else self._frontier
 
-    def _get_vote_weight(self, vote: _Claim) -> float:
+    def _get_vote_weight(self, vote: EmptyInterval) -> float:
         limits = self._limits[vote.answer.endpoint_index]
         # With a log after the gap, the response is neither a random `[]` nor from a backend that lags.
         return 1 / (limits.required_answers if vote.is_tail or limits.has_omitted_logs else MIN_ANSWERS)

@@ -13,7 +13,7 @@ from chainfill.rpc.validation import (
 )
 
 
-class Answer(NamedTuple):
+class RangeResponse(NamedTuple):
     logs: LogBatch
     """Sorted, unique and within the request."""
     first_block: int
@@ -23,13 +23,13 @@ class Answer(NamedTuple):
     endpoint_index: int
     raw_log_count: int
     is_sequential: bool
-    has_stray_logs: bool
+    has_unrequested_logs: bool
     """This response or an earlier one of the endpoint had logs that were not requested."""
     is_fallback: bool
     """No other healthy endpoint was left to ask."""
 
 
-def drop_sparse_last_block(answer: Answer) -> Answer:
+def drop_sparse_last_block(answer: RangeResponse) -> RangeResponse:
     """A few logs of the query's last block may be stray logs from beyond a cut."""
     logs = answer.logs.slice_blocks(0, answer.last_queried_block - 1)
     if len(logs) < MIN_HIDDEN_CAP or not 0 < len(answer.logs) - len(logs) <= MAX_STRAY_LOG_COUNT:
@@ -37,27 +37,27 @@ def drop_sparse_last_block(answer: Answer) -> Answer:
     return answer._replace(logs=logs, last_block=min(answer.last_block, answer.last_queried_block - 1))
 
 
-def find_inner_rows(answer: Answer) -> range:
+def find_inner_rows(answer: RangeResponse) -> range:
     """Return the rows of all logs but a few in the first and in the last block, which may be stray logs."""
     blocks = answer.logs.block_number
     start, stop = blocks.searchsorted([answer.first_block + 1, answer.last_queried_block]).tolist()
     # An endpoint's first stray logs may all match the filter, and be all that it sends for a range.
     has_only_ends = 0 < start == stop < len(blocks) and answer.last_queried_block > answer.first_block + 1
-    if not (answer.has_stray_logs or has_only_ends):
+    if not (answer.has_unrequested_logs or has_only_ends):
         return range(len(blocks))
     start = start if start <= MAX_STRAY_LOG_COUNT else 0
     stop = stop if len(blocks) - stop <= MAX_STRAY_LOG_COUNT else len(blocks)
     return range(start, max(start, stop))
 
 
-def may_be_truncated(answer: Answer, limits: EndpointLimits) -> bool:
+def may_be_truncated(answer: RangeResponse, limits: EndpointLimits) -> bool:
     blocks = answer.logs.block_number
     # A new cap shows when the next request resumes at the cut, unless one block has more logs than it allows.
     is_single_block = len(blocks) >= MIN_HIDDEN_CAP and blocks[0] == blocks[-1]
     return is_single_block or _has_suspect_count(answer, limits) or is_arbitrary_subset(answer, limits)
 
 
-def may_lack_start(answer: Answer, limits: EndpointLimits) -> bool:
+def may_lack_start(answer: RangeResponse, limits: EndpointLimits) -> bool:
     is_below_suffix_cap = (
         len(answer.logs) < 0.75 * limits.max_anchored_log_count and limits.truncation_count is None
     )
@@ -66,11 +66,11 @@ def may_lack_start(answer: Answer, limits: EndpointLimits) -> bool:
     )
 
 
-def _has_suspect_count(answer: Answer, limits: EndpointLimits) -> bool:
+def _has_suspect_count(answer: RangeResponse, limits: EndpointLimits) -> bool:
     return any(is_possibly_truncated(count, limits) for count in (len(answer.logs), answer.raw_log_count))
 
 
-def is_arbitrary_subset(answer: Answer, limits: EndpointLimits) -> bool:
+def is_arbitrary_subset(answer: RangeResponse, limits: EndpointLimits) -> bool:
     """A response that is not sequential and was cut proves no span."""
     if answer.is_sequential:
         return False

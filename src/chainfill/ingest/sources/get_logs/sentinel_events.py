@@ -30,20 +30,20 @@ MIN_STEADY_BLOCK_COUNT = 4
 """A response with logs in fewer blocks is sparse: resuming at its last log wastes over a quarter of it."""
 
 
-class _Witness(NamedTuple):
+class _SentinelEvent(NamedTuple):
     address: bytes | None
     topic: bytes | None
     """None where the filter has no such condition."""
 
 
-class WitnessSet:
+class SentinelEvents:
     """No I/O and no clock."""
 
     def __init__(self, log_filter: LogFilter) -> None:
         self.query_filter = log_filter
         """A new object whenever the witnesses change."""
         self._log_filter = log_filter
-        self._witnesses: list[_Witness] = []
+        self._witnesses: list[_SentinelEvent] = []
         self._sparse_count = 0
         self._tolerated_count = MIN_SPARSE_ANSWERS
         self._steady_count = 0
@@ -75,26 +75,30 @@ class WitnessSet:
     def drop_busier_half(self) -> None:
         self._set_witnesses(self._witnesses[: len(self._witnesses) // 2])
 
-    def _select_witnesses(self, logs: LogBatch, scale: float, limits: EndpointLimits) -> list[_Witness]:
+    def _select_witnesses(self, logs: LogBatch, scale: float, limits: EndpointLimits) -> list[_SentinelEvent]:
         """Return the rarest events of `logs` whose counts, times `scale`, fit one response."""
         own = self._log_filter
         others = logs.take(~own.match(logs))
-        counts: Counter[_Witness] = Counter()
+        counts: Counter[_SentinelEvent] = Counter()
         for row in range(len(others)):
             address = None if own.addresses is None else others.address[row].tobytes()
             for topic in others.get_topics(row)[:1]:
-                counts[_Witness(address, None if own.topics is None else topic)] += 1
-        spare_count = MAX_WITNESS_COUNT if own.addresses is None else limits.max_addresses - own.address_count
-        witnesses: list[_Witness] = []
+                counts[_SentinelEvent(address, None if own.topics is None else topic)] += 1
+        prefetch_count = (
+            MAX_WITNESS_COUNT if own.addresses is None else limits.max_addresses - own.address_count
+        )
+        witnesses: list[_SentinelEvent] = []
         budget = float(_get_log_budget(limits))
-        for witness in sorted(counts, key=counts.__getitem__)[: max(0, min(spare_count, MAX_WITNESS_COUNT))]:
+        for witness in sorted(counts, key=counts.__getitem__)[
+            : max(0, min(prefetch_count, MAX_WITNESS_COUNT))
+        ]:
             # It was chosen for having a log in the sample, so that log says nothing about its rate.
             budget -= (counts[witness] - 1) * scale
             if budget >= 0:
                 witnesses.append(witness)
         return witnesses
 
-    def _set_witnesses(self, witnesses: list[_Witness]) -> None:
+    def _set_witnesses(self, witnesses: list[_SentinelEvent]) -> None:
         if set(witnesses) == set(self._witnesses):
             return
         self._witnesses, self._steady_count = witnesses, 0
