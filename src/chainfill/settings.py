@@ -4,6 +4,8 @@ import os
 from dataclasses import dataclass, field
 from pathlib import Path
 
+from chainfill.runtime.tls import ClusterTls
+
 
 def count_usable_cores() -> int:
     """Within the process's affinity and the container's CPU quota."""
@@ -66,6 +68,8 @@ class ProcessSettings:
     """Shared by the processes of one machine. Its content can be lost at any time."""
     scratch_directory: Path
     """Private to the process and empty when it starts."""
+    tls: ClusterTls
+    """For every connection to or from another process of the cluster."""
     cache_bytes: int | None = None
     """None sizes the cache by the free space of its disk."""
     bind_host: str = "127.0.0.1"

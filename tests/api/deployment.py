@@ -11,6 +11,7 @@ import psutil
 
 from chainfill.api.server import run_api
 from chainfill.metastore.connect import open_metadata_store
+from chainfill.runtime.tls import ClusterTls
 from chainfill.settings import DirectoryLocation, ProcessSettings, SqliteLocation
 from chainfill.storage import BlobStore, ObjectStore
 from tests.api.scripted_leader import ScriptedLeader, build_config
@@ -147,6 +148,7 @@ class Deployment:
             secret=SECRET,
             cache_directory=self.directory / "cache",
             scratch_directory=self.directory / f"scratch{self._server_count}",
+            tls=ClusterTls(self.directory),
             bind_host=bind_host,
             port=reservation.getsockname()[1],
             api_process_count=api_process_count,

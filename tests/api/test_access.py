@@ -86,7 +86,9 @@ def test_quota_admits_a_burst_and_then_the_rate(tmp_path):
 
 @pytest.mark.parametrize("bind_host", ["0.0.0.0", "::", "192.0.2.7", "indexer.example"])
 def test_listening_beyond_loopback_needs_keys_unless_public(tmp_path, bind_host):
-    settings = ProcessSettings("node0", "api", None, None, 1, SECRET, tmp_path, tmp_path, bind_host=bind_host)
+    settings = ProcessSettings(
+        "node0", "api", None, None, 1, SECRET, tmp_path, tmp_path, None, bind_host=bind_host
+    )
     request = make_mocked_request("GET", "/v1/chains", {"Host": "localhost"})
     with pytest.raises(UnauthorizedError):
         AccessControl(settings, ApiConfig(), tmp_path / "quotas").authenticate(request)

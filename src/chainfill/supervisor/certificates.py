@@ -5,7 +5,6 @@ are deterministic, so the files are the same at every start.
 """
 
 import ipaddress
-import ssl
 from datetime import UTC, datetime
 
 from cryptography import x509
@@ -15,7 +14,6 @@ from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from chainfill.runtime.files import write_file
 from chainfill.runtime.key_derivation import derive_key
-from chainfill.supervisor.credentials import TlsFiles, get_tls_files
 from chainfill.supervisor.topology import LOOPBACK_HOST, NodePlan
 
 _AUTHORITY_NAME = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, "chainfill cluster")])
@@ -56,16 +54,8 @@ def write_certificates(plan: NodePlan) -> None:
     )
     pem = serialization.Encoding.PEM
     private_key = node_key.private_bytes(pem, serialization.PrivateFormat.PKCS8, serialization.NoEncryption())
-    files = get_tls_files(plan.runtime_directory)
-    write_file(files.ca_file, authority.public_bytes(pem))
-    write_file(files.certificate_file, certificate.public_bytes(pem) + private_key)
-
-
-def create_mutual_tls_context(files: TlsFiles, purpose: ssl.Purpose) -> ssl.SSLContext:
-    context = ssl.create_default_context(purpose, cafile=files.ca_file)
-    context.verify_mode = ssl.CERT_REQUIRED
-    context.load_cert_chain(files.certificate_file)
-    return context
+    write_file(plan.tls.ca_file, authority.public_bytes(pem))
+    write_file(plan.tls.certificate_file, certificate.public_bytes(pem) + private_key)
 
 
 def _start_certificate(

@@ -1,23 +1,11 @@
 """Credentials derived from the cluster's one secret, so that nodes need no other shared state."""
 
-from dataclasses import dataclass
 from pathlib import Path
 
 from chainfill.runtime.errors import ChainfillError
 from chainfill.runtime.key_derivation import derive_key
 
 MIN_SECRET_LENGTH = 16
-
-
-@dataclass(frozen=True)
-class TlsFiles:
-    ca_file: Path
-    certificate_file: Path
-    """The node's certificate and its private key, for both ends of a connection."""
-
-
-def get_tls_files(runtime_directory: Path) -> TlsFiles:
-    return TlsFiles(runtime_directory / "ca.pem", runtime_directory / "node.pem")
 
 
 def derive_process_token(secret: str) -> str:

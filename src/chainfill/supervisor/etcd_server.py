@@ -15,7 +15,6 @@ from chainfill.metastore.backends.etcd.messages import (
 from chainfill.runtime.files import create_directory
 from chainfill.runtime.key_derivation import derive_key
 from chainfill.supervisor.certificates import write_certificates
-from chainfill.supervisor.credentials import get_tls_files
 from chainfill.supervisor.processes import Process, start_server
 from chainfill.supervisor.topology import NodePlan, Peer, Service
 
@@ -43,7 +42,6 @@ async def start_etcd(
     is_new_cluster: bool,
 ) -> Process:
     """`peer_urls`, by member name, and `is_new_cluster` matter only if `directory` holds no log."""
-    files = get_tls_files(plan.runtime_directory)
     options: dict[str, object] = {
         "name": plan.name,
         "data-dir": directory,
@@ -74,8 +72,8 @@ async def start_etcd(
         options["listen-peer-urls"] = f"https://{plan.get_bind_address(Service.ETCD_PEER)}"
         tls_prefixes.append("peer-")
     for prefix in tls_prefixes:
-        options[f"{prefix}cert-file"] = options[f"{prefix}key-file"] = files.certificate_file
-        options[f"{prefix}trusted-ca-file"] = files.ca_file
+        options[f"{prefix}cert-file"] = options[f"{prefix}key-file"] = plan.tls.certificate_file
+        options[f"{prefix}trusted-ca-file"] = plan.tls.ca_file
         options[f"{prefix}client-cert-auth"] = "true"
     is_small_cluster = plan.peer_socket_directory is not None and plan.worker_count <= SMALL_WORKER_COUNT
     environment = {

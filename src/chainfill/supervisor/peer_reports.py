@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import ssl
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 from typing import TypeVar
 
@@ -11,8 +10,6 @@ import msgspec
 from aiohttp import web
 
 from chainfill.runtime.errors import ChainfillError
-from chainfill.supervisor.certificates import create_mutual_tls_context
-from chainfill.supervisor.credentials import get_tls_files
 from chainfill.supervisor.topology import NodePlan, Peer, Role, Service
 
 REQUEST_TIMEOUT_SECONDS = 3.0
@@ -25,8 +22,7 @@ class PeerReports:
 
     def __init__(self, plan: NodePlan) -> None:
         self._plan = plan
-        self._files = get_tls_files(plan.runtime_directory)
-        self.client_context = create_mutual_tls_context(self._files, ssl.Purpose.SERVER_AUTH)
+        self.client_context = plan.tls.create_client_context()
         self.reporters: dict[str, Callable[[], Awaitable[object]]] = {}
         """By role."""
 
@@ -37,7 +33,7 @@ class PeerReports:
         runner = web.AppRunner(application, access_log=None, shutdown_timeout=0.1)
         await runner.setup()
         try:
-            context = create_mutual_tls_context(self._files, ssl.Purpose.CLIENT_AUTH)
+            context = self._plan.tls.create_server_context()
             port = self._plan.peer.get_port(Service.SUPERVISOR)
             await web.TCPSite(runner, self._plan.bind_host, port, ssl_context=context).start()
             yield

@@ -10,8 +10,9 @@ import psutil
 
 from chainfill.runtime.errors import ChainfillError
 from chainfill.runtime.key_derivation import derive_key
+from chainfill.runtime.tls import ClusterTls
 from chainfill.settings import EtcdLocation, S3Location, count_usable_cores
-from chainfill.supervisor.credentials import derive_s3_credentials, get_tls_files
+from chainfill.supervisor.credentials import derive_s3_credentials
 from chainfill.supervisor.data_directory import get_embedded_locations, load_local_secret
 from chainfill.supervisor.topology import (
     LOOPBACK_HOST,
@@ -272,7 +273,7 @@ def _resolve_host(option: str, host: str) -> str:
 
 
 def _locate_bundled_etcd(peers: Sequence[Peer], local: Peer, directory: Path) -> EtcdLocation:
-    files = get_tls_files(directory / "runtime")
+    files = ClusterTls(directory / "runtime")
     # Each node has its own order of the other members, which spreads the clients over them.
     ordered = sorted(peers, key=lambda peer: (peer.name != local.name, derive_key(local.name, peer.name)))
     ordered = [local if peer.name == local.name else peer for peer in ordered]

@@ -7,7 +7,6 @@ from collections.abc import Sequence
 from chainfill.metastore.backends.etcd.client import EtcdClient
 from chainfill.settings import EtcdLocation
 from chainfill.supervisor.binaries import find_program
-from chainfill.supervisor.certificates import write_certificates
 from chainfill.supervisor.etcd_member import EtcdMember
 from chainfill.supervisor.garage_node import GarageNode
 from chainfill.supervisor.peer_reports import PeerReports
@@ -25,7 +24,6 @@ async def create_store_servers(
     programs = dict(zip(roles, paths, strict=True))
     servers: list[EtcdMember | GarageNode] = []
     for plan in plans:
-        write_certificates(plan)
         if plan.roles.isdisjoint(PROGRAM_NAMES):
             continue
         reports = PeerReports(plan)

@@ -104,9 +104,14 @@ async def _run_deployment(options: SupervisorOptions, plan_deployment: Callable[
     async with contextlib.AsyncExitStack() as cleanup:
         cleanup.push_async_callback(forks.close)
         await forks.connect()
+        # Imported while the fork server loads its kernels, so that it does not delay the start.
+        from chainfill.supervisor.certificates import write_certificates
+
         with _explain_os_errors(directory):
             write_identity(directory, deployment.identity)
             write_store_access(directory, plans[0])
+            for plan in plans:
+                write_certificates(plan)
         if not isinstance(plans[0].stores.metadata, SqliteLocation):
             from chainfill.supervisor.store_servers import create_store_servers
 
@@ -227,6 +232,7 @@ def _create_indexer_spec(plan: NodePlan, role: Role, name: str, forks: ForkClien
         secret=derive_process_token(plan.secret),
         cache_directory=plan.cache_directory,
         scratch_directory=plan.directory / "scratch" / name,
+        tls=plan.tls,
         cache_bytes=plan.cache_bytes,
         bind_host=plan.api_bind_host if role == Role.API else plan.bind_host,
         advertised_host=plan.peer.host,

@@ -6,6 +6,7 @@ from enum import IntEnum, StrEnum
 from pathlib import Path
 
 from chainfill.runtime.errors import ChainfillError
+from chainfill.runtime.tls import ClusterTls
 from chainfill.settings import MetadataLocation, ObjectStoreLocation
 
 LOOPBACK_HOST = "127.0.0.1"
@@ -88,6 +89,10 @@ class NodePlan:
     def runtime_directory(self) -> Path:
         """Holds generated certificates and server configs."""
         return self.directory / "runtime"
+
+    @property
+    def tls(self) -> ClusterTls:
+        return ClusterTls(self.runtime_directory)
 
     def get_bind_address(self, service: Service) -> str:
         return f"{self.bind_host}:{self.peer.get_port(service)}"
