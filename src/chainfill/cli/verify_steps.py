@@ -150,6 +150,11 @@ def print_report(chain_name: str, report: VerificationReport) -> None:
         f"{chain_name}: {report.difference_count:,} differences in {report.event_count:,} events "
         f"of {report.block_count:,} blocks."
     )
+    if report.renumbered_count:
+        print(
+            f"The reference gives {report.renumbered_count:,} events another transaction_index or log_index. "
+            "They need no repair."
+        )
     if report.difference_count:
         print("With rpc_urls set to an endpoint that has these events right, run:")
         for first_block, last_block in report.list_repair_ranges():

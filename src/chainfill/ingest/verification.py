@@ -4,7 +4,7 @@ import asyncio
 import random
 from collections.abc import Awaitable, Callable, Coroutine, Iterable, Iterator, Sequence
 from contextlib import aclosing
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, field
 from typing import Any, Literal, NamedTuple
 
 import numpy as np
@@ -18,6 +18,7 @@ from chainfill.rpc.block_query import fetch_receipt_logs
 from chainfill.rpc.client import BlockHeader, ChainClient
 from chainfill.rpc.endpoints.unconfirmed_ranges import BlockRange
 from chainfill.rpc.errors import RpcError
+from chainfill.rpc.log_comparison import find_renumbered, match_logs
 from chainfill.rpc.request_context import wait_before_retry
 
 CONCURRENT_RANGE_COUNT = 8
@@ -25,14 +26,15 @@ RECEIPT_WINDOW_BLOCKS = 32
 MAX_RECEIPT_ATTEMPTS = 12
 MAX_LISTED_DIFFERENCES = 100
 MAX_REPAIR_GAP = 1_000
-_FIELDS = ("block_hash", "transaction_hash", "address", "topics", "data", "block_timestamp")
+
+DifferenceKind = Literal["missing", "unexpected", "duplicate", "different"]
 
 
 class Difference(NamedTuple):
     block_number: int
     transaction_index: int
     log_index: int
-    kind: Literal["missing", "unexpected", "different"]
+    kind: DifferenceKind
     transaction_hash: bytes
     address: bytes
     fields: tuple[str, ...] = ()
@@ -43,6 +45,8 @@ class VerificationReport:
     block_count: int = 0
     event_count: int = 0
     difference_count: int = 0
+    renumbered_count: int = 0
+    """Events to which the reference gives another position. They are no differences."""
     differences: list[Difference] = field(default_factory=list)
     """The lowest `MAX_LISTED_DIFFERENCES`."""
     different_blocks: set[int] = field(default_factory=set)
@@ -146,31 +150,49 @@ class Verifier:
 
     async def _compare(self, reference: LogBatch, first_block: int, last_block: int) -> None:
         stored = await self._read_stored_logs(first_block, last_block)
-        differences = compare_logs(stored, reference, self._matcher.definition.block_timestamps)
+        has_timestamps = self._matcher.definition.block_timestamps
+        differences, renumbered_count = compare_logs(stored, reference, has_timestamps)
         report = self.report
         report.block_count += last_block - first_block + 1
         report.event_count += len(reference)
+        report.renumbered_count += renumbered_count
         report.difference_count += len(differences)
         report.differences = sorted(report.differences + differences)[:MAX_LISTED_DIFFERENCES]
         report.different_blocks.update(difference.block_number for difference in differences)
 
 
-def compare_logs(stored: LogBatch, reference: LogBatch, has_timestamps: bool) -> list[Difference]:
-    """Both batches are sorted. `missing` means that only `reference` has the log."""
-    if _clear_labels(stored, has_timestamps) == _clear_labels(reference, has_timestamps):
-        return []
-    stored_rows, reference_rows = _index_rows(stored, has_timestamps), _index_rows(reference, has_timestamps)
+def compare_logs(stored: LogBatch, reference: LogBatch, has_timestamps: bool) -> tuple[list[Difference], int]:
+    """Return the differences of two sorted batches, and how many logs differ only in their numbering.
+
+    `missing` means that only `reference` has the log, and `duplicate` that `stored` has it more often.
+    """
+    matches = match_logs(reference, stored)
+    rows = np.flatnonzero(matches >= 0)
+    is_different = (reference.block_hash[rows] != stored.block_hash[matches[rows]]).any(axis=1)
+    if has_timestamps:
+        is_different |= reference.block_timestamp[rows] != stored.block_timestamp[matches[rows]]
+    different_rows = {row: int(matches[row]) for row in rows[is_different].tolist()}
+
     differences = []
-    for key in sorted(stored_rows.keys() | reference_rows.keys()):
-        if key not in stored_rows:
-            differences.append(Difference(*key, "missing", *reference_rows[key][1:3]))
-        elif key not in reference_rows:
-            differences.append(Difference(*key, "unexpected", *stored_rows[key][1:3]))
-        elif stored_rows[key] != reference_rows[key]:
-            values = zip(_FIELDS, stored_rows[key], reference_rows[key], strict=True)
-            fields = tuple(name for name, left, right in values if left != right)
-            differences.append(Difference(*key, "different", *reference_rows[key][1:3], fields))
-    return differences
+    unexpected_rows = {}
+    for row in np.setdiff1d(np.arange(len(stored)), matches).tolist():
+        position = _get_position(stored, row)
+        if match_logs(stored.slice(row, row + 1), reference.slice_blocks(position[0], position[0]))[0] >= 0:
+            differences.append(_build_difference(stored, row, "duplicate"))
+        else:
+            unexpected_rows[position] = row
+    for row in np.flatnonzero(matches < 0).tolist():
+        if (position := _get_position(reference, row)) in unexpected_rows:
+            different_rows[row] = unexpected_rows.pop(position)
+        else:
+            differences.append(_build_difference(reference, row, "missing"))
+    differences += [_build_difference(stored, row, "unexpected") for row in unexpected_rows.values()]
+    for row, stored_row in different_rows.items():
+        expected = _get_fields(reference, row, has_timestamps)
+        actual = _get_fields(stored, stored_row, has_timestamps)
+        fields = tuple(name for name in expected if expected[name] != actual[name])
+        differences.append(_build_difference(reference, row, "different")._replace(fields=fields))
+    return sorted(differences), len(find_renumbered(reference, stored, matches))
 
 
 def draw_sample(
@@ -182,31 +204,24 @@ def draw_sample(
     return [(start, min(start + block_count - 1, last_block)) for start in sorted(chosen)]
 
 
-def _clear_labels(logs: LogBatch, has_timestamps: bool) -> LogBatch:
-    return replace(
-        logs,
-        source_mask=np.zeros_like(logs.source_mask),
-        block_timestamp=logs.block_timestamp * has_timestamps,
-    )
+def _get_position(logs: LogBatch, row: int) -> tuple[int, int, int]:
+    return int(logs.block_number[row]), int(logs.transaction_index[row]), int(logs.log_index[row])
 
 
-def _index_rows(
-    logs: LogBatch, has_timestamps: bool
-) -> dict[tuple[int, int, int], tuple[bytes, bytes, bytes, Any, bytes, int]]:
-    keys = zip(
-        logs.block_number.tolist(), logs.transaction_index.tolist(), logs.log_index.tolist(), strict=True
-    )
+def _get_fields(logs: LogBatch, row: int, has_timestamps: bool) -> dict[str, object]:
     return {
-        key: (
-            logs.block_hash[row].tobytes(),
-            logs.transaction_hash[row].tobytes(),
-            logs.address[row].tobytes(),
-            logs.get_topics(row),
-            logs.get_data(row),
-            int(logs.block_timestamp[row]) * has_timestamps,
-        )
-        for row, key in enumerate(keys)
+        "block_hash": logs.block_hash[row].tobytes(),
+        "transaction_hash": logs.transaction_hash[row].tobytes(),
+        "address": logs.address[row].tobytes(),
+        "topics": logs.get_topics(row),
+        "data": logs.get_data(row),
+        "block_timestamp": int(logs.block_timestamp[row]) * has_timestamps,
     }
+
+
+def _build_difference(logs: LogBatch, row: int, kind: DifferenceKind) -> Difference:
+    transaction_hash, address = logs.transaction_hash[row].tobytes(), logs.address[row].tobytes()
+    return Difference(*_get_position(logs, row), kind, transaction_hash, address)
 
 
 def _split_ranges(ranges: Iterable[BlockRange], block_count: int) -> Iterator[BlockRange]:

@@ -17,8 +17,9 @@ from chainfill.rpc.block_query import (
 )
 from chainfill.rpc.endpoint_client import EndpointClient
 from chainfill.rpc.endpoints.permits import Outcome
-from chainfill.rpc.errors import OversizedBlockError, RpcError
+from chainfill.rpc.errors import InvalidResponseError, OversizedBlockError, RpcError
 from chainfill.rpc.headers import BlockHeader
+from chainfill.rpc.log_comparison import merge_responses
 from chainfill.rpc.log_filter import LogFilter
 from chainfill.rpc.validation import (
     MIN_HIDDEN_CAP,
@@ -105,17 +106,24 @@ async def fetch_whole_block(
 
     A response with `suspect_count` logs or more counts as truncated, whatever earlier ones had.
     """
-    logs = await _fetch_untruncated(client, header, log_filter, suspect_count)
+    logs = await _fetch_untruncated(client, header, log_filter, suspect_count, may_use_receipts=True)
     return replace(logs, block_timestamp=np.full(len(logs), header.timestamp, np.int64))
 
 
 async def _fetch_untruncated(
-    client: EndpointClient, header: BlockHeader, log_filter: LogFilter, suspect_count: float = math.inf
+    client: EndpointClient,
+    header: BlockHeader,
+    log_filter: LogFilter,
+    suspect_count: float,
+    may_use_receipts: bool,
 ) -> LogBatch:
-    result = earlier_block = None
+    earlier_block = None
     partial = LogBatch.empty()
+    cause = "eth_getLogs may be truncated or is refused"
     if _is_filter_allowed(client, log_filter):
         result = await query_block(client, header, log_filter)
+        if result.failure is not None:
+            cause = result.failure.message
         if result.logs is not None:
             partial = validate_block_logs(client, result.logs, header, log_filter)
             if len(partial) >= MIN_HIDDEN_CAP:
@@ -126,36 +134,54 @@ async def _fetch_untruncated(
                 client.report(log_count=len(partial))
                 return partial
 
-    receipt_logs = await fetch_receipt_logs(client, header)
-    if receipt_logs is None and log_filter.addresses is None and client.limits.requires_address:
-        receipt_logs = await fetch_transaction_logs(client, header) if header.has_transactions else partial
-    if receipt_logs is not None and (len(receipt_logs) or not len(partial)):
-        parts = [drop_unrequested_logs(receipt_logs, log_filter, header.number, header.number)]
-    elif halves := log_filter.split():
-        parts = [await _fetch_untruncated(client, header, half, len(partial) or math.inf) for half in halves]
-    elif len(partial) and await _is_below_cap(client, header, log_filter, len(partial)):
-        parts = []
-    elif transaction_logs := await fetch_transaction_logs(client, header):
-        parts = [drop_unrequested_logs(transaction_logs, log_filter, header.number, header.number)]
-    else:
-        cause = (
-            result.failure.message
-            if result and result.failure
-            else "eth_getLogs may be truncated or is refused"
-        )
-        raise OversizedBlockError(
-            f"{client.endpoint.label}: block {header.number} has no receipts, and {cause}"
-        )
+    routes = (_read_receipts, _read_narrower, _read_transactions) if may_use_receipts else (_read_narrower,)
+    for read_logs in routes:
+        if (complete := await read_logs(client, header, log_filter, partial)) is None:
+            continue
+        complete = validate_block_logs(client, complete, header, log_filter)
+        try:
+            # Receipts lack the logs that some chains add outside of transactions.
+            logs = merge_responses(partial, complete)
+        except InvalidResponseError as error:
+            cause = str(error)
+            continue
+        is_truncated = len(logs) > len(partial)
+        if len(partial):
+            client.report(log_count=len(partial), truncation_count=len(partial) if is_truncated else None)
+        if earlier_block is not None and is_truncated:
+            client.report(omission_count=1, unconfirmed_blocks=(earlier_block, earlier_block))
+        return logs
+    raise OversizedBlockError(f"{client.endpoint.label}: block {header.number} has no receipts, and {cause}")
 
-    # Receipts lack the logs that some chains add outside of transactions, so keep those of both.
-    logs = validate_block_logs(client, LogBatch.concatenate([partial, *parts]), header, log_filter)
-    if len(partial):
-        client.report(
-            log_count=len(partial), truncation_count=len(partial) if len(logs) > len(partial) else None
+
+async def _read_receipts(
+    client: EndpointClient, header: BlockHeader, log_filter: LogFilter, partial: LogBatch
+) -> LogBatch | None:
+    logs = await fetch_receipt_logs(client, header)
+    if logs is None and log_filter.addresses is None and client.limits.requires_address:
+        logs = await fetch_transaction_logs(client, header) if header.has_transactions else partial
+    return logs if logs or not partial else None
+
+
+async def _read_narrower(
+    client: EndpointClient, header: BlockHeader, log_filter: LogFilter, partial: LogBatch
+) -> LogBatch | None:
+    """Use only `eth_getLogs`, so that all parts of the filter have one numbering."""
+    if not (halves := log_filter.split()):
+        return partial if partial and await _is_below_cap(client, header, log_filter, len(partial)) else None
+    suspect_count = len(partial) or math.inf
+    try:
+        return LogBatch.concatenate(
+            [await _fetch_untruncated(client, header, half, suspect_count, False) for half in halves]
         )
-    if earlier_block is not None and len(logs) > len(partial):
-        client.report(omission_count=1, unconfirmed_blocks=(earlier_block, earlier_block))
-    return logs
+    except OversizedBlockError:
+        return None
+
+
+async def _read_transactions(
+    client: EndpointClient, header: BlockHeader, log_filter: LogFilter, partial: LogBatch
+) -> LogBatch | None:
+    return await fetch_transaction_logs(client, header) or None
 
 
 async def _is_below_cap(

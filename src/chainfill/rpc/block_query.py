@@ -44,6 +44,8 @@ async def check_block_hash_support(client: EndpointClient) -> None:
 
 async def query_block(client: EndpointClient, header: BlockHeader, log_filter: LogFilter) -> CallResult:
     """Return logs for `validate_block_logs`, or a refusal of the filter. Raises `RpcError`."""
+    if header.is_skipped:
+        return CallResult(logs=LogBatch.empty())
     if header.logs_bloom is None and not header.has_transactions:
         # Some chains add logs outside of transactions, which neither the bloom nor receipts show.
         return await _repeat_query(
@@ -65,6 +67,8 @@ async def query_block(client: EndpointClient, header: BlockHeader, log_filter: L
 
 async def fetch_receipt_logs(client: EndpointClient, header: BlockHeader) -> LogBatch | None:
     """Return the logs of a block's receipts, or None if the endpoint serves none. Raises `RpcError`."""
+    if header.is_skipped:
+        return LogBatch.empty()
     if not client.limits.supports_receipts:
         return None
     [result] = await _call_until_found(client, [Call("eth_getBlockReceipts", (f"0x{header.hash.hex()}",))])
@@ -124,6 +128,8 @@ async def _fetch_all_logs(client: EndpointClient, header: BlockHeader) -> LogBat
 
 async def fetch_transaction_logs(client: EndpointClient, header: BlockHeader) -> LogBatch | None:
     """Unlike an empty `eth_getBlockReceipts` result, this shows that the transactions have no logs."""
+    if header.is_skipped:
+        return LogBatch.empty()
     [block] = await _call_until_found(client, [build_header_call(header.number)])
     if _has_hash(block.value, "hash", header):
         hashes = block.value.get("transactions")

@@ -1,6 +1,7 @@
 """`ChainClient`: the calls that the head follower and the workers make to the endpoints of one chain."""
 
 import asyncio
+import contextlib
 import logging
 from collections.abc import Sequence
 from typing import Any, Literal
@@ -8,7 +9,7 @@ from typing import Any, Literal
 from chainfill.model.config.model import ChainConfig, Source
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.block_logs import fetch_block_logs
-from chainfill.rpc.endpoint_client import EndpointClient
+from chainfill.rpc.endpoint_client import BLOCK_INDEPENDENT_OUTCOMES, EndpointClient
 from chainfill.rpc.endpoints.permits import (
     HEAD_PRIORITY,
     CallReport,
@@ -21,7 +22,7 @@ from chainfill.rpc.endpoints.permits import (
 )
 from chainfill.rpc.errors import InvalidResponseError, RpcError
 from chainfill.rpc.failures import Failure
-from chainfill.rpc.headers import BlockHeader, build_header_call, is_block_missing, parse_header
+from chainfill.rpc.headers import BlockHeader, build_header_call, parse_header
 from chainfill.rpc.history_probe import find_history_start
 from chainfill.rpc.log_filter import LogFilter
 from chainfill.rpc.recent_log_probe import find_recent_log
@@ -99,6 +100,8 @@ class ChainClient:
                         2 * exchange.limits.hedge_delay * (1 + stall.failure_count), MAX_HEADER_TIMEOUT
                     )
                     received = await _request_headers(exchange, batch, timeout)
+                if absent := [number for number in batch if number not in received]:
+                    received |= await self._resolve_absent_headers(exchange, absent)
                 headers |= received
                 pending[: len(batch)] = [number for number in batch if number not in received]
                 if received:
@@ -109,6 +112,21 @@ class ChainClient:
                     stall.record_failure(exchange.endpoint, batch[0], batch[-1], exchange.report.error)
                     await wait_before_retry(stall.failure_count)
         return [headers[number] for number in numbers]
+
+    async def _resolve_absent_headers(
+        self, exchange: RequestContext, numbers: list[int]
+    ) -> dict[int, BlockHeader]:
+        """Find out whether the chain has skipped `numbers`, or the endpoint of `exchange` lags."""
+        report, headers = exchange.report, {}
+        if report.outcome not in (*BLOCK_INDEPENDENT_OUTCOMES, Outcome.BATCH_TOO_LARGE):
+            with contextlib.suppress(RpcError):
+                resolved = await self.select_endpoint(report.endpoint_index, numbers[0]).get_headers(numbers)
+                headers = {header.number: header for header in filter(None, resolved)}
+        missing = [number for number in numbers if number not in headers or not headers[number].is_skipped]
+        if missing and report.outcome in (Outcome.SUCCESS, Outcome.UNKNOWN_BLOCK):
+            self.report(report.endpoint_index, missing_block=missing[0])
+            report.error = f"it does not have block {missing[0]}"
+        return headers
 
     def select_endpoint(self, endpoint_index: int, priority: int) -> EndpointClient:
         return EndpointClient(self.chain, self.transport, self._permits, endpoint_index, priority)
@@ -163,12 +181,10 @@ async def _request_headers(
     headers = {}
     results = await exchange.send([build_header_call(number) for number in numbers], timeout)
     for number, result in zip(numbers, results, strict=True):
-        if is_block_missing(result):
-            exchange.report.missing_block = exchange.report.missing_block or number
-            exchange.report.error = f"it does not have block {number}"
-        elif result.failure is None:
+        if result.value is not None:
             try:
-                headers[number] = parse_header(result.value, number)
+                if (header := parse_header(result.value, number)).number == number:
+                    headers[number] = header
             except InvalidResponseError as error:
                 exchange.record_failure(Failure(Outcome.UNAVAILABLE, str(error)))
     return headers

@@ -19,19 +19,21 @@ from chainfill.rpc.endpoints.permits import (
     PermitSource,
 )
 from chainfill.rpc.errors import ChainIdMismatchError, RpcError
+from chainfill.rpc.failures import Failure
 from chainfill.rpc.headers import (
     BlockHeader,
+    BlockReference,
     build_header_call,
     is_block_missing,
     parse_header,
     parse_quantity,
 )
 from chainfill.rpc.request_context import Call, CallResult, RequestContext, wait_before_retry
+from chainfill.rpc.skipped_blocks import resolve_headers
 from chainfill.rpc.transport.http import RpcTransport
 from chainfill.runtime.hedging import Hedger
 
 MAX_ATTEMPTS = 4
-MAX_HOLE_RETRIES = 8
 MIN_HEADER_BATCH = 4
 MAX_CONCURRENT_HEADER_BATCHES = 8
 MAX_TIMEOUTS = 2
@@ -39,6 +41,7 @@ FIRST_TIMEOUT = 1.5
 TIMEOUT_GROWTH = 6
 
 _LOG_METHODS = ("eth_getLogs", "eth_getBlockReceipts")
+BLOCK_INDEPENDENT_OUTCOMES = (Outcome.RATE_LIMITED, Outcome.QUOTA_EXCEEDED, Outcome.TIMEOUT)
 _RETRIED_OUTCOMES = frozenset(
     {
         Outcome.RATE_LIMITED,
@@ -71,6 +74,8 @@ class EndpointClient:
         """Logs that trail a new header say nothing about finalized ranges, so the pool is not told."""
         self.has_served_receipts = False
         self.peak_counts = PeakCounts()
+        self._skip_error_signature: int | None = None
+        """Of the error that a skipped block number has drawn, which is not worth retrying."""
         self._definition = chain.definition
         self._transport = transport
         self._permits = permits
@@ -182,36 +187,47 @@ class EndpointClient:
         return header
 
     async def get_headers(self, numbers: Sequence[int]) -> list[BlockHeader | None]:
-        headers = dict(zip(numbers, await self._request_headers(numbers), strict=True))
-        for _ in range(MAX_HOLE_RETRIES):
-            # A block that is missing below one that exists was asked of a backend that lags.
-            highest_block = max((number for number, header in headers.items() if header), default=-1)
-            holes = [
-                number for number, header in headers.items() if header is None and number < highest_block
-            ]
-            if not holes:
-                break
-            headers.update(zip(holes, await self._request_headers(holes), strict=True))
-        return [headers[number] for number in numbers]
+        """Return None for a block that the endpoint lacks, and `is_skipped` for one that the chain lacks."""
+        failures: dict[BlockReference, Failure] = {}
 
-    async def _request_headers(self, numbers: Sequence[int]) -> list[BlockHeader | None]:
+        async def fetch_headers(blocks: Sequence[BlockReference]) -> list[BlockHeader]:
+            headers = []
+            for block, result in zip(blocks, await self._request_headers(blocks), strict=True):
+                if self._is_header_absent(result):
+                    failures.pop(block, None)
+                elif result.failure is not None and result.failure.outcome not in BLOCK_INDEPENDENT_OUTCOMES:
+                    failures[block] = result.failure
+                else:
+                    headers.append(self._parse_header(result, block))
+            return headers
+
+        resolved = await resolve_headers(numbers, fetch_headers)
+        for number, header in zip(numbers, resolved, strict=True):
+            if (failure := failures.get(number)) is not None:
+                if header is None:
+                    raise self.build_error(failure.message)
+                if header.is_skipped:
+                    self._skip_error_signature = failure.signature
+        return resolved
+
+    def _is_header_absent(self, result: CallResult) -> bool:
+        is_skip_error = result.failure is not None and result.failure.signature == self._skip_error_signature
+        return is_skip_error or is_block_missing(result)
+
+    async def _request_headers(self, blocks: Sequence[BlockReference]) -> list[CallResult]:
         # A permit may allow only a few calls, and serial batches would multiply the latency.
-        calls = [build_header_call(number) for number in numbers]
+        calls = [build_header_call(block) for block in blocks]
         min_size = min(MIN_HEADER_BATCH, self.limits.max_batch_size)
         size = max(min_size, math.ceil(len(calls) / MAX_CONCURRENT_HEADER_BATCHES))
         batches = await asyncio.gather(
             *(
-                self.call(calls[start : start + size], is_block_missing)
+                self.call(calls[start : start + size], self._is_header_absent)
                 for start in range(0, len(calls), size)
             )
         )
-        results = [result for batch in batches for result in batch]
-        return [
-            None if is_block_missing(result) else self._parse_header(result, number)
-            for number, result in zip(numbers, results, strict=True)
-        ]
+        return [result for batch in batches for result in batch]
 
-    def _parse_header(self, result: CallResult, block: int | str) -> BlockHeader:
+    def _parse_header(self, result: CallResult, block: BlockReference) -> BlockHeader:
         if result.failure is not None:
             raise self.build_error(result.failure.message)
         try:

@@ -9,6 +9,10 @@ from chainfill.rpc.errors import InvalidResponseError
 from chainfill.rpc.request_context import Call, CallResult
 
 BLOOM_BYTES = 256
+ZERO_HASH = bytes(32)
+
+BlockReference = int | str | bytes
+"""A number, a tag or a hash."""
 
 
 class BlockHeader(Struct, frozen=True):
@@ -20,9 +24,17 @@ class BlockHeader(Struct, frozen=True):
     """None when it is absent, all zeros or all ones: some chains send those whatever the block holds."""
     has_transactions: bool = True
     state_root: str = ""
+    is_skipped: bool = False
+    """The chain has no block with this number. Both hashes are then that of the last block below it."""
 
 
-def build_header_call(block: int | str) -> Call:
+def build_skipped_header(number: int, parent_hash: bytes, timestamp: int) -> BlockHeader:
+    return BlockHeader(number, parent_hash, parent_hash, timestamp, has_transactions=False, is_skipped=True)
+
+
+def build_header_call(block: BlockReference) -> Call:
+    if isinstance(block, bytes):
+        return Call("eth_getBlockByHash", (f"0x{block.hex()}", False))
     return Call("eth_getBlockByNumber", (hex(block) if isinstance(block, int) else block, False))
 
 
@@ -30,11 +42,11 @@ def is_block_missing(result: CallResult) -> bool:
     return result.value is None if result.failure is None else result.failure.outcome is Outcome.UNKNOWN_BLOCK
 
 
-def parse_header(value: Any, expected_block: int | str) -> BlockHeader:
-    """Raises `InvalidResponseError`."""
+def parse_header(value: Any, block: BlockReference) -> BlockHeader:
+    """The result may have another number than the requested `block`. Raises `InvalidResponseError`."""
     try:
         bloom = bytes.fromhex((value.get("logsBloom") or "").removeprefix("0x"))
-        header = BlockHeader(
+        return BlockHeader(
             parse_quantity(value["number"]),
             _parse_hash(value["hash"]),
             _parse_hash(value["parentHash"]),
@@ -44,12 +56,8 @@ def parse_header(value: Any, expected_block: int | str) -> BlockHeader:
             str(value.get("stateRoot")),
         )
     except (AttributeError, KeyError, TypeError, ValueError) as error:
-        raise InvalidResponseError(
-            f"the header of block {expected_block} is invalid: {error!r:.100}"
-        ) from None
-    if isinstance(expected_block, int) and header.number != expected_block:
-        raise InvalidResponseError(f"asked for block {expected_block}, received block {header.number}")
-    return header
+        name = f"0x{block.hex()}" if isinstance(block, bytes) else block
+        raise InvalidResponseError(f"the header of block {name} is invalid: {error!r:.100}") from None
 
 
 def parse_quantity(value: Any) -> int:

@@ -1,0 +1,100 @@
+"""Tells a block number that the chain has skipped from one that a node fails to serve.
+
+For both, a node answers with an error, with null or with another block, so the answer decides nothing. Only
+hashes do: a number is skipped if a block above it has a block below it as its parent.
+"""
+
+from bisect import bisect_right, insort
+from collections.abc import Awaitable, Callable, Sequence
+
+from chainfill.rpc.headers import ZERO_HASH, BlockHeader, BlockReference, build_skipped_header
+
+MAX_HOLE_RETRIES = 8
+"""A load balancer may send several requests in a row to a backend that lags."""
+MAX_PARENT_LOOKUPS = 256
+
+HeaderFetcher = Callable[[Sequence[BlockReference]], Awaitable[Sequence[BlockHeader]]]
+"""Returns the headers that a node has sent for these blocks, whatever their numbers are."""
+
+
+async def resolve_headers(numbers: Sequence[int], fetch: HeaderFetcher) -> list[BlockHeader | None]:
+    """Return for each number its header, one with `is_skipped`, or None if the node proves neither."""
+    search = _HeaderSearch(fetch)
+    await search.load_headers(numbers)
+    if max(numbers, default=-1) > search.highest_block:
+        await search.load_headers(["latest"])
+    holes = sorted(number for number in numbers if number < search.highest_block)
+    for attempt in range(MAX_HOLE_RETRIES):
+        if not (holes := [number for number in holes if search.find_header(number) is None]):
+            break
+        await search.load_headers(sorted({max(0, hole + offset) for hole in holes for offset in (-1, 0, 1)}))
+        if attempt == 0:
+            for hole in reversed(holes):
+                if not await search.find_link(hole):
+                    break
+            # Far below the lowest header that the node has, retries are futile.
+            holes = [number for number in holes if number >= search.lowest_block - MAX_HOLE_RETRIES]
+    return [search.find_header(number) or search.find_before_genesis(number) for number in numbers]
+
+
+class _HeaderSearch:
+    def __init__(self, fetch: HeaderFetcher) -> None:
+        self._fetch = fetch
+        self._headers: dict[int, BlockHeader] = {}
+        self._numbers: list[int] = []
+
+    @property
+    def lowest_block(self) -> int:
+        return self._numbers[0]
+
+    @property
+    def highest_block(self) -> int:
+        return self._numbers[-1] if self._numbers else -1
+
+    async def load_headers(self, blocks: Sequence[BlockReference]) -> None:
+        blocks = [block for block in blocks if block not in self._headers]
+        for header in await self._fetch(blocks):
+            if header.number not in self._headers:
+                insort(self._numbers, header.number)
+                self._headers[header.number] = header
+
+    def find_header(self, number: int) -> BlockHeader | None:
+        if number in self._headers:
+            return self._headers[number]
+        index = bisect_right(self._numbers, number)
+        if 0 < index < len(self._numbers):
+            parent = self._headers[self._numbers[index - 1]]
+            if self._get_successor(number).parent_hash == parent.hash:
+                return build_skipped_header(number, parent.hash, parent.timestamp)
+        return None
+
+    def find_before_genesis(self, number: int) -> BlockHeader | None:
+        """A zero parent hash marks the first block, provided that the chain fills in that field at all."""
+        headers = [self._headers[block] for block in self._numbers[:3] if block > 0]
+        if len(headers) < 2 or number > headers[0].number:
+            return None
+        is_genesis = headers[0].parent_hash == ZERO_HASH and headers[1].parent_hash == headers[0].hash
+        return build_skipped_header(number, ZERO_HASH, headers[0].timestamp) if is_genesis else None
+
+    async def find_link(self, number: int) -> bool:
+        """Load the blocks on both sides of `number`. Return False if the node lacks the lower one."""
+        absent_block = number
+        while self.find_header(number) is None:
+            if (upper := self._get_successor(number).number) <= absent_block + 1:
+                break
+            probe = min(2 * absent_block - number + 1, (absent_block + upper) // 2)
+            await self.load_headers([probe])
+            absent_block = absent_block if probe in self._headers else probe
+        # The search may have jumped over blocks, into another run of skipped numbers.
+        for _ in range(MAX_PARENT_LOOKUPS):
+            if self.find_header(number) is not None:
+                return True
+            successor = self._get_successor(number)
+            has_parent = successor.parent_hash != ZERO_HASH
+            await self.load_headers([successor.parent_hash if has_parent else successor.number + 1])
+            if self._get_successor(number) is successor:
+                break
+        return self.find_header(number) is not None
+
+    def _get_successor(self, number: int) -> BlockHeader:
+        return self._headers[self._numbers[bisect_right(self._numbers, number)]]
