@@ -8,6 +8,7 @@ import pytest
 
 from chainfill.ingest.sources.get_logs.range_fetcher import RangeFetcher
 from chainfill.model.matching import Matcher
+from chainfill.rpc.endpoints.permits import Dimension, Outcome, ProbedLimit
 from chainfill.rpc.log_filter import LogFilter, build_head_filter, pack_addresses
 from tests.ingest.fake_backfill import HEAD_BLOCK, check_backfill, corrupt, fetch_keys
 from tests.rpc.fake_provider import (
@@ -206,7 +207,7 @@ async def test_empty_block_is_confirmed_once_for_each_part_of_a_split_filter():
     provider.receipts_refusal = "the method is not available"
     addresses = pack_addresses([index.to_bytes(20) for index in range(128)])
     async with open_client(provider) as (client, permits):
-        client.report(address_limit=16)
+        client.report(probed_limit=ProbedLimit(Dimension.ADDRESS_COUNT, 16, 0, Outcome.UNAVAILABLE))
         header = msgspec.structs.replace(await client.get_header(5, 0), has_transactions=True)
         logs = await client.get_block_logs([header], LogFilter(None, addresses), 0)
         answer_count = permits.describe_endpoints("test")[0].limits.required_answers

@@ -4,7 +4,16 @@ import msgspec
 import pytest
 
 from chainfill.model.config.model import ChainConfig, Endpoint
-from chainfill.rpc.endpoints.permits import HEAD_PRIORITY, CallReport, Outcome, PermitRequest, QueryShape
+from chainfill.rpc.endpoints.limits import INFERRED_LIMIT_LIFETIME
+from chainfill.rpc.endpoints.permits import (
+    HEAD_PRIORITY,
+    CallReport,
+    Dimension,
+    Outcome,
+    PermitRequest,
+    ProbedLimit,
+    QueryShape,
+)
 from chainfill.rpc.endpoints.pool import PERMIT_LIFETIME, PROBE_TIMEOUT, EndpointPool
 from tests.rpc.fake_provider import DEFINITION
 
@@ -92,7 +101,7 @@ def test_a_cap_reaches_the_next_permit_and_survives_a_failover():
     assert successor.pool.get_range_cap("test") == 2_000
 
 
-def test_an_unrecognized_range_cap_is_found_and_a_false_one_is_refuted():
+def test_an_unstated_range_cap_is_found_and_a_false_one_is_refuted():
     driver = Driver(build_chain())
     driver.finish(driver.acquire(), query=QueryShape(0, 0))
 
@@ -103,7 +112,7 @@ def test_an_unrecognized_range_cap_is_found_and_a_false_one_is_refuted():
             query = QueryShape(0, min(permit.limits.max_range or 50_000, 50_000) - 1)
             is_refused = query.block_count > true_cap
             refusal_count += is_refused
-            outcome = Outcome.UNKNOWN_ERROR if is_refused else Outcome.SUCCESS
+            outcome = Outcome.RANGE_TOO_WIDE if is_refused else Outcome.SUCCESS
             driver.finish(permit, outcome, query=query, error_signature=7 * is_refused)
         return refusal_count
 
@@ -111,6 +120,28 @@ def test_an_unrecognized_range_cap_is_found_and_a_false_one_is_refuted():
     assert 3_200 <= driver.pool.get_range_cap("test") <= 3_333
     run_queries(10**6)
     assert driver.pool.get_range_cap("test") is None
+
+
+def test_a_probed_limit_replaces_the_guesses_from_the_same_error_and_expires():
+    driver = Driver(build_chain())
+    default_limits = driver.acquire().limits
+    for outcome in (Outcome.RANGE_TOO_WIDE, Outcome.TOO_MANY_ADDRESSES):
+        driver.finish(
+            driver.acquire(), outcome, query=QueryShape(0, 99, 50), stated_limit=20, error_signature=7
+        )
+    limits = driver.acquire().limits
+    assert (limits.max_range, limits.max_addresses) == (20, 20)
+
+    driver.report(probed_limit=ProbedLimit(Dimension.TOPIC_COUNT, 20, 7, Outcome.RANGE_TOO_WIDE))
+    limits = driver.acquire().limits
+    assert (limits.max_range, limits.max_addresses, limits.max_topics) == (
+        None,
+        default_limits.max_addresses,
+        20,
+    )
+
+    driver.now += INFERRED_LIMIT_LIFETIME + 1
+    assert driver.acquire(HEAD_PRIORITY, endpoint_index=0).limits.max_topics == default_limits.max_topics
 
 
 def test_a_failure_beside_successes_leaves_the_endpoint_healthy():

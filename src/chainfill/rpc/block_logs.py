@@ -134,7 +134,9 @@ async def _fetch_untruncated(
                 client.report(log_count=len(partial))
                 return partial
 
-    routes = (_read_receipts, _read_narrower, _read_transactions) if may_use_receipts else (_read_narrower,)
+    routes = [_read_receipts, _read_transactions] if may_use_receipts else []
+    # A filter that is only too long costs less in partitions than the receipts do.
+    routes.insert(0 if log_filter.exceeds(client.limits) else 1, _read_narrower)
     for read_logs in routes:
         if (complete := await read_logs(client, header, log_filter, partial)) is None:
             continue
@@ -167,12 +169,13 @@ async def _read_narrower(
     client: EndpointClient, header: BlockHeader, log_filter: LogFilter, partial: LogBatch
 ) -> LogBatch | None:
     """Use only `eth_getLogs`, so that all parts of the filter have one numbering."""
-    if not (halves := log_filter.split()):
+    parts = log_filter.partition(client.limits) if log_filter.exceeds(client.limits) else log_filter.split()
+    if not parts:
         return partial if partial and await _is_below_cap(client, header, log_filter, len(partial)) else None
     suspect_count = len(partial) or math.inf
     try:
         return LogBatch.concatenate(
-            [await _fetch_untruncated(client, header, half, suspect_count, False) for half in halves]
+            [await _fetch_untruncated(client, header, part, suspect_count, False) for part in parts]
         )
     except OversizedBlockError:
         return None
@@ -196,6 +199,5 @@ async def _is_below_cap(
 
 
 def _is_filter_allowed(client: EndpointClient, log_filter: LogFilter) -> bool:
-    if log_filter.addresses is None:
-        return not client.limits.requires_address
-    return log_filter.address_count <= client.limits.max_addresses
+    is_scan_refused = log_filter.addresses is None and client.limits.requires_address
+    return not (is_scan_refused or log_filter.exceeds(client.limits))

@@ -26,8 +26,8 @@ from chainfill.rpc.headers import (
     build_header_call,
     is_block_missing,
     parse_header,
-    parse_quantity,
 )
+from chainfill.rpc.parser.values import parse_quantity
 from chainfill.rpc.request_context import Call, CallResult, RequestContext, wait_before_retry
 from chainfill.rpc.skipped_blocks import resolve_headers
 from chainfill.rpc.transport.http import RpcTransport

@@ -1,7 +1,6 @@
 """Classifies the error of a call. Neither HTTP status nor code identifies a refusal, so the text decides.
 
-A class is only a first guess. `endpoint_caps` checks what it implies against later responses, and
-infers the meaning of texts that no pattern matches.
+A class is only a first guess, which `limit_search` overrules if the request keeps failing.
 """
 
 import re
@@ -32,7 +31,7 @@ _PATTERNS = [
         (
             Outcome.UNKNOWN_BLOCK,
             r"beyond (current|latest)|in the future|unknown block|(block|header) not found|is out of range"
-            r"|invalid block (range params|height)|unfinalized|last accepted block",
+            r"|invalid block (range params|height)|unfinalized|last accepted block|null round",
         ),
         (
             Outcome.TOO_MANY_ADDRESSES,
@@ -70,19 +69,22 @@ _DELAY = re.compile(
     r'(?:backoff_seconds":|try_again_in":"?|(?:retry|try again) (?:in|after) )'
     r"(?:(\d+)m(?!s))?(\d+(?:\.\d+)?)? ?(ms|milli)?"
 )
-_VARIABLE_PART = re.compile(r"0x[0-9a-f]+|[0-9a-f-]{16,}|[\d.,]+")
+_VARIABLE_PART = re.compile(r"(?<!HTTP )(?<!code )(?<![\w-])[\w-]*\d[\w.,-]*")
 
 
 @dataclass(frozen=True, slots=True)
 class Failure:
     outcome: Outcome
     message: str
-    signature: int = 0
-    """Equal for errors that differ only in their numbers."""
     stated_limit: int | None = None
     suggested_range: tuple[int, int] | None = None
     retry_after: float = 0.0
     uncapped_range: int = 0
+
+    @property
+    def signature(self) -> int:
+        """Equal for errors that differ only in their numbers and request ids."""
+        return zlib.crc32(_VARIABLE_PART.sub("", self.message).encode(errors="replace"))
 
 
 def classify_error(error: Any, status: int = 200, retry_after: float = 0.0) -> Failure:
@@ -102,7 +104,6 @@ def classify_error(error: Any, status: int = 200, retry_after: float = 0.0) -> F
     return Failure(
         outcome,
         prefix + message,
-        zlib.crc32(f"{prefix}{_VARIABLE_PART.sub('', text)}".encode(errors="replace")),
         _parse_stated_limit(text, outcome),
         _parse_suggested_range(text),
         retry_after,

@@ -1,11 +1,13 @@
 """Block headers as `eth_getBlockByNumber` returns them."""
 
+import contextlib
 from typing import Any
 
 from msgspec import Struct
 
 from chainfill.rpc.endpoints.permits import Outcome
 from chainfill.rpc.errors import InvalidResponseError
+from chainfill.rpc.parser.values import parse_bytes, parse_quantity
 from chainfill.rpc.request_context import Call, CallResult
 
 BLOOM_BYTES = 256
@@ -45,13 +47,13 @@ def is_block_missing(result: CallResult) -> bool:
 def parse_header(value: Any, block: BlockReference) -> BlockHeader:
     """The result may have another number than the requested `block`. Raises `InvalidResponseError`."""
     try:
-        bloom = bytes.fromhex((value.get("logsBloom") or "").removeprefix("0x"))
+        number = parse_quantity(value["number"])
         return BlockHeader(
-            parse_quantity(value["number"]),
-            _parse_hash(value["hash"]),
-            _parse_hash(value["parentHash"]),
+            number,
+            parse_bytes(value["hash"], 32),
+            parse_bytes(value["parentHash"], 32) if number else ZERO_HASH,
             parse_quantity(value["timestamp"]),
-            bloom if len(bloom) == BLOOM_BYTES and bloom.strip(b"\0") and bloom.strip(b"\xff") else None,
+            _parse_bloom(value.get("logsBloom")),
             value.get("transactions") != [],
             str(value.get("stateRoot")),
         )
@@ -60,16 +62,8 @@ def parse_header(value: Any, block: BlockReference) -> BlockHeader:
         raise InvalidResponseError(f"the header of block {name} is invalid: {error!r:.100}") from None
 
 
-def parse_quantity(value: Any) -> int:
-    """Raises `TypeError` or `ValueError`."""
-    quantity = value if type(value) is int else int(value, 16)
-    if not 0 <= quantity < 1 << 63:
-        raise ValueError("a quantity is out of range")
-    return quantity
-
-
-def _parse_hash(value: str) -> bytes:
-    block_hash = bytes.fromhex(value.removeprefix("0x"))
-    if len(block_hash) != 32:
-        raise ValueError(f"a hash has {len(block_hash)} bytes")
-    return block_hash
+def _parse_bloom(value: Any) -> bytes | None:
+    with contextlib.suppress(ValueError):
+        bloom = parse_bytes(value, BLOOM_BYTES)
+        return bloom if bloom.strip(b"\0") and bloom.strip(b"\xff") else None
+    return None

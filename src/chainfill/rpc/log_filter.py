@@ -1,5 +1,6 @@
 """The address and topic conditions of `eth_getLogs`."""
 
+import math
 import zlib
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
@@ -16,7 +17,8 @@ from chainfill.model.config.model import Source
 from chainfill.model.logs import LogBatch
 from chainfill.model.matching import ChildSet
 from chainfill.model.matching.event_table import match_topic_prefixes
-from chainfill.rpc.request_context import Call
+from chainfill.rpc.calls import Call
+from chainfill.rpc.endpoints.permits import EndpointLimits
 
 MAX_BLOOM_CHECKED_ADDRESSES = 64
 
@@ -59,6 +61,22 @@ class LogFilter:
             return True
         return any(_is_in_bloom(address.tobytes(), bloom) for address in self.addresses)
 
+    def exceeds(self, limits: EndpointLimits) -> bool:
+        return self.address_count > limits.max_addresses or len(self.topics or ()) > limits.max_topics
+
+    def partition(self, limits: EndpointLimits) -> list["LogFilter"]:
+        """Return disjoint filters within `limits` that together equal this one."""
+        if not self.exceeds(limits):
+            return [self]
+        list_count = math.ceil(self.address_count / limits.max_addresses)
+        return [
+            LogFilter(topics, addresses)
+            for topics in (partition_topics(self.topics, limits) if self.topics else [None])
+            for addresses in (
+                [None] if self.addresses is None else np.array_split(self.addresses, list_count)
+            )
+        ]
+
     def split(self) -> list["LogFilter"]:
         """Return two filters that together equal this one, or none if there are no such filters."""
         if self.addresses is not None and len(self.addresses) > 1:
@@ -99,6 +117,11 @@ def collect_topics(events: Iterable[Event]) -> tuple[bytes, ...] | None:
     if any(event.anonymous for event in events):
         return None
     return tuple(sorted({event.topic0 for event in events}))
+
+
+def partition_topics(topics: tuple[bytes, ...], limits: EndpointLimits) -> list[tuple[bytes, ...]]:
+    set_count = math.ceil(len(topics) / limits.max_topics)
+    return [topics[start::set_count] for start in range(set_count)]
 
 
 def pack_addresses(addresses: Iterable[bytes]) -> NDArray[np.uint8]:

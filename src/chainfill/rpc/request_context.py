@@ -3,36 +3,37 @@
 import asyncio
 import time
 from collections.abc import Sequence
-from dataclasses import dataclass, replace
-from typing import Any, NamedTuple, Self
+from dataclasses import replace
+from typing import Self
 
 import msgspec
 from yarl import URL
 
 from chainfill.model.config.model import Endpoint
-from chainfill.model.logs import LogBatch
-from chainfill.rpc.endpoints.permits import Outcome, Permit, PermitSource, build_release_report
+from chainfill.rpc.calls import Call, CallResult
+from chainfill.rpc.endpoints.permits import (
+    CallReport,
+    Outcome,
+    Permit,
+    PermitRequest,
+    PermitSource,
+    ProbedLimit,
+    build_release_report,
+)
 from chainfill.rpc.failures import MAX_MESSAGE_LENGTH, Failure, classify_error, classify_http_error
+from chainfill.rpc.limit_probe import FailedRequest, measure_shape
 from chainfill.rpc.parser.responses import Reply
 from chainfill.rpc.transport.http import Response, RpcTransport, TransportError
+
+__all__ = ["Call", "CallResult", "RequestContext", "wait_before_retry"]
 
 MIN_SECRET_LENGTH = 6
 MAX_BACKOFF = 2.0
 MAX_OWN_RETRY_AFTER = 1.0
 """The pool enforces longer delays, per endpoint, so that the retry can go to another one."""
+PROBE_TIMEOUT_HEDGE_DELAYS = 2
 
-
-class Call(NamedTuple):
-    method: str
-    params: Sequence[Any]
-
-
-@dataclass(frozen=True, slots=True)
-class CallResult:
-    value: Any = None
-    logs: LogBatch | None = None
-    """Set instead of `value` when the result is an array of logs or of receipts."""
-    failure: Failure | None = None
+_NO_RESPONSE = Failure(Outcome.TIMEOUT, "no response")
 
 
 class RequestContext:
@@ -47,12 +48,17 @@ class RequestContext:
         self.report = build_release_report(chain, permit)
         self._transport = transport
         self._permits = permits
+        self._probe = transport.limit_probes[endpoint]
+        self._was_searched = False
 
     def __enter__(self) -> Self:
         return self
 
     def __exit__(self, *exception_info: object) -> None:
-        self._permits.report(self.report)
+        report = self.report
+        if self._was_searched:  # The pool must not act on the class of the error as well.
+            report = msgspec.structs.replace(report, outcome=Outcome.CANCELLED, failed_count=0, latency=0.0)
+        self._permits.report(report)
 
     async def send(self, calls: Sequence[Call], timeout: float) -> list[CallResult]:
         """Send `calls` in one batch if the endpoint allows it. The first failure becomes the outcome."""
@@ -74,6 +80,7 @@ class RequestContext:
         if failures:
             self.record_failure(failures[0])
             report.retry_after = max(failure.retry_after for failure in failures)
+            self._was_searched = await self._probe.wait_for_search(failures[0])
         return results
 
     def record_failure(self, failure: Failure) -> None:
@@ -84,29 +91,79 @@ class RequestContext:
         self.report.uncapped_range = failure.uncapped_range
 
     async def _send_batch(self, calls: Sequence[Call], timeout: float) -> list[CallResult]:
+        start_time = time.monotonic()
+        try:
+            results = await self._post_calls(calls, timeout)
+        except asyncio.CancelledError:
+            if time.monotonic() - start_time > self.limits.hedge_delay:
+                self._notify_probe(calls, _NO_RESPONSE, start_time)
+            raise
+        # An unrecognized error for every call of a batch may mean that the endpoint refuses this batch size.
+        outcomes = {result.failure and result.failure.outcome for result in results}
+        is_batch_suspect = (
+            len(calls) > self.limits.accepted_batch_size
+            and outcomes <= {Outcome.UNKNOWN_ERROR, Outcome.UNSUPPORTED_METHOD}
+            and await self._send_trial(calls[:1])
+        )
+        has_failed = False
+        for index, (call, result) in enumerate(zip(calls, results, strict=True)):
+            if result.failure is None:
+                self._probe.record_success(call, len(calls))
+                continue
+            failure = self._amend_failure(call, result.failure, is_batch_suspect)
+            results[index] = CallResult(failure=failure)
+            if not has_failed:
+                self._notify_probe([*calls[index:], *calls[:index]], failure, start_time)
+            has_failed = True
+        return results
+
+    async def _post_calls(self, calls: Sequence[Call], timeout: float) -> list[CallResult]:
         messages = [
             {"jsonrpc": "2.0", "id": index + 1, "method": call.method, "params": call.params}
             for index, call in enumerate(calls)
         ]
         body = msgspec.json.encode(messages if len(messages) > 1 else messages[0])
         try:
-            results = _match_replies(await self._transport.post(self.endpoint.url, body, timeout), len(calls))
+            return _match_replies(await self._transport.post(self.endpoint.url, body, timeout), len(calls))
         except TransportError as error:
-            results = [CallResult(failure=error.failure)] * len(calls)
-        # An unrecognized error for every call of a batch may mean that the endpoint refuses this batch size.
-        outcomes = {result.failure and result.failure.outcome for result in results}
-        is_batch_refused = len(calls) > self.limits.accepted_batch_size and outcomes <= {
-            Outcome.UNKNOWN_ERROR,
-            Outcome.UNSUPPORTED_METHOD,
-        }
-        return [self._amend_failure(result, is_batch_refused) for result in results]
+            return [CallResult(failure=error.failure)] * len(calls)
 
-    def _amend_failure(self, result: CallResult, is_batch_refused: bool) -> CallResult:
-        if result.failure is None:
-            return result
-        outcome = Outcome.BATCH_TOO_LARGE if is_batch_refused else result.failure.outcome
-        message = redact_url_parts(result.failure.message, self.endpoint.url)[:MAX_MESSAGE_LENGTH]
-        return CallResult(failure=replace(result.failure, outcome=outcome, message=message))
+    def _amend_failure(self, call: Call, failure: Failure, is_batch_suspect: bool) -> Failure:
+        """Remove secrets from the message, and replace a class that a search has refuted."""
+        message = redact_url_parts(failure.message, self.endpoint.url)[:MAX_MESSAGE_LENGTH]
+        failure = replace(failure, message=message)
+        max_block_count = dict(self.limits.range_errors).get(failure.signature)
+        if max_block_count is not None and measure_shape(call, 1).block_count > max_block_count:
+            return Failure(Outcome.RANGE_TOO_WIDE, message)
+        if self._probe.is_oversized(call) and failure.outcome not in (Outcome.PRUNED, Outcome.UNKNOWN_BLOCK):
+            return Failure(Outcome.TOO_MANY_RESULTS, message)
+        if is_batch_suspect:
+            # Callers retry this class, and draw no conclusion about the method from it.
+            return replace(failure, outcome=Outcome.UNAVAILABLE)
+        return failure
+
+    def _notify_probe(self, calls: Sequence[Call], failure: Failure, start_time: float) -> None:
+        self._probe.record_failure(
+            FailedRequest(calls, failure, start_time, self._send_trial, self._report_limit)
+        )
+
+    async def _send_trial(self, calls: Sequence[Call]) -> bool:
+        """Its failure is expected, so it counts against neither the endpoint's health nor its rate."""
+        chain = self.report.chain
+        permit = await self._permits.acquire(PermitRequest(chain, 0, len(calls), self.permit.endpoint_index))
+        try:
+            timeout = PROBE_TIMEOUT_HEDGE_DELAYS * permit.limits.hedge_delay + self.report.latency
+            failure = (await self._post_calls(calls, timeout))[0].failure
+        finally:
+            self._permits.report(
+                msgspec.structs.replace(build_release_report(chain, permit), call_count=len(calls))
+            )
+        if failure is not None:
+            await wait_before_retry(0, failure.retry_after)
+        return failure is None
+
+    def _report_limit(self, limit: ProbedLimit) -> None:
+        self._permits.report(CallReport(self.report.chain, self.permit.endpoint_index, probed_limit=limit))
 
 
 async def wait_before_retry(failure_count: int, retry_after: float = 0.0) -> None:

@@ -4,8 +4,8 @@ from collections.abc import Sequence
 
 from chainfill.model.config.model import Source
 from chainfill.rpc.endpoint_client import EndpointClient
-from chainfill.rpc.headers import parse_quantity
 from chainfill.rpc.log_scan import is_conclusive
+from chainfill.rpc.parser.values import parse_quantity
 from chainfill.rpc.request_context import Call
 
 MAX_ADDRESS_COUNT = 16

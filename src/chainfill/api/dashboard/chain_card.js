@@ -1,7 +1,7 @@
 import { createElement, createTable, fetchJson, formatCount, getChainPath, updateChildren } from "./common.js";
 
 const LISTED_REORG_COUNT = 4;
-const LIMIT_UNITS = { max_range: "blocks", max_results: "logs", max_addresses: "addresses", max_batch_size: "calls a batch" };
+const LIMIT_UNITS = { max_range: "blocks", max_results: "logs", max_addresses: "addresses", max_topics: "topics", max_batch_size: "calls a batch" };
 const ENDPOINT_COUNTS = {
   "Budget/s": "requests_per_second",
   Calls: "call_count",

@@ -35,6 +35,26 @@ class Outcome(IntEnum):
     WRONG_CHAIN = 16
 
 
+class Dimension(IntEnum):
+    """A size of a request that an endpoint may limit, in the order in which `limit_search` reduces them."""
+
+    BATCH_SIZE = 0
+    BLOCK_COUNT = 1
+    ADDRESS_COUNT = 2
+    TOPIC_COUNT = 3
+    TOPIC_SCAN = 4
+    """1 for a filter without addresses, else 0."""
+
+
+class ProbedLimit(Struct, frozen=True, array_like=True):
+    dimension: Dimension
+    size: int | None
+    """The largest accepted size. None withdraws the limit."""
+    error_signature: int
+    guessed_outcome: Outcome
+    """The class that the text of the error suggested."""
+
+
 class PermitRequest(Struct, omit_defaults=True):
     chain: str
     priority: int
@@ -68,14 +88,14 @@ class EndpointLimits(Struct, frozen=True, omit_defaults=True):
     """Ranges of at most this many blocks are exempt from `max_results`."""
     max_addresses: int = 5_600
     """The default fits a 256 KB request body."""
+    max_topics: int = 1_000
+    """Alternatives in one topic position."""
     max_batch_size: int = 100
     requires_address: bool = False
     supports_receipts: bool = True
-    size_error_signatures: tuple[int, ...] = ()
-    """Unrecognized errors that are known to ask for a smaller query."""
-    accepted_address_count: int = 0
+    range_errors: tuple[tuple[int, int], ...] = ()
+    """(error signature, block count): on a wider range, that error is known to mean `RANGE_TOO_WIDE`."""
     accepted_batch_size: int = 1
-    has_accepted_topic_scan: bool = False
     hedge_delay: float = 3.0
     has_rate_limit: bool = False
 
@@ -164,7 +184,7 @@ class CallReport(Struct, omit_defaults=True):
     is_truncation_disruptive: bool = False
     """The truncated response was no prefix, so queries must stay below `truncation_count`."""
     lacks_receipts: bool = False
-    address_limit: int | None = None
+    probed_limit: ProbedLimit | None = None
     requires_address: bool = False
     head_block: int | None = None
     finalized_block: int | None = None

@@ -357,7 +357,7 @@ class EndpointPool:
                 chain.paced_time = state.limiter.get_ready_time(is_head=False)
             if key.is_pinned and state.probe_id:
                 state.next_probe_time = now + PROBE_TIMEOUT
-        query_caps = None if key.is_pinned else state.caps.draw_query_caps(now)
+        query_caps = None if key.is_pinned else state.caps.draw_query_caps()
         return Permit(
             ticket, endpoint_index, call_count, state.get_limits(query_caps), prefetched_ids=prefetched_ids
         )

@@ -115,6 +115,11 @@ class RateLimiter:
             self.estimated_limit = self.rate = min(estimated_limit, self.max_rate)
             self._period = MAX_PERIOD / 4
 
+    def discard_estimate(self) -> None:
+        """Begin the slow start again, after refusals proved to be about the size of their requests."""
+        self.rate = max(self.rate, INITIAL_RATE if self.max_rate == MAX_RATE else self.max_rate)
+        self.estimated_limit, self._progress, self._pause = None, 0.0, MIN_PAUSE
+
     def record_success(self, grant: Grant, call_count: int) -> None:
         if grant.time < self._pause_time:
             return

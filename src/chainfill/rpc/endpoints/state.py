@@ -75,6 +75,7 @@ class EndpointState:
 
     def grant(self, call_count: int, is_head: bool, is_pinned: bool, now: float) -> Grant:
         self.in_flight_count += 1
+        self.caps.expire_limits(now)
         if not is_pinned and not self.is_healthy:
             self._retry_time = now + self.get_backoff()
         return self.limiter.take(call_count, is_head and now >= self.limiter.get_ready_time(True), now)
@@ -87,13 +88,12 @@ class EndpointState:
             max_results=max_results,
             uncapped_range=values.uncapped_range,
             max_addresses=values.max_addresses,
+            max_topics=values.max_topics,
             max_batch_size=values.max_batch_size,
             requires_address=values.requires_address,
             supports_receipts=values.supports_receipts,
-            size_error_signatures=self.caps.size_signatures,
-            accepted_address_count=values.accepted_address_count,
+            range_errors=self.caps.list_range_errors(),
             accepted_batch_size=values.accepted_batch_size,
-            has_accepted_topic_scan=values.has_accepted_topic_scan,
             hedge_delay=max(MIN_HEDGE_DELAY, 1.5 * max(self._slow_query_latency, self._slow_call_latency)),
             has_rate_limit=self.limiter.has_limit,
             required_answers=trust.get_required_answers(),
@@ -131,8 +131,11 @@ class EndpointState:
             self.caps.limit_results(report.truncation_count)
         if report.requires_address:
             self.caps.require_address(now)
-        if report.address_limit is not None:
-            self.caps.limit_addresses(report.address_limit, now)
+        if (limit := report.probed_limit) is not None:
+            is_known = self.caps.is_size_error(limit.error_signature)
+            if limit.guessed_outcome is Outcome.RATE_LIMITED and not is_known:
+                self.limiter.discard_estimate()
+            self.caps.apply_probed_limit(limit, now)
         if report.lacks_receipts and not self.caps.is_transient(report.error_signature):
             self.caps.disable_receipts(now)
         if report.outcome is Outcome.WRONG_CHAIN:
@@ -161,7 +164,7 @@ class EndpointState:
             self.last_error = report.error
             self.caps.record_failure(report, now)
             self.needs_history_probe |= outcome is Outcome.PRUNED
-            if outcome in _HEALTH_FAILURES and not self.caps.is_size_error(report.error_signature):
+            if outcome in _HEALTH_FAILURES:
                 self._record_failure(report, grant, now)
 
         refused_count = report.refused_count

@@ -14,8 +14,10 @@ from typing import Any, Self
 import aiohttp
 from isal import isal_zlib
 
+from chainfill.model.config.model import Endpoint
 from chainfill.rpc.endpoints.permits import Outcome
 from chainfill.rpc.failures import MAX_MESSAGE_LENGTH, Failure, classify_http_error
+from chainfill.rpc.limit_probe import LimitProbe
 from chainfill.rpc.parser.responses import MalformedResponseError, Reply, ResponseParser
 from chainfill.rpc.transport.chunk_reader import read_chunks
 from chainfill.rpc.transport.compression import SAMPLE_BYTES, EncodingChooser
@@ -161,6 +163,7 @@ class RpcTransport:
         self._receive_budget = Budget(RECEIVE_BUDGET_BYTES)
         self._links: defaultdict[str, _Link] = defaultdict(_Link)
         self._background_tasks: set[asyncio.Task[None]] = set()
+        self.limit_probes = defaultdict[Endpoint, LimitProbe](lambda: LimitProbe(self.start_background_task))
 
     @property
     def lacks_memory(self) -> bool:
@@ -184,11 +187,12 @@ class RpcTransport:
         await asyncio.gather(*self._background_tasks, return_exceptions=True)
         await self._session.close()
 
-    def start_background_task(self, coroutine: Coroutine[Any, Any, None]) -> None:
+    def start_background_task(self, coroutine: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
         """Run `coroutine` until it ends or the transport closes."""
         task = asyncio.create_task(coroutine)
         self._background_tasks.add(task)
         task.add_done_callback(self._background_tasks.discard)
+        return task
 
     async def post(self, url: str, body: bytes, timeout: float) -> Response:
         """Raises `TransportError`."""

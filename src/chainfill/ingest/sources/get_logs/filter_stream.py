@@ -16,7 +16,6 @@ from chainfill.ingest.sources.get_logs.range_response import (
     may_be_truncated,
 )
 from chainfill.ingest.sources.get_logs.range_sizer import (
-    FAILURES_BEFORE_SHRINKING,
     WITNESS_LOG_COUNT,
     RangeSizer,
 )
@@ -26,7 +25,6 @@ from chainfill.ingest.sources.get_logs.sentinel_events import (
     fetch_sample,
 )
 from chainfill.model.logs import LogBatch
-from chainfill.rpc.address_probe import probe_address_limit
 from chainfill.rpc.block_logs import fetch_whole_block
 from chainfill.rpc.canary import build_reference_log
 from chainfill.rpc.client import ChainClient
@@ -216,25 +214,13 @@ class FilterStream:
         if step is _Step.FETCH_SINGLE_BLOCK:
             await self._fetch_single_block(exchange)
         elif step is _Step.BACK_OFF:
-            if (
-                exchange.report.outcome is Outcome.UNAVAILABLE
-                and self.sizer.failure_count % FAILURES_BEFORE_SHRINKING == 0
-                and self.log_filter.address_count > max(1, exchange.limits.accepted_address_count)
-            ):
-                await probe_address_limit(
-                    self._select_endpoint(exchange.permit.endpoint_index),
-                    self.log_filter,
-                    self._proof.next_block,
-                )
             failure_count = max(self.sizer.failure_count, self._rejected_count - MAX_PROMPT_RETRIES)
             await wait_before_retry(failure_count, exchange.report.retry_after)
 
     def _needs_receipts(self, limits: EndpointLimits) -> bool:
         """Whether the endpoint can serve the filter only from receipts. Raises `FilterRefusedError`."""
         is_scan_refused = self.log_filter.addresses is None and limits.requires_address
-        if self.log_filter.address_count > limits.max_addresses or (
-            is_scan_refused and self._is_scan_avoidable
-        ):
+        if self.log_filter.exceeds(limits) or (is_scan_refused and self._is_scan_avoidable):
             raise FilterRefusedError(is_scan_refused)
         return is_scan_refused
 
@@ -424,7 +410,7 @@ class FilterStream:
             self._witnesses.drop_busier_half()
             self._restart()
             return _Step.CONTINUE
-        is_too_large = self.sizer.record_failure(failure, query, exchange.limits)
+        is_too_large = self.sizer.record_failure(failure, query)
         if failure.outcome is Outcome.UNKNOWN_BLOCK:
             exchange.report.missing_block = query.last_block
             self._planner.has_missed_block = True

@@ -93,6 +93,7 @@ class Planner:
                 max_results=limits.max_results,
                 uncapped_range=limits.uncapped_range,
                 max_addresses=limits.max_addresses,
+                max_topics=limits.max_topics,
                 requires_address=limits.requires_address,
                 has_rate_limit=limits.has_rate_limit,
             ),

@@ -12,7 +12,7 @@ from typing import NamedTuple
 
 from chainfill.ingest.source_filters import SourceFilter
 from chainfill.rpc.endpoints.permits import EndpointLimits
-from chainfill.rpc.log_filter import collect_topics
+from chainfill.rpc.log_filter import collect_topics, partition_topics
 
 MAX_SIBLING_COUNT = 6
 """A group is divided into at most this many filters for the sake of its forecast."""
@@ -62,7 +62,8 @@ def divide_group(group: Group, topic_shares: dict[bytes, float], max_filter_coun
     """Yield `group` with more filters. Topics come first: a contract's burst shows in only one list."""
     max_filter_count = min(max_filter_count, MAX_SIBLING_COUNT)
     divided = group
-    for set_count in range(2, max_filter_count // group.list_count + 1):
+    max_set_count = 1 if group.topic_sets else max_filter_count // group.list_count
+    for set_count in range(2, max_set_count + 1):
         topic_sets = _divide_topics(group.topics or (), topic_shares, set_count)
         if topic_sets[0].share < MIN_SIBLING_SHARE:
             break
@@ -96,7 +97,14 @@ def build_plan(
     for demands in map(_list_contracts_once, listed_groups.values()):
         address_count = sum(demand.address_count or 0 for demand in demands)
         groups.append(Group(demands, math.ceil(address_count / limits.max_addresses), False))
-    return Plan(tuple(groups))
+    return Plan(tuple(_apply_topic_limit(group, limits) for group in groups))
+
+
+def _apply_topic_limit(group: Group, limits: EndpointLimits) -> Group:
+    topic_sets = partition_topics(group.topics or (), limits)
+    if len(topic_sets) <= 1:
+        return group
+    return group._replace(topic_sets=tuple(TopicSet(topics, 1 / len(topic_sets)) for topics in topic_sets))
 
 
 def _list_contracts_once(demands: Sequence[SourceFilter]) -> tuple[SourceFilter, ...]:

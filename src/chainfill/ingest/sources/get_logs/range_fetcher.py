@@ -253,6 +253,7 @@ class RangeFetcher:
         return msgspec.structs.replace(
             max(known, key=lambda limits: limits.max_range or 1 << 62),
             max_addresses=min(limits.max_addresses for limits in known),
+            max_topics=min(limits.max_topics for limits in known),
             requires_address=self._needs_addresses or any(limits.requires_address for limits in known),
         )
 

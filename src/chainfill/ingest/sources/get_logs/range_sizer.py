@@ -4,7 +4,7 @@ import math
 from collections.abc import Callable
 
 from chainfill.ingest.sources.get_logs.density_forecast import DensityForecast
-from chainfill.rpc.endpoints.limits import MAX_RESULTS, is_filter_accepted
+from chainfill.rpc.endpoints.limits import MAX_RESULTS
 from chainfill.rpc.endpoints.permits import EndpointLimits, Outcome, QueryShape
 from chainfill.rpc.failures import Failure
 
@@ -68,22 +68,14 @@ class RangeSizer:
         self._refusal_count = 0
         self._last_signature = None
 
-    def record_failure(self, failure: Failure, query: QueryShape, limits: EndpointLimits) -> bool:
+    def record_failure(self, failure: Failure, query: QueryShape) -> bool:
         """Shrink the next request if that may help. Return whether the failure is about the size."""
         outcome, block_count = failure.outcome, query.block_count
         is_repeat = failure.signature == self._last_signature
         self._last_signature = failure.signature
         self.failure_count += outcome is not Outcome.RATE_LIMITED
-        if outcome is Outcome.UNKNOWN_ERROR and (
-            is_repeat or failure.signature in limits.size_error_signatures
-        ):
+        if outcome is Outcome.UNKNOWN_ERROR and is_repeat:
             self._last_signature = None if block_count > 1 else failure.signature
-            if failure.signature not in limits.size_error_signatures and not is_filter_accepted(
-                query.address_count, limits.accepted_address_count, limits.has_accepted_topic_scan
-            ):
-                # One block tells whether the filter or the range is refused.
-                self.limit_block_count(1)
-                return self.failure_count >= FAILURES_BEFORE_SHRINKING
         elif outcome in (Outcome.QUERY_TOO_SLOW, Outcome.TIMEOUT):
             self.limit_block_count(block_count // 2, growth=1.2)
             return outcome is Outcome.QUERY_TOO_SLOW

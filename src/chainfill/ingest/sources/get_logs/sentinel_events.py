@@ -87,6 +87,7 @@ class SentinelEvents:
         prefetch_count = (
             MAX_WITNESS_COUNT if own.addresses is None else limits.max_addresses - own.address_count
         )
+        prefetch_count = min(prefetch_count, limits.max_topics - len(own.topics or ()))
         witnesses: list[_SentinelEvent] = []
         budget = float(_get_log_budget(limits))
         for witness in sorted(counts, key=counts.__getitem__)[

@@ -1,0 +1,21 @@
+"""One JSON-RPC call and its result."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import Any, NamedTuple
+
+from chainfill.model.logs import LogBatch
+from chainfill.rpc.failures import Failure
+
+
+class Call(NamedTuple):
+    method: str
+    params: Sequence[Any]
+
+
+@dataclass(frozen=True, slots=True)
+class CallResult:
+    value: Any = None
+    logs: LogBatch | None = None
+    """Set instead of `value` when the result is an array of logs or of receipts."""
+    failure: Failure | None = None

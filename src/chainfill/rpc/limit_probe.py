@@ -1,0 +1,155 @@
+"""Runs `limit_search` on requests that keep failing, whoever sends them, and reports what it finds."""
+
+import asyncio
+import random
+import time
+from collections import defaultdict, deque
+from collections.abc import Awaitable, Callable, Coroutine, Sequence
+from dataclasses import dataclass
+from typing import Any
+
+import msgspec
+
+from chainfill.rpc.calls import Call
+from chainfill.rpc.endpoints.limits import INFERRED_LIMIT_LIFETIME
+from chainfill.rpc.endpoints.permits import Dimension, Outcome, ProbedLimit
+from chainfill.rpc.failures import Failure
+from chainfill.rpc.limit_search import SMALLEST_SHAPE, Boundary, FailureStreak, RequestShape, search_boundary
+
+FIRST_RETEST_DELAY = 1.0
+MAX_RETEST_DELAY = INFERRED_LIMIT_LIFETIME / 2
+MAX_OVERSIZED_CALLS = 64
+
+_RANGE_OUTCOMES = (Outcome.RANGE_TOO_WIDE, Outcome.TOO_MANY_RESULTS, Outcome.QUERY_TOO_SLOW)
+_ADDRESS_TEXT_SIZE = len('"0x",') + 40
+
+
+@dataclass(frozen=True)
+class FailedRequest:
+    calls: Sequence[Call]
+    """The first one drew `failure`."""
+    failure: Failure
+    start_time: float
+    send: Callable[[Sequence[Call]], Awaitable[bool]]
+    """Sends one batch to the same endpoint under a new permit. Returns whether its first call succeeded."""
+    report_limit: Callable[[ProbedLimit], None]
+
+    async def try_shape(self, shape: RequestShape) -> bool:
+        return await self.send([resize_call(call, shape) for call in self.calls[: shape.batch_size]])
+
+
+class LimitProbe:
+    """One per process and endpoint. It runs one search at a time."""
+
+    def __init__(self, start_task: Callable[[Coroutine[Any, Any, None]], asyncio.Task[None]]) -> None:
+        self._start_task = start_task
+        self._streaks: defaultdict[str, FailureStreak] = defaultdict(FailureStreak)
+        """By method."""
+        self._search: asyncio.Task[None] | None = None
+        self._suspect_signature: int | None = None
+        """Of the error under search, once the smallest request has not drawn it."""
+        self._retests: dict[Dimension, asyncio.Task[None]] = {}
+        self._oversized_calls: deque[Call] = deque(maxlen=MAX_OVERSIZED_CALLS)
+        self._generator = random.Random(0)
+
+    def is_oversized(self, call: Call) -> bool:
+        """Whether `call` asks for one block, and is known to fail only because of the logs it matches."""
+        return call in self._oversized_calls
+
+    def record_success(self, call: Call, batch_size: int) -> None:
+        if streak := self._streaks.get(call.method):
+            streak.record_success(measure_shape(call, batch_size))
+
+    def record_failure(self, request: FailedRequest) -> None:
+        call, outcome = request.calls[0], request.failure.outcome
+        shape = measure_shape(call, len(request.calls))
+        if outcome in _RANGE_OUTCOMES and shape.block_count > 1:
+            return  # The caller narrows the range. The class is in doubt only once that has not helped.
+        if outcome in (*_RANGE_OUTCOMES, Outcome.TIMEOUT):
+            shape = shape._replace(block_count=0)
+        if shape == SMALLEST_SHAPE or self._search is not None:
+            return
+        if self._streaks[call.method].record_failure(shape, request.start_time, time.monotonic()):
+            self._search = self._start_task(self._run_search(request, shape))
+
+    async def wait_for_search(self, failure: Failure) -> bool:
+        """Return whether a search was examining `failure`. Retries would take the rate that it needs."""
+        if self._search is None or failure.signature != self._suspect_signature:
+            return False
+        await asyncio.wait([self._search])
+        return True
+
+    async def _run_search(self, request: FailedRequest, shape: RequestShape) -> None:
+        try:
+            boundary = await self._find_boundary(request, shape)
+        finally:
+            self._search = self._suspect_signature = None
+        self._streaks[request.calls[0].method].record_search(has_found_limit=boundary is not None)
+        if boundary is None:
+            return
+        dimension, size, refused_shape = boundary
+        if dimension is Dimension.BLOCK_COUNT and size == 0:
+            self._oversized_calls.append(resize_call(request.calls[0], refused_shape))
+            return
+        request.report_limit(ProbedLimit(dimension, size, request.failure.signature, request.failure.outcome))
+        if dimension in self._retests:
+            self._retests[dimension].cancel()
+        self._retests[dimension] = self._start_task(_retest_limit(request, boundary))
+
+    async def _find_boundary(self, request: FailedRequest, shape: RequestShape) -> Boundary | None:
+        if not await request.try_shape(SMALLEST_SHAPE) or await request.try_shape(shape):
+            return None
+        self._suspect_signature = request.failure.signature
+        search = search_boundary(shape, self._generator)
+        try:
+            shape = next(search)
+            while True:
+                shape = search.send(await request.try_shape(shape))
+        except StopIteration as stop:
+            boundary: Boundary | None = stop.value
+            return boundary
+
+
+async def _retest_limit(request: FailedRequest, boundary: Boundary) -> None:
+    """Renew the limit, which the pool would let expire, until the endpoint accepts the refused shape."""
+    delay, is_accepted, failure = FIRST_RETEST_DELAY, False, request.failure
+    while not is_accepted:
+        await asyncio.sleep(delay)
+        delay = min(2 * delay, MAX_RETEST_DELAY)
+        is_accepted = await request.try_shape(boundary.refused_shape)
+        size = None if is_accepted else boundary.accepted_size
+        request.report_limit(ProbedLimit(boundary.dimension, size, failure.signature, failure.outcome))
+
+
+def measure_shape(call: Call, batch_size: int) -> RequestShape:
+    if call.method != "eth_getLogs":
+        return RequestShape(batch_size)
+    [query] = call.params
+    return RequestShape(
+        batch_size,
+        int(query["toBlock"], 16) - int(query["fromBlock"], 16) + 1 if "toBlock" in query else 1,
+        max(1, len(msgspec.json.encode(query.get("address"))) // _ADDRESS_TEXT_SIZE),
+        len(query["topics"][0]) if "topics" in query else 1,
+        int("address" not in query),
+    )
+
+
+def resize_call(call: Call, shape: RequestShape) -> Call:
+    """Return `call` reduced to at most `shape`."""
+    if call.method != "eth_getLogs":
+        return call
+    query, own_shape = dict(call.params[0]), measure_shape(call, 1)
+    if "toBlock" in query:
+        first_block = int(query["fromBlock"], 16) + shape.block_offset
+        block_count = min(max(1, shape.block_count), own_shape.block_count)
+        query |= {"fromBlock": hex(first_block), "toBlock": hex(first_block + block_count - 1)}
+    if shape.block_count == 0:
+        # Values that match no log separate a limit on the filter from one on the results.
+        query["topics"] = [_generate_unused_values(min(shape.topic_count, own_shape.topic_count), 32)]
+        if not (shape.is_topic_scan and own_shape.is_topic_scan):
+            query["address"] = _generate_unused_values(min(shape.address_count, own_shape.address_count), 20)
+    return Call(call.method, (query,))
+
+
+def _generate_unused_values(count: int, byte_count: int) -> list[str]:
+    return [f"0x{'a5' * (byte_count - 4)}{index:08x}" for index in range(count)]
