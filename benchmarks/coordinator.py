@@ -38,9 +38,10 @@ from chainfill.protocol import (
     TaskStatus,
 )
 from chainfill.rpc.endpoints.permits import CallReport, PermitRequest, QueryShape
+from chainfill.runtime.tls import ClusterTls
 from chainfill.storage import BlobStore, ObjectStore
 from chainfill.storage.record_builder import create_id, list_fingerprints
-from chainfill.supervisor.data_directory import read_process_token, read_store_locations
+from chainfill.supervisor.data_directory import read_store_locations
 from chainfill.testbed.indexer import Indexer
 from chainfill.testbed.simulator import Simulator
 from chainfill.worker.coordinator_client import LeaderLink
@@ -62,10 +63,10 @@ CHAIN_KEY = "sim-424242"
 
 
 class SimulatedWorker:
-    def __init__(self, name, store, token, blobs, call_seconds, call_counts):
+    def __init__(self, name, store, tls_context, blobs, call_seconds, call_counts):
         self.name, self.blobs, self.call_seconds, self.call_counts = name, blobs, call_seconds, call_counts
         self.link = LeaderLink(
-            store, token, self.start_session, self.handle_message, lambda: asyncio.sleep(0)
+            store, tls_context, self.start_session, self.handle_message, lambda: asyncio.sleep(0)
         )
         self.definition = None
         self.tasks, self.frontiers = {}, {}
@@ -157,12 +158,13 @@ class SimulatedWorker:
 
 
 async def run_workers(data_directory, names, call_seconds, call_counts):
-    locations, token = read_store_locations(data_directory), read_process_token(data_directory)
+    locations = read_store_locations(data_directory)
+    tls_context = ClusterTls(next(data_directory.glob("**/runtime"))).create_client_context()
     blobs = BlobStore(ObjectStore.open(locations.objects), data_directory / "benchmark-cache", 1 << 28)
     async with asyncio.TaskGroup() as group:
         for name in names:
             store = await open_metadata_store(locations.metadata)
-            worker = SimulatedWorker(name, store, token, blobs, call_seconds, call_counts)
+            worker = SimulatedWorker(name, store, tls_context, blobs, call_seconds, call_counts)
             group.create_task(worker.link.run())
             group.create_task(worker.send_heartbeats())
             await asyncio.sleep(0.02)

@@ -63,7 +63,6 @@ class ProcessSettings:
     metadata: MetadataLocation
     objects: ObjectStoreLocation
     replication_factor: int
-    secret: str = field(repr=False)
     cache_directory: Path
     """Shared by the processes of one machine. Its content can be lost at any time."""
     scratch_directory: Path
@@ -78,6 +77,10 @@ class ProcessSettings:
     """The listening port of a coordinator or an API server."""
     api_process_count: int = 1
     """The API processes of this node. They share `port` through SO_REUSEPORT."""
+    config_key: bytes | None = field(default=None, repr=False)
+    """Decrypts the stored provider URLs. Only for coordinators and workers."""
+    local_api_key: str | None = field(default=None, repr=False)
+    """The API key of the commands on this node. Only for API servers."""
 
 
 def get_replica_timeout(storage_node_count: int) -> float:

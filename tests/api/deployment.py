@@ -14,10 +14,14 @@ from chainfill.metastore.connect import open_metadata_store
 from chainfill.runtime.tls import ClusterTls
 from chainfill.settings import DirectoryLocation, ProcessSettings, SqliteLocation
 from chainfill.storage import BlobStore, ObjectStore
+from chainfill.supervisor.credentials import derive_config_key
+from chainfill.supervisor.joining import publish_file
 from tests.api.scripted_leader import ScriptedLeader, build_config
 from tests.harness.waiting import wait_until_async
 
 SECRET = "cluster-secret"
+CONFIG_KEY = derive_config_key(SECRET)
+LOCAL_API_KEY = "local-api-key"
 
 
 def find_bulk_service():
@@ -145,7 +149,7 @@ class Deployment:
             metadata=self.metadata,
             objects=self.objects,
             replication_factor=1,
-            secret=SECRET,
+            local_api_key=LOCAL_API_KEY,
             cache_directory=self.directory / "cache",
             scratch_directory=self.directory / f"scratch{self._server_count}",
             tls=ClusterTls(self.directory),
@@ -154,7 +158,9 @@ class Deployment:
             api_process_count=api_process_count,
         )
         settings.scratch_directory.mkdir()
-        task = asyncio.create_task(run_api(settings, config or build_config()))
+        config = config or build_config()
+        await publish_file(self.store, SECRET, settings.node, config.chains)
+        task = asyncio.create_task(run_api(settings, config))
 
         async def stop_server():
             task.cancel()

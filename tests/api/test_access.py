@@ -10,7 +10,7 @@ from chainfill.api.auth.access import AccessControl, QuotaTable
 from chainfill.api.responses import RateLimitedError, UnauthorizedError
 from chainfill.model.config.model import ApiConfig
 from chainfill.settings import ProcessSettings
-from tests.api.deployment import SECRET
+from tests.api.deployment import LOCAL_API_KEY
 from tests.api.scripted_leader import build_config
 from tests.harness.waiting import wait_until_async
 
@@ -33,7 +33,7 @@ async def test_first_key_makes_keys_mandatory_and_revoking_ends_streams(deployme
     for path in ("events", "stream", "/v1/chains", "/v1/cluster", "/metrics"):
         assert (await server.get_error(path, 401))["code"] == "unauthorized"
     await server.get_error("events", 401, headers=build_headers(token + "x"))
-    await server.get("events", headers=build_headers(SECRET))
+    await server.get("events", headers=build_headers(LOCAL_API_KEY))
     await server.get("/readyz")
     assert all(token.encode() not in value for _, value in await deployment.store.get_prefix("api_keys"))
 
@@ -86,9 +86,7 @@ def test_quota_admits_a_burst_and_then_the_rate(tmp_path):
 
 @pytest.mark.parametrize("bind_host", ["0.0.0.0", "::", "192.0.2.7", "indexer.example"])
 def test_listening_beyond_loopback_needs_keys_unless_public(tmp_path, bind_host):
-    settings = ProcessSettings(
-        "node0", "api", None, None, 1, SECRET, tmp_path, tmp_path, None, bind_host=bind_host
-    )
+    settings = ProcessSettings("node0", "api", None, None, 1, tmp_path, tmp_path, None, bind_host=bind_host)
     request = make_mocked_request("GET", "/v1/chains", {"Host": "localhost"})
     with pytest.raises(UnauthorizedError):
         AccessControl(settings, ApiConfig(), tmp_path / "quotas").authenticate(request)
@@ -133,7 +131,7 @@ async def test_waiting_requests_are_limited_for_each_client(server, leader, monk
 
     requests = [asyncio.create_task(get_status_code()) for _ in range(3)]
     await asyncio.wait(requests, timeout=30, return_when=asyncio.FIRST_COMPLETED)
-    await server.get("events", headers=build_headers(SECRET))
+    await server.get("events", headers=build_headers(LOCAL_API_KEY))
     await leader.mine_blocks(1)
 
     assert sorted(await asyncio.gather(*requests)) == [200, 200, 503]

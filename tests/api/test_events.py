@@ -7,12 +7,12 @@ import pyarrow
 import pytest
 
 from chainfill.metastore import manifest as records
-from chainfill.metastore.active_config import apply_config
 from chainfill.metastore.commit_log import CommitLog
 from chainfill.metastore.repair_requests import list_repair_requests
 from chainfill.metastore.store import MetadataUnavailableError
+from chainfill.metastore.stored_config import apply_config
 from chainfill.query.scan.scanner import Scanner
-from tests.api.deployment import SECRET
+from tests.api.deployment import CONFIG_KEY
 from tests.api.scripted_leader import (
     FACTORY,
     GENESIS_TIME,
@@ -333,7 +333,7 @@ async def test_applied_config_takes_effect_without_interrupting_the_other_chain(
         addresses = ["{format_hex(FACTORY)}"]
     """
     config = build_config(TOKEN_SOURCE_TEXT + second_chain)
-    await apply_config(deployment.store, SECRET, config)
+    await apply_config(deployment.store, CONFIG_KEY, config)
     await server.wait_for_status(state="backfilling")
     assert [status["chain"] for status in (await server.get("/v1/chains"))["chains"]] == ["test", "second"]
     assert await server.list_items("events") == leader.list_events()

@@ -1,14 +1,14 @@
 import shutil
 
 from chainfill.coordinator.maintenance.event_counter import EventCounter
-from chainfill.metastore.active_config import apply_config
 from chainfill.metastore.commit_log import CommitLog
 from chainfill.metastore.manifest import ActivateDefinition
 from chainfill.metastore.store import MetadataUnavailableError
+from chainfill.metastore.stored_config import apply_config
 from chainfill.model.config import parse_config
 from chainfill.storage import BlobStore, ObjectStore
 from chainfill.storage.child_index import ChildIndex
-from tests.api.deployment import SECRET
+from tests.api.deployment import CONFIG_KEY
 from tests.api.scripted_leader import CONFIG_TEXT, TOKEN
 
 
@@ -57,7 +57,7 @@ async def test_saved_event_count_stays_until_the_leader_loads_a_new_config(deplo
     previous = await server.get("")
     config = parse_config(CONFIG_TEXT.replace("addresses = [", f'addresses = ["0x{TOKEN.hex()}", '), tmp_path)
 
-    await apply_config(deployment.store, SECRET, config)
+    await apply_config(deployment.store, CONFIG_KEY, config)
 
     status = await server.wait_for_status(pending_config_version=config.chains["test"].definition.version)
     assert status["saved_event_count"] == previous["saved_event_count"] > 0

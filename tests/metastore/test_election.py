@@ -1,6 +1,7 @@
 import asyncio
 
 from chainfill.metastore.election import TAKEOVER_SECONDS, Leader, acquire_leadership, get_leader
+from chainfill.runtime.protocol_version import PROTOCOL_VERSION
 
 
 async def test_standby_takes_over_only_after_heartbeats_stop(store, other_store):
@@ -9,11 +10,11 @@ async def test_standby_takes_over_only_after_heartbeats_stop(store, other_store)
     heartbeats = asyncio.create_task(first.maintain())
     standby = asyncio.create_task(acquire_leadership(other_store, "b", "url-b"))
     await asyncio.sleep(1.5 * TAKEOVER_SECONDS)
-    assert await get_leader(store) == Leader("a", "url-a", 1)
+    assert await get_leader(store) == Leader("a", 1, "url-a", PROTOCOL_VERSION)
 
     heartbeats.cancel()
     second = await standby
-    assert await get_leader(store) == Leader("b", "url-b", 2)
+    assert await get_leader(store) == Leader("b", 2, "url-b", PROTOCOL_VERSION)
     assert not await store.transact(first.conditions, {"key": b"first"})
     assert await store.transact(second.conditions, {"key": b"second"})
 
@@ -34,7 +35,7 @@ async def test_resignation_ends_the_term(store):
 
     await acquire_leadership(store, "b", "url-b")
     await first.resign()
-    assert await get_leader(store) == Leader("b", "url-b", 2)
+    assert await get_leader(store) == Leader("b", 2, "url-b", PROTOCOL_VERSION)
 
 
 async def test_concurrent_candidates_get_distinct_terms(store):

@@ -137,15 +137,16 @@ async def test_no_internal_port_is_usable_without_credentials(testbed):
         return context
 
     paths = {Service.SUPERVISOR: "n0/metadata", Service.ETCD_CLIENT: "version", Service.ETCD_PEER: "members"}
+    paths[Service.COORDINATOR] = WORKER_PATH.removeprefix("/")
     for service, path in paths.items():
         address = f"127.0.0.1:{node.port + service}/{path}"
         statuses = [
             request_status(f"https://{address}", create_context(client))
             for client in (node, unauthorized, None)
         ]
-        assert statuses == [200, None, None]
+        # The request has no protocol version, which the coordinator requires.
+        assert statuses == [409 if service == Service.COORDINATOR else 200, None, None]
         assert request_status(f"http://{address}") in (None, 400)
-    assert request_status(f"http://127.0.0.1:{node.port + Service.COORDINATOR}{WORKER_PATH}") == 401
     assert request_status(f"http://127.0.0.1:{node.port + Service.GARAGE_S3}/chainfill") == 403
     command = [await find_program("garage"), "--config", node.directory / "runtime" / "garage.toml"]
     assert subprocess.run([*command, "status"], capture_output=True).returncode == 0

@@ -9,11 +9,13 @@ from collections.abc import Iterator
 from contextlib import closing, contextmanager
 from http import HTTPStatus
 from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection
+from pathlib import Path
 from typing import Annotated, Any
 from urllib.parse import urlsplit
 
 import typer
 
+from chainfill.cli.run import DEFAULT_DATA_DIRECTORY
 from chainfill.runtime.errors import ChainfillError
 
 DEFAULT_API_URL = "http://127.0.0.1:8080"
@@ -23,12 +25,49 @@ MAX_QUOTA_WAIT_SECONDS = 120
 KEEPALIVE_INTERVAL_SECONDS = 4
 """Linux closes the connection after 9 unanswered probes."""
 
-ApiUrlOption = Annotated[str, typer.Option("--url", envvar="CHAINFILL_URL", help="URL of an API server.")]
+ApiUrlOption = Annotated[
+    str | None,
+    typer.Option(
+        "--url",
+        envvar="CHAINFILL_URL",
+        help="URL of an API server.",
+        show_default=f"that of --data-dir, or {DEFAULT_API_URL}",
+    ),
+]
+LocalNodeOption = Annotated[
+    Path | None,
+    typer.Option(
+        "--data-dir", help="Data directory of a node on this machine, whose API then needs no --api-key."
+    ),
+]
 ApiKeyOption = Annotated[str | None, typer.Option("--api-key", envvar="CHAINFILL_API_KEY", help="API key.")]
 
 
 class ApiRequestError(ChainfillError):
     """The API server cannot be reached, or it refused."""
+
+
+def resolve_api_access(
+    api_url: str | None, api_key: str | None, data_directory: Path | None
+) -> tuple[str, str | None]:
+    """Return the URL and the key to use. The key of a data directory goes only to that node's own URLs."""
+    from chainfill.supervisor.local_api import read_local_api
+
+    local_api = read_local_api(data_directory or DEFAULT_DATA_DIRECTORY)
+    if data_directory is not None:
+        if local_api is None or not local_api.urls:
+            raise ApiRequestError(
+                f"--data-dir {data_directory} is not readable, or no API server has started in it."
+            )
+        api_url = api_url or local_api.urls[0]
+    api_url = DEFAULT_API_URL if api_url is None else api_url
+    if (
+        local_api is not None
+        and api_url.rstrip("/").replace("//localhost:", "//127.0.0.1:") in local_api.urls
+    ):
+        # `localhost` may resolve to ::1, where another user could listen on the same port.
+        return api_url.replace("//localhost:", "//127.0.0.1:"), api_key or local_api.key
+    return api_url, api_key
 
 
 def _check_url(api_url: str) -> None:
@@ -116,7 +155,10 @@ def request_json(
 
 def _describe_refusal(api_url: str, response: HTTPResponse) -> str:
     if response.status == HTTPStatus.UNAUTHORIZED:
-        return f"{api_url} answered HTTP 401. Pass --api-key with a key from `chainfill keys create`."
+        return (
+            f"{api_url} answered HTTP 401. Pass --api-key with a key from `chainfill keys create`, "
+            "or on the node itself its --data-dir."
+        )
     try:
         return str(json.load(response)["error"]["message"]).replace("to_block=", "--to-block ")
     except (ValueError, LookupError, TypeError):

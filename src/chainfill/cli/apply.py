@@ -21,19 +21,18 @@ def apply_config_file(
     wait: Annotated[bool, typer.Option("--wait", help="Return only when the new config answers.")] = False,
 ) -> None:
     """Change the config of a running deployment. Only what is missing is fetched."""
-    from chainfill.metastore.active_config import apply_config, read_chains
+    from chainfill.metastore.stored_config import apply_config
     from chainfill.model.config import load_config
     from chainfill.model.config.changes import describe_changes
     from chainfill.rpc.preflight import check_endpoints
-    from chainfill.supervisor.data_directory import read_process_token
+    from chainfill.supervisor.data_directory import read_config_key
 
     config = load_config(config_path)
-    token = read_process_token(data_directory)
+    config_key = read_config_key(data_directory)
 
     async def replace_config(store: "MetadataStore") -> None:
         await check_endpoints(config)
-        previous_chains = await read_chains(store, token)
-        await apply_config(store, token, config)
+        previous_chains = await apply_config(store, config_key, config)
         for change in describe_changes(previous_chains, config.chains):
             print(f"{change}.", flush=True)
         for chain in config.chains.values():

@@ -11,11 +11,12 @@ from typing import Annotated, Any
 import typer
 
 from chainfill.cli.api_requests import (
-    DEFAULT_API_URL,
     ApiKeyOption,
     ApiUrlOption,
+    LocalNodeOption,
     open_response,
     request_json,
+    resolve_api_access,
 )
 from chainfill.cli.sql import ToBlockOption
 from chainfill.runtime.errors import ChainfillError
@@ -41,13 +42,15 @@ def export_events(
     to_block: ToBlockOption = "latest",
     file_format: Annotated[FileFormat | None, typer.Option("--format", help="Default: the suffix.")] = None,
     overwrite: Annotated[bool, typer.Option("--overwrite", help="Replace an existing file.")] = False,
-    url: ApiUrlOption = DEFAULT_API_URL,
+    url: ApiUrlOption = None,
     api_key: ApiKeyOption = None,
+    data_directory: LocalNodeOption = None,
 ) -> None:
     """Write decoded events to a file. If they are all of one event, each argument is a column."""
     from tempfile import TemporaryDirectory
     from urllib.parse import quote, urlencode
 
+    url, api_key = resolve_api_access(url, api_key, data_directory)
     file_format = file_format or _infer_format(output)
     if output.exists() and not (overwrite and output.is_file()):
         raise ChainfillError(f"{output} exists. Choose another name, or pass --overwrite to replace a file.")

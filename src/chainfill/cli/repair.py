@@ -21,28 +21,23 @@ def repair_range(
     data_directory: DataDirectoryOption = DEFAULT_DATA_DIRECTORY,
 ) -> None:
     """Fetch a block range again and replace it, with all that depends on children found in it."""
-    from chainfill.supervisor.data_directory import read_process_token
-
     if from_block > to_block:
         raise ChainfillError(f"--from-block {from_block} is above --to-block {to_block}")
-    token = read_process_token(data_directory)
-    run_on_store(data_directory, lambda store: _repair_range(store, token, chain, from_block, to_block))
+    run_on_store(data_directory, lambda store: _repair_range(store, chain, from_block, to_block))
     print(f"{chain}: blocks {from_block:,} to {to_block:,} were fetched again.")
 
 
-async def _repair_range(
-    store: "MetadataStore", token: str, chain_name: str, first_block: int, last_block: int
-) -> None:
+async def _repair_range(store: "MetadataStore", chain_name: str, first_block: int, last_block: int) -> None:
     import asyncio
 
-    from chainfill.metastore.active_config import read_chains
     from chainfill.metastore.repair_requests import RepairRequest, submit_repair_request
     from chainfill.metastore.replica import ChainReplica
+    from chainfill.metastore.stored_config import read_definitions
 
-    chains = await read_chains(store, token)
+    chains = await read_definitions(store)
     if chain_name not in chains:
         raise ChainfillError(f"Unknown chain {chain_name!r}. The chains are: {', '.join(chains)}")
-    replica = ChainReplica(store, chains[chain_name].definition.key)
+    replica = ChainReplica(store, chains[chain_name].key)
     await replica.synchronize()
     definition = replica.state.definition
     watermark = None if definition is None else replica.state.get_watermark(definition)

@@ -213,7 +213,8 @@ def run_node(
     base_port = DEFAULT_PORT if port is None else port
     node = NodeOptions(
         name=name,
-        secret=read_secret(secret_file, os.environ.get("CHAINFILL_SECRET")),
+        # Removed from the environment, which every child process inherits.
+        secret=read_secret(secret_file, os.environ.pop("CHAINFILL_SECRET", None)),
         peers=parse_peers("--peers", peers, base_port),
         storage_peers=parse_peers("--storage-peers", storage_peers, base_port),
         roles=None if roles is None else parse_roles(roles),

@@ -6,7 +6,13 @@ from typing import Annotated, Any
 
 import typer
 
-from chainfill.cli.api_requests import DEFAULT_API_URL, ApiKeyOption, ApiUrlOption, request_json
+from chainfill.cli.api_requests import (
+    ApiKeyOption,
+    ApiUrlOption,
+    LocalNodeOption,
+    request_json,
+    resolve_api_access,
+)
 
 ToBlockOption = Annotated[
     str,
@@ -17,11 +23,13 @@ ToBlockOption = Annotated[
 def run_sql(
     query: Annotated[str, typer.Argument(help="One SELECT statement, or - to read it from standard input.")],
     to_block: ToBlockOption = "latest",
-    url: ApiUrlOption = DEFAULT_API_URL,
+    url: ApiUrlOption = None,
     api_key: ApiKeyOption = None,
     as_json: Annotated[bool, typer.Option("--json", help="Print the API's JSON.")] = False,
+    data_directory: LocalNodeOption = None,
 ) -> None:
     """Run a read-only SQL query and print the result as a table. Start with SHOW TABLES."""
+    url, api_key = resolve_api_access(url, api_key, data_directory)
     body = {
         "query": sys.stdin.read().removeprefix("\ufeff") if query == "-" else query,
         "to_block": int(to_block) if to_block.isdecimal() else to_block,

@@ -7,11 +7,12 @@ from typing import Annotated, Any
 import typer
 
 from chainfill.cli.api_requests import (
-    DEFAULT_API_URL,
     ApiKeyOption,
     ApiRequestError,
     ApiUrlOption,
+    LocalNodeOption,
     request_json,
+    resolve_api_access,
 )
 
 REQUEST_TIMEOUT_SECONDS = 10
@@ -49,11 +50,13 @@ def format_state(status: dict[str, Any]) -> str:
 
 
 def show_status(
-    url: ApiUrlOption = DEFAULT_API_URL,
+    url: ApiUrlOption = None,
     api_key: ApiKeyOption = None,
     as_json: Annotated[bool, typer.Option("--json", help="Print the API's JSON.")] = False,
+    data_directory: LocalNodeOption = None,
 ) -> None:
     """Show the progress of each chain."""
+    url, api_key = resolve_api_access(url, api_key, data_directory)
     statuses = fetch_statuses(url, api_key)
     if as_json:
         print(json.dumps({"chains": statuses}, indent=2))

@@ -4,7 +4,7 @@ from typing import Annotated
 
 import typer
 
-from chainfill.cli.api_requests import DEFAULT_API_URL, ApiKeyOption, ApiUrlOption
+from chainfill.cli.api_requests import ApiKeyOption, ApiUrlOption, LocalNodeOption, resolve_api_access
 from chainfill.cli.run import ConfigArgument
 
 
@@ -22,8 +22,9 @@ def verify_events(
     receipts: Annotated[
         bool, typer.Option("--receipts", help="Compare with block receipts, as is done without --rpc-url.")
     ] = False,
-    url: ApiUrlOption = DEFAULT_API_URL,
+    url: ApiUrlOption = None,
     api_key: ApiKeyOption = None,
+    data_directory: LocalNodeOption = None,
 ) -> None:
     """Compare stored events with a second endpoint or with receipts. Exits with 1 if they differ."""
     import asyncio
@@ -31,6 +32,7 @@ def verify_events(
     from chainfill.cli import verify_steps as steps
     from chainfill.ingest.verification import draw_sample
 
+    url, api_key = resolve_api_access(url, api_key, data_directory)
     reference = steps.load_reference_chain(config_path, chain, rpc_url)
     stored = steps.StoredChain(url, api_key, reference.definition)
     first_block, last_block = stored.resolve_range(from_block, to_block)

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import gc
-import hmac
 import logging
 import time
 
@@ -26,6 +25,7 @@ from chainfill.protocol import MAX_MESSAGE_BYTES, WORKER_DECODER, WORKER_PATH, C
 from chainfill.rpc.client import RpcTransport
 from chainfill.rpc.endpoints.local_permits import LocalPermitSource
 from chainfill.runtime.errors import get_first_error
+from chainfill.runtime.protocol_version import PROTOCOL_VERSION, VERSION_HEADER, describe_version_mismatch
 from chainfill.settings import ProcessSettings
 from chainfill.storage import BlobStore, ObjectStore, ObjectStoreError
 from chainfill.storage.child_index import ChildIndex
@@ -68,8 +68,10 @@ class Coordinator:
         runner = web.AppRunner(application, access_log=None, shutdown_timeout=0.1)
         await runner.setup()
         try:
-            await web.TCPSite(runner, self._settings.bind_host, self._settings.port, backlog=2048).start()
-            url = f"http://{self._settings.advertised_host}:{runner.addresses[0][1]}"
+            host, port = self._settings.bind_host, self._settings.port
+            tls_context = self._settings.tls.create_server_context()
+            await web.TCPSite(runner, host, port, backlog=2048, ssl_context=tls_context).start()
+            url = f"https://{self._settings.advertised_host}:{runner.addresses[0][1]}"
             while True:
                 leadership = await self._stand_by(url)
                 logger.info("Node %s leads term %d", self._settings.node, leadership.term)
@@ -85,9 +87,9 @@ class Coordinator:
             await runner.cleanup()
 
     async def _handle_worker(self, request: web.Request) -> web.StreamResponse:
-        credentials = request.headers.get("Authorization", "").encode(errors="replace")
-        if not hmac.compare_digest(credentials, f"Bearer {self._settings.secret}".encode()):
-            raise web.HTTPUnauthorized
+        if (version := request.headers.get(VERSION_HEADER)) != str(PROTOCOL_VERSION):
+            logger.error("%s", describe_version_mismatch(f"The worker at {request.remote}", version))
+            raise web.HTTPConflict(headers={VERSION_HEADER: str(PROTOCOL_VERSION)})
         socket = web.WebSocketResponse(max_msg_size=MAX_MESSAGE_BYTES, compress=False, timeout=0.1)
         try:
             await socket.prepare(request)

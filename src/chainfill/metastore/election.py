@@ -16,6 +16,7 @@ import msgspec
 
 from chainfill.metastore.store import MetadataStore, MetadataUnavailableError
 from chainfill.runtime.errors import ChainfillError
+from chainfill.runtime.protocol_version import PROTOCOL_VERSION
 
 logger = logging.getLogger(__name__)
 
@@ -39,8 +40,10 @@ class NotLeaderError(ChainfillError):
 
 class Leader(msgspec.Struct, frozen=True):
     node: str
-    url: str
     term: int
+    tls_url: str = ""
+    """chainfill 0.1.0 requires a field `url`, so its processes can neither follow nor replace this leader."""
+    protocol_version: int = 1
     has_resigned: bool = False
 
 
@@ -147,7 +150,8 @@ async def acquire_leadership(store: MetadataStore, node: str, url: str) -> Leade
                 takeover_time = max(takeover_time, now + RECOVERY_SECONDS)
             previous = _leader_decoder.decode(items[LEADER_KEY]) if LEADER_KEY in items else None
             if previous is None or previous.has_resigned or previous.node == node or now >= takeover_time:
-                leadership = Leadership(store, Leader(node, url, previous.term + 1 if previous else 1))
+                term = previous.term + 1 if previous else 1
+                leadership = Leadership(store, Leader(node, term, url, PROTOCOL_VERSION))
                 conditions = {key: items.get(key) for key in (LEADER_KEY, HEARTBEAT_KEY)}
                 if await store.transact(conditions, leadership.conditions):
                     return leadership

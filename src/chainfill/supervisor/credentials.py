@@ -8,9 +8,9 @@ from chainfill.runtime.key_derivation import derive_key
 MIN_SECRET_LENGTH = 16
 
 
-def derive_process_token(secret: str) -> str:
-    """Return `ProcessSettings.secret`. It is sent without TLS, so it must not reveal `secret`."""
-    return derive_key(secret, "process token").hex()
+def derive_config_key(secret: str) -> bytes:
+    """Return the key that encrypts provider URLs in the metadata store."""
+    return derive_key(secret, "config encryption")
 
 
 def derive_s3_credentials(secret: str) -> tuple[str, str]:

@@ -14,7 +14,7 @@ import msgspec
 from chainfill.runtime.errors import ChainfillError
 from chainfill.runtime.files import create_directory, write_file
 from chainfill.settings import DirectoryLocation, EtcdLocation, S3Location, SqliteLocation
-from chainfill.supervisor.credentials import derive_process_token
+from chainfill.supervisor.credentials import derive_config_key
 from chainfill.supervisor.topology import NodePlan, StoreLocations
 
 LOCK_FILE = "lock"
@@ -76,13 +76,17 @@ def load_local_secret(directory: Path) -> str:
 
 def write_store_access(directory: Path, plan: NodePlan) -> None:
     """Save what other commands need to use the stores of `plan`."""
-    fields = {**dataclasses.asdict(plan.stores), "process_token": derive_process_token(plan.secret)}
+    fields = {**dataclasses.asdict(plan.stores), "config_key": derive_config_key(plan.secret).hex()}
     write_file(directory / STORES_FILE, msgspec.json.format(msgspec.json.encode(fields, enc_hook=str)))
 
 
-def read_process_token(data_directory: Path) -> str:
-    """Return the `ProcessSettings.secret` of the deployment in `data_directory`."""
-    return str(_read_store_access(data_directory)["process_token"])
+def read_config_key(data_directory: Path) -> bytes:
+    """Return the `ProcessSettings.config_key` of the deployment in `data_directory`."""
+    if (key := _read_store_access(data_directory).get("config_key")) is None:
+        raise DataDirectoryError(
+            f"{data_directory} was last started by chainfill 0.1.0. Restart it with this version first."
+        )
+    return bytes.fromhex(key)
 
 
 def read_store_locations(data_directory: Path) -> StoreLocations:

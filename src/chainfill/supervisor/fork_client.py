@@ -5,11 +5,12 @@ import contextlib
 import dataclasses
 import logging
 import os
+import pickle
 import signal
 import subprocess
 import sys
 from multiprocessing.connection import Connection, Pipe
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 from chainfill.runtime.errors import ChainfillError
 from chainfill.settings import ProcessSettings
@@ -24,6 +25,9 @@ from chainfill.supervisor.fork_protocol import (
 )
 from chainfill.supervisor.processes import MALLOC_ENVIRONMENT, exit_with_parent, stop_process
 from chainfill.supervisor.topology import Role
+
+if TYPE_CHECKING:
+    from chainfill.model.config.model import Config
 
 logger = logging.getLogger(__name__)
 
@@ -65,6 +69,13 @@ class ForkClient:
         self._initialization: asyncio.Future[None] = asyncio.get_running_loop().create_future()
         self._requests: dict[str, asyncio.Future[ForkedProcess]] = {}
         self._processes: dict[int, ForkedProcess] = {}
+
+    @property
+    def config(self) -> "Config":
+        """The node's config file, as the fork server has loaded it in `connect`."""
+        assert self._options.pickled_config is not None
+        config: Config = pickle.loads(self._options.pickled_config)
+        return config
 
     async def connect(self) -> Connection:
         """Return once the fork server has accepted the config. Raises `ChainfillError` if it has not."""

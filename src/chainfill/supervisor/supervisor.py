@@ -12,12 +12,12 @@ import socket
 import time
 from collections.abc import AsyncIterator, Callable, Coroutine, Iterable, Iterator
 from pathlib import Path
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 from chainfill.metastore.store import MetadataUnavailableError
 from chainfill.runtime.errors import ChainfillError, get_first_error
-from chainfill.settings import MetadataLocation, ProcessSettings, S3Location, SqliteLocation
-from chainfill.supervisor.credentials import derive_process_token
+from chainfill.settings import ProcessSettings, S3Location, SqliteLocation
+from chainfill.supervisor.credentials import derive_config_key
 from chainfill.supervisor.data_directory import (
     DataDirectoryError,
     check_identity,
@@ -27,11 +27,15 @@ from chainfill.supervisor.data_directory import (
 )
 from chainfill.supervisor.fork_client import ForkClient
 from chainfill.supervisor.fork_protocol import Initialize
+from chainfill.supervisor.local_api import create_local_api
 from chainfill.supervisor.log_format import configure_logging
 from chainfill.supervisor.plans import Deployment
 from chainfill.supervisor.processes import Process, ProcessRegistry, ProcessSpec, supervise_process
 from chainfill.supervisor.topology import NodePlan, Role, Service, get_connect_host
 from chainfill.supervisor.waiting import Waiter
+
+if TYPE_CHECKING:
+    from chainfill.model.config.model import Config
 
 logger = logging.getLogger(__name__)
 
@@ -124,19 +128,16 @@ async def _run_deployment(options: SupervisorOptions, plan_deployment: Callable[
                     await server.is_ready.wait()
         if options.stores_only:
             await asyncio.Future()
-        await _wait_for_metadata(plans[0].stores.metadata)
-        specs = [spec for plan in plans for spec in _list_indexer_processes(plan, forks)]
+        await _join_cluster(deployment, forks.config)
+        local_api = create_local_api(directory, plans)
+        specs = [spec for plan in plans for spec in _list_indexer_processes(plan, forks, local_api.key)]
         specs.sort(key=lambda spec: spec.role == Role.API)
         await cleanup.enter_async_context(_run_processes(specs, registry))
-        api_urls = [
-            f"http://{get_connect_host(plan.api_bind_host)}:{plan.peer.base_port}"
-            for plan in plans
-            if Role.API in plan.roles
-        ]
+        api_urls = local_api.urls
         logger.info("Data directory: %s. API: %s", directory, ", ".join(api_urls) or "not on this node")
         try:
             if api_urls:
-                await options.show_progress(api_urls[0], derive_process_token(plans[0].secret))
+                await options.show_progress(api_urls[0], local_api.key)
         except Exception:
             logger.exception("The progress display failed; indexing continues")
         await asyncio.Future()
@@ -193,14 +194,22 @@ async def _check_ports(plan: NodePlan) -> None:
                 await asyncio.sleep(0.05)
 
 
-async def _wait_for_metadata(location: MetadataLocation) -> None:
-    """Wait until the store answers, and refuse another format version."""
-    from chainfill.metastore.connect import open_metadata_store
+async def _join_cluster(deployment: Deployment, config: "Config") -> None:
+    """Wait until the store answers, refuse another format version, and publish the edits in `config`."""
+    from chainfill.metastore.connect import create_metadata_store, open_metadata_store
+    from chainfill.supervisor.joining import publish_file, wait_for_compatible_leader
 
+    location, secret = deployment.nodes[0].stores.metadata, deployment.nodes[0].secret
     waiter = Waiter()
     while True:
         try:
-            await (await open_metadata_store(location)).close()
+            if not deployment.is_self_contained:
+                # Opening the store may upgrade its format, which must not happen under an older leader.
+                async with create_metadata_store(location) as store:
+                    await wait_for_compatible_leader(store, secret)
+            async with await open_metadata_store(location) as store:
+                for plan in deployment.nodes:
+                    await publish_file(store, secret, plan.name, config.chains)
             return
         except MetadataUnavailableError as error:
             if isinstance(location, SqliteLocation):
@@ -208,7 +217,7 @@ async def _wait_for_metadata(location: MetadataLocation) -> None:
             await waiter.sleep(f"Waiting for the metadata store: {error}")
 
 
-def _list_indexer_processes(plan: NodePlan, forks: ForkClient) -> Iterator[ProcessSpec]:
+def _list_indexer_processes(plan: NodePlan, forks: ForkClient, local_api_key: str) -> Iterator[ProcessSpec]:
     names = {
         Role.COORDINATOR: ["coordinator"],
         Role.WORKER: [f"worker{index}" for index in range(plan.worker_count)],
@@ -216,10 +225,12 @@ def _list_indexer_processes(plan: NodePlan, forks: ForkClient) -> Iterator[Proce
     }
     for role in names:
         for name in names[role] if role in plan.roles else ():
-            yield _create_indexer_spec(plan, role, name, forks)
+            yield _create_indexer_spec(plan, role, name, forks, local_api_key)
 
 
-def _create_indexer_spec(plan: NodePlan, role: Role, name: str, forks: ForkClient) -> ProcessSpec:
+def _create_indexer_spec(
+    plan: NodePlan, role: Role, name: str, forks: ForkClient, local_api_key: str
+) -> ProcessSpec:
     objects = plan.stores.objects
     if isinstance(objects, S3Location):
         objects = dataclasses.replace(objects, has_local_gateway=Role.STORAGE in plan.roles)
@@ -229,7 +240,6 @@ def _create_indexer_spec(plan: NodePlan, role: Role, name: str, forks: ForkClien
         metadata=plan.stores.metadata,
         objects=objects,
         replication_factor=plan.stores.replication_factor,
-        secret=derive_process_token(plan.secret),
         cache_directory=plan.cache_directory,
         scratch_directory=plan.directory / "scratch" / name,
         tls=plan.tls,
@@ -238,6 +248,8 @@ def _create_indexer_spec(plan: NodePlan, role: Role, name: str, forks: ForkClien
         advertised_host=plan.peer.host,
         port={Role.API: plan.peer.base_port, Role.COORDINATOR: plan.coordinator_port}.get(role, 0),
         api_process_count=plan.api_process_count,
+        config_key=derive_config_key(plan.secret) if role in (Role.COORDINATOR, Role.WORKER) else None,
+        local_api_key=local_api_key if role == Role.API else None,
     )
 
     async def start_process() -> Process:

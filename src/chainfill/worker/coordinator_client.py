@@ -1,10 +1,11 @@
-"""The worker's connection to the leader. Open offers and permit requests survive a change of leader."""
+"""The worker's connection to the leader. Open commit and permit requests survive a change of leader."""
 
 import asyncio
 import contextlib
 import itertools
 import logging
 import random
+import ssl
 import time
 from collections.abc import Awaitable, Callable, Sequence
 from typing import Any
@@ -34,12 +35,14 @@ from chainfill.protocol import (
     get_worker_idle_seconds,
 )
 from chainfill.rpc.endpoints.permits import CallReport, Permit, PermitRequest
+from chainfill.runtime.protocol_version import PROTOCOL_VERSION, VERSION_HEADER, describe_version_mismatch
 from chainfill.worker.prefetched_permits import PrefetchedPermits, lowers_limits
 
 logger = logging.getLogger(__name__)
 
 MIN_RETRY_SECONDS = 0.05
 MAX_RETRY_SECONDS = 0.5
+INCOMPATIBLE_RETRY_SECONDS = 30.0
 CLOSE_SECONDS = 0.1
 CONNECT_TIMEOUT_SECONDS = 5.0
 PERMIT_DELAY_SECONDS = 0.05
@@ -49,13 +52,26 @@ SUSPICION_INTERVALS = 2
 SILENCE_INTERVALS = 7
 
 
+def _describe_incompatibility(leader: Leader, error: Exception) -> str | None:
+    """Return a message if `error` will recur until the operator acts."""
+    if isinstance(error, aiohttp.ClientConnectorCertificateError):
+        return f"The leader {leader.node} at {leader.tls_url} has another secret: {error.certificate_error}"
+    if (
+        isinstance(error, aiohttp.WSServerHandshakeError)
+        and error.headers
+        and VERSION_HEADER in error.headers
+    ):
+        return describe_version_mismatch(f"The leader {leader.node}", error.headers[VERSION_HEADER])
+    return None
+
+
 class LeaderLink:
     """Also the worker's `PermitSource`."""
 
     def __init__(
         self,
         store: MetadataStore,
-        secret: str,
+        tls_context: ssl.SSLContext,
         start_session: Callable[[], Sequence[Struct]],
         handle_message: Callable[[LeaderMessage], None],
         refresh_config: Callable[[], Awaitable[None]],
@@ -63,7 +79,7 @@ class LeaderLink:
         """`refresh_config` runs for each new leader, since a config change always starts a new term."""
         self._refresh_config = refresh_config
         self._store = store
-        self._secret = secret
+        self._tls_context = tls_context
         self._start_session = start_session
         self._handle_message = handle_message
         self._channel: Channel[LeaderMessage] | None = None
@@ -73,7 +89,7 @@ class LeaderLink:
         self._request_ids = itertools.count()
         self._must_reconnect = False
         self._worker_count = 0
-        self._spares = PrefetchedPermits()
+        self._prefetched_permits = PrefetchedPermits()
 
     def send(self, message: Struct) -> None:
         """Send a message that may be lost."""
@@ -106,8 +122,8 @@ class LeaderLink:
         self._must_reconnect = True
 
     async def acquire(self, request: PermitRequest) -> Permit:
-        if (spare := self._spares.take(request, time.monotonic())) is not None:
-            return spare
+        if (prefetched := self._prefetched_permits.take(request, time.monotonic())) is not None:
+            return prefetched
         request_id = next(self._request_ids)
         self._permit_requests[request_id] = (request, time.monotonic())
         try:
@@ -121,18 +137,21 @@ class LeaderLink:
 
     def report(self, report: CallReport) -> None:
         if lowers_limits(report):
-            self._release_spares(report.chain)
+            self._release_prefetched_permits(report.chain)
             self.send(ReportCall(report))  # The other workers must learn of it at once.
         else:
             self.send_later(ReportCall(report))
 
     async def offer(self, offer: CommitRequest) -> str | None:
-        """Return None once the record is committed, or the reason of its refusal."""
-        refusal: str | None = await self._request(offer.record.id, offer)
-        return refusal
+        """Return None once the record is committed, or the reason of its rejection."""
+        rejection_reason: str | None = await self._request(offer.record.id, offer)
+        return rejection_reason
 
     async def run(self) -> None:
-        async with aiohttp.ClientSession(headers={"Authorization": f"Bearer {self._secret}"}) as session:
+        async with aiohttp.ClientSession(
+            connector=aiohttp.TCPConnector(ssl=self._tls_context),
+            headers={VERSION_HEADER: str(PROTOCOL_VERSION)},
+        ) as session:
             leader = await wait_for_leader(self._store, 0, self._wait_for_silence)
             while True:
                 async with asyncio.TaskGroup() as group:
@@ -140,8 +159,8 @@ class LeaderLink:
                     leader = await wait_for_leader(self._store, leader.term, self._wait_for_silence)
                     connecting.cancel()
 
-    def _release_spares(self, outdated_chain: str | None = None) -> None:
-        for report in self._spares.release(time.monotonic(), outdated_chain):
+    def _release_prefetched_permits(self, outdated_chain: str | None = None) -> None:
+        for report in self._prefetched_permits.release(time.monotonic(), outdated_chain):
             self.send_later(ReportCall(report))
 
     def _is_silent(self, interval_count: int = SUSPICION_INTERVALS) -> bool:
@@ -166,6 +185,9 @@ class LeaderLink:
                 await asyncio.sleep(self._leader_idle_seconds * random.random())
             except (aiohttp.ClientError, OSError) as error:
                 logger.debug("No connection to the leader: %r", error)
+                if (reason := _describe_incompatibility(leader, error)) is not None:
+                    logger.error("%s", reason)
+                    await asyncio.sleep(INCOMPATIBLE_RETRY_SECONDS)
             await asyncio.sleep(delay * random.uniform(1, 2))
             delay = min(1.5 * delay, MAX_RETRY_SECONDS)
 
@@ -181,13 +203,15 @@ class LeaderLink:
     async def _run_session(self, session: aiohttp.ClientSession, leader: Leader) -> None:
         async with asyncio.timeout(CONNECT_TIMEOUT_SECONDS):
             socket = await session.ws_connect(
-                leader.url + WORKER_PATH,
+                leader.tls_url + WORKER_PATH,
                 max_msg_size=MAX_MESSAGE_BYTES,
                 timeout=aiohttp.ClientWSTimeout(ws_close=CLOSE_SECONDS),
             )
         self._channel = channel = Channel(socket, LEADER_DECODER)
         self._must_reconnect = False
-        self._spares = PrefetchedPermits()  # This session could not revoke those of an earlier one.
+        self._prefetched_permits = (
+            PrefetchedPermits()
+        )  # This session could not revoke those of an earlier one.
         try:
             for greeting in self._start_session():
                 channel.send(greeting)
@@ -216,12 +240,12 @@ class LeaderLink:
                         case GrantPermit(request_id, permit):
                             self._accept_permit(request_id, permit)
                         case RevokePrefetchedPermits(chain):
-                            self._release_spares(chain)
-                        case CommitResult(record_id, refusal):
-                            self._resolve(record_id, refusal)
+                            self._release_prefetched_permits(chain)
+                        case CommitResult(record_id, rejection_reason):
+                            self._resolve(record_id, rejection_reason)
                         case LeaderHeartbeat(worker_count=worker_count):
                             self._worker_count = worker_count
-                            self._spares.lifetime_seconds = get_prefetch_lifetime(worker_count)
+                            self._prefetched_permits.lifetime_seconds = get_prefetch_lifetime(worker_count)
                             self._handle_message(message)
                         case _:
                             self._handle_message(message)
@@ -230,12 +254,12 @@ class LeaderLink:
         """Return when the session should end."""
         while not self._must_reconnect and not self._is_silent(SILENCE_INTERVALS):
             await asyncio.sleep(WATCH_SECONDS)
-            self._release_spares()
+            self._release_prefetched_permits()
 
     def _accept_permit(self, request_id: int, permit: Permit) -> None:
-        """The spares are stored before `acquire` resumes, since the same frame may revoke them."""
+        """Prefetched permits are stored before `acquire` resumes, since the same frame may revoke them."""
         if request_id in self._permit_requests:
-            self._spares.add(self._permit_requests[request_id][0], permit, time.monotonic())
+            self._prefetched_permits.add(self._permit_requests[request_id][0], permit, time.monotonic())
             self._resolve(request_id, permit)
 
     def _resolve(self, key: int | str, result: object) -> None:

@@ -66,7 +66,11 @@ class Worker:
         self._store = store
         self._group = group
         self._link = LeaderLink(
-            store, settings.secret, self._start_session, self._handle_message, self._refresh_config
+            store,
+            settings.tls.create_client_context(),
+            self._start_session,
+            self._handle_message,
+            self._refresh_config,
         )
         self._sinks = SinkPool()
         self._resources = WorkerResources(

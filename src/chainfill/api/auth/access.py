@@ -80,7 +80,7 @@ class AccessControl:
     def __init__(self, settings: ProcessSettings, config: ApiConfig, quota_path: Path) -> None:
         self._config = config
         self._is_loopback = is_loopback(settings.bind_host)
-        self._secret_digest = hash_token(settings.secret)
+        self._local_digest = hash_token(settings.local_api_key) if settings.local_api_key else None
         self._quotas = QuotaTable(quota_path)
         self._keys: dict[bytes, ApiKey] = {}
         self._revision: bytes | None = None
@@ -109,9 +109,9 @@ class AccessControl:
     def authenticate(self, request: web.Request) -> Client:
         scheme, _, token = request.headers.get("Authorization", "").partition(" ")
         digest = hash_token(token.strip()) if scheme.lower() == "bearer" and token.strip() else None
-        if digest == self._secret_digest:
-            return Client("cluster")
         if digest is not None:
+            if digest == self._local_digest:
+                return Client("local")
             key = self._keys.get(digest)
             if key is None or key.revoked:
                 raise UnauthorizedError("The API key is unknown or revoked.")

@@ -31,7 +31,7 @@ class BulkLauncher:
     """Thread-safe. Its methods block, and raise `OSError`."""
 
     def __init__(self, settings: ProcessSettings, config: ApiConfig) -> None:
-        self._settings = replace(settings, secret="")
+        self._settings = replace(settings, local_api_key=None)
         self._config = config
         self._lock = threading.Lock()
         self._is_closed = False

@@ -1,0 +1,85 @@
+"""What a node checks and writes in the metadata store before it starts its indexer processes."""
+
+import asyncio
+import logging
+
+from chainfill.metastore.config_merge import merge_file, summarize_file
+from chainfill.metastore.election import ELECTION_PREFIX, RENEWAL_TIMEOUT_SECONDS, get_leader
+from chainfill.metastore.legacy_config import (
+    LEGACY_CONFIG_KEY,
+    LEGACY_DIGEST_PREFIX,
+    decode_legacy_config,
+    infer_previous_file,
+)
+from chainfill.metastore.store import MetadataStore
+from chainfill.metastore.stored_config import (
+    CONFIG_KEY,
+    FileChain,
+    StoredConfig,
+    decode_config,
+    decrypt_value,
+    encode_config,
+    encrypt_value,
+)
+from chainfill.model.config.model import ChainConfig
+from chainfill.runtime.protocol_version import PROTOCOL_VERSION, describe_version_mismatch
+from chainfill.supervisor.credentials import derive_config_key
+
+logger = logging.getLogger(__name__)
+
+FILE_KEY_PREFIX = "config/files/"
+
+
+async def wait_for_compatible_leader(store: MetadataStore, secret: str) -> None:
+    """Wait while a leader with another protocol version or secret is running.
+
+    The node does not exit, because its etcd member and storage keep that leader's cluster available.
+    """
+    logged_reason = None
+    while (reason := await _find_incompatibility(store, secret)) is not None:
+        election_items = await store.get_prefix(ELECTION_PREFIX)
+        await asyncio.sleep(RENEWAL_TIMEOUT_SECONDS)
+        if await store.get_prefix(ELECTION_PREFIX) == election_items:
+            return
+        if reason != logged_reason and reason == await _find_incompatibility(store, secret):
+            logger.error("%s This node's coordinator, workers and API wait until that leader stops.", reason)
+            logged_reason = reason
+
+
+async def _find_incompatibility(store: MetadataStore, secret: str) -> str | None:
+    leader = await get_leader(store)
+    if leader is not None and leader.protocol_version != PROTOCOL_VERSION:
+        return describe_version_mismatch(f"The leader {leader.node}", leader.protocol_version)
+    content = await store.get(CONFIG_KEY)
+    if content is not None and decode_config(derive_config_key(secret), content) is None:
+        return "The leader has another secret. Check --secret-file or CHAINFILL_SECRET, and --etcd-prefix."
+    return None
+
+
+async def publish_file(store: MetadataStore, secret: str, node: str, chains: dict[str, ChainConfig]) -> None:
+    """Store what has changed in the file of `node` since its last start, and migrate the records of 0.1.0.
+
+    Without a config that `secret` decrypts, the file becomes the config. A new node changes nothing.
+    """
+    key, file_key, digest_key = derive_config_key(secret), FILE_KEY_PREFIX + node, LEGACY_DIGEST_PREFIX + node
+    current_file = summarize_file(chains)
+    while True:
+        items = {
+            name: await store.get(name) for name in (CONFIG_KEY, file_key, LEGACY_CONFIG_KEY, digest_key)
+        }
+        stored = decode_config(key, items[CONFIG_KEY])
+        previous_file = decrypt_value(key, items[file_key], dict[str, FileChain])
+        if stored is not None and previous_file == current_file:
+            return
+        stored = stored or decode_legacy_config(secret, items[LEGACY_CONFIG_KEY])
+        if stored is None:
+            stored, previous_file = StoredConfig(), {}
+        elif previous_file is None and (digest := items[digest_key]) is not None:
+            previous_file = infer_previous_file(secret, digest, stored, chains)
+        if previous_file is not None:
+            merge_file(stored, previous_file, chains)
+        puts = {CONFIG_KEY: encode_config(key, stored), file_key: encrypt_value(key, current_file)}
+        if await store.transact(
+            items, puts, [(name, name + "\0") for name in (LEGACY_CONFIG_KEY, digest_key)]
+        ):
+            return

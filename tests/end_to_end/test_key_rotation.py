@@ -1,0 +1,58 @@
+"""A restart with a rotated provider key, and the node's own access to its API."""
+
+import os
+import subprocess
+
+from chainfill.testbed.processes import CHAINFILL_COMMAND
+from tests.end_to_end.test_apply import apply_config
+from tests.harness.scripted_chain import build_address, build_log
+
+CONTRACT = build_address("contract")
+SOURCE = '[sources.{0}]\nevents = ["{0}()"]\nchains.main = {{ addresses = ["' + CONTRACT + '"] }}\n'
+
+
+def test_restart_with_a_rotated_url_keeps_the_applied_sources(testbed):
+    revoked, rotated = (
+        testbed.start_scripted_chain(head_block=head_block, finality_depth=10) for head_block in (100, 200)
+    )
+    for chain in (revoked, rotated):
+        chain.add_log(20, build_log(CONTRACT, "Ping()"))
+        chain.add_log(30, build_log(CONTRACT, "Pong()"))
+    rotated.add_log(150, build_log(CONTRACT, "Pong()"))
+    config = revoked.format_config("main") + SOURCE.format("Ping")
+    path = testbed.write_config(config.replace(revoked.url, "${RPC_URL}"))
+    indexer = testbed.start_indexer(path, environment={"RPC_URL": revoked.url})
+    indexer.wait_for_head()
+    apply_config(testbed, indexer, config + SOURCE.format("Pong"), "--wait")
+
+    assert indexer.stop() == 0
+    indexer.environment["RPC_URL"] = rotated.url
+    indexer.start().wait_for_watermark(200)
+
+    assert [event["block_number"] for event in indexer.api.list_events(to_block=190)] == [20, 30, 150]
+
+
+def test_commands_on_the_node_need_no_api_key(testbed):
+    chain = testbed.start_scripted_chain(head_block=100, finality_depth=10)
+    chain.add_log(20, build_log(CONTRACT, "Ping()"))
+    config_path = testbed.write_config(chain.format_config("main") + SOURCE.format("Ping"))
+    indexer = testbed.start_indexer(config_path)
+    indexer.wait_for_head()
+    url, data_option = indexer.api_urls[0], f"--data-dir={indexer.data_directory}"
+
+    def run_command(*arguments):
+        command = [*CHAINFILL_COMMAND, *arguments]
+        return subprocess.run(command, capture_output=True, text=True, timeout=120, cwd=testbed.directory)
+
+    assert run_command("keys", "create", "alice", data_option).stdout.startswith("cf_")
+    assert "HTTP 401" in run_command("status", "--url", url).stderr
+
+    assert "main: live" in run_command("status", data_option).stdout
+    assert "HTTP 401" in run_command("status", data_option, "--api-key=unknown").stderr
+    # The key of a data directory is not sent to any other URL, here one with a path prefix.
+    assert "HTTP 401" in run_command("status", data_option, "--url", f"{url}/v1/..").stderr
+
+    os.symlink(indexer.data_directory, testbed.directory / "chainfill-data")
+    assert "main: live" in run_command("status", "--url", url.replace("127.0.0.1", "localhost")).stdout
+    assert run_command("export", "events.ndjson", "--url", url).returncode == 0
+    assert len((testbed.directory / "events.ndjson").read_text().splitlines()) == 1

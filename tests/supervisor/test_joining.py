@@ -1,0 +1,185 @@
+"""What a node's start does to the stored config, also to one that chainfill 0.1.0 wrote."""
+
+import asyncio
+import itertools
+from pathlib import Path
+
+import psutil
+import pytest
+
+from chainfill.metastore.backup import Backup, restore_backup
+from chainfill.metastore.connect import create_metadata_store
+from chainfill.metastore.election import HEARTBEAT_KEY, LEADER_KEY
+from chainfill.metastore.stored_config import CONFIG_KEY, apply_config, decode_config, read_definitions
+from chainfill.model.config.loader import parse_config
+from chainfill.runtime.errors import ChainfillError
+from chainfill.settings import SqliteLocation
+from chainfill.supervisor.credentials import derive_config_key
+from chainfill.supervisor.joining import publish_file, wait_for_compatible_leader
+from tests.fixtures.config_0_1_0 import create_backups
+from tests.fixtures.config_0_1_0.create_backups import APPLIED_CONFIG, FILE_CONFIG, SECRET
+from tests.harness.waiting import wait_until_async
+from tests.supervisor.nodes import NodeCluster
+
+KEY = derive_config_key(SECRET)
+OLD_URL, NEW_URL = "https://a.invalid/old-key", "https://a.invalid/new-key"
+APPLIED_URL = "https://b.invalid/applied-key"
+ROTATED_CONFIG = FILE_CONFIG.replace(OLD_URL, NEW_URL)
+EDITED_CONFIG = FILE_CONFIG.replace("First", "Edited")
+OTHER_CHAIN = FILE_CONFIG.replace("main", "other").replace("First", "Other").replace("= 1", "= 2")
+
+
+@pytest.fixture
+async def store(tmp_path):
+    async with create_metadata_store(SqliteLocation(tmp_path / "metadata.sqlite")) as store:
+        yield store
+
+
+async def start_node(store, node, text, secret=SECRET):
+    await publish_file(store, secret, node, parse_config(text, Path()).chains)
+
+
+async def apply_text(store, text):
+    await apply_config(store, KEY, parse_config(text, Path()))
+
+
+async def read_chain(store):
+    return decode_config(KEY, await store.get(CONFIG_KEY)).chains["main"]
+
+
+async def read_sources_and_urls(store):
+    chain = await read_chain(store)
+    return [source.name for source in chain.definition.sources], [item.url for item in chain.endpoints]
+
+
+@pytest.mark.parametrize(
+    ("previous", "applied", "current", "expected"),
+    [
+        ("a/1", "a/1", "a/2", "a/2"),
+        ("a/1", "b/1 a/1", "a/2", "b/1 a/2"),
+        ("a/1", "a/2", "a/3", "a/3"),
+        ("a/1", "a/9 a/1", "a/2", "a/9 a/2"),
+        ("a/1", "b/1", "a/2", "b/1"),
+        ("a/1", "a/1 b/1", "c/1", "b/1 c/1"),
+        ("a/1", "a/1 b/1", "a/1 b/1", "a/1 b/1"),
+        ("a/1 b/1", "a/1 b/2", "a/2 b/1", "a/2 b/2"),
+        ("a/1 b/1", "a/1", "b/1", "b/1"),
+    ],
+)
+async def test_edited_urls_are_merged_with_the_applied_ones(store, previous, applied, current, expected):
+    def expand_urls(text):
+        return [f"https://{item.replace('/', '.invalid/')}" for item in text.split()]
+
+    def replace_urls(config, text):
+        return config.replace(f'["{OLD_URL}"]', str(expand_urls(text)))
+
+    await start_node(store, "a", replace_urls(FILE_CONFIG, previous))
+    await apply_text(store, replace_urls(EDITED_CONFIG, applied))
+    await start_node(store, "a", replace_urls(FILE_CONFIG, current))
+
+    assert await read_sources_and_urls(store) == (["Edited"], expand_urls(expected))
+    assert len({item.label for item in (await read_chain(store)).endpoints}) == len(expected.split())
+
+
+async def test_rotated_key_keeps_an_applied_rate_limit(store):
+    await start_node(store, "a", FILE_CONFIG)
+    entry = f'{{ url = "{OLD_URL}", max_requests_per_second = 5 }}'
+    await apply_text(store, FILE_CONFIG.replace(f'"{OLD_URL}"', entry))
+    await start_node(store, "a", ROTATED_CONFIG)
+    [endpoint] = (await read_chain(store)).endpoints
+    assert (endpoint.url, endpoint.max_requests_per_second) == (NEW_URL, 5)
+
+
+async def test_only_edited_chains_are_added_or_removed(store):
+    await start_node(store, "a", FILE_CONFIG)
+    await apply_text(store, OTHER_CHAIN)
+    await start_node(store, "a", ROTATED_CONFIG)
+    assert list(await read_definitions(store)) == ["other"]
+    await start_node(store, "a", EDITED_CONFIG + OTHER_CHAIN)
+    assert list(await read_definitions(store)) == ["other", "main"]
+    await start_node(store, "a", EDITED_CONFIG)
+    assert list(await read_definitions(store)) == ["main"]
+
+
+async def test_edit_counts_only_on_the_first_node_that_restarts_with_it(store):
+    for node in "abc":
+        await start_node(store, node, FILE_CONFIG)
+    await start_node(store, "a", EDITED_CONFIG)
+    await start_node(store, "c", ROTATED_CONFIG)
+    assert await read_sources_and_urls(store) == (["Edited"], [NEW_URL])
+
+    await apply_text(store, APPLIED_CONFIG)
+    await start_node(store, "b", EDITED_CONFIG)
+    await start_node(store, "new", ROTATED_CONFIG)
+    assert await read_sources_and_urls(store) == (["First", "Applied"], [OLD_URL, APPLIED_URL])
+
+    await start_node(store, "b", FILE_CONFIG)
+    assert await read_sources_and_urls(store) == (["First"], [OLD_URL, APPLIED_URL])
+
+
+@pytest.mark.parametrize(
+    ("backup_name", "text", "expected"),
+    [
+        ("applied", FILE_CONFIG, (["First", "Applied"], [OLD_URL, APPLIED_URL])),
+        ("applied", ROTATED_CONFIG, (["First", "Applied"], [NEW_URL, APPLIED_URL])),
+        ("rotated", FILE_CONFIG, (["First", "Applied"], [NEW_URL, APPLIED_URL])),
+        ("started", FILE_CONFIG, (["First"], [OLD_URL])),
+        ("started", EDITED_CONFIG.replace(OLD_URL, NEW_URL), (["Edited"], [NEW_URL])),
+    ],
+    ids=["applied", "key rotated in the file", "key rotated by apply", "unchanged", "edited"],
+)
+async def test_config_of_the_first_release_is_migrated(store, backup_name, text, expected):
+    path = Path(create_backups.__file__).with_name(f"{backup_name}.backup")
+    await restore_backup(store, Backup.decode(path.read_bytes()))
+    for node in "aba":
+        await start_node(store, node, text)
+        assert await read_sources_and_urls(store) == expected
+    items = dict(await store.get_prefix("config/"))
+    assert list(items) == [CONFIG_KEY, "config/files/a", "config/files/b"]
+    assert not any(b".invalid" in value for value in items.values())
+
+
+async def test_file_replaces_a_config_whose_secret_is_lost(store):
+    await start_node(store, "a", APPLIED_CONFIG, "a lost secret")
+    with pytest.raises(ChainfillError, match="another secret"):
+        await apply_text(store, EDITED_CONFIG)
+    await start_node(store, "a", FILE_CONFIG)
+    assert await read_sources_and_urls(store) == (["First"], [OLD_URL])
+
+
+@pytest.mark.parametrize(
+    ("puts", "expected_message"),
+    [
+        ({LEADER_KEY: b'{"node":"b","url":"","term":1}'}, "The leader b uses protocol version 1"),
+        ({}, "The leader has another secret"),
+    ],
+    ids=["version", "secret"],
+)
+async def test_node_waits_until_an_incompatible_leader_stops(store, caplog, puts, expected_message):
+    await start_node(store, "b", FILE_CONFIG, SECRET if puts else "another secret")
+    counter = itertools.count()
+
+    async def send_heartbeat():
+        await store.transact({}, {**puts, HEARTBEAT_KEY: b"%d" % next(counter)})
+        return expected_message in caplog.text
+
+    await send_heartbeat()
+    waiting = asyncio.create_task(wait_for_compatible_leader(store, SECRET))
+    await wait_until_async(send_heartbeat, "the message")
+    assert not waiting.done()
+    await asyncio.wait_for(waiting, 60)
+
+
+def test_worker_and_leader_of_different_versions_refuse_each_other(testbed):
+    cluster = NodeCluster(testbed, peer_count=1, roles="metadata,coordinator")
+    leader, worker = cluster.start().peers[0], cluster.add_node("worker")
+    # Only the worker process differs, as if it had been running since before the leader's upgrade.
+    (testbed.directory / "sitecustomize.py").write_text(
+        "from chainfill.worker import coordinator_client\ncoordinator_client.PROTOCOL_VERSION = 99\n"
+    )
+    worker.environment["PYTHONPATH"] = str(testbed.directory)
+
+    worker.start().wait_for_log("The leader n0 uses protocol version")
+    leader.wait_for_log("The worker at 127.0.0.1 uses protocol version 99")
+    for entry in leader.list_processes() + worker.list_processes():
+        assert "CHAINFILL_SECRET" not in psutil.Process(entry["pid"]).environ()
