@@ -24,6 +24,7 @@ from chainfill.testbed.resources import ResourceMonitor
 from chainfill.testbed.simulator import Simulator
 from chainfill.testbed.timeline import ChainTimeline, follow_backfill
 from chainfill.testbed.verification import split_blocks, verify_ranges
+from chainfill.testbed.warm_up import compile_kernels
 
 MEBIBYTE = 1 << 20
 NODE_KILL_PROGRESS = 0.4
@@ -43,6 +44,7 @@ def parse_options():
     add("--profile", default="demo", help="simulator profiles, separated by commas")
     add("--scale", type=float, default=1)
     add("--seed", type=int, default=secrets.randbelow(2**31), help="default: a fresh one")
+    add("--executable", type=Path, help="the `chainfill` command to time; default: that of this checkout")
     add("--workers", type=int, help="default: the indexer's")
     add("--cores", type=parse_cores, default=[], help="pin the indexer, for example 0-7")
     add("--simulator-cores", type=parse_cores, default=[], help="pin the simulator, for example 8-11")
@@ -79,16 +81,6 @@ class FaultSchedule:
         progress = self._timeline.event_count / self._expected_event_count
         while self.pending_faults and self.pending_faults[0][0] <= progress:
             self.pending_faults.pop(0)[1]()
-
-
-def run_warmup(options, directory):
-    with (
-        Simulator(directory, "small", {"chain.block_time": 0.2}) as simulator,
-        Indexer(simulator.config_path, directory, options.mode, worker_count=1) as indexer,
-    ):
-        timeline = ChainTimeline(indexer.get_clients(), simulator.chain)
-        indexer.start(wait=False)
-        follow_backfill([timeline], time.time(), options.timeout, indexer.process.check_running)
 
 
 def measure_stored_bytes(indexer):
@@ -132,7 +124,12 @@ def run_benchmark(options, directory):
             arguments=arguments,
         ) as simulator,
         Indexer(
-            simulator.config_path, directory, options.mode, options.workers, cores=options.cores
+            simulator.config_path,
+            directory,
+            options.mode,
+            options.workers,
+            cores=options.cores,
+            executable=options.executable,
         ) as indexer,
     ):
         timelines = [ChainTimeline(indexer.get_clients(chain.chain), chain) for chain in simulator.chains]
@@ -231,7 +228,7 @@ def main():
         directory.mkdir(parents=True)
         try:
             if not options.no_warmup:
-                run_warmup(options, Path(temporary_directory) / "warmup")
+                compile_kernels(options.mode, options.executable)
             result = run_benchmark(options, directory)
         except ChainfillError as error:
             sys.exit(f"error: {error}")

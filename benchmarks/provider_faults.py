@@ -1,190 +1,258 @@
 """Run `chainfill run` against random combinations of provider faults, and compare every digest.
 
-A seed determines the chain, the dialect, the endpoints, and the faults that start or end during the backfill
-and at the head. A fault of all backends ends after 2 s, and the others stay. A run is `slow` if it
-reaches the head only once they are all lifted.
+A seed determines the chain, the dialect, the endpoints, the persistent faults, and the sudden faults that
+start during the backfill and at the head. A sudden fault of all backends ends after 2 s, and the others stay.
 
-    python benchmarks/provider_faults.py --runs 100 --jobs 4
+    right            reached the head under its faults, with an exact digest
+    rightly_stalled  no route could give the data, the status had a stall_reason, the saved prefix was exact,
+                     and so was the whole chain once the faults were removed
+    wrongly_stalled  any other run that did not reach the head
+    wrong_digest     served events that differ from the truth, or labeled an unfinalized block as finalized
+    failed           a process exited, or the API refused a range below the watermark
+
+    python benchmarks/provider_faults.py --runs 500 --jobs 20
+    python benchmarks/provider_faults.py --runs 1 --seed 12345 --output-directory logs
 """
 
 import argparse
 import json
-import random
 import secrets
 import shutil
 import sys
 import tempfile
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import asdict, dataclass
 from functools import partial
+from http.client import HTTPException
 from pathlib import Path
 
+from fault_kinds import FAULT_KINDS
+from fault_scenarios import draw_scenario
+
 from chainfill.runtime.errors import ChainfillError
-from chainfill.simulator.profiles import DIALECT_PROFILES, FAULT_PROFILES
 from chainfill.testbed.http import request_json
 from chainfill.testbed.indexer import Indexer
 from chainfill.testbed.simulator import Simulator
 from chainfill.testbed.verification import GroundTruthMismatchError, split_blocks, verify_ranges
-from chainfill.testbed.waiting import WaitTimeoutError
+from chainfill.testbed.warm_up import compile_kernels
 
-BLOCK_COUNT = 60_000
-SHARES = (0.02, 0.1, 0.3, 0.5, 1)
 HEAD_FAULT_SECONDS = 2
-EXCLUDED_PROFILES = ("dropped-logs", "stuck-fork", "quota", "pruned", "pruned-silent", "rate-limit")
-"""No client can detect the first. The next four only stall, and the last only makes a run longer."""
+POLL_SECONDS = 0.1
+EXPECTED_STALL_SECONDS = 8
+"""How long a run that may stall is observed with a `stall_reason` and no progress."""
+TIMEOUTS_PER_PHASE = 5
+"""A phase that progresses, but takes this many times `--timeout`, counts as stalled."""
 SHARE_FIELDS = ("lag_share", "empty_share", "head_empty_share", "pruned_share")
 """With a share of 1, the indexer may have to wait."""
+PROGRESS_FIELDS = ("watermark", "discovery_frontier", "saved_event_count")
+ACCEPTED_OUTCOMES = {"right", "rightly_stalled"}
+
+
+class StallError(ChainfillError):
+    """The indexer made no progress within the timeout."""
 
 
 @dataclass
-class Change:
-    call_count: int | None
-    """The change follows this many calls of the backfill. None applies it at the head."""
-    endpoint_index: int
-    settings: dict
+class Result:
+    seed: int
+    kinds: list[str]
+    outcome: str
+    detail: str
+    event_count: int
+    call_count: int
+    fault_count: int
+    seconds: float
 
 
-@dataclass
-class Scenario:
-    profile: str
-    settings: dict
-    endpoint_count: int
-    changes: list[Change]
+class CampaignRun:
+    def __init__(self, scenario, indexer, chain, timeout):
+        self._scenario, self._indexer, self._chain, self._timeout = scenario, indexer, chain, timeout
+        self._api = indexer.api
+        self._status = {}
+        self.event_count = 0
 
+    def _change_provider(self, endpoint_index, settings):
+        return request_json(f"{self._chain.url}/control/sim/provider", {"endpoint": endpoint_index}, settings)
 
-def draw_silent_fault(generator):
-    share = generator.choice(SHARES)
-    lag = {
-        "lag_share": share,
-        "lag_blocks": generator.choice(
-            [3, 300, generator.randrange(BLOCK_COUNT), generator.randrange(BLOCK_COUNT)]
-        ),
-        "beyond_head": generator.choice(["clamp", "empty"]),
-        "split_batches": generator.random() < 0.7,
-    }
-    pruning = {
-        "pruned_share": share,
-        "pruned_before": generator.randrange(BLOCK_COUNT),
-        "pruned_answer": generator.choice(["partial", "empty", "error"]),
-    }
-    block_hash = {
-        "block_hash_filter": generator.choice(["ignored", "error"]),
-        "block_hash_filter_share": share,
-    }
-    cap = {"hidden_result_cap": generator.choice([100, 256, 1_000, generator.randrange(200, 2_000)])}
-    return generator.choice(
-        [lag, lag, pruning, block_hash, cap, {"empty_share": share}, {"head_empty_share": share}]
-    )
+    def _poll_status(self):
+        self._indexer.process.check_running()
+        self._status = self._api.get_status() or self._status
+        labeled_block = self._status.get("finalized_block") or 0
+        if labeled_block > (finalized_block := self._chain.get_status()["finalized_block"]):
+            # Numbers without a block may lie between the two.
+            blocks = self._chain.get("blocks", from_block=finalized_block + 1)["blocks"]
+            if (
+                not blocks
+                or labeled_block >= blocks[0]["number"] > self._chain.get_status()["finalized_block"]
+            ):
+                raise GroundTruthMismatchError(
+                    f"finalized_block is {labeled_block}, expected at most {finalized_block}"
+                )
 
+    def _wait_until(self, condition, may_stall):
+        """Raises `StallError`. Progress is a new maximum, so repeating a rollback is none."""
+        start_time = progress_time = time.monotonic()
+        maximums = dict.fromkeys(PROGRESS_FIELDS, -1)
+        while not condition():
+            time.sleep(POLL_SECONDS)
+            self._poll_status()
+            now = time.monotonic()
+            for name in maximums.keys() & self._status.keys():
+                if (self._status[name] or 0) > maximums[name]:
+                    maximums[name], progress_time = self._status[name] or 0, now
+            is_expected = may_stall and self._status.get("stall_reason")
+            timeout = EXPECTED_STALL_SECONDS if is_expected else self._timeout
+            if now - progress_time > timeout or now - start_time > TIMEOUTS_PER_PHASE * self._timeout:
+                fields = {
+                    name: self._status.get(name) for name in ("state", *PROGRESS_FIELDS, "stall_reason")
+                }
+                raise StallError(
+                    f"no progress for {now - progress_time:.0f} s of {now - start_time:.0f} s: {fields}"
+                )
 
-def draw_scenario(seed):
-    generator = random.Random(seed)
-    modifiers = ["default", "nested", "log-index-per-transaction", "log-index-underflow"]
-    settings = {
-        "chain.block_count": BLOCK_COUNT,
-        "chain.event_count": generator.choice([100, 500, 3_000, 100_000]),
-        "chain.child_count": generator.choice([5, 30, 30, 1_500]),
-        "chain.noise_share": generator.choice([0, 0.2, 0.9]),
-        "chain.decoy_share": generator.choice([0, 0.2, 0.8]),
-        "chain.live_events_per_block": generator.choice([0.3, 3, 30]),
-        "chain.block_time": 0.2,
-        "chain.reorg_interval": generator.choice([0, 3]),
-        "provider.requests_per_second": None,
-    }
-    if max_range := generator.choice([None, 500, 2_000]):
-        settings["provider.max_block_range"] = max_range
-    names = [name for name in FAULT_PROFILES if name not in (*EXCLUDED_PROFILES, *modifiers)]
-    endpoint_count = generator.choice([1, 1, 1, 2])
-    call_counts = sorted(generator.randrange(limit) for limit in generator.sample([1, 100, 300, 500], k=2))
-    changes = []
-    for call_count in [*call_counts, None, None]:
-        faults = FAULT_PROFILES[generator.choice(names)]["provider"] | draw_silent_fault(generator)
-        changes.append(Change(call_count, generator.randrange(endpoint_count), faults))
-    profile = f"{generator.choice(modifiers)},{generator.choice(list(DIALECT_PROFILES))}"
-    return Scenario(profile, settings, endpoint_count, changes)
+    def _is_due(self, call_count):
+        if call_count == 0 or self._status.get("state") == "live":
+            return True
+        if (self._status.get("watermark") or 0) > self._scenario.settings["chain.block_count"]:
+            return True
+        return call_count is not None and self._chain.get("counters")["calls"] >= call_count
 
+    def _apply_changes(self):
+        for change in self._scenario.changes:
+            self._wait_until(partial(self._is_due, change.call_count), self._scenario.may_stall)
+            self._change_provider(change.endpoint_index, change.settings)
+            removed = {name: 0 for name in SHARE_FIELDS if change.settings.get(name) == 1}
+            if removed or change.call_count is None:
+                time.sleep(HEAD_FAULT_SECONDS)
+            if removed:
+                self._change_provider(change.endpoint_index, removed)
 
-def change_provider(chain, endpoint_index, settings):
-    return request_json(f"{chain.url}/control/sim/provider", {"endpoint": endpoint_index}, settings)
+    def _verify_events(self, last_block):
+        block_ranges, indexes = split_blocks(0, last_block, 30), self._scenario.compares_indexes
+        self.event_count = verify_ranges([self._api], [self._chain], block_ranges, 1, indexes=indexes)
 
+    def _verify_at_head(self, may_stall):
+        head_hash = self._chain.run_action("pause")["head_hash"]
+        self._wait_until(lambda: self._status.get("watermark_hash") == head_hash, may_stall)
+        self._verify_events(self._status["watermark"])
 
-def apply_changes(indexer, chain, changes, timeout):
-    def is_due(change, status):
-        is_live = status["state"] == "live"
-        return is_live or (
-            change.call_count is not None and chain.get("counters")["calls"] >= change.call_count
+    def _classify_stall(self, stall, healthy_settings):
+        is_right = self._scenario.may_stall and self._status.get("stall_reason")
+        last_blocks = [self._status.get("watermark"), self._status.get("finalized_block")]
+        if None not in last_blocks:
+            self._verify_events(min(last_blocks))
+        self._change_provider(None, healthy_settings)
+        self._chain.run_action("mine", blocks=3)
+        try:
+            self._verify_at_head(may_stall=False)
+        except StallError as error:
+            return "wrongly_stalled", f"{stall}; without the provider's faults, {error}"
+        return (
+            "rightly_stalled" if is_right else "wrongly_stalled",
+            f"{stall}; exact without the provider's faults",
         )
 
-    for change in changes:
-        if change.call_count != 0:
-            indexer.wait_for_status(partial(is_due, change), f"the start of {change}", timeout)
-        change_provider(chain, change.endpoint_index, change.settings)
-        lifted = {field: 0 for field in SHARE_FIELDS if change.settings.get(field) == 1}
-        if lifted or change.call_count is None:
-            time.sleep(HEAD_FAULT_SECONDS)
-        if lifted:
-            change_provider(chain, change.endpoint_index, lifted)
+    def execute(self):
+        """Return the outcome and its description."""
+        healthy_settings = self._change_provider(0, {})
+        for change in self._scenario.initial_changes:
+            self._change_provider(change.endpoint_index, change.settings)
+        self._indexer.start(wait=False)
+        try:
+            self._apply_changes()
+            if all(change.call_count is not None for change in self._scenario.changes):
+                self._wait_until(partial(self._is_due, None), self._scenario.may_stall)
+                time.sleep(HEAD_FAULT_SECONDS)
+            self._verify_at_head(self._scenario.may_stall)
+        except StallError as stall:
+            return self._classify_stall(stall, healthy_settings)
+        return "right", ""
 
 
-def run_faults(indexer, chain, scenario, timeout):
-    initial_settings = change_provider(chain, 0, {"outage": "none"})
-    try:
-        apply_changes(indexer.start(wait=False), chain, scenario.changes, timeout)
-        indexer.wait_for_paused_head(chain, timeout)
-    except WaitTimeoutError as error:
-        print(f"slow: {error}\n  {json.dumps(asdict(scenario))}", flush=True)
-        change_provider(chain, None, initial_settings)
-        return "slow"
-    return "exact"
-
-
-def run_scenario(seed, timeout, output_directory):
-    """Return the outcome, the number of events and the number of injected faults."""
-    scenario = draw_scenario(seed)
+def run_scenario(seed, options):
+    scenario = draw_scenario(seed, options.kinds, options.sudden_share)
     arguments = ["--endpoint=default"] * scenario.endpoint_count
+    start_time = time.monotonic()
     with (
         tempfile.TemporaryDirectory(prefix="chainfill-faults-") as name,
         Simulator(
             Path(name), scenario.profile, scenario.settings, seed=seed, arguments=arguments
         ) as simulator,
-        Indexer(simulator.config_path, Path(name), worker_count=1) as indexer,
+        Indexer(simulator.config_path, Path(name), worker_count=1, executable=options.executable) as indexer,
     ):
-        chain = simulator.chain
+        run = CampaignRun(scenario, indexer, simulator.chain, options.timeout)
         try:
-            outcome = run_faults(indexer, chain, scenario, timeout)
-            watermark = indexer.wait_for_paused_head(chain, timeout)["watermark"]
-            event_count = verify_ranges([indexer.api], [chain], split_blocks(0, watermark, 30), 1)
-        except ChainfillError as error:
-            outcome = "wrong" if isinstance(error, GroundTruthMismatchError) else "unfinished"
-            print(f"seed {seed} {outcome}: {error}\n  {json.dumps(asdict(scenario))}", flush=True)
-            if output_directory is not None:
-                shutil.copytree(
-                    name,
-                    output_directory / str(seed),
-                    dirs_exist_ok=True,
-                    ignore=shutil.ignore_patterns("data"),
-                )
-            return outcome, 0, 0
-        return outcome, event_count, chain.get("counters")["faults_injected"]
+            outcome, detail = run.execute()
+        except GroundTruthMismatchError as error:
+            outcome, detail = "wrong_digest", str(error)
+        except (ChainfillError, OSError, HTTPException) as error:
+            outcome, detail = "failed", repr(error)
+        indexer.kill()
+        counters = simulator.chain.get("counters")
+        if options.output_directory is not None and outcome not in ACCEPTED_OUTCOMES:
+            report = asdict(scenario) | {"outcome": outcome, "detail": detail, "counters": counters}
+            Path(name, "scenario.json").write_text(json.dumps(report))
+            ignore = shutil.ignore_patterns("data")
+            shutil.copytree(name, options.output_directory / str(seed), dirs_exist_ok=True, ignore=ignore)
+    counts = (run.event_count, counters["calls"], counters["faults_injected"])
+    result = Result(seed, scenario.kinds, outcome, detail, *counts, time.monotonic() - start_time)
+    if outcome not in ACCEPTED_OUTCOMES or options.runs == 1:
+        heading = f"seed {seed} {outcome} ({'+'.join(scenario.kinds)}, {result.call_count} calls)"
+        print(f"{heading}: {detail}\n  {json.dumps(asdict(scenario))}", flush=True)
+    return result
+
+
+def print_summary(results):
+    results_by_kind = defaultdict(list)
+    for result in results:
+        for kind in result.kinds:
+            results_by_kind[kind].append(result)
+    for kind, items in [*sorted(results_by_kind.items()), ("all", results)]:
+        outcomes = Counter(item.outcome for item in items)
+        costliest = max(items, key=lambda item: item.call_count)
+        counts = ", ".join(f"{count} {outcome}" for outcome, count in sorted(outcomes.items()))
+        print(f"{kind:<18} {counts}; at most {costliest.call_count} calls (seed {costliest.seed})")
+    print(
+        f"{sum(item.event_count for item in results)} events, "
+        f"{sum(item.fault_count for item in results)} injected faults, "
+        f"{sum(item.seconds for item in results) / len(results):.0f} s a run"
+    )
+
+
+def parse_options():
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    add = parser.add_argument
+    add("--runs", type=int, default=20)
+    add("--jobs", type=int, default=2, help="parallel runs")
+    add("--seed", type=int, default=secrets.randbelow(2**30), help="of the first run; default: a fresh one")
+    add(
+        "--kinds",
+        nargs="*",
+        choices=FAULT_KINDS,
+        default=list(FAULT_KINDS),
+        metavar="KIND",
+        help=f"persistent faults; without a value, only sudden ones. Default: {', '.join(FAULT_KINDS)}",
+    )
+    add("--sudden-share", type=float, default=0.5, help="share of the runs that also have sudden faults")
+    add("--timeout", type=float, default=40, help="seconds without progress that count as a stall")
+    add("--executable", type=Path, help="the `chainfill` command to test; default: that of this checkout")
+    add("--output-directory", type=Path, help="keep the logs of the runs that fail")
+    return parser.parse_args()
 
 
 def main():
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("--runs", type=int, default=20)
-    parser.add_argument("--jobs", type=int, default=2)
-    parser.add_argument("--seed", type=int, default=secrets.randbelow(2**30), help="of the first run")
-    parser.add_argument("--timeout", type=float, default=180, help="seconds for each phase of a run")
-    parser.add_argument("--output-directory", type=Path, help="keep the logs of the runs that fail")
-    options = parser.parse_args()
+    options = parse_options()
     seeds = range(options.seed, options.seed + options.runs)
     print(f"seeds {seeds[0]} to {seeds[-1]}", flush=True)
-    run = partial(run_scenario, timeout=options.timeout, output_directory=options.output_directory)
+    compile_kernels("run", options.executable)
     with ProcessPoolExecutor(options.jobs) as executor:
-        outcomes, event_counts, fault_counts = zip(*executor.map(run, seeds), strict=True)
-    print(f"{dict(Counter(outcomes))}: {sum(event_counts)} events, {sum(fault_counts)} injected faults")
-    sys.exit(set(outcomes) != {"exact"})
+        results = list(executor.map(partial(run_scenario, options=options), seeds))
+    print_summary(results)
+    sys.exit(any(result.outcome not in ACCEPTED_OUTCOMES for result in results))
 
 
 if __name__ == "__main__":

@@ -1,10 +1,13 @@
-"""The JSON-RPC methods for blocks, transactions and receipts. They agree with the logs."""
+"""The JSON-RPC methods for blocks, transactions and receipts."""
 
+from collections.abc import Sequence
+from dataclasses import dataclass, replace
 from typing import Any
 
 import msgspec
 import numpy as np
 
+from chainfill.simulator.blooms import format_bloom, format_header_bloom, has_spurious_bloom
 from chainfill.simulator.chain import BranchView
 from chainfill.simulator.columns import (
     BLOCK_SLOT,
@@ -17,13 +20,13 @@ from chainfill.simulator.columns import (
 from chainfill.simulator.dialects import RefusalError
 from chainfill.simulator.filters import parse_hex_values, parse_quantity
 from chainfill.simulator.generator import TRANSACTION, Rows
-from chainfill.simulator.rendering import render_logs, render_transaction_hashes
+from chainfill.simulator.irregularities import render_endpoint_logs
+from chainfill.simulator.log_faults import find_faults
+from chainfill.simulator.rendering import render_transaction_hashes
 from chainfill.simulator.runtime import Backend
+from chainfill.simulator.settings import Route
 
 ZERO_HASH = "0x" + "00" * 32
-ZERO_BLOOM = "0x" + "00" * 256
-FULL_BLOOM = "0x" + "ff" * 256
-"""A valid bloom filter for any logs, since a filter may have false positives."""
 GAS_PER_TRANSACTION = 120_000
 GAS_PRICE = "0x3b9aca00"
 
@@ -37,13 +40,35 @@ def resolve_number(backend: Backend, tag: Any) -> int | None:
     if tag in ("finalized", "safe"):
         if backend.provider.finalized_tag == "error":
             raise RefusalError("finalized", tag=tag)
-        return None if backend.provider.finalized_tag == "null" else backend.finalized_block
-    return 0 if tag == "earliest" else parse_quantity(tag)
+        if backend.draw_fault(backend.provider.finalized_error_share):
+            raise RefusalError("internal")
+        if backend.provider.finalized_tag == "null":
+            return None
+        stuck_block = backend.provider.stuck_finalized_block
+        if stuck_block is None:
+            return backend.finalized_block
+        return backend.view.chain.find_existing_block(min(stuck_block, backend.finalized_block))
+    return backend.view.chain.settings.first_block if tag == "earliest" else parse_quantity(tag)
 
 
 def find_block_by_number(backend: Backend, tag: Any) -> BlockReference | None:
+    chain, provider = backend.view.chain, backend.provider
     block = resolve_number(backend, tag)
-    return None if block is None or block > backend.head else (backend.view, block)
+    if block is None or block > backend.head:
+        return None
+    if chain.has_block(block):
+        return backend.view, block
+    if block < chain.settings.first_block:
+        if provider.below_first_block == "error":
+            raise RefusalError("below_first_block", first=block, limit=chain.settings.first_block)
+        return None
+    if provider.skipped_block_answer == "error":
+        raise RefusalError("skipped_block", first=block)
+    if provider.skipped_block_answer == "null":
+        return None
+    return backend.view, chain.find_existing_block(
+        block, 1 if provider.skipped_block_answer == "next" else -1
+    )
 
 
 def _find_by_hash(backend: Backend, text: Any) -> tuple[BranchView, int, int] | None:
@@ -60,12 +85,30 @@ def find_block_by_hash(backend: Backend, text: Any) -> BlockReference | None:
     return found[:2] if found and found[2] == BLOCK_SLOT else None
 
 
-def _count_transactions(rows: Rows) -> int:
-    return int(rows[-1, TRANSACTION]) + 1 if len(rows) else 0
+@dataclass(frozen=True)
+class _BlockContent:
+    """One block as one route of an endpoint reports it."""
+
+    rows: Rows
+    transactions: Sequence[int]
+    reverted_transaction: int | None
 
 
-def _format_bloom(backend: Backend, rows: Rows) -> str:
-    return FULL_BLOOM if len(rows) and not backend.provider.zero_bloom else ZERO_BLOOM
+def _read_block(backend: Backend, view: BranchView, block: int, route: Route) -> _BlockContent:
+    chain, provider = view.chain, backend.provider
+    restarts = route == "receipts" and provider.receipt_numbering.restarts_log_index
+    rows = view.generate_block(
+        block, replace(chain.everything, restarts_log_index=True) if restarts else None
+    )
+    count = int(rows[-1, TRANSACTION]) + 1 if len(rows) else 0
+    has_reverted = provider.spurious_bloom_transaction and has_spurious_bloom(chain, provider, block)
+    transactions: Sequence[int] = range(count + has_reverted)
+    if faults := find_faults(provider, route):
+        # A transaction whose logs are all omitted is omitted too.
+        without_logs = set(transactions) - set(rows[:, TRANSACTION].tolist())
+        rows = backend.apply_faults(faults, rows)
+        transactions = sorted(without_logs.union(rows[:, TRANSACTION].tolist()))
+    return _BlockContent(rows, transactions, count if has_reverted else None)
 
 
 def _describe_common_fields(view: BranchView, block: int, index: int) -> tuple[str, dict[str, Any]]:
@@ -106,20 +149,26 @@ def describe_block(backend: Backend, reference: BlockReference | None, full: boo
     if reference is None:
         return None
     view, block = reference
-    branch = view.get_branch(block)
-    rows = view.generate_block(block)
-    transaction_count = _count_transactions(rows)
-    transactions = (
-        [_describe_transaction(view, block, index) for index in range(transaction_count)]
-        if full
-        else msgspec.Raw(render_transaction_hashes(view.chain.seed, branch, block, transaction_count).data)
-    )
+    chain, provider, branch = view.chain, backend.provider, view.get_branch(block)
+    if chain.settings.first_block < block < provider.headers_pruned_before:
+        raise RefusalError("pruned", first=block, limit=provider.headers_pruned_before)
+    content = _read_block(backend, view, block, "header")
+    transaction_count = len(content.transactions)
+    transactions: object
+    if full:
+        transactions = [_describe_transaction(view, block, index) for index in content.transactions]
+    elif isinstance(content.transactions, range):
+        transactions = msgspec.Raw(
+            render_transaction_hashes(chain.seed, branch, block, transaction_count).data
+        )
+    else:
+        transactions = [chain.format_hash(branch, block, index) for index in content.transactions]
     return {
         "number": hex(block),
         "hash": view.format_block_hash(block),
-        "parentHash": view.format_block_hash(block - 1),
+        "parentHash": view.format_parent_hash(block),
         "timestamp": hex(compute_timestamp(branch, block)),
-        "logsBloom": _format_bloom(backend, rows),
+        "logsBloom": format_header_bloom(chain, provider, block, content.rows),
         "miner": ZERO_HASH[:42],
         "nonce": ZERO_HASH[:18],
         "mixHash": ZERO_HASH,
@@ -139,25 +188,25 @@ def describe_block(backend: Backend, reference: BlockReference | None, full: boo
     }
 
 
-def _describe_receipts(
-    backend: Backend, view: BranchView, block: int, rows: Rows, indexes: range
-) -> list[Any]:
-    if block < backend.provider.pruned_before:
-        raise RefusalError("pruned", first=block, limit=backend.provider.pruned_before)
-    offsets = np.searchsorted(rows[:, TRANSACTION], range(indexes.start, indexes.stop + 1))
-    backend.record_served_logs(view, rows[offsets[0] : offsets[-1]], block)
+def _describe_receipts(backend: Backend, view: BranchView, block: int, content: _BlockContent) -> list[Any]:
+    provider, rows = backend.provider, content.rows
+    if block < provider.pruned_before:
+        raise RefusalError("pruned", first=block, limit=provider.pruned_before)
+    offsets = [*np.searchsorted(rows[:, TRANSACTION], content.transactions), len(rows)]
+    backend.record_served_logs(view, rows, block)
     receipts = []
-    for index, start, stop in zip(indexes, offsets, offsets[1:], strict=False):
+    for index, start, stop in zip(content.transactions, offsets, offsets[1:], strict=False):
         transaction_hash, fields = _describe_common_fields(view, block, index)
-        rendered = render_logs(view.chain.seed, rows[start:stop], backend.provider.timestamp_form)
+        rendered = render_endpoint_logs(view.chain, provider, provider.receipt_numbering, rows[start:stop])
         fields |= {
             "transactionHash": transaction_hash,
-            "status": "0x1",
+            "transactionIndex": hex(index + provider.receipt_numbering.transaction_offset),
+            "status": "0x0" if index == content.reverted_transaction else "0x1",
             "contractAddress": None,
             "gasUsed": hex(GAS_PER_TRANSACTION),
             "cumulativeGasUsed": hex(GAS_PER_TRANSACTION * (index + 1)),
             "effectiveGasPrice": GAS_PRICE,
-            "logsBloom": _format_bloom(backend, rows[start:stop]),
+            "logsBloom": format_bloom(view.chain, provider, rows[start:stop]),
             "logs": msgspec.Raw(rendered),
         }
         receipts.append(fields)
@@ -174,8 +223,7 @@ def get_block_receipts(backend: Backend, block_id: Any) -> list[Any] | None:
     if reference is None:
         return None
     view, block = reference
-    rows = view.generate_block(block)
-    return _describe_receipts(backend, view, block, rows, range(_count_transactions(rows)))
+    return _describe_receipts(backend, view, block, _read_block(backend, view, block, "receipts"))
 
 
 def get_transaction(backend: Backend, text: Any, as_receipt: bool) -> Any:
@@ -184,9 +232,10 @@ def get_transaction(backend: Backend, text: Any, as_receipt: bool) -> Any:
     if found is None or found[0] is not backend.view:
         return None
     view, block, index = found
-    rows = view.generate_block(block)
-    if index >= _count_transactions(rows):
+    content = _read_block(backend, view, block, "receipts" if as_receipt else "header")
+    if index not in content.transactions:
         return None
     if as_receipt:
-        return _describe_receipts(backend, view, block, rows, range(index, index + 1))[0]
+        rows = content.rows[content.rows[:, TRANSACTION] == index]
+        return _describe_receipts(backend, view, block, replace(content, rows=rows, transactions=[index]))[0]
     return _describe_transaction(view, block, index)

@@ -16,11 +16,19 @@ from chainfill.simulator.generator import (
     CONTRACT,
     EVENT,
     FIRST_CHILD,
+    LOG_INDEX_PER_TRANSACTION,
     Rows,
     generate_rows,
 )
-from chainfill.simulator.layout import NEVER, build_tables, find_matching_contracts
+from chainfill.simulator.layout import (
+    NEVER,
+    build_tables,
+    find_existing_blocks,
+    find_matching_contracts,
+    list_skipped_blocks,
+)
 from chainfill.simulator.primitives import derive_key, kernel
+from chainfill.simulator.sampling import is_sampled
 from chainfill.simulator.settings import SimulatedChainSettings
 from chainfill.simulator.timeline import Ancestry
 
@@ -33,6 +41,8 @@ class Selection:
     event_mask: int = ALL_EVENTS_MASK
     creations_only: bool = False
     """No selected log lies in a block without a creation."""
+    restarts_log_index: bool = False
+    """Number the logs within each transaction, whatever the chain's `log_index_form`."""
 
 
 class Chain:
@@ -40,11 +50,20 @@ class Chain:
         self.name = settings.name
         self.chain_id = settings.chain_id
         self.settings = settings.chain
-        self.tables = build_tables(seed * 1_000_003 + settings.chain_id, settings.chain)
+        layout_seed = seed * 1_000_003 + settings.chain_id
+        self._skipped_blocks = list_skipped_blocks(layout_seed, settings.chain)
+        self.tables = build_tables(layout_seed, settings.chain, self._skipped_blocks)
         self.seed = self.tables.seed
         self.max_block_rows = 3 * self.tables.max_step_count
         self.everything = Selection(np.ones(len(self.tables.kinds), np.bool_))
         self.get_view = lru_cache(maxsize=8)(lambda ancestry: BranchView(self, ancestry))
+
+    def find_existing_block(self, block: int, step: int = -1) -> int:
+        """`block` if it exists, else the nearest one in the direction of `step`, or the first block."""
+        return int(find_existing_blocks(self._skipped_blocks, max(block, self.settings.first_block), step))
+
+    def has_block(self, block: int) -> bool:
+        return self.find_existing_block(block) == block
 
     def format_address(self, account: int) -> str:
         return "0x" + pack_word(compute_address(self.seed, account))[12:].hex()
@@ -86,7 +105,20 @@ class BranchView:
         return self._ancestry[bisect_right(self._first_blocks, block) - 1].branch
 
     def format_block_hash(self, block: int) -> str:
-        return self.chain.format_hash(self.get_branch(block), block) if block >= 0 else "0x" + "00" * 32
+        return self.chain.format_hash(self.get_branch(block), block)
+
+    def format_parent_hash(self, block: int) -> str:
+        chain, settings = self.chain, self.chain.settings
+        if block <= settings.first_block:
+            return "0x" + "00" * 32
+        parent = chain.find_existing_block(block - 1)
+        if block in settings.unlinked_blocks or is_sampled(
+            chain.seed, "unlinked", block, settings.unlinked_share
+        ):
+            return (
+                "0x" + pack_word(compute_hash(~chain.seed, self.get_branch(parent), parent, BLOCK_SLOT)).hex()
+            )
+        return self.format_block_hash(parent)
 
     def find_children(self, first_block: int, last_block: int) -> NDArray[np.int64]:
         blocks = self._first_matching_blocks[FIRST_CHILD:]
@@ -103,11 +135,14 @@ class BranchView:
         rows = np.empty((limit, COLUMN_COUNT), np.int64)
         row_count = 0
         block = first_block
+        tables = self.chain.tables
+        if selection.restarts_log_index:
+            tables = tables._replace(log_index_form=LOG_INDEX_PER_TRANSACTION)
         while block <= last_block:
             index = bisect_right(self._first_blocks, block)
             segment_end = min(last_block, self._first_blocks[index] - 1)
             row_count, block = generate_rows(
-                self.chain.tables,
+                tables,
                 self._ancestry[index - 1].branch,
                 self._announced,
                 block,
@@ -128,5 +163,6 @@ class BranchView:
             rows, first_block = self.generate_blocks(first_block, last_block, selection, limit)
             yield rows
 
-    def generate_block(self, block: int) -> Rows:
-        return self.generate_blocks(block, block, self.chain.everything, self.chain.max_block_rows)[0]
+    def generate_block(self, block: int, selection: Selection | None = None) -> Rows:
+        selection = selection or self.chain.everything
+        return self.generate_blocks(block, block, selection, self.chain.max_block_rows)[0]

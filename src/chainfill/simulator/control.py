@@ -3,8 +3,8 @@
 import asyncio
 from collections.abc import Awaitable, Callable, Mapping
 from contextlib import suppress
-from dataclasses import asdict
-from functools import cache
+from dataclasses import asdict, replace
+from functools import cache, partial
 from typing import Any
 
 import msgspec
@@ -19,6 +19,7 @@ from chainfill.simulator.columns import compute_timestamp, identify_hash
 from chainfill.simulator.config_file import format_config
 from chainfill.simulator.dialects import DEFAULT_ERRORS
 from chainfill.simulator.floor import compute_floor
+from chainfill.simulator.log_faults import apply_faults, find_faults
 from chainfill.simulator.profiles import convert_settings
 from chainfill.simulator.runtime import ChainRuntime
 from chainfill.simulator.settings import Action, Count, ProviderSettings, SimulatorError
@@ -38,6 +39,7 @@ class Query(msgspec.Struct, forbid_unknown_fields=True):
     source: list[str] = []
     endpoint: Count | None = None
     timestamps: bool = True
+    indexes: bool = True
     raw: bool = False
     hash: str = ""
 
@@ -95,6 +97,13 @@ class ChainControl:
             self._runtime.get_view(branch), query.from_block, last_block, [Kind[n] for n in query.source]
         )
 
+    def _get_event_scope(self) -> Scope:
+        """With `endpoint`, the events as its `log_faults` change them for every filter."""
+        if self._query.endpoint is None:
+            return self._get_scope()
+        faults = find_faults(self._runtime.get_provider(self._get_endpoint_indexes()[0]), "logs")
+        return replace(self._get_scope(), transform=partial(apply_faults, self._runtime.chain, faults))
+
     def _get_endpoint_indexes(self) -> list[int]:
         indexes = list(range(len(self._runtime.shared.limiters)))
         if self._query.endpoint is None:
@@ -111,12 +120,13 @@ class ChainControl:
 
     async def get_status(self) -> dict[str, Any]:
         runtime, timeline = self._runtime, self._runtime.get_timeline()
+        head = runtime.chain.find_existing_block(timeline.head)
         return {
             "chain": runtime.chain.name,
             "chain_id": runtime.chain.chain_id,
-            "head_block": timeline.head,
-            "head_hash": runtime.get_view(timeline.branch).format_block_hash(timeline.head),
-            "finalized_block": timeline.finalized_block,
+            "head_block": head,
+            "head_hash": runtime.get_view(timeline.branch).format_block_hash(head),
+            "finalized_block": runtime.chain.find_existing_block(timeline.finalized_block),
             "branch": timeline.branch,
             "paused": timeline.paused,
             "rpc_urls": format_rpc_urls(self._base_url, runtime),
@@ -124,13 +134,17 @@ class ChainControl:
         }
 
     async def get_truth(self) -> Any:
-        scope = self._get_scope()
-        digest, source_counts = await asyncio.to_thread(truth.compute_truth, scope, self._query.timestamps)
+        scope, query = self._get_event_scope(), self._query
+        digest, source_counts = await asyncio.to_thread(
+            truth.compute_truth, scope, query.timestamps, query.indexes
+        )
         return {
             "from_block": scope.first_block,
             "to_block": scope.last_block,
             "branch": scope.view.branch,
-            "to_block_hash": scope.view.format_block_hash(scope.last_block),
+            "to_block_hash": scope.view.format_block_hash(
+                scope.view.chain.find_existing_block(scope.last_block)
+            ),
             "event_count": digest.count,
             "digest": digest.hex,
             "child_count": len(truth.find_children(scope)),
@@ -138,7 +152,9 @@ class ChainControl:
         }
 
     async def get_events(self) -> Any:
-        return {"events": await asyncio.to_thread(truth.list_events, self._get_scope(), self._query.raw)}
+        return {
+            "events": await asyncio.to_thread(truth.list_events, self._get_event_scope(), self._query.raw)
+        }
 
     async def get_children(self) -> Any:
         return {"children": await asyncio.to_thread(truth.list_children, self._get_scope())}
@@ -152,11 +168,12 @@ class ChainControl:
             {
                 "number": number,
                 "hash": view.format_block_hash(number),
-                "parent_hash": view.format_block_hash(number - 1),
+                "parent_hash": view.format_parent_hash(number),
                 "timestamp": compute_timestamp(view.get_branch(number), number),
                 "branch": view.get_branch(number),
             }
             for number in numbers
+            if view.chain.has_block(number)
         ]
         return {"blocks": blocks}
 

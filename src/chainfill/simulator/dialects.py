@@ -1,5 +1,6 @@
 """How each provider words its refusals. The texts are those of the real clients and services."""
 
+from collections.abc import Mapping
 from dataclasses import dataclass
 from typing import Any
 
@@ -15,11 +16,17 @@ class ErrorTemplate:
     data: Any = None
 
 
+class _TemplateValues(dict[str, object]):
+    def __missing__(self, key: str) -> object:
+        """A text of `error_texts` may name a value that its reason does not have."""
+        return 0
+
+
 class RefusalError(Exception):
     def __init__(self, reason: str, **values: object) -> None:
         super().__init__(reason)
         self.reason = reason
-        self.values = values
+        self.values = _TemplateValues(values)
 
 
 @dataclass(frozen=True)
@@ -33,9 +40,11 @@ class Dialect:
     limits_batch_members: bool = False
     """A batch over the rate limit is HTTP 200 with errors in its members."""
 
-    def format_error(self, refusal: RefusalError) -> tuple[int, dict[str, Any] | str]:
+    def format_error(
+        self, refusal: RefusalError, overrides: Mapping[str, ErrorTemplate] | None = None
+    ) -> tuple[int, dict[str, Any] | str]:
         """The HTTP status, and the JSON-RPC error object or a plain-text body."""
-        template = self.errors.get(refusal.reason) or DEFAULT_ERRORS[refusal.reason]
+        template = {**DEFAULT_ERRORS, **self.errors, **(overrides or {})}[refusal.reason]
         message = template.message.format_map(refusal.values)
         if template.code is None:
             return template.status, message
@@ -62,14 +71,18 @@ DEFAULT_ERRORS = {
     "results": ErrorTemplate(-32002, "request timed out"),
     "response_size": ErrorTemplate(-32003, "response too large"),
     "addresses": ErrorTemplate(-32000, "exceed max addresses or topics per search position"),
+    "topics": ErrorTemplate(-32000, "exceed max topics"),
     "address_required": ErrorTemplate(-32701, "Please specify an address in your request"),
     "body": ErrorTemplate(None, "content length too large ({size}>{limit})", 413),
     "batch": ErrorTemplate(-32600, "batch too large"),
     "batch_response": ErrorTemplate(-32003, "response too large"),
+    "batch_method": ErrorTemplate(-32005, "method {method} in batch triggered rate limit"),
     "no_batches": ErrorTemplate(-32600, "batch requests are not supported"),
     "beyond_head": ErrorTemplate(-32602, "block range extends beyond current head block"),
     "reversed_range": ErrorTemplate(-32000, "invalid block range params"),
     "unknown_block": ErrorTemplate(-32000, "unknown block"),
+    "skipped_block": ErrorTemplate(12, "requested epoch was a null round ({first})"),
+    "below_first_block": ErrorTemplate(-32000, "height {first} is not available, lowest height is {limit}"),
     "pruned": ErrorTemplate(4444, "pruned history unavailable"),
     "finalized": ErrorTemplate(-32000, "{tag} block not found"),
     "rate": ErrorTemplate(429, "Too Many Requests", 429),
@@ -110,6 +123,7 @@ DIALECTS = {
     "reth": Dialect(
         {
             "range": ErrorTemplate(-32602, "query exceeds max block range {limit}"),
+            "topics": ErrorTemplate(-32602, "query exceeds max topics per position {limit}"),
             "results": ErrorTemplate(
                 -32602, "query exceeds max results {limit}, retry with the range {first}-{hint}"
             ),

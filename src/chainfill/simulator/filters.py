@@ -1,11 +1,14 @@
 """Parses JSON-RPC parameters, and evaluates `eth_getLogs` filters."""
 
 import re
+from collections.abc import Callable
 from dataclasses import dataclass
+from functools import partial
 from typing import Annotated, Any
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from chainfill.simulator.catalog import ALL_EVENTS_MASK, CREATION_EVENTS_MASK, EVENTS
 from chainfill.simulator.chain import BranchView, Chain, Selection
@@ -29,6 +32,12 @@ class FilterParameters(msgspec.Struct, rename="camel"):
 
     def get_addresses(self) -> list[str]:
         return [self.address] if isinstance(self.address, str) else self.address or []
+
+    def count_topics(self) -> int:
+        """The number of values in the position that has the most."""
+        return max(
+            (len(item) if isinstance(item, list) else 1 for item in self.topics or [] if item), default=0
+        )
 
 
 def parse_quantity(text: Any) -> int:
@@ -60,29 +69,39 @@ def _parse_topic_position(position: str | list[str | None] | None) -> list[bytes
     return [parse_hex_values([str(text)], 32) for text in texts]
 
 
+def identify_accounts(chain: Chain, addresses: list[str]) -> NDArray[np.int64]:
+    words = np.zeros((len(addresses), 32), np.uint8)
+    words[:, 12:] = np.frombuffer(parse_hex_values(addresses, 20), np.uint8).reshape(-1, 20)
+    return identify_addresses(chain.seed, words.view(">i8").astype(np.int64))
+
+
+def _match_arguments(chain: Chain, argument_topics: list[list[bytes] | None], rows: Rows) -> Rows:
+    """`argument_topics` has the accepted values of each position after the first."""
+    logs = compute_columns(chain.seed, rows)
+    matches = logs.topic_count > len(argument_topics)
+    for position, values in enumerate(argument_topics, 1):
+        if values is not None:
+            matches &= np.isin(logs.topics.view("V32")[:, position, 0], np.array(values, "V32"))
+    return rows[matches]
+
+
 @dataclass(frozen=True)
 class LogFilter:
     selection: Selection
-    argument_topics: list[tuple[int, list[bytes] | None]]
-    """The accepted values at each position after the first."""
-
-    def _match_arguments(self, seed: int, rows: Rows) -> Rows:
-        logs = compute_columns(seed, rows)
-        matches = logs.topic_count > len(self.argument_topics)
-        for position, values in self.argument_topics:
-            if values is not None:
-                matches &= np.isin(logs.topics.view("V32")[:, position, 0], np.array(values, "V32"))
-        return rows[matches]
+    transforms: tuple[Callable[[Rows], Rows], ...]
+    """Applied in turn to the rows of `selection`, before they count against a limit."""
 
     def select_rows(
         self, view: BranchView, first_block: int, last_block: int, limit: int
     ) -> tuple[Rows, int]:
         """Like `BranchView.generate_blocks`."""
-        if not self.argument_topics:
+        if not self.transforms:
             return view.generate_blocks(first_block, last_block, self.selection, limit)
         parts = [view.generate_blocks(1, 0, self.selection, 0)[0]]
         for rows in view.iterate_rows(first_block, last_block, self.selection):
-            parts.append(self._match_arguments(view.chain.seed, rows))
+            for transform in self.transforms:
+                rows = transform(rows)
+            parts.append(rows)
             if sum(map(len, parts)) > limit:
                 rows = np.concatenate(parts)
                 next_block = int(rows[limit, BLOCK])
@@ -98,11 +117,10 @@ def build_filter(chain: Chain, parameters: FilterParameters) -> LogFilter:
     contract_mask = chain.everything.contract_mask
     creations_only = not event_mask & ~CREATION_EVENTS_MASK
     if addresses := parameters.get_addresses():
-        words = np.zeros((len(addresses), 32), np.uint8)
-        words[:, 12:] = np.frombuffer(parse_hex_values(addresses, 20), np.uint8).reshape(-1, 20)
-        accounts = identify_addresses(chain.seed, words.view(">i8").astype(np.int64))
+        accounts = identify_accounts(chain, addresses)
         contracts = accounts[(accounts >= 0) & (accounts < len(contract_mask))]
         contract_mask = np.zeros_like(contract_mask)
         contract_mask[contracts] = True
         creations_only |= bool((contracts < FACTORY_COUNT).all())
-    return LogFilter(Selection(contract_mask, event_mask, creations_only), list(enumerate(positions))[1:])
+    transforms = (partial(_match_arguments, chain, positions[1:]),) if positions[1:] else ()
+    return LogFilter(Selection(contract_mask, event_mask, creations_only), transforms)

@@ -1,6 +1,7 @@
 """Derives the generator's tables from a seed and the chain settings."""
 
 from functools import partial
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -18,6 +19,7 @@ from chainfill.simulator.generator import (
     Tables,
     generate_rows,
 )
+from chainfill.simulator.sampling import sample_keys
 from chainfill.simulator.settings import ChainSettings, SimulatorError
 
 NEVER = 1 << 60
@@ -28,6 +30,8 @@ WINDOW_COUNT = 1024
 LIVE_BLOCK_COUNT = 256
 """Blocks below the initial head that already have the live density and creation interval."""
 LIVE_CHILD_COUNT = 50_000
+SKIPPED_LIVE_BLOCKS = 100_000
+"""`skipped_share` applies up to this many blocks above the initial head."""
 
 FACTORY_KINDS = (Kind.V2Factory, Kind.V3Factory, Kind.LendingRegistry, Kind.LendingProvider)
 """Contracts 0 to 3, which the config may declare. Contracts 4 to 7 are decoy factories."""
@@ -53,6 +57,26 @@ def find_matching_contracts(
     return matching
 
 
+def list_skipped_blocks(seed: int, settings: ChainSettings) -> NDArray[np.int64]:
+    """The sorted numbers above the first block that have no block."""
+    blocks = np.arange(settings.block_count + SKIPPED_LIVE_BLOCKS if settings.skipped_share else 0)
+    runs = blocks // settings.skipped_run_length
+    sampled = blocks[sample_keys(seed % NEVER, "skipped", runs, settings.skipped_share)]
+    blocks = np.union1d(sampled, np.array(settings.skipped_blocks, np.int64))
+    return blocks[blocks > settings.first_block]
+
+
+def find_existing_blocks(skipped_blocks: NDArray[np.int64], blocks: Any, step: int) -> Any:
+    """Move each skipped number in `blocks` to the next block, or with `step` -1 to the previous one."""
+    if not len(skipped_blocks):
+        return blocks
+    while (
+        is_skipped := skipped_blocks.take(skipped_blocks.searchsorted(blocks), mode="clip") == blocks
+    ).any():
+        blocks = blocks + step * is_skipped
+    return blocks
+
+
 def _draw_densities(random: np.random.Generator, window_count: int, ratio: float) -> NDArray[np.float64]:
     """Relative densities from 1 to `ratio`: growth, with long and short swings."""
     positions = np.linspace(0, 1, window_count)
@@ -75,7 +99,7 @@ def _draw_creation_blocks(
     blocks = np.interp(random.random(settings.child_count) * cumulative[-1], cumulative, boundaries)
     history = np.maximum(blocks.astype(np.int64), 1)
     # Pools exist from the start, so that the earliest ranges have events too.
-    history[:8] = np.minimum(np.arange(1, 9), live_start - 1)[: len(history)]
+    history[:8] = np.minimum(boundaries[0] + np.arange(8), live_start - 1)[: len(history)]
     parts = [history, np.array([NEVER])]
     if settings.pinned_creation_block is not None:
         parts.append(np.array([settings.pinned_creation_block]))
@@ -174,13 +198,16 @@ def _measure_events_per_operation(tables: Tables, settings: ChainSettings, block
     return event_count / (operation_count * len(blocks)) or 1.0
 
 
-def build_tables(seed: int, settings: ChainSettings) -> Tables:
+def build_tables(seed: int, settings: ChainSettings, skipped_blocks: NDArray[np.int64]) -> Tables:
     random = np.random.default_rng(seed)
-    live_start = settings.block_count + 1 - min(LIVE_BLOCK_COUNT, settings.block_count // 4)
-    window_count = min(WINDOW_COUNT, live_start - 1)
-    boundaries = 1 + np.arange(window_count + 1) * (live_start - 1) // window_count
+    history_start = settings.first_block + 1
+    live_block_count = min(LIVE_BLOCK_COUNT, (settings.block_count - settings.first_block) // 4)
+    live_start = settings.block_count + 1 - live_block_count
+    window_count = min(WINDOW_COUNT, live_start - history_start)
+    boundaries = history_start + np.arange(window_count + 1) * (live_start - history_start) // window_count
     densities = _draw_densities(random, window_count, settings.density_ratio)
     child_blocks = _draw_creation_blocks(random, settings, boundaries, densities)
+    child_blocks = find_existing_blocks(skipped_blocks, child_blocks, 1)
     kinds, parents = _draw_contracts(random, settings, child_blocks)
     noise_threshold = int(settings.noise_share * SHARE_UNIT)
     unset = np.zeros(0, np.int64)
@@ -202,16 +229,18 @@ def build_tables(seed: int, settings: ChainSettings) -> Tables:
     weights = densities * np.diff(boundaries)
     sample_blocks = random.choice(boundaries[:-1], 200, p=weights / weights.sum()).tolist()
     events_per_operation = _measure_events_per_operation(tables, settings, sample_blocks)
-    live_event_count = (settings.block_count + 1 - live_start) * settings.live_events_per_block
+    live_event_count = live_block_count * settings.live_events_per_block
     # A creation brings its own log and, on average, 1.5 logs of the child.
     history_event_count = max(settings.event_count - 2.5 * settings.child_count - live_event_count, 0)
     events_per_block = [0, *(densities * history_event_count / weights.sum()), settings.live_events_per_block]
     rates = np.array(events_per_block) / events_per_operation
 
     starts = np.concatenate([[0], boundaries])
-    large_blocks = np.array(settings.large_blocks, np.int64)
-    window_starts = np.unique(np.concatenate([starts, large_blocks, large_blocks + 1]))
+    large_blocks = np.setdiff1d(np.array(settings.large_blocks, np.int64), skipped_blocks)
+    single_blocks = np.concatenate([large_blocks, skipped_blocks])
+    window_starts = np.unique(np.concatenate([starts, single_blocks, single_blocks + 1]))
     is_large = np.isin(window_starts, large_blocks)
-    rates = rates[np.searchsorted(starts, window_starts, side="right") - 1] * ~is_large
+    rates = rates[np.searchsorted(starts, window_starts, side="right") - 1]
+    rates *= ~np.isin(window_starts, single_blocks)
     minimums = is_large * int(settings.large_block_events / events_per_operation)
     return _set_windows(tables, window_starts, minimums, rates)

@@ -2,7 +2,8 @@
 
 import asyncio
 import time
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
+from functools import partial
 
 import numpy as np
 
@@ -11,7 +12,8 @@ from chainfill.simulator.chain import BranchView
 from chainfill.simulator.dialects import DIALECTS, RefusalError
 from chainfill.simulator.filters import FilterParameters, LogFilter, build_filter
 from chainfill.simulator.generator import BLOCK, BRANCH, KEY, Rows
-from chainfill.simulator.rendering import render_logs
+from chainfill.simulator.irregularities import render_endpoint_logs
+from chainfill.simulator.log_faults import FilterShape, find_faults
 from chainfill.simulator.runtime import Backend
 from chainfill.simulator.timeline import ORPHAN_BRANCH
 
@@ -61,13 +63,25 @@ def _resolve_range(backend: Backend, parameters: FilterParameters) -> tuple[Bran
     return backend.view, first_block, last_block
 
 
-def _check_request_caps(query: _Query, address_count: int) -> None:
-    provider = query.backend.provider
+def _build_endpoint_filter(backend: Backend, parameters: FilterParameters, shape: FilterShape) -> LogFilter:
+    log_filter = build_filter(backend.view.chain, parameters)
+    if backend.provider.log_numbering.restarts_log_index:
+        log_filter = replace(log_filter, selection=replace(log_filter.selection, restarts_log_index=True))
+    if faults := find_faults(backend.provider, "logs", shape):
+        log_filter = LogFilter(
+            log_filter.selection, (partial(backend.apply_faults, faults), *log_filter.transforms)
+        )
+    return log_filter
+
+
+def _check_request_caps(query: _Query, shape: FilterShape) -> None:
+    provider, address_count, size = query.backend.provider, shape.address_count, shape.block_count
     if provider.require_address and not address_count:
         raise RefusalError("address_required")
     if provider.max_addresses is not None and address_count > provider.max_addresses:
         raise RefusalError("addresses", size=address_count, limit=provider.max_addresses)
-    size = query.last_block - query.first_block + 1
+    if provider.max_topics is not None and shape.topic_count > provider.max_topics:
+        raise RefusalError("topics", size=shape.topic_count, limit=provider.max_topics)
     if provider.max_block_range is not None and size > provider.max_block_range:
         limit = provider.max_block_range - DIALECTS[provider.dialect].counts_range_as_difference
         raise query.refuse("range", query.first_block + provider.max_block_range - 1, size=size, limit=limit)
@@ -83,6 +97,12 @@ def _find_searched_range(query: _Query, by_hash: bool) -> tuple[int, int] | None
         if provider.beyond_head == "empty":
             return None
         last_block = backend.head
+    lowest_block = query.view.chain.settings.first_block
+    if first_block < lowest_block:
+        if provider.below_first_block == "error":
+            raise RefusalError("below_first_block", first=first_block, limit=lowest_block)
+        if backend.draw_fault(provider.below_first_block == "empty"):
+            return None
     if first_block < provider.pruned_before:
         if provider.pruned_answer == "error":
             raise RefusalError("pruned", first=first_block, limit=provider.pruned_before)
@@ -108,6 +128,24 @@ def _search_logs(query: _Query, first_block: int, last_block: int) -> Rows:
     if next_block <= last_block:
         raise query.refuse("results", next_block - 1, limit=limit)
     return rows
+
+
+def _cut_start(query: _Query, rows: Rows, is_pruned: bool) -> Rows:
+    provider = query.backend.provider
+    cut_count = max(len(rows) - (provider.cut_start_results or len(rows)), 0)
+    if not cut_count and not is_pruned:
+        return rows
+    query.backend.increment_counter("faults_injected", cut_count > 0)
+    rows = rows[cut_count:]
+    block, limit = query.first_block, 2 * query.view.chain.max_block_rows
+    added = query.log_filter.select_rows(query.view, block, block, limit)[0][
+        : provider.added_first_block_logs
+    ]
+    return np.concatenate([added[~np.isin(added[:, KEY], rows[:, KEY])], rows])
+
+
+def _render_no_logs(backend: Backend) -> memoryview:
+    return memoryview(b"null" if "null_for_no_logs" in backend.provider.irregularities else b"[]")
 
 
 def _find_stray_rows(query: _Query) -> Rows:
@@ -165,11 +203,18 @@ async def get_logs(backend: Backend, parameters: FilterParameters) -> RenderedLo
     if provider.block_hash_filter == "ignored":
         parameters.block_hash = None
     view, first_block, last_block = _resolve_range(backend, parameters)
-    query = _Query(backend, view, build_filter(view.chain, parameters), first_block, last_block)
-    _check_request_caps(query, len(parameters.get_addresses()))
-    searched_range = _find_searched_range(query, by_hash=parameters.block_hash is not None)
+    shape = FilterShape(
+        first_block,
+        last_block - first_block + 1,
+        len(parameters.get_addresses()),
+        parameters.count_topics(),
+        by_hash=parameters.block_hash is not None,
+    )
+    query = _Query(backend, view, _build_endpoint_filter(backend, parameters, shape), first_block, last_block)
+    _check_request_caps(query, shape)
+    searched_range = _find_searched_range(query, shape.by_hash)
     if searched_range is None:
-        return RenderedLogs(memoryview(b"[]"))
+        return RenderedLogs(_render_no_logs(backend))
     if last_block - first_block < MAX_INLINE_BLOCKS:
         rows = _search_logs(query, *searched_range)
     else:
@@ -180,10 +225,15 @@ async def get_logs(backend: Backend, parameters: FilterParameters) -> RenderedLo
         is_kept = rows[:, KEY] & 0xFFFFFF >= provider.dropped_share * 0x1000000
         backend.increment_counter("faults_injected", int(not is_kept.all()))
         rows = rows[is_kept]
+    rows = _cut_start(query, rows, is_pruned=searched_range[0] > first_block)
     is_truncated = len(rows) > (provider.hidden_result_cap or len(rows))
     backend.increment_counter("faults_injected", is_truncated)
     rows = rows[: provider.hidden_result_cap]
-    result = render_logs(view.chain.seed, _add_wrong_rows(query, rows), provider.timestamp_form)
+    served_rows = _add_wrong_rows(query, rows)
+    if len(served_rows):
+        result = render_endpoint_logs(view.chain, provider, provider.log_numbering, served_rows)
+    else:
+        result = _render_no_logs(backend)
     if provider.max_response_bytes is not None and len(result) > provider.max_response_bytes and len(rows):
         fitting_count = len(rows) * provider.max_response_bytes * 9 // (10 * len(result))
         raise query.refuse(

@@ -1,12 +1,13 @@
 """Named sets of settings, and their combination with the command-line options."""
 
 from collections.abc import Sequence
-from typing import Any, TypeVar
+from typing import Any, TypeVar, get_args
 
 import msgspec
 
 from chainfill.simulator.settings import (
     ChainSettings,
+    Irregularity,
     ProviderSettings,
     SimulatedChainSettings,
     SimulatorError,
@@ -73,6 +74,7 @@ CHAIN_PROFILES: dict[str, Overrides] = {
     "nested": {"chain": {"nested": True}},
     "large-block": {"chain": {"large_blocks": [7_777]}},
     "reorgs": {"chain": {"reorg_interval": 5}},
+    "real-blooms": _define_provider(real_blooms=True),
     "realistic-latency": _define_provider(**LATENCY),
 }
 
@@ -174,7 +176,39 @@ FAULT_PROFILES: dict[str, Overrides] = {
     "timestamps-absent": _define_provider(timestamp_form="absent"),
 }
 
-PROFILES = CHAIN_PROFILES | DIALECT_PROFILES | FAULT_PROFILES
+
+def define_system_log_faults(share: float, condition: dict[str, Any]) -> list[dict[str, Any]]:
+    """`share` of the transactions are in no header or receipt, and filters within `condition` omit them."""
+    logs = {"share": share, "unit": "transaction"}
+    return [logs | {"routes": ["receipts", "header"]}, logs | {"when": condition}]
+
+
+def define_pruning_fault(last_block: int, share: float) -> dict[str, Any]:
+    """Through `last_block`, only the headers show the logs of `share` of the contracts."""
+    return {"routes": ["logs", "receipts"], "last_block": last_block, "share": share, "unit": "contract"}
+
+
+PERSISTENT_FAULT_PROFILES: dict[str, Overrides] = {
+    "receipt-numbering": _define_provider(receipt_numbering={"transaction_offset": 1}),
+    "wide-ranges-empty": _define_provider(log_faults=[{"when": {"block_count": [1_001, None]}}]),
+    "selective-pruning": _define_provider(real_blooms=True, log_faults=[define_pruning_fault(7_999, 0.7)]),
+    "system-logs": _define_provider(
+        real_blooms=True,
+        log_faults=define_system_log_faults(0.05, {"address_count": [1, None], "by_hash": False}),
+    ),
+    "skipped-blocks": {"chain": {"skipped_share": 0.02}},
+    "late-first-block": {"chain": {"first_block": 1_000}} | _define_provider(below_first_block="empty"),
+    "unlinked-parents": {"chain": {"unlinked_share": 0.02}},
+    "spurious-blooms": _define_provider(real_blooms=True, spurious_bloom_share=0.05),
+    "irregular": _define_provider(irregularities=get_args(Irregularity), gzip=True),
+    "topic-limit": _define_provider(max_topics=4),
+    "unbatched-logs": _define_provider(unbatched_methods=["eth_getLogs"]),
+    "finalized-stuck": _define_provider(stuck_finalized_block=0),
+    "pruned-headers": _define_provider(headers_pruned_before=8_000),
+    "cut-start": _define_provider(cut_start_results=1_000, added_first_block_logs=1_000),
+}
+
+PROFILES = CHAIN_PROFILES | DIALECT_PROFILES | FAULT_PROFILES | PERSISTENT_FAULT_PROFILES
 
 
 def convert_settings(fields: object, settings_type: type[SettingsT], subject: str) -> SettingsT:
@@ -216,11 +250,19 @@ def _scale_fields(fields: dict[str, Any], scale: float) -> dict[str, Any]:
     """Scale sizes and block numbers alike, which preserves density."""
     scaled = {}
     for key, value in fields.items():
-        if key in ("stalls", "large_blocks"):
-            value = [_scale_fields(item, scale) if key == "stalls" else int(item * scale) for item in value]
+        if key in ("stalls", "log_faults"):
+            value = [_scale_fields(item, scale) for item in value]
+        elif key == "large_blocks":
+            value = [int(item * scale) for item in value]
         elif key in ("block_count", "event_count", "child_count"):
             value = max(round(value * scale), min(value, 1))
-        elif key in ("pinned_creation_block", "pruned_before", "first_block", "last_block"):
+        elif key in (
+            "pinned_creation_block",
+            "pruned_before",
+            "headers_pruned_before",
+            "first_block",
+            "last_block",
+        ):
             value = value and int(value * scale)
         scaled[key] = value
     return scaled

@@ -41,7 +41,6 @@ class Reply:
 
 
 async def _dispatch_call(backend: Backend, call: Call) -> Any:
-    chain = backend.view.chain
     first, second, *_ = [*(call.params or []), None, None]
     match call.method:
         case "eth_getLogs":
@@ -61,9 +60,9 @@ async def _dispatch_call(backend: Backend, call: Call) -> Any:
         case "eth_blockNumber":
             return hex(backend.head)
         case "eth_chainId":
-            return hex(chain.chain_id)
+            return hex(backend.chain_id)
         case "net_version":
-            return str(chain.chain_id)
+            return str(backend.chain_id)
         case "web3_clientVersion":
             return "chainfill-simulator"
     raise RefusalError("method", method=call.method)
@@ -80,7 +79,7 @@ class Exchange:
 
     def _refuse(self, refusal: RefusalError, call_id: int | str | None = None, call_count: int = 1) -> Reply:
         self._backend.increment_counter(refusal.reason, call_count)
-        status, error = self._dialect.format_error(refusal)
+        status, error = self._dialect.format_error(refusal, self._provider.error_texts)
         if isinstance(error, str):
             return Reply([error.encode()], status, {"Content-Type": "text/plain"})
         reply = Reply([msgspec.json.encode({"jsonrpc": "2.0", "id": call_id, "error": error})], status)
@@ -123,6 +122,8 @@ class Exchange:
         for call in calls:
             if size > self._provider.max_batch_response_bytes:
                 reply = self._refuse(RefusalError("batch_response"), call.id)
+            elif call.method in self._provider.unbatched_methods:
+                reply = self._refuse(RefusalError("batch_method", method=call.method), call.id)
             else:
                 reply = await self._answer_call(call, backend, is_charged)
             parts += [b"," if parts else b"[", *reply.parts]
@@ -220,6 +221,9 @@ def _abort_connection(request: web.Request) -> web.StreamResponse:
 
 def _compress_reply(reply: Reply, provider: ProviderSettings, request: web.Request) -> None:
     if provider.gzip and "gzip" in request.headers.get("Accept-Encoding", ""):
-        compressor = isal_zlib.compressobj(1, wbits=GZIP_WINDOW_BITS)
-        reply.parts = [b"".join([*map(compressor.compress, reply.parts), compressor.flush()])]
+        if "multi_member_gzip" in provider.irregularities:
+            reply.parts = [isal_zlib.compress(part, 1, GZIP_WINDOW_BITS) for part in reply.parts]
+        else:
+            compressor = isal_zlib.compressobj(1, wbits=GZIP_WINDOW_BITS)
+            reply.parts = [b"".join([*map(compressor.compress, reply.parts), compressor.flush()])]
         reply.headers["Content-Encoding"] = "gzip"

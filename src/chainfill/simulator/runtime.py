@@ -10,10 +10,11 @@ from numpy.typing import NDArray
 
 from chainfill.simulator.chain import BranchView, Chain
 from chainfill.simulator.generator import BLOCK, Rows
+from chainfill.simulator.log_faults import apply_faults
 from chainfill.simulator.primitives import add_atomically, get_address, kernel
-from chainfill.simulator.settings import Action, ProviderSettings, Stall
+from chainfill.simulator.settings import Action, LogFault, ProviderSettings, Stall
 from chainfill.simulator.shared_state import COUNTER_INDEXES, SharedChainState
-from chainfill.simulator.timeline import STUCK_BRANCH, Timeline
+from chainfill.simulator.timeline import OTHER_NETWORK_BRANCH, STUCK_BRANCH, Segment, Timeline
 
 
 @kernel
@@ -104,6 +105,11 @@ class ChainRuntime:
         if provider.stuck_fork:
             branch, head = STUCK_BRANCH, timeline.heads[STUCK_BRANCH]
             finalized_block = max(head - self.chain.settings.finality_depth, 0)
+        view = self.get_view(branch)
+        if provider.other_network is not None:
+            view = self.chain.get_view((Segment(0, OTHER_NETWORK_BRANCH),))
+            head += provider.other_network.head_offset
+            finalized_block += provider.other_network.head_offset
         if provider.lag_share and self.random.random() < provider.lag_share:
             self.increment_counter(endpoint_index, "faults_injected")
             head = max(head - provider.lag_blocks, 0)
@@ -112,7 +118,8 @@ class ChainRuntime:
             provider = msgspec.structs.replace(provider, pruned_before=0)
         if provider.block_hash_filter_share < 1 and self.random.random() >= provider.block_hash_filter_share:
             provider = msgspec.structs.replace(provider, block_hash_filter="supported")
-        return Backend(self, endpoint_index, provider, self.get_view(branch), head, finalized_block)
+        head, finalized_block = map(self.chain.find_existing_block, (head, finalized_block))
+        return Backend(self, endpoint_index, provider, view, head, finalized_block)
 
 
 @dataclass(frozen=True)
@@ -126,6 +133,11 @@ class Backend:
     head: int
     finalized_block: int
 
+    @property
+    def chain_id(self) -> int:
+        network = self.provider.other_network
+        return (network and network.chain_id) or self.view.chain.chain_id
+
     def increment_counter(self, name: str, amount: int = 1) -> None:
         self.runtime.increment_counter(self.endpoint_index, name, amount)
 
@@ -135,11 +147,18 @@ class Backend:
             self.increment_counter("faults_injected")
         return is_drawn
 
+    def apply_faults(self, faults: list[LogFault], rows: Rows) -> Rows:
+        served_rows = apply_faults(self.view.chain, faults, rows)
+        if len(served_rows) != len(rows):
+            self.increment_counter("faults_injected")
+        return served_rows
+
     def find_view(self, branch: int, block: int) -> BranchView | None:
         """A view that contains the block produced on `branch`, if this backend knows that block."""
         if self.view.get_branch(block) == branch:
             return self.view if block <= self.head else None
-        if not self.provider.serves_orphans or self.provider.stuck_fork or branch == STUCK_BRANCH:
+        is_isolated = self.provider.stuck_fork or self.provider.other_network is not None
+        if not self.provider.serves_orphans or is_isolated or branch == STUCK_BRANCH:
             return None
         timeline = self.runtime.get_timeline()
         highest_block = max(

@@ -4,6 +4,8 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
+from chainfill.simulator.dialects import DEFAULT_ERRORS, ErrorTemplate
+
 MAX_BLOCK_COUNT = 200_000_000
 """Block and transaction hashes embed the block number in 28 bits."""
 
@@ -37,6 +39,16 @@ class Action(Struct, frozen=True, forbid_unknown_fields=True):
 class ChainSettings(Struct, frozen=True, forbid_unknown_fields=True):
     block_count: Annotated[int, Meta(ge=1, le=MAX_BLOCK_COUNT)] = 20_000
     """The head at the genesis time."""
+    first_block: Count = 0
+    """No block has a lower number."""
+    skipped_blocks: tuple[PositiveCount, ...] = ()
+    """Numbers without a block, on every branch. The next block's parent is the last existing one."""
+    skipped_share: Annotated[float, Meta(ge=0, le=0.9)] = 0
+    skipped_run_length: Annotated[int, Meta(ge=1, le=100_000)] = 1
+    """`skipped_share` selects aligned runs of this many numbers."""
+    unlinked_blocks: tuple[Count, ...] = ()
+    """Blocks whose `parentHash` is the hash of no block, although there is no reorg."""
+    unlinked_share: Share = 0
     event_count: Count = 200_000
     """Approximate number of matching logs at or below `block_count`."""
     child_count: Annotated[int, Meta(ge=0, le=4_000_000)] = 300
@@ -71,6 +83,10 @@ class ChainSettings(Struct, frozen=True, forbid_unknown_fields=True):
     """Depth of one reorg, triggered when logs within half that depth of the head are served."""
     switch_reorg_delay: Duration = 0.25
 
+    def __post_init__(self) -> None:
+        if self.first_block >= self.block_count:
+            raise ValueError(f"first_block {self.first_block} must be below block_count {self.block_count}")
+
 
 class Stall(Struct, frozen=True, forbid_unknown_fields=True):
     """Holds log requests that overlap a range, until `seconds` after the first of them."""
@@ -81,6 +97,75 @@ class Stall(Struct, frozen=True, forbid_unknown_fields=True):
     target: Literal["all", "events", "discovery"] = "all"
     """`discovery` is a request that can return only creation events; `events` is any other."""
 
+
+Interval = tuple[Count, Count | None]
+"""The inclusive minimum and maximum. None is no maximum."""
+Route = Literal["logs", "receipts", "header"]
+"""`eth_getLogs`; both receipt methods; a header's bloom and its list of transactions."""
+SourceName = Literal[
+    "V2Factory", "V2Pair", "V3Factory", "V3Pool", "LendingRegistry", "LendingProvider", "LendingPool", "Token"
+]
+
+
+class FilterCondition(Struct, frozen=True, forbid_unknown_fields=True):
+    """The `eth_getLogs` filters whose shape is within all of these bounds."""
+
+    from_block: Interval = (0, None)
+    block_count: Interval = (0, None)
+    address_count: Interval = (0, None)
+    topic_count: Interval = (0, None)
+    """Of the position with the most values."""
+    by_hash: bool | None = None
+
+
+class LogFault(Struct, frozen=True, forbid_unknown_fields=True):
+    """Omits the same logs from every response, or adds a false log for each of them."""
+
+    action: Literal["omit", "add"] = "omit"
+    """`add` copies no creation event."""
+    routes: tuple[Route, ...] = ("logs", "receipts", "header")
+    """With all routes, no response of the endpoint contradicts another."""
+    when: FilterCondition | None = None
+    """Limits the fault to the `eth_getLogs` calls with such a filter."""
+    first_block: Count = 0
+    last_block: Count | None = None
+    addresses: tuple[Annotated[str, Meta(pattern="^0x[0-9a-fA-F]{40}$")], ...] = ()
+    sources: tuple[SourceName, ...] = ()
+    share: Share = 1
+    unit: Literal["log", "transaction", "block", "contract"] = "log"
+    """`share` selects whole units."""
+
+
+class Numbering(Struct, frozen=True, forbid_unknown_fields=True):
+    """How the indexes of one route differ from those of the truth. The order stays the same."""
+
+    transaction_offset: Annotated[int, Meta(ge=0, le=1 << 20)] = 0
+    log_offset: Annotated[int, Meta(ge=0, le=1 << 20)] = 0
+    restarts_log_index: bool = False
+    """`logIndex` restarts in each transaction."""
+
+
+class OtherNetwork(Struct, frozen=True, forbid_unknown_fields=True):
+    """A chain with the same contracts, but with other hashes and logs from its genesis."""
+
+    chain_id: PositiveCount | None = None
+    """None keeps the chain id."""
+    head_offset: Annotated[int, Meta(ge=-MAX_BLOCK_COUNT, le=10_000_000)] = 0
+
+
+Irregularity = Literal[
+    "null_for_no_logs",
+    "empty_string_data",
+    "no_removed_field",
+    "extra_fields",
+    "uppercase_hex",
+    "padded_quantities",
+    "decimal_timestamp",
+    "wide_log_index",
+    "sorted_keys",
+    "whitespace",
+    "multi_member_gzip",
+]
 
 DialectName = Literal[
     "infura",
@@ -102,16 +187,23 @@ class ProviderSettings(Struct, frozen=True, forbid_unknown_fields=True):
     dialect: DialectName = "infura"
     """Selects the error texts only. The profile of the same name also sets the caps."""
 
+    error_texts: dict[str, ErrorTemplate] = {}
+    """Replaces the dialect's errors, by the reasons of `dialects.DEFAULT_ERRORS`."""
+
     max_block_range: PositiveCount | None = None
     """Caps `toBlock - fromBlock + 1`."""
     max_results: Annotated[int, Meta(ge=1, le=500_000)] = 10_000
     uncapped_block_range: Count = 0
     """Ranges of at most this many blocks are exempt from `max_results`."""
     max_addresses: PositiveCount | None = None
+    max_topics: PositiveCount | None = None
+    """Caps the values in one topic position."""
     max_body_bytes: PositiveCount = 262_144
     max_response_bytes: PositiveCount | None = None
     max_batch_size: Count = 1000
     """0 refuses all batches."""
+    unbatched_methods: tuple[str, ...] = ()
+    """Methods that are refused as members of a batch."""
     max_batch_response_bytes: PositiveCount = 256 << 20
     """Once a batch's replies exceed this, its remaining members are refused."""
     requests_per_second: Annotated[float, Meta(gt=0)] | None = None
@@ -146,6 +238,14 @@ class ProviderSettings(Struct, frozen=True, forbid_unknown_fields=True):
 
     timestamp_form: Literal["hex", "number", "zero", "absent"] = "hex"
     finalized_tag: Literal["supported", "error", "null"] = "supported"
+    finalized_error_share: Share = 0
+    """Share of the calls with the `finalized` or `safe` tag that get an internal error."""
+    stuck_finalized_block: Count | None = None
+    """Those tags never advance beyond this block."""
+    skipped_block_answer: Literal["error", "null", "previous", "next"] = "error"
+    """The header and the receipts of a skipped number."""
+    below_first_block: Literal["clamp", "empty", "error"] = "clamp"
+    """The logs of a range that starts below `chain.first_block`. Headers there are null, or the error."""
     beyond_head: Literal["error", "clamp", "empty"] = "error"
     lag_blocks: Count = 0
     lag_share: Share = 0
@@ -162,6 +262,12 @@ class ProviderSettings(Struct, frozen=True, forbid_unknown_fields=True):
     pruned_share: Share = 1
     """Share of the backends that are pruned."""
     pruned_answer: Literal["error", "empty", "partial"] = "error"
+    headers_pruned_before: Count = 0
+    """Lower headers are refused as pruned, except that of the chain's first block."""
+    cut_start_results: PositiveCount | None = None
+    """A response silently keeps only this many of its last logs."""
+    added_first_block_logs: Count = 0
+    """A response whose start is cut or pruned still has this many requested logs of `fromBlock`."""
     hidden_result_cap: PositiveCount | None = None
     stream_status: bool = False
     """Reports truncation at `hidden_result_cap` in a `_streamStatus` member."""
@@ -173,7 +279,30 @@ class ProviderSettings(Struct, frozen=True, forbid_unknown_fields=True):
     """Share of the log responses that include logs outside the requested range and filter."""
     dropped_share: Share = 0
     """Share of the logs that `eth_getLogs` consistently omits. Receipts still have them."""
+    log_faults: tuple[LogFault, ...] = ()
+    log_numbering: Numbering = Numbering()
+    receipt_numbering: Numbering = Numbering()
+    other_network: OtherNetwork | None = None
+    irregularities: tuple[Irregularity, ...] = ()
+    malformed_unrelated_share: Share = 0
+    """Share of the logs of undeclared contracts and events that have one invalid field."""
+
+    real_blooms: bool = False
+    """Computes blooms with Keccak. Otherwise that of any log is all ones, which is much cheaper."""
     zero_bloom: bool = False
+    zero_bloom_share: Share = 0
+    """Share of the headers whose bloom is zero, whatever their logs."""
+    full_bloom_share: Share = 0
+    spurious_bloom_share: Share = 0
+    """Share of the headers whose bloom also has the bits of matching logs that do not exist."""
+    spurious_bloom_transaction: bool = False
+    """Such a block ends with a reverted transaction."""
+
+    def __post_init__(self) -> None:
+        for reason in self.error_texts.keys() - DEFAULT_ERRORS.keys():
+            raise ValueError(
+                f"error_texts has the unknown reason {reason!r}. Reasons: {', '.join(DEFAULT_ERRORS)}"
+            )
 
 
 class SimulatedChainSettings(Struct, frozen=True):

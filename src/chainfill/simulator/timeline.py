@@ -15,6 +15,8 @@ STUCK_BRANCH = (1 << 19) - 1
 """The private branch of an endpoint with `stuck_fork`."""
 ORPHAN_BRANCH = STUCK_BRANCH - 1
 """The branch of the `removed` logs that an endpoint with `removed_share` adds."""
+OTHER_NETWORK_BRANCH = STUCK_BRANCH - 2
+"""Every block of an endpoint with `other_network`."""
 STUCK_FORK_DEPTH = 20
 
 

@@ -6,7 +6,7 @@ No JSON-RPC filter, cap or fault takes part.
 import os
 from collections.abc import Callable, Collection, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from itertools import pairwise
 from typing import Any, TypeVar
 
@@ -56,7 +56,9 @@ def count_by_block(rows: Rows, first_block: int, counts: NDArray[np.int64]) -> N
 
 
 @kernel
-def _digest_rows(seed: int, rows: Rows, timestamps: bool, event_counts: NDArray[np.int64]) -> np.uint64:
+def _digest_rows(
+    seed: int, rows: Rows, timestamps: bool, indexes: bool, event_counts: NDArray[np.int64]
+) -> np.uint64:
     logs = allocate_columns(CHUNK_ROWS, CHUNK_DATA_BYTES)
     value = np.uint64(0)
     for start in range(0, len(rows), CHUNK_ROWS):
@@ -65,6 +67,8 @@ def _digest_rows(seed: int, rows: Rows, timestamps: bool, event_counts: NDArray[
         for index in range(len(chunk)):
             event_counts[chunk[index, EVENT]] += 1
             logs.block_timestamp[index] *= timestamps
+            logs.transaction_index[index] *= indexes
+            logs.log_index[index] *= indexes
         value = extend_digest(value, logs, len(chunk))
     return value
 
@@ -76,9 +80,13 @@ class Scope:
     last_block: int
     sources: Collection[Kind] = ()
     """Empty for all sources."""
+    transform: Callable[[Rows], Rows] | None = None
+    """Turns the truth into what a faulty endpoint consistently reports."""
 
     def keep_events(self, rows: Rows) -> Rows:
         """The rows that are events of `sources`. Overwrites `rows`."""
+        if self.transform is not None:
+            rows = self.transform(rows)
         kinds = self.sources or set(Kind)
         event_mask = sum(1 << index for index, event in enumerate(EVENTS) if event.kind in kinds)
         return rows[: _compact_rows(rows, self.view.label_rows(rows), event_mask)]
@@ -92,7 +100,7 @@ class Scope:
         block_count = max(self.last_block - self.first_block + 1, 0)
         part_count = min(block_count // MIN_BLOCKS_PER_PART + 1, MAX_PART_COUNT)
         starts = [self.first_block + block_count * index // part_count for index in range(part_count + 1)]
-        parts = [Scope(self.view, start, stop - 1, self.sources) for start, stop in pairwise(starts)]
+        parts = [replace(self, first_block=start, last_block=stop - 1) for start, stop in pairwise(starts)]
         with ThreadPoolExecutor(count_available_cores()) as executor:
             return list(executor.map(function, parts))
 
@@ -101,14 +109,18 @@ def count_available_cores() -> int:
     return len(psutil.Process().cpu_affinity()) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
 
 
-def compute_truth(scope: Scope, timestamps: bool = True) -> tuple[Digest, dict[str, int]]:
+def compute_truth(
+    scope: Scope, timestamps: bool = True, indexes: bool = True
+) -> tuple[Digest, dict[str, int]]:
     """The digest of the events in `scope`, and their number by source."""
 
     def digest_part(part: Scope) -> tuple[Digest, NDArray[np.int64]]:
         digest = Digest()
         counts = np.zeros(len(EVENTS), np.int64)
         for rows in part.iterate_events():
-            digest += Digest(len(rows), int(_digest_rows(part.view.chain.seed, rows, timestamps, counts)))
+            digest += Digest(
+                len(rows), int(_digest_rows(part.view.chain.seed, rows, timestamps, indexes, counts))
+            )
         return digest, counts
 
     results = scope.map_parts(digest_part)

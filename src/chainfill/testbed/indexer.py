@@ -35,7 +35,10 @@ class Indexer:
         environment: Mapping[str, str] | None = None,
         cores: Sequence[int] = (),
         arguments: Sequence[str] = (),
+        executable: Path | None = None,
     ) -> None:
+        """`executable` is the `chainfill` command of another installation."""
+        self._command = CHAINFILL_COMMAND if executable is None else (str(executable),)
         self.config_path = config_path
         self.data_directory = directory / "data"
         self.log_path = directory / "indexer.log"
@@ -74,7 +77,7 @@ class Indexer:
 
     def start(self, wait: bool = True) -> Self:
         """Start the command and, with `wait`, return once the first API server reports a status."""
-        command = [*CHAINFILL_COMMAND, *self.arguments]
+        command = [*self._command, *self.arguments]
         self._process = BackgroundProcess(command, self.log_path, self.environment, self._cores)
         if wait:
             self.wait_for_status(bool, "the first status", START_TIMEOUT_SECONDS)

@@ -3,6 +3,7 @@
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
+from functools import partial
 from itertools import cycle, pairwise
 from types import SimpleNamespace
 from typing import Any
@@ -50,7 +51,7 @@ def _get_byte_rows(array: Any) -> NDArray[np.uint8]:
     return values.reshape(-1, width).copy()
 
 
-def _convert_to_log_columns(batch: Any) -> SimpleNamespace:
+def _convert_to_log_columns(batch: Any, indexes: bool) -> SimpleNamespace:
     """The columns that `digest_logs` reads, from a record batch of `format=arrow`."""
     topic_count = batch["topics"].value_lengths().to_numpy().astype(np.uint8)
     topics = np.zeros((len(batch), 4, 32), np.uint8)
@@ -60,8 +61,8 @@ def _convert_to_log_columns(batch: Any) -> SimpleNamespace:
     return SimpleNamespace(
         block_number=np.array(batch["block_number"], np.int64),
         block_timestamp=np.array(batch["block_timestamp"].cast(pa.int64()).fill_null(0), np.int64),
-        transaction_index=np.array(batch["transaction_index"], np.uint32),
-        log_index=np.array(batch["log_index"], np.uint32),
+        transaction_index=np.array(batch["transaction_index"], np.uint32) * indexes,
+        log_index=np.array(batch["log_index"], np.uint32) * indexes,
         block_hash=_get_byte_rows(batch["block_hash"]),
         transaction_hash=_get_byte_rows(batch["transaction_hash"]),
         address=_get_byte_rows(batch["address"]),
@@ -72,7 +73,7 @@ def _convert_to_log_columns(batch: Any) -> SimpleNamespace:
     )
 
 
-def digest_range(client: ApiClient, block_range: BlockRange) -> Digest:
+def digest_range(client: ApiClient, block_range: BlockRange, indexes: bool = True) -> Digest:
     first_block, last_block = block_range
     parameters = {
         "from_block": first_block,
@@ -85,13 +86,15 @@ def digest_range(client: ApiClient, block_range: BlockRange) -> Digest:
     with open_response(f"{client.chain_url}/events", parameters, headers=client.headers) as response:
         for batch in pa.ipc.open_stream(response):
             if len(batch):
-                digest += digest_logs(_convert_to_log_columns(batch))
+                digest += digest_logs(_convert_to_log_columns(batch, indexes))
     return digest
 
 
-def compare_range(client: ApiClient, simulator: SimulatorClient, block_range: BlockRange) -> RangeResult:
-    digest = digest_range(client, block_range)
-    truth = simulator.get("truth", from_block=block_range[0], to_block=block_range[1])
+def compare_range(
+    client: ApiClient, simulator: SimulatorClient, block_range: BlockRange, indexes: bool = True
+) -> RangeResult:
+    digest = digest_range(client, block_range, indexes)
+    truth = simulator.get("truth", from_block=block_range[0], to_block=block_range[1], indexes=indexes)
     return RangeResult(block_range, digest.count, digest.hex, truth["event_count"], truth["digest"])
 
 
@@ -101,14 +104,17 @@ def verify_ranges(
     block_ranges: Sequence[BlockRange],
     thread_count: int = 4,
     report_result: Callable[[RangeResult], object] = lambda _: None,
+    indexes: bool = True,
 ) -> int:
     """Return the number of events, or raise `GroundTruthMismatchError`.
 
     The ranges are spread over the API servers and the simulators. No reorg may reach them meanwhile.
+    `indexes=False` ignores the values of `transaction_index` and `log_index`, but not the order.
     """
     results = []
+    compare = partial(compare_range, indexes=indexes)
     with ThreadPoolExecutor(thread_count) as executor:
-        for result in executor.map(compare_range, cycle(clients), cycle(simulators), block_ranges):
+        for result in executor.map(compare, cycle(clients), cycle(simulators), block_ranges):
             report_result(result)
             results.append(result)
     if mismatches := [result for result in results if not result.is_exact]:
