@@ -21,11 +21,32 @@ The first check listed the operations that must not round. Trying 125 expression
 it had missed: `a % 1e18` gave 0 for 10^18 + 1, `a IN [1e18]` and `INTERSECT` matched it, `1e30::BIGNUM` was off by 2 × 10^13,
 and `TRY_CAST(a AS DECIMAL(38))` was null for every value. The check now lists the floating-point functions, so one that
 nobody thought of is refused. Its first version refused `abs(a) UNION ALL b`, so all rewrites now precede any refusal.
-`list_reduce` with `*`, and `fdiv`, still return a `DOUBLE`.
 
 The same review found three mistakes in handling text: a rewrite also changed `'abs(a)'` inside a string, a checksummed
 address could never match a `string` argument, and a comment that ended in a chain's name and a full stop restricted the
 next table to that chain. Pushdown was right: 71 predicates gave the same rows as over a materialized copy.
+
+### Syntax trees and a list of exact functions
+
+That version still edited the query's text, and looked only for conversions to `DOUBLE`. `median` of 10 and 1000 was 10,
+because DuckDB treats a `BIGNUM` there like a string. `(2 * 1e30)::BIGNUM` was rounded. A time constant was changed wherever
+its text occurred, also in `substr`.
+
+| Option | Verdict |
+|---|---|
+| More text patterns | Each one fixes a symptom. |
+| Edit DuckDB's JSON syntax tree, and print it with `json_deserialize_sql` | Chosen. A query that needs no edit runs as written. The printer turns `SHOW TABLES` into `DESCRIBE "tables"`, so it is not used needlessly. |
+| Skip the tree if the plan of the query as written shows nothing | Failed. The binder folds constant arguments, so `bignum_multiply(7, 1e30)` showed no cast and gave 7000000000000000139192373870592. |
+| Prevent that folding with `random()` | Failed. An alias of a volatile expression can't be referenced. A cast that fails, and is never run, has neither fault. |
+| Tell written casts from implicit ones by their location | Not used: the body of a lambda has no location. Written casts go through `VARCHAR` in the checked plan instead. |
+
+A `BIGNUM` now reaches only listed functions. The tests take all functions from `duckdb_functions()`, and compare the numeric
+ones and the aggregates with Python, and all of them with their result for `HUGEINT`. That found two more faults:
+`histogram(a, bins)` dropped the values above the last bin, and `reservoir_quantile` rounded. DuckDB also reads a 49-digit
+integer with underscores as 1e57, so such constants become casts of their digits.
+
+The tables that a query names come from its tree too. The engine process parses it, in a request of its own, so the API
+process loads no SQL parser.
 
 ## Scanning
 

@@ -5,7 +5,8 @@ from datetime import UTC, datetime
 
 import pytest
 
-from chainfill.api.routes.sql import find_references
+from chainfill.model.config import ApiConfig
+from chainfill.query.sql.engine import QueryEngine
 from tests.api.deployment import find_bulk_service
 from tests.api.scripted_leader import (
     GENESIS_TIME,
@@ -202,8 +203,8 @@ async def test_running_query_leaves_lookups_alone_and_ends_with_its_request(serv
     ],
 )
 def test_only_a_qualifier_restricts_a_table_to_one_chain(query, expected_chain):
-    references = find_references(query, {"base", "other"})
-    assert [chain for chain, name in references if name == "pool_swap"] == [expected_chain]
+    references = QueryEngine(ApiConfig(), 1).find_references(query).tables
+    assert [chain or None for chain, name in references if name == "pool_swap"] == [expected_chain]
 
 
 async def test_incomplete_range_is_refused(deployment, leader):

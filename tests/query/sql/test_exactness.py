@@ -7,6 +7,8 @@ from chainfill.model.config import ApiConfig
 from chainfill.query.errors import InvalidRequestError
 from chainfill.query.sql.engine import QueryEngine
 
+LOCAL_TIME = "'2024-05-01 00:30:00+02:00'"
+
 
 @pytest.fixture(scope="module")
 def evaluate_expression():
@@ -48,6 +50,24 @@ def evaluate_expression():
         ("a * 0.5", 5e17),
         ("avg(a) OVER ()", 1e18),
         ("log10(a)", 18.0),
+        ("a + 1e30::HUGEINT", str(10**30 + 10**18 + 1)),
+        ("-1e60::BIGNUM + a", str(-(10**60) + 10**18 + 1)),
+        ("a > CASE WHEN a > 0 THEN 1e18 ELSE 1e6 END", True),
+        ("lag(a, 1, 1e30) OVER ()", str(10**30)),
+        ("(SELECT max(b) FROM (VALUES (a), (1e18)) t(b))", str(10**18 + 1)),
+        ("[a.abs(), @a, (-a).abs()]", [str(10**18 + 1)] * 3),
+        ("list_transform([-a], lambda x: abs(x))", [str(10**18 + 1)]),
+        ("list_transform([a], lambda x: x::DOUBLE)", [1e18]),
+        ("list_filter([a, a - 1], lambda x: x > 1e18)", [str(10**18 + 1)]),
+        ("[{'x': a}.x, flatten([[1], [a]])[2:][1], map([a], [a])[a]]", [str(10**18 + 1)] * 3),
+        ("CAST(a AS DOUBLE PRECISION) % 2 + a::FLOAT8 % 2", 0),
+        ("median(a::DOUBLE)", 1e18),
+        ("abs(a) - 1e18 || ' ' || typeof(1 - 1e18)", "1 DOUBLE"),
+        (f"(TIMESTAMP '2024-05-01' > {LOCAL_TIME}) || substr({LOCAL_TIME}, 1, 10)", "true2024-05-01"),
+        (f"TIMESTAMP {LOCAL_TIME} + INTERVAL 1 HOUR", "2024-04-30 23:30:00"),
+        (f"date_diff('minute', {LOCAL_TIME}, TIMESTAMP '2024-05-01') + 1", 91),
+        (f"{LOCAL_TIME}::TIMESTAMP_S", "2024-04-30 22:30:00"),
+        (f"TIMESTAMP '2024-04-30 22:30:00' IN ({LOCAL_TIME}, '2020-01-01')", True),
     ],
 )
 def test_expression_is_exact_unless_it_is_floating_point(evaluate_expression, expression, expected):
@@ -56,6 +76,28 @@ def test_expression_is_exact_unless_it_is_floating_point(evaluate_expression, ex
 
 def test_rewritten_expression_stays_equal_to_its_copy_in_group_by(evaluate_expression):
     assert evaluate_expression("abs(a) - 1e18", "GROUP BY abs(a) - 1e18") == "1"
+    assert evaluate_expression("ABS(A) - 1e18 AS b", "GROUP BY ROLLUP (abs(a)) HAVING abs(a) > 0") == "1"
+    assert evaluate_expression("DISTINCT abs(a) - 1e18", "ORDER BY abs(a) - 1e18") == "1"
+    assert evaluate_expression("sum(abs(a)) + sum(abs(a)) - 2e18") == "2"
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT (-2) ** 2, 2 - (3 - 4), -(-1), 'it''s', e'a\\nb', INTERVAL 1 DAY, 'a_' LIKE 'a$_' ESCAPE '$'",
+        "WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r WHERE n < 3) FROM r ORDER BY ALL",
+        "SELECT i % 2, i % 3, count(*) FILTER (i > 1) FROM range(9) t(i) GROUP BY CUBE (1, 2) ORDER BY ALL",
+        "SELECT sum(i) OVER w FROM range(5) t(i) WINDOW w AS (ORDER BY i ROWS 1 PRECEDING) ORDER BY 1",
+        "FROM range(3) t(i) ASOF LEFT JOIN (VALUES (1, 'x')) u(i, name) USING (i) ORDER BY i DESC OFFSET 1",
+        "FROM (PIVOT (VALUES ('a', 1), ('b', 2)) t(k, v) ON k IN ('a', 'b') USING sum(v))",
+        'SELECT * EXCLUDE (i) REPLACE (1 + "from" AS "from"), [x FOR x IN [1, 2] IF x > i] '
+        'FROM (SELECT 1 AS i, 2 AS "from") UNION ALL BY NAME SELECT 5 AS "from"',
+    ],
+)
+def test_edit_leaves_the_rest_of_a_query_unchanged(query):
+    with closing(QueryEngine(ApiConfig(), 1)) as engine:
+        edited = engine.run_query(f"FROM ({query}) WHERE abs(-1::BIGNUM) < 1e30", {})
+        assert edited.rows == engine.run_query(query, {}).rows != b"[]"
 
 
 @pytest.mark.parametrize(
@@ -66,6 +108,11 @@ def test_rewritten_expression_stays_equal_to_its_copy_in_group_by(evaluate_expre
         "fmod(a, 3)",
         "(SELECT a INTERSECT SELECT 1e18)",
         "(10 ** 30)::BIGNUM",
+        "(2 * 1e30)::BIGNUM",
+        "([2 * 1e30])::BIGNUM[]",
+        "bignum_multiply(a, 1e15 * 1e15)",
+        "bignum_multiply(a, 1e30 + 1)",
+        "length((7::BIGNUM * 3)::VARCHAR)",
         "TRY_CAST(a AS DECIMAL(38, 0))",
     ],
 )

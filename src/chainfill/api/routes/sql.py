@@ -1,9 +1,8 @@
 """`POST /v1/sql`: pins the chains that a query names, runs it, and confirms their branches."""
 
 import contextlib
-import re
 import time
-from collections.abc import Container
+from collections.abc import Iterable
 from dataclasses import replace
 from typing import Annotated, Any, cast
 
@@ -33,18 +32,13 @@ from chainfill.query.snapshots import (
     RangeRequest,
 )
 from chainfill.query.sql import messages
-from chainfill.query.sql.client import request_query
+from chainfill.query.sql.client import call_engine, list_query_messages
 from chainfill.query.sql.tables import EventTable, list_tables
 from chainfill.storage import MissingObjectError, ObjectStoreError
 
 MAX_QUERY_LENGTH = 100_000
 
 ToBlock = Annotated[int, Meta(ge=0, le=MAX_BLOCK)] | BlockTag
-
-_NAME = re.compile(r'(?:"([\w-]+)"|([\w$]+))(\.(?=[\w"]))?')
-"""A name, and a dot if it qualifies the next one. A full stop in a comment must not count as that."""
-_DESCRIPTION = re.compile(r"\s*(describe|show)\b", re.IGNORECASE)
-_CATALOG_NAMES = re.compile(r"^\s*show\b|\binformation_schema\b", re.IGNORECASE)
 
 
 class SqlRequest(Struct, forbid_unknown_fields=True):
@@ -62,17 +56,6 @@ class SqlResponse(Struct):
     to_block: dict[str, int]
     finalized_block: dict[str, int | None]
     config_version: dict[str, str]
-
-
-def find_references(query: str, chain_names: Container[str]) -> set[tuple[str | None, str]]:
-    """Return each name in `query`, in lower case, with the chain that qualifies it."""
-    references: set[tuple[str | None, str]] = set()
-    qualifier = None
-    for match in _NAME.finditer(query.lower()):
-        name = match[1] or match[2]
-        references.add((qualifier, name))
-        qualifier = name if match[3] and name in chain_names else None
-    return references
 
 
 class SqlService:
@@ -97,12 +80,15 @@ class SqlService:
         for name in body.to_block if isinstance(body.to_block, dict) else ():
             if name not in chains:
                 raise UnknownChainError(f"to_block has the unknown chain {name!r}. Use {', '.join(chains)}.")
+        client = request[CLIENT].name
+        references = await self._call_engine([messages.ReferencesRequest(body.query)], client)
+        assert isinstance(references, messages.References)
         for chain in chains.values():
             await chain.wait_for_reported_state()
-        selections = self._select_tables(body.query)
+        selections = self._select_tables(references)
         for _ in range(MAX_READ_ATTEMPTS):
             with contextlib.suppress(ReorgError):
-                return create_json_response(await self._read(body, selections, request[CLIENT].name))
+                return create_json_response(await self._read(body, selections, references.reads_rows, client))
         raise StaleHeadError(
             f"The branch changed during each of {MAX_READ_ATTEMPTS} runs. Ask for to_block=finalized."
         )
@@ -112,14 +98,21 @@ class SqlService:
             self._tables[definition.version] = list_tables(definition)
         return self._tables[definition.version]
 
-    def _select_tables(self, query: str) -> dict[Chain, Selection[list[str]]]:
-        """Find the tables that `query` may name. One that is missed makes it fail, never read less."""
+    async def _call_engine(self, requests: Iterable[messages.Request], client: str) -> messages.Reply:
+        async with self._queue.acquire(client):
+            reply = await call_engine(self._context.bulk_launcher, self._context.api_config, requests)
+        if isinstance(reply, messages.QueryFailure):
+            raise (UnavailableError if reply.is_temporary else InvalidRequestError)(reply.message)
+        return reply
+
+    def _select_tables(self, references: messages.References) -> dict[Chain, Selection[list[str]]]:
         chains = {name.lower(): chain for name, chain in self._context.chains.items()}
-        references = find_references(query, chains)
-        is_listing = bool(_CATALOG_NAMES.search(query))
+        is_listing = references.reads_catalog
         selections = {}
         for chain_name, chain in chains.items():
-            names = {name for qualifier, name in references if qualifier in (None, chain_name)}
+            names = {
+                name for schema, name in references.tables if schema == chain_name or schema not in chains
+            }
             reader = chain.reader
             # Tables of the configured definition override those of one that is being replaced.
             tables = {
@@ -143,13 +136,13 @@ class SqlService:
         return Selection(get_table_names, () if is_listing else {table.source for table in tables})
 
     async def _read(
-        self, body: SqlRequest, selections: dict[Chain, Selection[list[str]]], client: str
+        self, body: SqlRequest, selections: dict[Chain, Selection[list[str]]], reads_rows: bool, client: str
     ) -> SqlResponse:
         pins: dict[Chain, PinnedRange] = {}
         inputs = []
         range_request = RangeRequest(timeout=body.timeout)
         for chain, selection in selections.items():
-            if _DESCRIPTION.match(body.query):
+            if not reads_rows:
                 snapshot = chain.reader.replica.state.get_snapshot(chain.reader.select_definition(selection))
                 last_block = None
             else:
@@ -163,14 +156,11 @@ class SqlService:
             inputs.append(
                 messages.ChainInput(snapshot, last_block, selection.get_filter(snapshot.definition))
             )
-        async with self._queue.acquire(client):
-            context = self._context
-            reply = await request_query(context.bulk_launcher, context.api_config, body.query, inputs)
-        if isinstance(reply, messages.QueryFailure):
-            raise (UnavailableError if reply.is_temporary else InvalidRequestError)(reply.message)
+        reply = await self._call_engine(list_query_messages(body.query, inputs), client)
         if isinstance(reply, messages.StoreFailure):
             async with next(chain for chain in pins if chain.name == reply.chain).reader.guard_reads():
                 raise MissingObjectError(reply.key) if reply.is_damaged else ObjectStoreError(reply.key, "")
+        assert isinstance(reply, messages.Result)
         deadline = time.monotonic() + body.timeout
         for chain, pinned in pins.items():
             await chain.reader.confirm(pinned.snapshot, pinned.last_block, deadline)

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import replace
 
 import msgspec
@@ -28,8 +28,8 @@ RECORDS_PER_MESSAGE = 256
 _reply_decoder = msgspec.msgpack.Decoder(messages.Reply)
 
 
-async def request_query(
-    launcher: BulkLauncher, config: ApiConfig, query: str, chains: Sequence[messages.ChainInput]
+async def call_engine(
+    launcher: BulkLauncher, config: ApiConfig, requests: Iterable[messages.Request]
 ) -> messages.Reply:
     """Cancelling this closes the connection, which ends the query's process."""
     try:
@@ -38,7 +38,7 @@ async def request_query(
         with contextlib.closing(writer):
             async with asyncio.timeout(START_TIMEOUT_SECONDS):
                 process = psutil.Process(int(await read_frame(reader)))
-                for payload in map(msgspec.msgpack.encode, _list_messages(query, chains)):
+                for payload in map(msgspec.msgpack.encode, requests):
                     await write_frame(writer, payload)
                     await asyncio.sleep(0)
             reply: messages.Reply = _reply_decoder.decode(await _wait_for_reply(reader, process, config))
@@ -47,7 +47,7 @@ async def request_query(
         raise UnavailableError("The SQL process stopped. The server's log may have the cause.") from error
 
 
-def _list_messages(query: str, chains: Sequence[messages.ChainInput]) -> Iterator[messages.Request]:
+def list_query_messages(query: str, chains: Sequence[messages.ChainInput]) -> Iterator[messages.Request]:
     inputs = []
     for chain in chains:
         snapshot = narrow_snapshot(chain.snapshot, 0, chain.last_block or 0)

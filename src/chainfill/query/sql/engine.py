@@ -1,7 +1,5 @@
 """Runs one query in a fresh, locked-down DuckDB database."""
 
-import json
-import re
 from collections import defaultdict
 from collections.abc import Mapping
 from typing import Any
@@ -14,18 +12,16 @@ from duckdb.sqltypes import VARCHAR, DuckDBPyType
 from chainfill.model.config.model import ApiConfig
 from chainfill.query.errors import InvalidRequestError
 from chainfill.query.sql.exact_functions import define_exact_functions
-from chainfill.query.sql.exactness import make_exact
-from chainfill.query.sql.messages import MAX_RESULT_BYTES, Column, Result
+from chainfill.query.sql.exactness import MARKER_MACROS, make_exact
+from chainfill.query.sql.hex_literals import lower_hex_literals
+from chainfill.query.sql.messages import MAX_RESULT_BYTES, Column, References, Result
 from chainfill.query.sql.scan import TableDataset
-from chainfill.query.sql.syntax import lower_hex_literals, remove_semicolons, walk_nodes
+from chainfill.query.sql.statement import find_references, is_table_list, parse_statement
+from chainfill.query.sql.syntax import Parser
 from chainfill.query.sql.tables import EventTable, quote_identifier
-
-TABLE_FUNCTIONS = frozenset({"generate_series", "range", "unnest", "json_each", "json_tree"})
-"""The others read files, change settings, or take memory addresses."""
 
 _UNION_SCHEMA = quote_identifier("all chains")
 """Unqualified table names resolve here. No chain can have this name."""
-_SHOW_TABLES = re.compile(r"\s*show\s+(all\s+)?tables[\s;]*", re.IGNORECASE)
 _TABLE_LIST = """
     SELECT table_schema AS chain, table_name AS name FROM information_schema.tables
     WHERE table_catalog = 'memory' AND table_schema <> 'all chains' ORDER BY ALL"""
@@ -55,10 +51,14 @@ class QueryEngine:
     """Create it ahead of the query, since opening a database takes longer than a small query does."""
 
     def __init__(self, config: ApiConfig, thread_count: int) -> None:
+        self.is_used = False
+        """A query has run, so the next one needs another engine."""
         self._config = config
         self._connection = open_database(thread_count)
         define_exact_functions(self._connection)
+        self._parser = Parser(self._connection)
         for statement in (
+            *(f"CREATE MACRO {name}(value) AS {body}" for name, body in MARKER_MACROS.items()),
             f"CREATE SCHEMA {_UNION_SCHEMA}",
             f"SET search_path = '{_UNION_SCHEMA},main'",
             "SET TimeZone = 'UTC'",
@@ -71,49 +71,29 @@ class QueryEngine:
     def close(self) -> None:
         self._connection.close()
 
+    def find_references(self, query: str) -> References:
+        """Leaves the database unchanged."""
+        return find_references(parse_statement(self._parser, query))
+
     def run_query(self, query: str, datasets: Mapping[EventTable, TableDataset]) -> Result:
         """Raises `InvalidRequestError`, or `duckdb.Error` for whatever fails during execution."""
+        self.is_used = True
         string_names = {name.lower() for table in datasets for name in table.list_string_names()}
-        query = lower_hex_literals(query, self._parse_statement(query), string_names)
-        query = _TABLE_LIST if _SHOW_TABLES.fullmatch(query) else remove_semicolons(query)
+        tree = parse_statement(self._parser, query)
+        if is_table_list(tree):
+            query = _TABLE_LIST
+        elif lower_hex_literals(tree, string_names):
+            query = self._parser.format_query(tree)
         # DuckDB can serialize the plan over ordinary tables only, so empty ones stand in at first.
         self._create_tables(datasets, is_placeholder=True)
         names = self._connection.sql(query).columns
-        query = make_exact(query, lambda text: self._serialize("json_serialize_plan", text))
+        query = make_exact(self._parser, query)
         self._create_tables(datasets, is_placeholder=False)
         relation = self._connection.sql(query)
         columns = [Column(name, str(type_)) for name, type_ in zip(names, relation.types, strict=True)]
         json_types = [_get_json_type(self._connection, type_) for type_ in relation.types]
         casts = [f"#{index + 1}::{type_}" for index, type_ in enumerate(json_types)]
-        return Result(columns, self._fetch_rows(f"SELECT {', '.join(casts)} FROM (\n{query}\n)"))
-
-    def _serialize(self, function: str, query: str) -> Any:
-        ((text,),) = self._connection.execute(f"SELECT {function}(?)", [query]).fetchall()
-        if not text:
-            raise InvalidRequestError("DuckDB cannot describe this query. Write constants as '1'::BIGNUM.")
-        document = json.loads(text)
-        if document["error"]:
-            raise InvalidRequestError(document["error_message"])
-        return document
-
-    def _parse_statement(self, query: str) -> Any:
-        """Return its syntax tree, unless it is of a kind that is not allowed."""
-        statements = self._connection.extract_statements(query)
-        if [statement.type for statement in statements] != [duckdb.StatementType.SELECT]:
-            raise InvalidRequestError(
-                "query must be exactly one SELECT, DESCRIBE, SHOW or SUMMARIZE statement."
-            )
-        tree = self._serialize("json_serialize_sql", query)
-        for node in walk_nodes(tree):
-            if (
-                node.get("type") == "TABLE_FUNCTION"
-                and node["function"]["function_name"] not in TABLE_FUNCTIONS
-            ):
-                raise InvalidRequestError(
-                    f"The table function {node['function']['function_name']} is not available. "
-                    f"The table functions are {', '.join(sorted(TABLE_FUNCTIONS))}."
-                )
-        return tree
+        return Result(columns, self._fetch_rows(query, casts))
 
     def _create_tables(self, datasets: Mapping[EventTable, TableDataset], is_placeholder: bool) -> None:
         unions = defaultdict(list)
@@ -136,9 +116,9 @@ class QueryEngine:
         for statement in statements:
             self._connection.execute(statement)
 
-    def _fetch_rows(self, query: str) -> bytes:
+    def _fetch_rows(self, query: str, casts: list[str]) -> bytes:
         max_rows = self._config.sql_max_rows
-        self._connection.execute(f"{query} LIMIT {max_rows + 1}")
+        self._connection.execute(f"SELECT {', '.join(casts)} FROM query($1) LIMIT {max_rows + 1}", [query])
         parts = []
         row_count = byte_count = 0
         while rows := self._connection.fetchmany(_FETCH_ROWS):

@@ -1,195 +1,176 @@
-"""Keeps integer arithmetic and constants exact.
+"""Edits a query's syntax tree until its bound plan is exact, or refuses the query.
 
-DuckDB adds, subtracts, compares and sums BIGNUM values exactly. Wherever one meets a DOUBLE or a function
-with no BIGNUM form, it is converted to DOUBLE without notice. The bound plan shows those conversions. Only
-floating-point functions keep them. `abs` and constants such as 1e18 are rewritten, and the rest is refused.
-A time constant is rewritten in UTC, because DuckDB's cast to TIMESTAMP drops its offset.
+Types are known only in the plan. Its expressions are matched to those of the tree by their location.
 """
 
-import re
-from collections.abc import Callable, Iterator
-from datetime import UTC, datetime
-from fractions import Fraction
-from typing import Any
+import json
+from collections import Counter
+from collections.abc import Iterator
+from decimal import Decimal
 
 from chainfill.query.errors import InvalidRequestError
-from chainfill.query.sql.syntax import Node, get_source, replace_tokens, walk_nodes
-
-MAX_REWRITES = 200
-
-_FLOATING_POINT_FUNCTION = re.compile(
-    r"/|\*\*|\^|pow(er)?|sqrt|cbrt|exp|ln|log\d*|sign|bar|f?avg|mean|product|corr|sem|mad|skewness"
-    r"|(stddev|var|covar|regr|kurtosis)\w*|quantile_cont|\w+_quantile|to_(timestamp|seconds|milliseconds)"
+from chainfill.query.sql.plan_checks import PlanFindings, check_plan
+from chainfill.query.sql.syntax import (
+    Location,
+    Node,
+    Parser,
+    find_nodes,
+    get_location,
+    list_arguments,
+    replace_node,
+    walk_nodes,
 )
-_EXACT_FORMS = {
-    **dict.fromkeys(["*", "multiply"], "bignum_multiply(a, b)"),
-    **dict.fromkeys(["//", "divide"], "bignum_divide(a, b)"),
-    **dict.fromkeys(["%", "mod"], "bignum_remainder(a, b)"),
-    **dict.fromkeys(["@", "abs"], "bignum_abs(a)"),
-    **dict.fromkeys(["round", "floor", "ceil", "ceiling", "trunc"], "the value itself"),
+
+MAX_PASSES = 50
+"""One pass makes all independent edits, so this limits only how deeply they nest."""
+MARKER_MACROS = {
+    # The cast fails, so DuckDB cannot fold it. A volatile function would forbid references to an alias.
+    "_unfolded": "CASE WHEN ''::BOOLEAN THEN value END",
+    "_text": "value::VARCHAR",
 }
-_FRACTION_TYPES = frozenset({"DOUBLE", "FLOAT", "DECIMAL"})
-_WIDE_INTEGER_TYPES = frozenset({"BIGINT", "UBIGINT", "HUGEINT", "UHUGEINT"})
-_MISSING_CASTS = {("BIGNUM", "DECIMAL"), ("BIGNUM", "FLOAT"), ("BIGNUM", "BOOLEAN"), ("DECIMAL", "BIGNUM")}
-"""DuckDB does not implement them, so TRY_CAST would return null for every value."""
-_BIGNUM_CONSTANT = re.compile(
-    rb"(?i)\d{39,}(?![\w.])|\d+\s*::\s*bignum\b|cast\s*\(\s*-?\d+\s+as\s+bignum\s*\)"
-)
-_DOUBLE_CONSTANT = re.compile(r"\d{1,80}(\.\d{1,80})?[eE]\+?\d{1,2}|\d{1,80}(_\d{1,80}){1,40}")
-_WRITTEN_CAST = re.compile(r"(?is)(::|(try_)?cast\b).*\b(double|precision|float8)\W*")
+"""Calls of these exist only while the plan is checked."""
+
+_TIMESTAMP_TYPES = frozenset({"datetime", *(f"timestamp{unit}" for unit in ("", "_s", "_ms", "_us", "_ns"))})
+
+Edit = tuple[Node, Node]
+"""An expression of the syntax tree, and the fields to set in it."""
 
 
-def make_exact(query: str, get_plan: Callable[[str], Any]) -> str:
-    """Return `query` with exact `abs` calls and constants, or refuse it if it would round an integer."""
-    for _ in range(MAX_REWRITES):
-        # DuckDB fails to serialize BIGNUM constants. Their replacement keeps all positions.
-        masked = replace_tokens(query, _BIGNUM_CONSTANT, lambda match: b"_bignum()".ljust(len(match[0])))
-        if (rewritten := _rewrite_plan(get_plan(masked), query)) is None:
-            return query
-        query = rewritten
-    raise InvalidRequestError(
-        "The query cannot be made exact. Use bignum_abs, integer constants and times in UTC."
-    )
-
-
-def _rewrite_plan(plan: Any, query: str) -> str | None:
-    """A refusal comes last, since the DOUBLE that causes it may be an `abs` that is yet to be rewritten."""
-    refusal = None
-    for node in walk_nodes(plan):
-        try:
-            if rewritten := _rewrite_node(node, query):
-                return rewritten
-        except InvalidRequestError as error:
-            refusal = error
-    if refusal is not None:
-        raise refusal
-    return None
-
-
-def _rewrite_node(node: Node, query: str) -> str | None:
-    """Return `query` with one inexact operand of `node` made exact, or None if it has none."""
-    operands, name = _list_operands(node), _get_function_name(node)
-    if _is_cast(node):
-        return _rewrite_cast(node, query)
-    if _compares_wide_integer(node, operands, query) and (rewritten := _rewrite_constant(operands, query)):
-        return rewritten
-    if _FLOATING_POINT_FUNCTION.fullmatch(name) or not any(_is_rounding(item, query) for item in operands):
-        return None
-    if name not in _EXACT_FORMS and (rewritten := _rewrite_constant(operands, query)):
-        return rewritten
-    if name in ("+", "-", "*") and any(_is_fraction(item, query) for item in operands):
-        return None
-    if name == "abs" and (source := get_source(node, query)).lower().startswith("abs"):
-        # An expression in GROUP BY must stay equal to its copy in the select list.
-        pattern = re.compile(rb"(?<!\.)" + re.escape(source.encode()))
-        return replace_tokens(query, pattern, lambda match: b"bignum_" + match[0])
-    raise InvalidRequestError(
-        f"{f'`{name}`' if name else 'The query'} would round a BIGNUM to a DOUBLE. For the exact result use "
-        f"{_EXACT_FORMS.get(name, 'integer operands')}. To round, write a::DOUBLE."
-    )
-
-
-def _rewrite_cast(cast: Node, query: str) -> str | None:
-    source_type, target_type = _get_type(cast["children"][0])["id"], _get_type(cast)["id"]
-    if (source_type, target_type) in _MISSING_CASTS:
-        raise InvalidRequestError(
-            f"There is no cast from {source_type} to {target_type}. Cast to VARCHAR first."
+def make_exact(parser: Parser, query: str) -> str:
+    """Return `query` with exact constants and `abs` calls. Raises `InvalidRequestError`."""
+    tree = parser.parse_query(query)
+    has_changed = False
+    utc_times = _convert_times_to_utc(parser, tree)
+    for _ in range(MAX_PASSES):
+        has_changed |= _cast_large_integers(parser, tree)
+        has_markers = _add_markers(parser, tree, marks_times=bool(utc_times))
+        marked_query = parser.format_query(tree) if has_markers or has_changed else query
+        tree, plan = parser.parse_query(marked_query), parser.bind_query(marked_query)
+        findings = check_plan(plan)
+        use_counts = Counter(
+            get_location(node)
+            for node in walk_nodes(plan)
+            if "expression_class" in node and node["type"] != "OPERATOR_CAST"
         )
-    if (source_type, target_type) == ("VARCHAR", "TIMESTAMP"):
-        return _rewrite_time(cast["children"][0], query)
-    if (source_type, target_type) != ("DOUBLE", "BIGNUM"):
-        return None
-    if _get_function_name(cast["children"][0]) in ("**", "^", "pow", "power"):
-        raise InvalidRequestError(
-            "A power is a DOUBLE, which would round. Write a constant such as 1e30::BIGNUM."
-        )
-    return _rewrite_constant(cast["children"], query)
+        edits = [*_edit_numbers(tree, findings), *_edit_times(tree, findings, utc_times, use_counts)]
+        for node, fields in [*edits, *_edit_copies(tree, edits, use_counts)]:
+            node.update(fields)
+        _remove_markers(tree)
+        if not edits:
+            if findings.errors:
+                raise InvalidRequestError(findings.errors[-1])
+            return parser.format_query(tree) if has_changed else query
+        has_changed = True
+    raise InvalidRequestError("The query cannot be made exact. Use bignum_abs and integer constants.")
 
 
-def _rewrite_time(operand: Node, query: str) -> str | None:
-    """Spell a time constant in UTC if it has another offset."""
-    try:
-        text = operand["value"]["value"]
-        if not (time := datetime.fromisoformat(text)).utcoffset():
-            return None
-        replacement = f"'{time.astimezone(UTC)}'".encode()
-    except (KeyError, ValueError, OverflowError):
-        return None
-    return replace_tokens(query, re.compile(re.escape(f"'{text}'".encode())), lambda _: replacement)
+def _cast_large_integers(parser: Parser, tree: Node) -> bool:
+    """Replace each integer constant of over 128 bits by a cast of its digits. Return whether there is one."""
+    has_changed = False
+    for constant in _find_literals(tree, "INTEGER"):
+        if not -(2**127) <= (value := Decimal(constant["literal"]["text"])) < 2**128:
+            digits = constant | {"literal": {"kind": "STRING", "text": f"{value:f}"}}
+            replace_node(constant, parser.parse_expression("value::BIGNUM", digits))
+            has_changed = True
+    return has_changed
 
 
-def _rewrite_constant(operands: list[Node], query: str) -> str | None:
-    """Spell a constant such as 1e18 as an integer."""
-    for constant in _list_constants(operands):
-        source = get_source(constant, query).lstrip("- ")
-        if _DOUBLE_CONSTANT.fullmatch(source) and (value := Fraction(source)).denominator == 1:
-            start = constant["query_location"] + constant["query_location_length"] - len(source)
-            return _replace_constant(query, start, source, value.numerator)
-    return None
+def _convert_times_to_utc(parser: Parser, tree: Node) -> dict[str, str]:
+    """Return the time in UTC by string constant, for those that are a time with another offset."""
+    texts = list({constant["literal"]["text"] for constant in _find_literals(tree, "STRING")})
+    utc_time = "nullif(TRY(text::TIMESTAMPTZ::TIMESTAMP), TRY_CAST(text AS TIMESTAMP))::VARCHAR"
+    times = parser.evaluate_expression(f"[{utc_time} FOR text IN $1]", texts) if texts else []
+    return {text: time for text, time in zip(texts, times, strict=True) if time}
 
 
-def _replace_constant(query: str, start: int, source: str, value: int) -> str:
-    """Replace it wherever it follows the same character as at `start`, which covers a copy in GROUP BY."""
+def _add_markers(parser: Parser, tree: Node, marks_times: bool) -> bool:
+    """Wrap expressions in `MARKER_MACROS`, and return whether there are any.
 
-    def get_preceding_character(position: int) -> bytes:
-        return query.encode()[:position].rstrip()[-1:]
-
-    def convert(match: re.Match[bytes]) -> bytes:
-        is_copy = get_preceding_character(match.start()) == get_preceding_character(start)
-        return b"%d" % value if is_copy else match[0]
-
-    return replace_tokens(query, re.compile(re.escape(source.encode()) + rb"\b"), convert)
-
-
-def _list_operands(node: Node) -> list[Node]:
-    """Return the expressions that an expression, a join condition or a plan operator evaluates directly."""
-    fields = [*node.values(), *(check["then_expr"] for check in node.get("case_checks", ()))]
-    items = [item for field in fields for item in (field if isinstance(field, list) else [field])]
-    return [item for item in items if isinstance(item, dict) and "expression_class" in item]
-
-
-def _list_constants(operands: list[Node]) -> Iterator[Node]:
-    for operand in operands:
-        if operand["type"] == "VALUE_CONSTANT":
-            yield operand
-        elif _get_function_name(operand) in ("list_value", "row"):
-            yield from _list_constants(operand["children"])
+    `_unfolded` keeps DuckDB from folding constants, which would hide a conversion or make a BIGNUM constant,
+    for which it has no JSON form. `_text` leaves in the plan only the implicit conversions to DOUBLE.
+    """
+    markers = [
+        (constant, "_unfolded")
+        for constant in _find_literals(tree, "NUMERIC")
+        if abs(float(constant["literal"]["text"])) >= 2**53
+    ]
+    for node in find_nodes(tree, "CAST", "FUNCTION"):
+        type_names = {item["type_name"].lower() for item in find_nodes(node.get("type_expr"), "TYPE")}
+        if type_names & {"bignum", "varint"} or (marks_times and type_names & _TIMESTAMP_TYPES):
+            markers.append((node["child"], "_unfolded"))
+        elif type_names & {"double", "float8"}:
+            markers.append((node["child"], "_text"))
+        elif node.get("function_name", "").lower().startswith("bignum_"):
+            markers += [(argument, "_unfolded") for argument in list_arguments(node)]
+    for node, name in markers:
+        replace_node(node, parser.parse_expression(f"{name}(value)", node))
+    return bool(markers)
 
 
-def _is_cast(node: Node) -> bool:
-    return node.get("type") == "OPERATOR_CAST"
+def _find_literals(tree: Node, kind: str) -> list[Node]:
+    return [node for node in find_nodes(tree, "CONSTANT") if node["literal"]["kind"] == kind]
 
 
-def _is_implicit_cast(node: Node, query: str) -> bool:
-    return _is_cast(node) and not _WRITTEN_CAST.fullmatch(get_source(node, query))
+def _remove_markers(tree: Node) -> None:
+    for call in reversed(find_nodes(tree, "FUNCTION")):
+        if call["function_name"] in MARKER_MACROS:
+            replace_node(call, list_arguments(call)[0])
 
 
-def _is_rounding(operand: Node, query: str) -> bool:
-    """Lists and structs count too."""
-    if not _is_implicit_cast(operand, query):
-        return False
-    before, after = (
-        [item.get("id") for item in walk_nodes(_get_type(node))] for node in (operand["children"][0], operand)
-    )
-    return after.count("BIGNUM") < before.count("BIGNUM") and after.count("DOUBLE") > before.count("DOUBLE")
+def _edit_numbers(tree: Node, findings: PlanFindings) -> Iterator[Edit]:
+    locations = set(map(get_location, findings.integer_constants))
+    for constant in _find_literals(tree, "NUMERIC"):
+        if get_location(constant) in locations:
+            value = Decimal(constant["literal"]["text"])
+            if value == value.to_integral_value() and abs(float(value)) != float("inf"):
+                yield constant, {"literal": {"kind": "INTEGER", "text": f"{value:.0f}"}}
+    # The body of a lambda has no location, but its argument has.
+    locations = {get_location(node) for call in findings.abs_calls for node in (call, *call["children"])}
+    for call in find_nodes(tree, "FUNCTION"):
+        nodes = (call, *list_arguments(call))
+        if call["function_name"].lower() in ("abs", "@") and locations & set(map(get_location, nodes)):
+            name = {"path": [*call["qualified_name"]["path"][:-1], "bignum_abs"]}
+            yield call, {"function_name": "bignum_abs", "qualified_name": name, "is_operator": False}
 
 
-def _compares_wide_integer(node: Node, operands: list[Node], query: str) -> bool:
-    """A DOUBLE has 53 bits, so 64-bit and 128-bit integers round too."""
-    return str(node.get("type")).startswith("COMPARE_") and any(
-        _is_implicit_cast(operand, query) and _get_type(operand["children"][0])["id"] in _WIDE_INTEGER_TYPES
-        for operand in operands
-    )
+def _edit_times(
+    tree: Node, findings: PlanFindings, utc_times: dict[str, str], use_counts: Counter[Location]
+) -> Iterator[Edit]:
+    time_use_counts = Counter(map(get_location, findings.time_constants))
+    for constant in _find_literals(tree, "STRING"):
+        location, text = get_location(constant), constant["literal"]["text"]
+        if text in utc_times and time_use_counts[location]:
+            if time_use_counts[location] < use_counts[location]:
+                raise InvalidRequestError(f"{text!r} is used as a time and as text. Cast it to TIMESTAMPTZ.")
+            yield constant, {"literal": {"kind": "STRING", "text": utc_times[text]}}
 
 
-def _is_fraction(operand: Node, query: str) -> bool:
-    written = operand["children"][0] if _is_implicit_cast(operand, query) else operand
-    return _get_type(written)["id"] in _FRACTION_TYPES
+def _edit_copies(tree: Node, edits: list[Edit], use_counts: Counter[Location]) -> Iterator[Edit]:
+    """Repeat the edits of each expression that DuckDB binds once for several copies, as in GROUP BY."""
+    fields_by_id = {id(node): fields for node, fields in edits}
+    for select in find_nodes(tree, "SELECT_NODE"):
+        clauses = [select[name] for name in ("select_list", "having", "qualify", "modifiers")]
+        for original in (*select["group_expressions"], *select["select_list"]):
+            if not any(id(node) in fields_by_id for node in walk_nodes(original)):
+                continue
+            key = _build_expression_key(original)
+            for copy in find_nodes(clauses, original["class"]):
+                if _build_expression_key(copy) == key:
+                    for node, copied_node in zip(walk_nodes(original), walk_nodes(copy), strict=True):
+                        if id(node) in fields_by_id and not use_counts[get_location(copied_node)]:
+                            yield copied_node, fields_by_id[id(node)]
 
 
-def _get_function_name(node: Node) -> str:
-    return str(node["qname"]["path"][-1]) if "qname" in node else ""
+def _build_expression_key(expression: Node) -> object:
+    """Return a value that is equal for expressions that differ only in location, alias or qualifiers."""
 
+    def normalize_node(node: Node) -> Node:
+        column_name = node["column_names"][-1].lower() if node.get("column_names") else None
+        return node | {
+            "alias": "",
+            "query_location": 0,
+            "query_location_length": 0,
+            "column_names": column_name,
+        }
 
-def _get_type(expression: Node) -> Node:
-    return expression.get("return_type") or dict(expression["value"]["type"])
+    return json.loads(json.dumps(expression), object_hook=normalize_node)

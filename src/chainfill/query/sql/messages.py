@@ -11,6 +11,19 @@ MEMORY_LIMIT_MESSAGE = "The query exceeded its memory limit, api.sql_memory_mib.
 MAX_RESULT_BYTES = 64 << 20
 
 
+class ReferencesRequest(Struct, tag=True):
+    """Precedes the query, on a connection of its own, so that the API process runs no SQL parser."""
+
+    query: str
+
+
+class References(Struct, tag=True):
+    tables: set[tuple[str, str]]
+    """The qualifier, or "", and the name of each table in the query, in lower case."""
+    reads_rows: bool
+    reads_catalog: bool
+
+
 class LayerRecords(Struct, tag=True):
     """The next records of a layer."""
 
@@ -54,5 +67,5 @@ class StoreFailure(Struct, tag=True):
     is_damaged: bool
 
 
-Request = LayerRecords | QueryRequest
-Reply = Result | QueryFailure | StoreFailure
+Request = ReferencesRequest | LayerRecords | QueryRequest
+Reply = References | Result | QueryFailure | StoreFailure

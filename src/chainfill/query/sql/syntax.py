@@ -1,19 +1,56 @@
-"""Reads DuckDB's JSON form of queries and plans, and edits query text at its byte positions."""
+"""DuckDB's JSON form of syntax trees and bound plans. Queries are changed only in that form."""
 
-import re
-from collections.abc import Callable, Collection, Iterator
+import json
+from collections.abc import Iterator
 from typing import Any
 
 import duckdb
 
-Node = dict[str, Any]
+from chainfill.query.errors import InvalidRequestError
 
-_HEX_LITERAL = re.compile(rb"'0[xX]([0-9a-fA-F]{40}|[0-9a-fA-F]{64})'")
-_CALL_CLASSES = frozenset({"COMPARISON", "OPERATOR", "FUNCTION"})
+Node = dict[str, Any]
+Location = tuple[int, int]
+
+
+class Parser:
+    """Converts between query text, syntax trees and bound plans. Raises `InvalidRequestError`."""
+
+    def __init__(self, connection: duckdb.DuckDBPyConnection) -> None:
+        self._connection = connection
+
+    def list_statement_types(self, query: str) -> list[duckdb.StatementType]:
+        return [statement.type for statement in self._connection.extract_statements(query)]
+
+    def parse_query(self, query: str) -> Node:
+        return self._serialize("json_serialize_sql", query)
+
+    def parse_expression(self, template: str, operand: Node) -> Node:
+        """Return the tree of the expression `template`, with a copy of `operand` in place of its column."""
+        (expression,) = self.parse_query(f"SELECT {template}")["statements"][0]["node"]["select_list"]
+        (column,) = find_nodes(expression, "COLUMN_REF")
+        replace_node(column, operand)
+        return dict(expression)
+
+    def bind_query(self, query: str) -> Node:
+        return self._serialize("json_serialize_plan", query)
+
+    def format_query(self, tree: Node) -> str:
+        return str(self.evaluate_expression("json_deserialize_sql($1)", json.dumps(tree)))
+
+    def evaluate_expression(self, expression: str, parameter: object) -> Any:
+        return self._connection.execute(f"SELECT {expression}", [parameter]).fetchall()[0][0]
+
+    def _serialize(self, function: str, query: str) -> Node:
+        if not (text := self.evaluate_expression(f"{function}($1)", query)):
+            raise InvalidRequestError("DuckDB cannot describe this query. Write constants as '1'::BIGNUM.")
+        document: Node = json.loads(text)
+        if document["error"]:
+            raise InvalidRequestError(document["error_message"])
+        return document
 
 
 def walk_nodes(tree: Any) -> Iterator[Node]:
-    """Yield every object of a JSON document."""
+    """Yield every object of a JSON document, each before those within it."""
     pending = [tree]
     while pending:
         node = pending.pop()
@@ -24,60 +61,21 @@ def walk_nodes(tree: Any) -> Iterator[Node]:
             pending += node
 
 
-def get_source(node: Node, query: str) -> str:
-    start = node.get("query_location", 0)
-    return query.encode()[start : start + node.get("query_location_length", 0)].decode(errors="replace")
+def find_nodes(tree: Any, *kinds: str) -> list[Node]:
+    """Return the expressions whose class, and the other nodes whose type, is one of `kinds`."""
+    return [node for node in walk_nodes(tree) if node.get("class", node.get("type")) in kinds]
 
 
-def replace_tokens(
-    query: str, pattern: re.Pattern[bytes], convert: Callable[[re.Match[bytes]], bytes]
-) -> str:
-    """Replace the matches that start at a token, and so none inside a string or a comment."""
-    text, parts, stop = query.encode(), [], 0
-    for position, _ in duckdb.tokenize(query):
-        if position >= stop and (match := pattern.match(text, position)):
-            parts += [text[stop:position], convert(match)]
-            stop = match.end()
-    return b"".join([*parts, text[stop:]]).decode()
+def replace_node(node: Node, replacement: Node) -> None:
+    """Replace an expression in place, and keep its alias."""
+    fields = replacement | {"alias": node["alias"]}
+    node.clear()
+    node.update(fields)
 
 
-def remove_semicolons(query: str) -> str:
-    return replace_tokens(query, re.compile(b";"), lambda _: b" ")
+def list_arguments(call: Node) -> list[Node]:
+    return [argument["expression"] for argument in call.get("arguments", ())]
 
 
-def lower_hex_literals(query: str, tree: Any, string_names: Collection[str]) -> str:
-    """Tables hold lower-case hex, and users paste checksummed addresses.
-
-    A `string` argument can hold an address in any case. So a constant stays as it is in a comparison or a
-    call that has one of the lower-case `string_names`, or an alias of one.
-    """
-
-    def is_string_column(node: Node) -> bool:
-        return node.get("class") == "COLUMN_REF" and node["column_names"][-1].lower() in string_names
-
-    string_names = {
-        *string_names,
-        *(node["alias"].lower() for node in walk_nodes(tree) if is_string_column(node)),
-    }
-    kept_positions = set()
-    for node in walk_nodes(tree):
-        operands = _list_operand_nodes(node)
-        if any(map(is_string_column, operands)):
-            kept_positions |= {operand.get("query_location") for operand in operands}
-    return replace_tokens(
-        query, _HEX_LITERAL, lambda match: match[0] if match.start() in kept_positions else match[0].lower()
-    )
-
-
-def _list_operand_nodes(node: Node) -> list[Node]:
-    """Return the operands of a comparison or a call, and those of the lists and subscripts among them."""
-    if node.get("class") not in _CALL_CLASSES:
-        return []
-    operands = [node["left"], node["right"]] if "left" in node else node.get("children", [])
-    operands = operands or [argument["expression"] for argument in node.get("arguments", ())]
-    containers = [
-        item
-        for item in operands
-        if item["type"] == "ARRAY_EXTRACT" or item.get("function_name") == "list_value"
-    ]
-    return [*operands, *(nested for item in containers for nested in _list_operand_nodes(item))]
+def get_location(node: Node) -> Location:
+    return node["query_location"], node["query_location_length"]

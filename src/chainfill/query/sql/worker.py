@@ -42,27 +42,30 @@ def serve_queries(settings: ProcessSettings, config: ApiConfig, channel: WorkerC
     while True:
         readers = ReaderClient(partial(open_connection, settings), reader_count)
         with closing(QueryEngine(config, reader_count)) as engine, closing(readers):
-            with channel.receive_connection() as connection, suppress(EOFError, ConnectionError):
-                signal.setitimer(signal.ITIMER_REAL, config.sql_timeout_seconds + TIMEOUT_MARGIN_SECONDS)
-                _answer_connection(connection, engine, ScanGroup(readers))
-            signal.setitimer(signal.ITIMER_REAL, 0)
-            channel.report_idle()
+            while not engine.is_used:
+                with channel.receive_connection() as connection, suppress(EOFError, ConnectionError):
+                    signal.setitimer(signal.ITIMER_REAL, config.sql_timeout_seconds + TIMEOUT_MARGIN_SECONDS)
+                    _answer_connection(connection, engine, ScanGroup(readers))
+                signal.setitimer(signal.ITIMER_REAL, 0)
+                channel.report_idle()
 
 
 def _answer_connection(connection: socket.socket, engine: QueryEngine, group: ScanGroup) -> None:
     send_frame(connection, b"%d" % os.getpid())
     request = _receive_request(connection)
     exit_on_hangup(connection, unless=(is_answered := Event()))
-    reply = _run_query(request, engine, group)
+    reply = _answer_request(request, engine, group)
     is_answered.set()
     send_frame(connection, msgspec.msgpack.encode(reply))
 
 
-def _receive_request(connection: socket.socket) -> messages.QueryRequest:
+def _receive_request(connection: socket.socket) -> messages.ReferencesRequest | messages.QueryRequest:
     """Return the request, with the records that preceded it in its snapshots."""
     records: dict[str, dict[LayerKey, list[ManifestEntry]]] = defaultdict(lambda: defaultdict(list))
     while isinstance(message := _request_decoder.decode(receive_frame(connection)), messages.LayerRecords):
         records[message.chain][message.key] += message.records
+    if isinstance(message, messages.ReferencesRequest):
+        return message
     request: messages.QueryRequest = message
     for chain in request.chains:
         layers = {key: tuple(layer) for key, layer in records[chain.snapshot.definition.name].items()}
@@ -70,14 +73,18 @@ def _receive_request(connection: socket.socket) -> messages.QueryRequest:
     return request
 
 
-def _run_query(request: messages.QueryRequest, engine: QueryEngine, group: ScanGroup) -> messages.Reply:
-    datasets = {
-        table: TableDataset(table, chain.snapshot, chain.last_block, group)
-        for chain in request.chains
-        for table in list_tables(chain.snapshot.definition)
-        if table.name in chain.table_names
-    }
+def _answer_request(
+    request: messages.ReferencesRequest | messages.QueryRequest, engine: QueryEngine, group: ScanGroup
+) -> messages.Reply:
     try:
+        if isinstance(request, messages.ReferencesRequest):
+            return engine.find_references(request.query)
+        datasets = {
+            table: TableDataset(table, chain.snapshot, chain.last_block, group)
+            for chain in request.chains
+            for table in list_tables(chain.snapshot.definition)
+            if table.name in chain.table_names
+        }
         return engine.run_query(request.query, datasets)
     except InvalidRequestError as error:
         return messages.QueryFailure(str(error))

@@ -1,0 +1,196 @@
+"""Finds the expressions of a bound plan that would give an inexact or wrong value. No I/O.
+
+DuckDB converts a BIGNUM to DOUBLE without notice wherever it meets a DOUBLE or a function with no BIGNUM
+form, and functions that accept any type may treat it as an opaque value. So a BIGNUM may reach only the
+functions and casts listed here, each of which the tests compare with Python's integers.
+"""
+
+import re
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+
+from chainfill.query.sql.syntax import Node, walk_nodes
+
+_EXACT_FUNCTION = re.compile(
+    r"[-+]|add|subtract|least|greatest|typeof|hash|concat|\|\||row|struct_(pack|extract|extract_at)"
+    r"|sum|min|max|count|first|last|any_value|arbitrary|arg_?(min|max)\w*|(min|max)_by|list|array_agg|mode"
+    r"|quantile|quantile_disc|approx_count_distinct|entropy|lag|lead|(first|last|nth)_value"
+    r"|len|length|array_length|contains|flatten|unpivot_list|to_json|json_(array|object)"
+    r"|map|map_(keys|values|entries|contains|extract|extract_value)|cardinality"
+    r"|(list|array)_(value|extract|slice|concat|contains|has|position|sort|reverse_sort|distinct|unique)"
+    r"|(list|array)_(filter|transform|apply|aggr|aggregate|zip|has_any|has_all)"
+)
+_FLOATING_POINT_FUNCTION = re.compile(
+    r"/|\*\*|\^|pow(er)?|sqrt|cbrt|exp|ln|log\d*|sign|bar|f?avg|mean|product|corr|sem|mad|skewness"
+    r"|(stddev|var|covar|regr|kurtosis)\w*|quantile_cont|approx_quantile|to_(timestamp|seconds|milliseconds)"
+)
+_EXACT_FORMS = {
+    **dict.fromkeys(["*", "multiply"], "bignum_multiply(a, b)"),
+    **dict.fromkeys(["//", "divide"], "bignum_divide(a, b)"),
+    **dict.fromkeys(["%", "mod"], "bignum_remainder(a, b)"),
+    **dict.fromkeys(["@", "abs"], "bignum_abs(a)"),
+    **dict.fromkeys(["round", "floor", "ceil", "ceiling", "trunc"], "the value itself"),
+}
+_FRACTION_TYPES = frozenset({"DOUBLE", "FLOAT", "DECIMAL"})
+_TIMESTAMP_TYPES = frozenset({"TIMESTAMP", "TIMESTAMP_S", "TIMESTAMP_MS", "TIMESTAMP_NS"})
+_WIDE_INTEGER_TYPES = frozenset({"BIGINT", "UBIGINT", "HUGEINT", "UHUGEINT"})
+_CASTABLE_TYPES = _WIDE_INTEGER_TYPES | {
+    *("TINYINT", "SMALLINT", "INTEGER", "UTINYINT", "USMALLINT", "UINTEGER"),
+    *("BIGNUM", "VARCHAR", "NULL"),
+}
+
+
+@dataclass
+class PlanFindings:
+    """The bound expressions to replace. A replacement changes types, so it may remove any of the errors."""
+
+    integer_constants: list[Node] = field(default_factory=list)
+    """Constants such as 1e18, where an integer would be exact."""
+    time_constants: list[Node] = field(default_factory=list)
+    """Strings that are cast to TIMESTAMP, which drops a UTC offset."""
+    abs_calls: list[Node] = field(default_factory=list)
+    errors: list[str] = field(default_factory=list)
+
+
+def check_plan(plan: Node) -> PlanFindings:
+    findings = PlanFindings()
+    for node in walk_nodes(plan):
+        if _is_cast(node):
+            _check_cast(node, findings)
+        elif node.get("type") == "VALUE_CONSTANT":
+            # DuckDB has folded the cast of a function's argument.
+            if _get_type(node)["id"] in _TIMESTAMP_TYPES:
+                findings.time_constants.append(node)
+        elif operands := _list_operands(node):
+            _check_operation(node, operands, findings)
+    return findings
+
+
+def _check_cast(cast: Node, findings: PlanFindings) -> None:
+    for source, target in _pair_types(_get_type(cast["children"][0]), _get_type(cast)):
+        if source == "VARCHAR" and target in _TIMESTAMP_TYPES:
+            findings.time_constants += _list_constants(cast["children"])
+        if source in _FRACTION_TYPES and target in (*_WIDE_INTEGER_TYPES, "BIGNUM"):
+            findings.integer_constants += _list_constants(cast["children"])
+        if (source, target) == ("DOUBLE", "BIGNUM"):
+            findings.errors.append(
+                "The value is computed as a DOUBLE, which would round it before it becomes a BIGNUM. "
+                "Write one constant, such as 2e30, or use bignum_multiply(a, b)."
+            )
+        elif "BIGNUM" in (source, target) and target != "DOUBLE" and not {source, target} <= _CASTABLE_TYPES:
+            findings.errors.append(f"There is no cast from {source} to {target}. Cast to VARCHAR first.")
+
+
+def _check_operation(node: Node, operands: list[Node], findings: PlanFindings) -> None:
+    name = _get_function_name(node)
+    if name and any(map(_has_bignum, _list_arguments(node))) and not _is_exact_call(node):
+        findings.errors.append(f"`{name}` is not available for a BIGNUM. Write a::DOUBLE or a::VARCHAR.")
+    rounded_types = {
+        source
+        for cast in filter(_is_cast, operands)
+        for source, target in _pair_types(_get_type(cast["children"][0]), _get_type(cast))
+        if target == "DOUBLE"
+    }
+    constants = [item for item in _list_constants(operands) if _get_type(item)["id"] == "DOUBLE"]
+    # A DOUBLE has 53 bits, so 64-bit and 128-bit integers round too.
+    if str(node.get("type")).startswith("COMPARE_") and rounded_types & _WIDE_INTEGER_TYPES:
+        findings.integer_constants += constants
+    if "BIGNUM" not in rounded_types or _FLOATING_POINT_FUNCTION.fullmatch(name):
+        return
+    if name not in _EXACT_FORMS:
+        findings.integer_constants += constants
+    if name in ("abs", "@"):
+        findings.abs_calls.append(node)
+    if name not in ("+", "-", "*") or not any(map(_is_fraction, operands)):
+        findings.errors.append(
+            f"{f'`{name}`' if name else 'The query'} would round a BIGNUM to a DOUBLE. For the exact result "
+            f"use {_EXACT_FORMS.get(name, 'integer operands')}. To round, write a::DOUBLE."
+        )
+
+
+def _pair_types(source: Node, target: Node) -> Iterator[tuple[str, str]]:
+    """Yield the ids of each value's type before and after a cast, within lists and structs too."""
+    source_children, target_children = _get_child_types(source), _get_child_types(target)
+    if not (source_children and target_children):
+        yield from ((old, new) for old in _list_leaf_types(source) for new in _list_leaf_types(target))
+    elif names := source_children.keys() & target_children.keys():
+        for name in names:
+            yield from _pair_types(source_children[name], target_children[name])
+    else:
+        for pair in zip(source_children.values(), target_children.values(), strict=False):
+            yield from _pair_types(*pair)
+
+
+def _get_child_types(type_: Node) -> dict[str | int, Node]:
+    info = type_["type_info"] or {}
+    if "child_type" in info:
+        return {0: info["child_type"]}
+    fields = enumerate(info.get("child_types", ()))
+    return {entry["first"].lower() or index: entry["second"] for index, entry in fields}
+
+
+def _list_leaf_types(type_: Node) -> list[str]:
+    children = _get_child_types(type_).values()
+    return [leaf for child in children for leaf in _list_leaf_types(child)] or [type_["id"]]
+
+
+def _list_operands(node: Node) -> list[Node]:
+    """Return the expressions that an expression, a join condition or a plan operator evaluates directly."""
+    values = [*node.values(), *(check["then_expr"] for check in node.get("case_checks", ()))]
+    operands = []
+    while values:
+        value = values.pop()
+        if isinstance(value, list):
+            values += value
+        elif isinstance(value, dict) and "expression_class" in value:
+            operands.append(value)
+    return operands
+
+
+def _list_arguments(call: Node) -> list[Node]:
+    return [child for child in call["children"] if "expression_class" in child]
+
+
+def _list_constants(operands: list[Node]) -> Iterator[Node]:
+    """Yield the constants whose values reach the consumer of `operands` unchanged, or negated."""
+    for operand in operands:
+        name, children = _get_function_name(operand), operand.get("children", [])
+        if operand["type"] == "VALUE_CONSTANT":
+            yield operand
+        elif (
+            operand["type"] in ("CASE_EXPR", "OPERATOR_COALESCE")
+            or name in ("list_value", "row", "struct_pack")
+            or (_is_cast(operand) and _get_type(operand) == _get_type(children[0]))
+            or (name == "-" and len(children) == 1)
+        ):
+            yield from _list_constants(_list_operands(operand))
+
+
+def _is_exact_call(call: Node) -> bool:
+    name = _get_function_name(call)
+    # With bins, `histogram` drops the values above the last one, since BIGNUM has no maximum.
+    return len(call["arguments"]) == 1 if name == "histogram" else bool(_EXACT_FUNCTION.fullmatch(name))
+
+
+def _is_cast(node: Node) -> bool:
+    return node.get("type") == "OPERATOR_CAST"
+
+
+def _has_bignum(expression: Node) -> bool:
+    return "BIGNUM" in _list_leaf_types(_get_type(expression))
+
+
+def _is_fraction(operand: Node) -> bool:
+    return _get_type(operand["children"][0] if _is_cast(operand) else operand)["id"] in _FRACTION_TYPES
+
+
+def _get_function_name(node: Node) -> str:
+    """Return "" for comparisons and the other parts of SQL's syntax."""
+    kind = str(node.get("type"))
+    if "qname" in node and not kind.startswith("COMPARE_"):
+        return str(node["qname"]["path"][-1])
+    return kind.removeprefix("WINDOW_").lower() if kind.startswith("WINDOW_") else ""
+
+
+def _get_type(expression: Node) -> Node:
+    return expression.get("return_type") or dict(expression["value"]["type"])

@@ -1,0 +1,48 @@
+"""Which statements are allowed, and which tables a statement names."""
+
+import duckdb
+
+from chainfill.query.errors import InvalidRequestError
+from chainfill.query.sql.messages import References
+from chainfill.query.sql.syntax import Node, Parser, find_nodes
+
+TABLE_FUNCTIONS = frozenset({"generate_series", "range", "unnest", "json_each", "json_tree"})
+"""The others read files, change settings, or take memory addresses."""
+
+
+def parse_statement(parser: Parser, query: str) -> Node:
+    """Return the syntax tree of `query`. Raises `InvalidRequestError` if it is not allowed."""
+    if parser.list_statement_types(query) != [duckdb.StatementType.SELECT]:
+        raise InvalidRequestError("query must be exactly one SELECT, DESCRIBE, SHOW or SUMMARIZE statement.")
+    tree = parser.parse_query(query)
+    for node in find_nodes(tree, "TABLE_FUNCTION"):
+        if (name := node["function"]["function_name"]) not in TABLE_FUNCTIONS:
+            raise InvalidRequestError(
+                f"The table function {name} is not available. "
+                f"The table functions are {', '.join(sorted(TABLE_FUNCTIONS))}."
+            )
+    return tree
+
+
+def is_table_list(tree: Node) -> bool:
+    """Tell whether the statement is SHOW TABLES or SHOW ALL TABLES."""
+    table = tree["statements"][0]["node"].get("from_table", {})
+    name = table.get("table_name", "").lower()
+    return table.get("show_type") == "SHOW_SPECIAL" and name in ('"tables"', "__show_tables_expanded")
+
+
+def find_references(tree: Node) -> References:
+    tables, descriptions = find_nodes(tree, "BASE_TABLE"), find_nodes(tree, "SHOW_REF")
+    described_ids = {
+        id(table)
+        for node in descriptions
+        if node["show_type"] != "SUMMARY"
+        for table in find_nodes(node, "BASE_TABLE")
+    }
+    names = {(table["schema_name"].lower(), table["table_name"].lower()) for table in tables}
+    return References(
+        tables=names,
+        reads_rows=any(id(table) not in described_ids for table in tables),
+        reads_catalog=any(node["query"] is None for node in descriptions)
+        or any(schema == "information_schema" for schema, _ in names),
+    )
