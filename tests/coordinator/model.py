@@ -8,7 +8,7 @@ from pathlib import Path
 
 import msgspec
 
-from chainfill.coordinator import commit_rules
+from chainfill.coordinator.commit_requests import add_commit_request
 from chainfill.coordinator.head.finality import FinalityCheck
 from chainfill.coordinator.head.follower import (
     Commit,
@@ -29,6 +29,7 @@ from chainfill.metastore.manifest import (
     RecordKind,
     RowCount,
 )
+from chainfill.metastore.preconditions import PendingEntry, Rejection, build_entry
 from chainfill.model.config import parse_config
 from chainfill.protocol import CommitRequest, TaskStatus
 from chainfill.rpc.client import BlockHeader
@@ -299,9 +300,10 @@ class World:
         self.offers = self.offers[len(batch) :] + [
             offer for offer in batch if self.rng.random() < duplicate_share
         ]
-        mutations, refusals = commit_rules.validate_commit_requests(self.state, batch)
+        entry = PendingEntry(self.state)
+        refusals = [add_commit_request(entry, request) for request in batch]
         self.counts["refusals"] += sum(refusal is not None for refusal in refusals)
-        self.commit(mutations)
+        self.commit(entry.mutations)
 
     def merge_records(self):
         records = plan_merge(self.state, self.scheduler.is_busy, False)
@@ -373,8 +375,10 @@ class World:
                     )
                     for kind, mask in list_stages(gap)
                 ]
-            case Commit(mutations):
-                self.commit(mutations)
+            case Commit(operations):
+                entry = build_entry(self.state, operations)
+                assert not isinstance(entry, Rejection), entry
+                self.commit(entry.mutations)
                 return None
 
     def run_random_step(self):

@@ -7,7 +7,8 @@ from unittest.mock import AsyncMock, Mock
 from msgspec.structs import replace
 
 from chainfill.coordinator.chain_leader import ChainLeader
-from chainfill.metastore.manifest import AddRecord, RecordKind, RemoveRecords
+from chainfill.metastore.manifest import RecordKind
+from chainfill.metastore.operations import Compact, FetchContext, Repair
 from chainfill.metastore.repair_requests import RepairRequest
 from chainfill.model.config import parse_config
 from tests.coordinator.model import CONFIG, World
@@ -21,16 +22,22 @@ def test_repair_is_not_completed_by_a_merge_of_its_record():
     first, second = world.state.get_records(RecordKind.EVENTS)[:2]
     request = RepairRequest(leader.key, first_block=first.first_block, last_block=first.last_block)
 
-    async def replace_records(ids, record):
-        await leader.committer.commit(lambda: [RemoveRecords(ids), AddRecord(record)])
+    context = FetchContext(chain.definition.version, world.state.branch_epoch, second.last_block)
 
     async def repair_during_merge():
         assert not await leader.update_repair(request)
-        merged = replace(second, id="merged", first_block=first.first_block)
-        await replace_records((first.id, second.id), merged)
+        merged = replace(
+            second,
+            id="merged",
+            first_block=first.first_block,
+            row_counts=first.row_counts + second.row_counts,
+        )
+        assert await leader.committer.commit(lambda: [Compact(merged, (first.id, second.id))])
         assert not await leader.update_repair(request)
         assert leader.scheduler.repair_ids == {"merged"}
-        await replace_records(("merged",), replace(merged, id="fetched again"))
+        await leader.committer.commit(
+            lambda: [Repair(replace(merged, id="fetched again"), context, "merged")]
+        )
         assert await leader.update_repair(request)
 
     asyncio.run(repair_during_merge())

@@ -4,8 +4,8 @@ from collections import Counter
 
 import pytest
 
-from chainfill.coordinator import commit_rules
 from chainfill.coordinator.maintenance import compaction
+from chainfill.metastore.preconditions import records
 from tests.coordinator.model import World
 
 STEP_COUNT = 300
@@ -49,7 +49,10 @@ def test_invariants_hold_in_every_interleaving(first_seed, crosses_finality):
 
 @pytest.mark.parametrize("rule", ["check_gate", "check_overlap", "check_branch"])
 def test_simulation_detects_a_removed_commit_rule(monkeypatch, rule):
-    monkeypatch.setattr(commit_rules, rule, lambda state, offer: None)
+    monkeypatch.setattr(records, rule, lambda *_: None)
+    if rule == "check_branch":
+        # A replacement's hash is also compared with that of the replaced record.
+        monkeypatch.setattr(records, "check_replaced_range", lambda *_: None)
     with pytest.raises((AssertionError, KeyError)):
         for seed in range(500):
             run_seed(seed, crosses_finality=rule == "check_branch")

@@ -4,7 +4,6 @@ import asyncio
 import logging
 import time
 from collections.abc import Callable
-from itertools import pairwise
 
 import msgspec
 
@@ -18,16 +17,19 @@ from chainfill.coordinator.scheduling.throughput import ThroughputMeter, estimat
 from chainfill.metastore.election import Leadership
 from chainfill.metastore.manifest import (
     REORG_REASON,
-    ActivateDefinition,
-    AddRecord,
-    Mutation,
     ObjectBlob,
     ProposeDefinition,
     RecordKind,
-    RemoveRecords,
     ReportHead,
-    Rollback,
     SetStallReason,
+)
+from chainfill.metastore.operations import (
+    ActivateConfig,
+    Append,
+    Compact,
+    InvalidateSources,
+    Operation,
+    Reorg,
 )
 from chainfill.metastore.progress import ChainProgress
 from chainfill.metastore.repair_requests import RepairRequest
@@ -174,7 +176,11 @@ class ChainLeader:
                 # Only the follower may fetch unfinalized blocks, and it fetches what is missing.
                 ancestor = min(record.first_block for record in unfinalized) - 1
                 await self.committer.commit(
-                    lambda: [Rollback(ancestor, None, f"repair of {subject}", time.time())]
+                    lambda: [
+                        InvalidateSources(
+                            ancestor + 1, state.branch_epoch, f"repair of {subject}", time.time()
+                        )
+                    ]
                 )
         self.scheduler.drop_finished_repairs()
         if any(record_id in self.scheduler.repair_ids for record_id in self._repairs[request]):
@@ -202,7 +208,7 @@ class ChainLeader:
     def _has_backlog(self) -> bool:
         return self.state.definition is None or self.scheduler.has_backlog(self.state.definition)
 
-    def _decide_maintenance(self) -> list[Mutation]:
+    def _decide_maintenance(self) -> list[Operation]:
         state = self.state
         late_child, self._late_child = self._late_child, None
         if late_child is not None and not state.is_abandoned(
@@ -213,9 +219,12 @@ class ChainLeader:
                 f"discovery missed child 0x{late_child.address.hex()}, created at block"
                 f" {late_child.block_number}; the blocks from there on are fetched again"
             )
-            return [Rollback(late_child.block_number - 1, None, reason, time.time())]
+            return [InvalidateSources(late_child.block_number, late_child.branch_epoch, reason, time.time())]
         stall_reason = (
-            self._permits.get_stall_reason(self.name) or self._head.get_stall_reason() or self.worker_error
+            self.committer.get_stall_reason()
+            or self._permits.get_stall_reason(self.name)
+            or self._head.get_stall_reason()
+            or self.worker_error
         )
         return [SetStallReason(stall_reason)] if stall_reason != state.stall_reason else []
 
@@ -232,23 +241,26 @@ class ChainLeader:
             self._stall_log_time = time.monotonic()
             logger.warning("Chain %s is stalled: %s", self.name, reason)
 
-    def _handle_commit(self, mutations: list[Mutation]) -> None:
-        for removal, addition in pairwise(mutations):
-            if isinstance(removal, RemoveRecords) and len(removal.ids) > 1:
-                assert isinstance(addition, AddRecord)
-                self._transfer_repairs(removal.ids, addition.record.id)
-        for mutation in mutations:
-            match mutation:
-                case AddRecord(record) if record.kind is RecordKind.EVENTS:
+    def _handle_commit(self, operations: list[Operation]) -> None:
+        for operation in operations:
+            match operation:
+                case Append(record) if record.kind is RecordKind.EVENTS:
                     self._event_count += record.row_count
                     continue
                 case ReportHead():
                     continue
-                case Rollback(ancestor_block=ancestor, reason=reason):
+                case Compact(record, replaced_ids):
+                    self._transfer_repairs(replaced_ids, record.id)
+                case Reorg(ancestor=ancestor, reason=reason):
                     level = logging.INFO if reason == REORG_REASON else logging.ERROR
-                    logger.log(level, "Chain %s rolled back to block %d: %s", self.name, ancestor, reason)
+                    logger.log(
+                        level, "Chain %s rolled back to block %d: %s", self.name, ancestor.number, reason
+                    )
                     self.cancels_tasks = True
-                case ProposeDefinition() | ActivateDefinition():
+                case InvalidateSources(reason=reason):
+                    logger.error("Chain %s: %s", self.name, reason)
+                    self.cancels_tasks = True
+                case ProposeDefinition() | ActivateConfig():
                     self.cancels_tasks = True
                 case SetStallReason(reason):
                     self._log_stall(reason)

@@ -2,26 +2,30 @@
 
 import asyncio
 import logging
-from collections.abc import Callable
+import time
+from collections.abc import Callable, Sequence
 
 import msgspec
 
-from chainfill.coordinator.commit_rules import validate_commit_requests
+from chainfill.coordinator.commit_requests import add_commit_request
 from chainfill.metastore.chain_state import ChainState, count_inline_bytes
 from chainfill.metastore.commit_log import MAX_PAYLOAD_BYTES, CommitLog
 from chainfill.metastore.election import Leadership
-from chainfill.metastore.manifest import Mutation
+from chainfill.metastore.operations import Operation
+from chainfill.metastore.preconditions import PendingEntry, Rejection, build_entry
 from chainfill.metastore.store import MetadataUnavailableError
 from chainfill.protocol import CommitRequest
 
 logger = logging.getLogger(__name__)
 
 MIN_CHECKPOINT_INTERVAL_BYTES = 1 << 20
-MIN_OFFER_INTERVAL_SECONDS = 0.05
-OFFER_INTERVAL_SECONDS_PER_WORKER = 0.00015
+MIN_BATCH_INTERVAL_SECONDS = 0.05
+BATCH_INTERVAL_SECONDS_PER_WORKER = 0.00015
 """Every entry costs etcd a write and a read by each replica, however few records it holds."""
 ENTRY_OVERHEAD_BYTES = 512
 """What an entry costs a starting reader beyond its payload, in equivalent bytes."""
+REJECTION_STALL_SECONDS = 5.0
+"""A rejected operation stalls the chain for this long. Its sender repeats it while the cause lasts."""
 
 CommitCallback = Callable[[str | None], None]
 
@@ -32,7 +36,7 @@ class Committer:
         state: ChainState,
         log: CommitLog,
         leadership: Leadership,
-        on_commit: Callable[[list[Mutation]], None],
+        on_commit: Callable[[list[Operation]], None],
     ) -> None:
         self.worker_count = 0
         self._state = state
@@ -43,51 +47,70 @@ class Committer:
         self._commit_requests: list[tuple[CommitRequest, CommitCallback]] = []
         self._has_commit_requests = asyncio.Event()
         self._log_bytes = 0
+        self._stall_reason: str | None = None
+        self._stall_deadline = 0.0
+
+    def get_stall_reason(self) -> str | None:
+        return self._stall_reason if time.monotonic() < self._stall_deadline else None
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:
             group.create_task(self._process_commit_requests())
             group.create_task(self._write_checkpoints())
 
-    async def commit(self, decide: Callable[[], list[Mutation]]) -> bool:
-        """Commit what `decide` returns, if anything. It runs when no other commit can intervene."""
-        async with self._lock:
-            mutations = decide()
-            await self._append(mutations)
-        return bool(mutations)
+    async def commit(self, decide: Callable[[], Sequence[Operation]]) -> bool:
+        """Commit all operations that `decide` returns, or none if one is rejected. Return whether any was.
 
-    def submit_commit_request(self, offer: CommitRequest, callback: CommitCallback) -> None:
-        """Call `callback` with None once the record is committed, or with the reason of its refusal."""
-        self._commit_requests.append((offer, callback))
+        `decide` runs when no other commit can intervene.
+        """
+        async with self._lock:
+            entry = build_entry(self._state, decide())
+            if isinstance(entry, Rejection):
+                self._record_rejection(entry)
+                return False
+            await self._append(entry)
+        return bool(entry.operations)
+
+    def submit_commit_request(self, request: CommitRequest, callback: CommitCallback) -> None:
+        """Call `callback` with None once the record is committed, or with the reason of its rejection."""
+        self._commit_requests.append((request, callback))
         self._has_commit_requests.set()
 
-    async def _append(self, mutations: list[Mutation]) -> None:
-        if mutations:
-            payload = msgspec.msgpack.encode(mutations)
+    def _record_rejection(self, rejection: Rejection) -> None:
+        logger.debug("An operation was rejected: %s", rejection.reason)
+        if rejection.stalls_chain:
+            self._stall_reason = rejection.reason
+            self._stall_deadline = time.monotonic() + REJECTION_STALL_SECONDS
+
+    async def _append(self, entry: PendingEntry) -> None:
+        if entry.mutations:
+            payload = msgspec.msgpack.encode(entry.mutations)
             sequence = self._state.sequence + 1
             await self._log.append(self._leadership, sequence, payload)
-            self._state.apply(sequence, mutations)
+            self._state.apply(sequence, entry.mutations)
             self._log_bytes += len(payload) + ENTRY_OVERHEAD_BYTES
-            self._on_commit(mutations)
+            self._on_commit(entry.operations)
 
     async def _process_commit_requests(self) -> None:
-        """Offers that arrive during one commit share the next."""
+        """Requests that arrive during one commit share the next."""
         while await self._has_commit_requests.wait():
             async with self._lock:
-                batch = self._take_batch()
-                mutations, refusals = validate_commit_requests(self._state, [offer for offer, _ in batch])
-                await self._append(mutations)
-            for (_, callback), refusal in zip(batch, refusals, strict=True):
-                callback(refusal)
-            interval = self.worker_count * OFFER_INTERVAL_SECONDS_PER_WORKER
-            await asyncio.sleep(max(MIN_OFFER_INTERVAL_SECONDS, interval))
+                batch, entry = self._take_batch(), PendingEntry(self._state)
+                rejections = [add_commit_request(entry, request) for request, _ in batch]
+                await self._append(entry)
+            for (_, callback), rejection in zip(batch, rejections, strict=True):
+                if rejection is not None:
+                    self._record_rejection(rejection)
+                callback(None if rejection is None else rejection.reason)
+            interval = self.worker_count * BATCH_INTERVAL_SECONDS_PER_WORKER
+            await asyncio.sleep(max(MIN_BATCH_INTERVAL_SECONDS, interval))
 
     def _take_batch(self) -> list[tuple[CommitRequest, CommitCallback]]:
         size = count = 0
-        for offer, _ in self._commit_requests:
-            record = offer.record
+        for request, _ in self._commit_requests:
+            record = request.record
             size += count_inline_bytes(record) + 32 * (
-                16 + len(record.sources) + len(record.row_counts) + len(offer.replaces)
+                16 + len(record.sources) + len(record.row_counts) + len(request.replaces)
             )
             if count and size > MAX_PAYLOAD_BYTES:
                 break

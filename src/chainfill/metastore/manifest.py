@@ -67,6 +67,11 @@ class ManifestEntry(Struct, frozen=True, array_like=True, gc=False):
         return sum(entry.count for entry in self.row_counts)
 
     @property
+    def source_mask(self) -> int:
+        """The bits of a row's source mask that the record covers."""
+        return sum(1 << index for index, fingerprint in enumerate(self.sources) if fingerprint)
+
+    @property
     def blobs(self) -> list[Blob]:
         return [blob for blob in (self.logs, self.children) if blob is not None]
 

@@ -26,7 +26,7 @@ def remove_discovery_gate():
             return lease_task(*arguments, **options)
 
     replace("chainfill.coordinator.scheduling.scheduler.Scheduler.lease_task", lease_ungated_task)
-    replace("chainfill.coordinator.commit_rules.check_gate", lambda *_: None)
+    replace("chainfill.metastore.preconditions.records.check_gate", lambda *_: None)
     replace("chainfill.worker.chain_view.ChainView.get_frontier", lambda *_: MAX_BLOCK)
     replace("chainfill.worker.tasks.runner.TaskRunner._check_discovery", lambda *_: None)
 

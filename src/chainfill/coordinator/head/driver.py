@@ -22,7 +22,7 @@ from chainfill.coordinator.head.indexer import build_head_records
 from chainfill.coordinator.head.poll_schedule import MAX_LIVE_POLL_SECONDS, ROUND_TRIPS_PER_POLL, PollSchedule
 from chainfill.coordinator.head.prefetcher import MAX_HEADER_COUNT, HeadPrefetcher
 from chainfill.metastore.chain_state import ChainState
-from chainfill.metastore.manifest import ManifestEntry, Mutation, RecordKind, ReportHead
+from chainfill.metastore.manifest import ManifestEntry, RecordKind, ReportHead
 from chainfill.metastore.replica import ChainReplica
 from chainfill.model.config.model import ChainConfig
 from chainfill.rpc.client import BlockHeader, ChainClient, RpcTransport
@@ -230,7 +230,7 @@ class HeadDriver:
             schedule.is_behind = self._follower.is_behind and not has_failed
             return schedule.is_behind and self._state.branch_epoch > epoch
 
-    def _repeat_head_report(self) -> list[Mutation]:
+    def _repeat_head_report(self) -> list[ReportHead]:
         """Readers date a poll by the entry before it, so a recent entry keeps its result fresh for longer."""
         report = self._state.head_report
         return [] if report is None else [ReportHead(report.head_block, None, report.after_sequence)]
@@ -301,10 +301,10 @@ class HeadDriver:
                     return await self._index_blocks(command, observation)
                 except ObjectStoreError as error:
                     raise RpcError(f"the object store failed: {error}") from error
-            case Commit(mutations):
+            case Commit(operations):
                 epoch = observation.branch_epoch
                 if not await self._committer.commit(
-                    lambda: mutations if self._state.branch_epoch == epoch else []
+                    lambda: operations if self._state.branch_epoch == epoch else []
                 ):
                     raise StaleDecisionError
                 return None

@@ -23,18 +23,14 @@ from chainfill.coordinator.scheduling.gaps import Gap, find_gap, list_timelines
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.manifest import (
     REORG_REASON,
-    AddRecord,
     AppendBlocks,
     BlockId,
     ManifestEntry,
-    Mutation,
     RecordKind,
     ReportHead,
-    Rollback,
-    SetBase,
     SetEndBlock,
-    SetFinalized,
 )
+from chainfill.metastore.operations import Append, FetchContext, Finalize, Operation, Reorg
 from chainfill.model.config.model import MAX_BLOCK, ChainDefinition
 from chainfill.rpc.client import BlockHeader
 from chainfill.rpc.errors import RpcError
@@ -92,7 +88,7 @@ class IndexBlocks:
 class Commit:
     """Refused if the branch epoch has changed since the observation."""
 
-    mutations: list[Mutation]
+    operations: list[Operation]
 
 
 Command = FetchHeaders | IndexBlocks | Commit
@@ -221,12 +217,12 @@ class HeadFollower:
             return True
         return head.hash in self._abandoned_hashes
 
-    def _jump_to_finalized(self, finalized: FinalizedBlock) -> Steps[list[Mutation]]:
+    def _jump_to_finalized(self, finalized: FinalizedBlock) -> Steps[list[Operation]]:
         number, block_hash = finalized
         if block_hash is None or number > self._get_end_block():
             number = min(number, self._get_end_block())
             block_hash = (yield from _fetch_headers([number]))[0].hash
-        return [SetBase(BlockId(number, block_hash)), SetFinalized(number)]
+        return [Finalize(number, BlockId(number, block_hash))]
 
     def _fetch_new_headers(self, head: BlockHeader) -> Steps[list[BlockHeader]]:
         first_block = self._state.blocks[-1].number + 1
@@ -247,26 +243,25 @@ class HeadFollower:
         assert observation.head is not None
         state = self._state
         tip_number = state.blocks[-1].number + len(headers)
-        mutations: list[Mutation] = (
+        operations: list[Operation] = (
             [AppendBlocks(tuple(header.hash for header in headers))] if headers else []
         )
-        mutations.append(ReportHead(observation.head.number, tip_number, observation.after_sequence))
+        operations.append(ReportHead(observation.head.number, tip_number, observation.after_sequence))
         failure = None
         work = self._find_gap(tip_number)
         if work is not None:
             try:
-                records = yield from self._index_gap(*work, headers)
-                mutations += [AddRecord(record) for record in records]
+                operations += yield from self._index_gap(*work, headers)
             except RpcError as error:
                 failure = error
-        yield Commit(mutations + self._advance_finality(finalized, headers))
+        yield Commit(operations + self._advance_finality(finalized, headers))
         if failure is not None:
             raise failure
         if work is not None and work[0] is state.definition:
             # On a fast chain every poll has new blocks, which would starve the pending definition.
             work = self._find_gap(tip_number, len(headers))
             if work is not None and work[0] is state.pending_definition:
-                yield Commit([AddRecord(record) for record in (yield from self._index_gap(*work, []))])
+                yield Commit((yield from self._index_gap(*work, [])))
         has_more_headers = tip_number < min(observation.head.number, self._get_end_block())
         self.is_behind = has_more_headers or self._find_gap(tip_number) is not None
 
@@ -293,8 +288,9 @@ class HeadFollower:
 
     def _index_gap(
         self, definition: ChainDefinition, gap: Gap, new_headers: list[BlockHeader]
-    ) -> Steps[list[ManifestEntry]]:
+    ) -> Steps[list[Operation]]:
         state = self._state
+        context = FetchContext(definition.version, state.branch_epoch, gap.last_block)
         stored = yield from _fetch_headers(
             range(gap.first_block, min(gap.last_block, state.blocks[-1].number) + 1)
         )
@@ -304,11 +300,11 @@ class HeadFollower:
             header for header in new_headers if gap.first_block <= header.number <= gap.last_block
         ]
         records: list[ManifestEntry] = yield IndexBlocks(definition, gap, headers)
-        return records
+        return [Append(record, context, is_head=True) for record in records]
 
     def _advance_finality(
         self, finalized: FinalizedBlock | None, new_headers: list[BlockHeader]
-    ) -> list[Mutation]:
+    ) -> list[Operation]:
         state = self._state
         assert state.backfill_end_block is not None and state.finalized_block is not None
         new_hashes = {header.number: header.hash for header in new_headers}
@@ -316,7 +312,6 @@ class HeadFollower:
         def get_hash(number: int) -> bytes | None:
             return new_hashes.get(number) or state.get_block_hash(number)
 
-        mutations: list[Mutation] = []
         finalized_block = state.finalized_block
         if finalized is not None:
             number, block_hash = finalized
@@ -324,8 +319,6 @@ class HeadFollower:
                 finalized_block = max(
                     finalized_block, min(number, state.blocks[-1].number + len(new_headers))
                 )
-            if finalized_block > state.finalized_block:
-                mutations.append(SetFinalized(finalized_block))
         covered = min(self._find_first_missing(definition) for definition in state.definitions) - 1
         lag_limit = MAX_BACKFILL_LAG_BLOCKS if state.pending_definition else MAX_FOLLOWER_LAG_BLOCKS
         if finalized_block - covered > lag_limit:
@@ -333,8 +326,8 @@ class HeadFollower:
         backfill_end_block = min(finalized_block, covered)
         base_hash = get_hash(backfill_end_block)
         if backfill_end_block > state.backfill_end_block and base_hash is not None:
-            mutations.append(SetBase(BlockId(backfill_end_block, base_hash)))
-        return mutations
+            return [Finalize(finalized_block, BlockId(backfill_end_block, base_hash))]
+        return [Finalize(finalized_block)] if finalized_block > state.finalized_block else []
 
     def _handle_conflict(self, observation: Observation, conflict: BlockId) -> Steps[None]:
         assert observation.head is not None
@@ -361,7 +354,7 @@ class HeadFollower:
                 f"the blocks from {ancestor.number + 1} on are fetched again"
             )
         self._abandoned_hashes.extend(block.hash for block in state.blocks if block.number > ancestor.number)
-        yield Commit([Rollback(ancestor.number, ancestor.hash, reason, observation.unix_time)])
+        yield Commit([Reorg(ancestor, reason, observation.unix_time)])
         for view in self.views:
             view.conflict_time = None
         self.is_behind = True

@@ -2,10 +2,12 @@
 
 import asyncio
 import contextlib
+import time
 
 from chainfill.coordinator.committer import Committer
 from chainfill.coordinator.maintenance.event_counter import EventCounter
-from chainfill.metastore.manifest import ActivateDefinition, Mutation, RecordKind
+from chainfill.metastore.manifest import RecordKind
+from chainfill.metastore.operations import ActivateConfig, Operation
 from chainfill.metastore.replica import ChainReplica
 from chainfill.model.config.model import ChainDefinition
 from chainfill.storage import BlobStore, CorruptObjectError, MissingObjectError, ObjectStoreError
@@ -51,7 +53,7 @@ class CountDriver:
             await self._replica.report_corrupt_object(error.key)
             raise
 
-        def decide_mutations() -> list[Mutation]:
+        def decide_operations() -> list[Operation]:
             scope = RecordKind.EVENTS, counted.first_block, counted.last_block
             current = state.get_snapshot(definition)
             if (
@@ -65,9 +67,9 @@ class CountDriver:
             # In one entry, because a new block between two would need another count.
             return [counted, *(self._decide_activation(counted.last_block) if is_pending else [])]
 
-        return await self._committer.commit(decide_mutations)
+        return await self._committer.commit(decide_operations)
 
-    def _decide_activation(self, counted_block: int = -1) -> list[Mutation]:
+    def _decide_activation(self, counted_block: int = -1) -> list[Operation]:
         """The switch must not lower the watermark or the counted block, except to a new `end_block`."""
         active, pending = self._state.query_definition, self._state.pending_query_definition
         if active is None or pending is None:
@@ -75,4 +77,4 @@ class CountDriver:
         required = self._state.get_watermark(active)
         reached = max(counted_block, self._state.get_counted_block(pending))
         can_activate = required is None or reached >= required or reached == pending.end_block
-        return [ActivateDefinition()] if can_activate else []
+        return [ActivateConfig(time.time())] if can_activate else []

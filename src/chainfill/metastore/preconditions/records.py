@@ -1,0 +1,143 @@
+"""The preconditions of the operations that write one record: `Append`, `Compact` and `Repair`."""
+
+from collections import Counter
+from collections.abc import Iterable
+from itertools import pairwise
+
+from chainfill.metastore.coverage import get_gate_mask, select_sources
+from chainfill.metastore.manifest import ManifestEntry, ObjectBlob, RecordKind
+from chainfill.metastore.object_keys import get_object_generation
+from chainfill.metastore.operations import Append, Compact, FetchContext, Repair
+from chainfill.metastore.preconditions.pending_entry import PendingEntry, Rejection
+
+
+def check_append(entry: PendingEntry, append: Append) -> Rejection | None:
+    return (
+        check_branch(entry, append.record, append.context)
+        or check_writer(entry, append)
+        or check_gate(entry, append.record, append.context)
+        or check_overlap(entry, append.record)
+        or check_objects(entry, append.record)
+    )
+
+
+def check_compact(entry: PendingEntry, compact: Compact) -> Rejection | None:
+    return (
+        check_replaced_range(entry, compact.record, compact.replaced_ids)
+        or check_compacted_rows(entry, compact)
+        or check_objects(entry, compact.record)
+    )
+
+
+def check_repair(entry: PendingEntry, repair: Repair) -> Rejection | None:
+    return (
+        check_branch(entry, repair.record, repair.context)
+        or check_gate(entry, repair.record, repair.context)
+        or check_replaced_range(entry, repair.record, (repair.replaced_id,))
+        or check_objects(entry, repair.record)
+    )
+
+
+def check_branch(entry: PendingEntry, record: ManifestEntry, context: FetchContext) -> Rejection | None:
+    if entry.state.is_abandoned(context.branch_epoch, record.last_block):
+        return Rejection(
+            f"block {record.last_block} was rolled back after branch epoch {context.branch_epoch}"
+        )
+    if entry.get_block_hash(record.last_block) not in (None, record.last_block_hash):
+        return Rejection(f"block {record.last_block} has another hash on the stored branch")
+    return None
+
+
+def check_writer(entry: PendingEntry, append: Append) -> Rejection | None:
+    """Workers fetch by block number, which identifies a block only if it is finalized."""
+    limit = entry.tip_block if append.is_head else entry.state.backfill_end_block
+    if limit is None or append.record.last_block > limit:
+        name = "tip" if append.is_head else "backfill end block"
+        return Rejection(f"block {append.record.last_block} is above the {name} {limit}")
+    return None
+
+
+def check_gate(entry: PendingEntry, record: ManifestEntry, context: FetchContext) -> Rejection | None:
+    """A record that a child set filtered is complete only if that set was."""
+    state = entry.state
+    definition = next(
+        (item for item in state.definitions if item.version == context.definition_version), None
+    )
+    if definition is None:
+        return Rejection(f"config version {context.definition_version} is no longer in use")
+    frontier = context.frontier
+    for source in select_sources(definition, get_gate_mask(definition, record.kind, record.source_mask)):
+        committed = state.coverage.get_blocks(RecordKind.CHILDREN, source.fingerprint)
+        added = entry.added_coverage.get_blocks(RecordKind.CHILDREN, source.fingerprint)
+        for gap in committed.list_gaps(
+            source.start_block, min(record.last_block, source.discovery_end_block)
+        ):
+            frontier = min([frontier, *(first_block - 1 for first_block, _ in added.list_gaps(*gap))])
+    if frontier < record.last_block:
+        return Rejection(
+            f"children are known through block {frontier}, but the record ends at {record.last_block}"
+        )
+    return None
+
+
+def check_overlap(entry: PendingEntry, record: ManifestEntry) -> Rejection | None:
+    if entry.state.coverage.overlaps(record) or entry.added_coverage.overlaps(record):
+        return Rejection("the range is already committed")
+    return None
+
+
+def check_objects(entry: PendingEntry, record: ManifestEntry) -> Rejection | None:
+    """The garbage collector deletes unreferenced objects of older generations."""
+    for blob in record.blobs:
+        if (
+            isinstance(blob, ObjectBlob)
+            and get_object_generation(blob.key) < entry.state.object_generation - 1
+        ):
+            return Rejection(f"object {blob.key} is too old to be committed")
+    return None
+
+
+def check_replaced_range(
+    entry: PendingEntry, record: ManifestEntry, replaced_ids: tuple[str, ...]
+) -> Rejection | None:
+    """A replacement covers exactly the blocks of the records that it replaces, on their branch."""
+    if any(item not in entry.state.records or item in entry.removed_ids for item in replaced_ids):
+        return Rejection("a replaced record no longer exists")
+    replaced = [entry.state.records[record_id] for record_id in replaced_ids]
+    if (
+        any(item.kind is not record.kind for item in replaced)
+        or any(left.last_block + 1 != right.first_block for left, right in pairwise(replaced))
+        or (record.first_block, record.last_block) != (replaced[0].first_block, replaced[-1].last_block)
+        or record.last_block_hash != replaced[-1].last_block_hash
+    ):
+        return Rejection(
+            f"blocks {record.first_block} to {record.last_block} are not those of the replaced records"
+        )
+    return None
+
+
+def check_compacted_rows(entry: PendingEntry, compact: Compact) -> Rejection | None:
+    record, replaced = compact.record, [entry.state.records[item] for item in compact.replaced_ids]
+    if any(item.sources != record.sources for item in replaced):
+        return Rejection("the replaced records have other sources")
+    expected, found = _count_rows_by_mask(replaced), _count_rows_by_mask([record])
+    if found != expected:
+        return Rejection(
+            f"the segments of blocks {record.first_block} to {record.last_block} have {found.total()} rows, "
+            f"but their records list {expected.total()}; run `{_format_repair_command(entry, record)}`",
+            stalls_chain=True,
+        )
+    return None
+
+
+def _count_rows_by_mask(records: Iterable[ManifestEntry]) -> Counter[int]:
+    counts: Counter[int] = Counter()
+    for record in records:
+        for item in record.row_counts:
+            counts[item.source_mask] += item.count
+    return counts
+
+
+def _format_repair_command(entry: PendingEntry, record: ManifestEntry) -> str:
+    chain_name = entry.state.definitions[0].name
+    return f"chainfill repair {chain_name} --from-block {record.first_block} --to-block {record.last_block}"
