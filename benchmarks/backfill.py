@@ -24,6 +24,7 @@ from chainfill.testbed.resources import ResourceMonitor
 from chainfill.testbed.simulator import Simulator
 from chainfill.testbed.timeline import ChainTimeline, follow_backfill
 from chainfill.testbed.verification import split_blocks, verify_ranges
+from chainfill.testbed.waiting import WaitTimeoutError
 from chainfill.testbed.warm_up import compile_kernels
 
 MEBIBYTE = 1 << 20
@@ -37,7 +38,7 @@ def parse_cores(text):
     return [core for bound in bounds for core in range(int(bound[0]), int(bound[-1]) + 1)]
 
 
-def parse_options():
+def parse_options(arguments=None):
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     add = parser.add_argument
     add("--mode", choices=["run", "cluster"], default="cluster")
@@ -51,6 +52,7 @@ def parse_options():
     add("--simulator-nodes", type=int, default=4, help="simulator processes")
     add("--set", action="append", default=[], metavar="KEY=JSON", help="simulator setting")
     add("--endpoint", action="append", default=[], metavar="PROFILES", help="simulator endpoint")
+    add("--floor-seconds", type=float, help="set the rate limit at which the floor takes this long")
     add("--faults", action="store_true", help="kill one node at 40%% of the events, and reorganize at 70%%")
     add("--kill-node", default="node0", help="the node that --faults kills")
     add("--no-warmup", action="store_true", help="skip the untimed backfill that compiles the kernels")
@@ -58,7 +60,7 @@ def parse_options():
     add("--timeout", type=float, default=3600, help="seconds")
     add("--directory", type=Path, help="keep data and logs in this new directory")
     add("--json", type=Path, help="also write the figures and the progress samples to this file")
-    return parser.parse_args()
+    return parser.parse_args(arguments)
 
 
 class FaultSchedule:
@@ -102,12 +104,37 @@ def compute_floor(chain, last_block):
     return min(floor["calls"] for floor in floors), seconds
 
 
-def verify_chain(indexer, timeline, thread_count):
+def set_rate_limit(timeline, floor_seconds):
+    chain = timeline.simulator
+    rate = compute_floor(chain, timeline.initial_head_block)[0] / floor_seconds
+    chain.post("provider", requests_per_second=rate / len(chain.get_status()["rpc_urls"]))
+
+
+def verify_chain(indexer, timeline, thread_count, timeout):
     """Return the number of events through the block that was the watermark at the finish."""
     chain = timeline.simulator
     last_block = min(timeline.status["watermark"], indexer.wait_for_paused_head(chain)["watermark"])
+    # Timestamps may follow the events. Version 0.1.0 reports no frontier, since there they never do.
+    indexer.wait_for_status(
+        lambda status: (status.get("timestamp_frontier", last_block) or 0) >= last_block,
+        f"timestamp_frontier {last_block}",
+        timeout,
+        chain.chain,
+    )
     block_ranges = split_blocks(0, last_block, 16 * thread_count)
     return verify_ranges(timeline.clients, [chain], block_ranges, thread_count)
+
+
+def sum_calls_by_method(counters):
+    return sum((Counter(counter["calls_by_method"]) for counter in counters), Counter())
+
+
+def describe_progress(timeline):
+    chain = timeline.simulator
+    return (
+        f"{timeline.event_count} of {chain.get('truth')['event_count']} events are saved, after the calls "
+        f"{chain.get('counters')['calls_by_method']}; the floor is {chain.get('floor')['calls']} calls"
+    )
 
 
 def run_benchmark(options, directory):
@@ -136,8 +163,10 @@ def run_benchmark(options, directory):
         faults = (
             FaultSchedule(indexer, simulator, timelines[0], options.kill_node) if options.faults else None
         )
-        for chain in simulator.chains:
-            chain.post("counters/reset")
+        for timeline in timelines:
+            if options.floor_seconds:
+                set_rate_limit(timeline, options.floor_seconds)
+            timeline.simulator.post("counters/reset")
 
         def check_indexer():
             indexer.process.check_running()
@@ -147,15 +176,23 @@ def run_benchmark(options, directory):
         start_time = time.time()
         indexer.start(wait=False)
         with ResourceMonitor(indexer) as monitor:
-            wall_seconds = follow_backfill(timelines, start_time, options.timeout, check_indexer)
+            try:
+                wall_seconds = follow_backfill(timelines, start_time, options.timeout, check_indexer)
+            except WaitTimeoutError:
+                raise WaitTimeoutError(
+                    f"timeout of {options.timeout:g} s: {describe_progress(timelines[0])}"
+                ) from None
         counters = [chain.get("counters") for chain in simulator.chains]
+        floors = [compute_floor(timeline.simulator, timeline.initial_head_block) for timeline in timelines]
+        for chain in simulator.chains:
+            chain.post("provider", requests_per_second=None)
 
         verification_start = time.time()
         event_count = sum(
-            verify_chain(indexer, timeline, options.verification_threads) for timeline in timelines
+            verify_chain(indexer, timeline, options.verification_threads, options.timeout)
+            for timeline in timelines
         )
         verification_seconds = time.time() - verification_start
-        floors = [compute_floor(timeline.simulator, timeline.initial_head_block) for timeline in timelines]
         floor_seconds = [seconds for _, seconds in floors if seconds]
         return {
             "options": {key: value for key, value in vars(options).items() if not isinstance(value, Path)},
@@ -170,7 +207,10 @@ def run_benchmark(options, directory):
             "stored_bytes": measure_stored_bytes(indexer),
             "calls": sum(counter["calls"] for counter in counters),
             "refused_calls": sum(counter["refused_calls"] for counter in counters),
-            "calls_by_method": sum((Counter(counter["calls_by_method"]) for counter in counters), Counter()),
+            "calls_by_method": sum_calls_by_method(counters),
+            "calls_by_method_until_verified": sum_calls_by_method(
+                chain.get("counters") for chain in simulator.chains
+            ),
             "logs_served": sum(counter["logs_served"] for counter in counters),
             "simulator_cpu_seconds": sum(counter["cpu_seconds"] for counter in counters),
             "floor_calls": sum(calls for calls, _ in floors),

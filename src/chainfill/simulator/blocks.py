@@ -14,7 +14,6 @@ from chainfill.simulator.columns import (
     compute_hash,
     compute_router,
     compute_sender,
-    compute_timestamp,
     identify_hash,
 )
 from chainfill.simulator.dialects import RefusalError
@@ -167,7 +166,7 @@ def describe_block(backend: Backend, reference: BlockReference | None, full: boo
         "number": hex(block),
         "hash": view.format_block_hash(block),
         "parentHash": view.format_parent_hash(block),
-        "timestamp": hex(compute_timestamp(branch, block)),
+        "timestamp": hex(view.compute_timestamp(block)),
         "logsBloom": format_header_bloom(chain, provider, block, content.rows),
         "miner": ZERO_HASH[:42],
         "nonce": ZERO_HASH[:18],

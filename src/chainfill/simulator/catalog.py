@@ -28,7 +28,7 @@ class Value(IntEnum):
 
 
 class Kind(IntEnum):
-    """A contract type. Each one but TOKEN is a source in the written config, under its name here."""
+    """A contract type. Each one but the tokens is a source in the written config, under its name here."""
 
     V2Factory = 0
     V2Pair = 1
@@ -38,6 +38,7 @@ class Kind(IntEnum):
     LendingProvider = 5
     LendingPool = 6
     Token = 7
+    WrappedToken = 8
 
 
 @dataclass(frozen=True)
@@ -164,12 +165,19 @@ _SHAPES = (
         "uint256 amount AMOUNT, bool useATokens FLAG",
     ),
     (Kind.Token, "Transfer", "address indexed from ROUTER, address indexed to WALLET, uint256 value AMOUNT"),
+    (
+        Kind.WrappedToken,
+        "Approval",
+        "address indexed owner WALLET, address indexed spender ROUTER, uint256 value AMOUNT",
+    ),
+    (Kind.WrappedToken, "Deposit", "address indexed to ROUTER, uint256 value AMOUNT"),
+    (Kind.WrappedToken, "Withdrawal", "address indexed from ROUTER, uint256 value AMOUNT"),
 )
 
 EVENTS = tuple(_define_event(*shape) for shape in _SHAPES)
 EVENT_INDEXES = {(event.kind, event.name): index for index, event in enumerate(EVENTS)}
 TRANSFER = EVENT_INDEXES[Kind.Token, "Transfer"]
-"""The only event that no source declares. Pools emit it too."""
+"""No source declares this event or those after it. Pools emit it too."""
 
 FACTORY_RULES = {
     Kind.V2Pair: (Kind.V2Factory, "PairCreated", "pair"),
@@ -180,13 +188,14 @@ FACTORY_RULES = {
 """A child's kind -> its parent's kind, the creation event and the parameter with its address."""
 
 ALL_EVENTS_MASK = (1 << len(EVENTS)) - 1
-DECLARED_EVENTS_MASK = ALL_EVENTS_MASK & ~(1 << TRANSFER)
+DECLARED_EVENTS_MASK = (1 << TRANSFER) - 1
 CREATION_EVENTS_MASK = sum(1 << EVENT_INDEXES[kind, name] for kind, name, _ in FACTORY_RULES.values())
 
 _OPERATIONS = {
     Kind.V2Pair: ["Sync Swap"] * 12 + ["Sync Mint"] * 2 + ["Sync Burn", "Transfer"],
     Kind.V3Pool: ["Swap"] * 13 + ["Mint"] * 2 + ["Burn"],
     Kind.LendingPool: ["Supply"] * 6 + ["Withdraw"] * 4 + ["Borrow"] * 3 + ["Repay"] * 3,
+    Kind.WrappedToken: ["Transfer"] * 8 + ["Approval"] * 5 + ["Deposit"] * 2 + ["Withdrawal"],
 }
 _EVENTS_AROUND_CREATION = {
     Kind.V2Pair: ("Sync", "Mint"),

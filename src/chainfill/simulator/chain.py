@@ -31,6 +31,7 @@ from chainfill.simulator.primitives import derive_key, kernel
 from chainfill.simulator.sampling import is_sampled
 from chainfill.simulator.settings import SimulatedChainSettings
 from chainfill.simulator.timeline import Ancestry
+from chainfill.simulator.timestamps import build_schedule, compute_timestamp
 
 
 @dataclass(frozen=True)
@@ -54,6 +55,7 @@ class Chain:
         self._skipped_blocks = list_skipped_blocks(layout_seed, settings.chain)
         self.tables = build_tables(layout_seed, settings.chain, self._skipped_blocks)
         self.seed = self.tables.seed
+        self.schedule = build_schedule(self.seed, settings.chain)
         self.max_block_rows = 3 * self.tables.max_step_count
         self.everything = Selection(np.ones(len(self.tables.kinds), np.bool_))
         self.get_view = lru_cache(maxsize=8)(lambda ancestry: BranchView(self, ancestry))
@@ -76,7 +78,7 @@ class Chain:
 def _label_rows(rows: Rows, first_matching_blocks: NDArray[np.int64]) -> NDArray[np.bool_]:
     labels = np.empty(len(rows), np.bool_)
     for index in range(len(rows)):
-        is_declared = rows[index, EVENT] != TRANSFER
+        is_declared = rows[index, EVENT] < TRANSFER
         labels[index] = is_declared & (rows[index, BLOCK] >= first_matching_blocks[rows[index, CONTRACT]])
     return labels
 
@@ -103,6 +105,9 @@ class BranchView:
     def get_branch(self, block: int) -> int:
         """The branch on which `block` was produced."""
         return self._ancestry[bisect_right(self._first_blocks, block) - 1].branch
+
+    def compute_timestamp(self, block: int) -> int:
+        return compute_timestamp(self.chain.schedule, self.get_branch(block), block)
 
     def format_block_hash(self, block: int) -> str:
         return self.chain.format_hash(self.get_branch(block), block)

@@ -27,11 +27,11 @@ from chainfill.simulator.generator import (
     draw_rank,
 )
 from chainfill.simulator.primitives import derive_key, get_address, inline_kernel, kernel, store_word
+from chainfill.simulator.timestamps import DEFAULT_SCHEDULE, Schedule, compute_timestamp
 
 Word = tuple[int, int, int, int]
 """32 bytes as signed big-endian integers, the most significant first."""
 
-GENESIS_TIMESTAMP = 1_700_000_000
 BLOCK_SLOT = 0xFFFF
 """The transaction index that stands for the block itself in `compute_hash`."""
 
@@ -58,12 +58,6 @@ class LogColumns(NamedTuple):
     topics: NDArray[np.uint8]
     data_offsets: NDArray[np.int64]
     data: NDArray[np.uint8]
-
-
-@inline_kernel
-def compute_timestamp(branch: int, block: int) -> int:
-    """Independent of the wall clock, so that a seed always has the same digest."""
-    return GENESIS_TIMESTAMP + 2 * block + (branch & 1)
 
 
 @inline_kernel
@@ -160,20 +154,21 @@ def store_words(address: int, word: Word) -> int:
 
 
 @kernel
-def fill_columns(seed: int, rows: Rows, columns: LogColumns) -> None:
+def fill_columns(seed: int, schedule: Schedule, rows: Rows, columns: LogColumns) -> None:
     block_hashes, transaction_hashes = get_address(columns.block_hash), get_address(columns.transaction_hash)
     addresses, topics = get_address(columns.address), get_address(columns.topics)
     data_start = data = get_address(columns.data)
-    block = branch = -1
+    block = branch = timestamp = -1
     block_hash = (block, block, block, block)
     for index in range(len(rows)):
         if rows[index, BLOCK] != block or rows[index, BRANCH] != branch:
             block, branch = rows[index, BLOCK], rows[index, BRANCH]
             block_hash = compute_hash(seed, branch, block, BLOCK_SLOT)
+            timestamp = compute_timestamp(schedule, branch, block)
         event, key, child = np.uint64(rows[index, EVENT]), rows[index, KEY], rows[index, CHILD]
         indexed_count = EVENT_SIZES[event, 0]
         columns.block_number[index] = block
-        columns.block_timestamp[index] = compute_timestamp(branch, block)
+        columns.block_timestamp[index] = timestamp
         columns.transaction_index[index] = rows[index, TRANSACTION]
         columns.log_index[index] = rows[index, LOG_INDEX]
         columns.topic_count[index] = 1 + indexed_count
@@ -219,7 +214,7 @@ def allocate_columns(row_count: int, data_size: int) -> LogColumns:
     )
 
 
-def compute_columns(seed: int, rows: Rows) -> LogColumns:
+def compute_columns(seed: int, rows: Rows, schedule: Schedule = DEFAULT_SCHEDULE) -> LogColumns:
     columns = allocate_columns(len(rows), count_data_bytes(rows))
-    fill_columns(seed, rows, columns)
+    fill_columns(seed, schedule, rows, columns)
     return columns

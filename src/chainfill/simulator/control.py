@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 
 from chainfill.simulator import truth
 from chainfill.simulator.catalog import Kind
-from chainfill.simulator.columns import compute_timestamp, identify_hash
+from chainfill.simulator.columns import identify_hash
 from chainfill.simulator.config_file import format_config
 from chainfill.simulator.dialects import DEFAULT_ERRORS
 from chainfill.simulator.floor import compute_floor
@@ -169,7 +169,7 @@ class ChainControl:
                 "number": number,
                 "hash": view.format_block_hash(number),
                 "parent_hash": view.format_parent_hash(number),
-                "timestamp": compute_timestamp(view.get_branch(number), number),
+                "timestamp": view.compute_timestamp(number),
                 "branch": view.get_branch(number),
             }
             for number in numbers

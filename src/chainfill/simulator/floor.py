@@ -1,11 +1,11 @@
 """The provider's floor: the fewest `eth_getLogs` calls that its caps allow for a range.
 
 Both plans are given perfect knowledge: exact densities, and every child's address in advance.
-`max_response_bytes` is ignored, which can only lower the result.
+`max_response_bytes` and `max_topics` are ignored, which can only lower the result.
 """
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 from numpy.typing import NDArray
@@ -76,6 +76,7 @@ class _Packer:
 
 def compute_floor(scope: Scope, provider: ProviderSettings) -> Floor:
     view = scope.view
+    scope = replace(scope, first_block=max(scope.first_block, view.chain.settings.first_block))
     block_count = max(scope.last_block - scope.first_block + 1, 0)
     topic_totals, event_totals = np.zeros((2, block_count + 1), np.int64)
     selection = Selection(view.chain.everything.contract_mask, DECLARED_EVENTS_MASK)

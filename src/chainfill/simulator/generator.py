@@ -27,6 +27,9 @@ FIRST_DECOY = FIRST_TOKEN + TOKEN_COUNT
 FIRST_CHILD = FIRST_DECOY + DECOY_COUNT
 """Contracts are numbered: factories, tokens, decoy pools, then children in order of creation."""
 
+BURST_POOL, BURST_RATE, REPLAY_COUNT, BACKGROUND_RATE = range(4)
+"""The columns of `Tables.window_extras`."""
+
 RATE_UNIT = 1 << 24
 SHARE_UNIT = 1 << 10
 LOG_INDEX_PER_TRANSACTION = 1
@@ -48,6 +51,9 @@ class Tables(NamedTuple):
     """Operations that each block of the window has at least."""
     window_rates: NDArray[np.int64]
     """Mean further operations per block, in units of 1 / RATE_UNIT."""
+    window_extras: NDArray[np.int64]
+    """By window, the further operations of particular contracts. Empty if the chain has none."""
+    replay_pool: int
     kinds: NDArray[np.uint8]
     parents: NDArray[np.int64]
     creation_blocks: NDArray[np.int64]
@@ -131,6 +137,8 @@ def generate_rows(
         steps[3],
         steps[4],
     )
+    extras = tables.window_extras
+    burst_count = replay_count = background_count = 0
     window = _find_last(tables.window_starts, first_block)
     next_child = max(_find_last(creation_blocks, first_block - 1) + 1, FIRST_CHILD)
     block = first_block - 1
@@ -147,6 +155,13 @@ def generate_rows(
         operation_count = _count_operations(
             block_key, tables.window_minimums[window], tables.window_rates[window]
         )
+        if len(extras):
+            burst_count = _count_operations(derive_key(~block_key, 1), 0, extras[window, BURST_RATE])
+            replay_count = extras[window, REPLAY_COUNT]
+            background_count = _count_operations(
+                derive_key(~block_key, 2), 0, extras[window, BACKGROUND_RATE]
+            )
+            operation_count += burst_count + replay_count + background_count
         first_creation = (((block_key >> 40) & 0xFFFF) * (operation_count + 1)) >> 16
         creation_stop = first_creation + next_child - first_created
         step_count = operation_count + next_child - first_created
@@ -157,6 +172,19 @@ def generate_rows(
             contracts[step] = _pick_contract(
                 random, next_child - FIRST_CHILD, noise_threshold, decoy_threshold
             )
+        # Drawing without replacement spreads exactly the counted extra operations over the block.
+        for index in range(operation_count if burst_count + replay_count + background_count else 0):
+            step = index if index < first_creation else index + creation_stop - first_creation
+            draw = ((derive_key(randoms[step], 0) & 0xFFFFFFFF) * (operation_count - index)) >> 32
+            if draw < burst_count:
+                contracts[step] = extras[window, BURST_POOL]
+                burst_count -= 1
+            elif draw < burst_count + replay_count:
+                contracts[step] = tables.replay_pool
+                replay_count -= 1
+            elif draw < burst_count + replay_count + background_count:
+                contracts[step] = FIRST_TOKEN + draw_rank(randoms[step] >> 20, TOKEN_COUNT)
+                background_count -= 1
         for step in range(first_creation, creation_stop):
             contracts[step] = first_created + step - first_creation
 

@@ -51,7 +51,7 @@ def _malform_unrelated_logs(chain: Chain, rows: Rows, logs: list[dict[str, Any]]
 def render_endpoint_logs(
     chain: Chain, provider: ProviderSettings, numbering: Numbering, rows: Rows
 ) -> memoryview:
-    rendered = render_logs(chain.seed, rows, provider.timestamp_form)
+    rendered = render_logs(chain.seed, chain.schedule, rows, provider.timestamp_form)
     has_offsets = numbering.transaction_offset or numbering.log_offset
     if not (has_offsets or provider.irregularities or provider.malformed_unrelated_share):
         return rendered

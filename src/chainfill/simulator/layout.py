@@ -6,7 +6,14 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from chainfill.simulator.catalog import FACTORY_RULES, TRANSFER, Kind
+from chainfill.simulator.catalog import FACTORY_RULES, OPERATION_SIZES, TRANSFER, Kind
+from chainfill.simulator.density import (
+    StepFunction,
+    draw_blocks,
+    draw_bursts,
+    draw_densities,
+    replay_density_series,
+)
 from chainfill.simulator.generator import (
     COLUMN_COUNT,
     CONTRACT,
@@ -14,6 +21,7 @@ from chainfill.simulator.generator import (
     EVENT,
     FIRST_CHILD,
     FIRST_DECOY,
+    FIRST_TOKEN,
     RATE_UNIT,
     SHARE_UNIT,
     Tables,
@@ -26,7 +34,6 @@ NEVER = 1 << 60
 MAX_OPERATIONS_PER_BLOCK = 30_000
 """Keeps transaction indexes within the 16 bits that a transaction hash has for them."""
 
-WINDOW_COUNT = 1024
 LIVE_BLOCK_COUNT = 256
 """Blocks below the initial head that already have the live density and creation interval."""
 LIVE_CHILD_COUNT = 50_000
@@ -77,29 +84,13 @@ def find_existing_blocks(skipped_blocks: NDArray[np.int64], blocks: Any, step: i
     return blocks
 
 
-def _draw_densities(random: np.random.Generator, window_count: int, ratio: float) -> NDArray[np.float64]:
-    """Relative densities from 1 to `ratio`: growth, with long and short swings."""
-    positions = np.linspace(0, 1, window_count)
-    level = 2 * positions
-    for knot_count, amplitude in ((7, 1.0), (40, 0.6), (300, 0.3)):
-        level += amplitude * np.interp(positions, np.linspace(0, 1, knot_count), random.random(knot_count))
-    # Rounding hides differences in the last bit between the vector units of different machines.
-    densities: NDArray[np.float64] = ratio ** ((level - level.min()) / (np.ptp(level) or 1))
-    return densities.round(3)
-
-
 def _draw_creation_blocks(
-    random: np.random.Generator,
-    settings: ChainSettings,
-    boundaries: NDArray[np.int64],
-    densities: NDArray[np.float64],
+    random: np.random.Generator, settings: ChainSettings, densities: StepFunction
 ) -> NDArray[np.int64]:
-    live_start = int(boundaries[-1])
-    cumulative = np.concatenate([[0], np.cumsum(np.sqrt(densities) * np.diff(boundaries))])
-    blocks = np.interp(random.random(settings.child_count) * cumulative[-1], cumulative, boundaries)
-    history = np.maximum(blocks.astype(np.int64), 1)
+    history_start, live_start = densities.boundaries[[0, -1]]
+    history = draw_blocks(random, densities, settings.child_count)
     # Pools exist from the start, so that the earliest ranges have events too.
-    history[:8] = np.minimum(boundaries[0] + np.arange(8), live_start - 1)[: len(history)]
+    history[:8] = np.minimum(history_start + np.arange(8), live_start - 1)[: len(history)]
     parts = [history, np.array([NEVER])]
     if settings.pinned_creation_block is not None:
         parts.append(np.array([settings.pinned_creation_block]))
@@ -121,6 +112,8 @@ def _draw_contracts(
     """The kind and the parent of each contract. Moves some of `child_blocks` to the parent's block."""
     kinds = np.full(FIRST_CHILD + len(child_blocks), Kind.Token, np.uint8)
     kinds[: 2 * len(FACTORY_KINDS)] = FACTORY_KINDS * 2
+    if settings.background_logs_per_block:
+        kinds[FIRST_TOKEN:FIRST_DECOY:2] = Kind.WrappedToken
     kinds[FIRST_DECOY:FIRST_CHILD] = _draw_pool_kinds(random, settings, DECOY_COUNT)
     kinds[FIRST_CHILD:] = _draw_pool_kinds(random, settings, len(child_blocks))
     is_nested = settings.nested and "lending" in settings.factories
@@ -164,10 +157,14 @@ def _add_decoy_children(
 
 
 def _set_windows(
-    tables: Tables, starts: NDArray[np.int64], minimums: NDArray[np.int64], rates: NDArray[np.float64]
+    tables: Tables,
+    starts: NDArray[np.int64],
+    minimums: NDArray[np.int64],
+    rates: NDArray[np.float64],
+    max_extra_count: float = 0,
 ) -> Tables:
     creation_count = np.unique_counts(tables.creation_blocks[FIRST_CHILD:]).counts.max()
-    max_step_count = int((minimums + 2 * rates).max() + 2 + creation_count)
+    max_step_count = int((minimums + 2 * rates).max() + 2 + creation_count + max_extra_count)
     if max_step_count > MAX_OPERATIONS_PER_BLOCK:
         raise SimulatorError(
             f"A block would have more than {MAX_OPERATIONS_PER_BLOCK:,} operations. Raise chain.block_count,"
@@ -198,15 +195,82 @@ def _measure_events_per_operation(tables: Tables, settings: ChainSettings, block
     return event_count / (operation_count * len(blocks)) or 1.0
 
 
+def _find_replay_pool(settings: ChainSettings, kinds: NDArray[np.uint8]) -> int:
+    """The first V3 pool. It is among the first children, whose numbers no decoy child shifts."""
+    if settings.density_file is None:
+        return 0
+    for index in np.flatnonzero(
+        kinds[FIRST_CHILD:][: min(settings.child_count, len(POOL_KINDS))] == Kind.V3Pool
+    ):
+        return FIRST_CHILD + int(index)
+    raise SimulatorError(
+        'chain.density_file needs a V3 pool: set chain.factories=["v3"] and chain.child_count=1'
+    )
+
+
+def _draw_burst_pools(
+    random: np.random.Generator, tables: Tables, settings: ChainSettings, bursts: StepFunction
+) -> StepFunction:
+    """For each burst, any declared pool that exists at its start, or else the first child."""
+    is_pool = np.isin(tables.kinds, [kind for kind, _ in POOL_KINDS.values()])
+    pools = np.flatnonzero(is_pool & find_matching_contracts(tables, settings, np.ones_like(is_pool)))
+    pool_counts = np.searchsorted(tables.creation_blocks[pools], bursts.boundaries[:-1], side="right")
+    indexes = (random.random(len(pool_counts)) * pool_counts).astype(np.int64)
+    return StepFunction(bursts.boundaries, np.append(pools, FIRST_CHILD)[indexes])
+
+
+def _lay_out_operations(
+    random: np.random.Generator,
+    tables: Tables,
+    settings: ChainSettings,
+    densities: StepFunction,
+    skipped_blocks: NDArray[np.int64],
+) -> Tables:
+    """Set the windows, so that the chain has about `event_count` events."""
+    boundaries, live_start = densities.boundaries, int(densities.boundaries[-1])
+    weights = densities.values * np.diff(boundaries)
+    sample_blocks = random.choice(boundaries[:-1], 200, p=weights / weights.sum()).tolist()
+    events_per_operation = _measure_events_per_operation(tables, settings, sample_blocks)
+    live_event_count = (settings.block_count + 1 - live_start) * settings.live_events_per_block
+    # A creation brings its own log and, on average, 1.5 logs of the child.
+    history_event_count = max(settings.event_count - 2.5 * settings.child_count - live_event_count, 0)
+    history_rates = densities.values * (history_event_count * (1 - settings.burst_share)) / weights.sum()
+    events = StepFunction(
+        np.append(boundaries, NEVER), np.append(history_rates, settings.live_events_per_block)
+    )
+    bursts = draw_bursts(random, densities, settings, history_event_count * settings.burst_share)
+    replay = replay_density_series(int(tables.creation_blocks[tables.replay_pool]) + 1, live_start, settings)
+
+    large_blocks = np.array(settings.large_blocks, np.int64)
+    single_blocks = np.concatenate([large_blocks, skipped_blocks])
+    starts = np.unique(
+        np.concatenate(
+            [[0], boundaries, bursts.boundaries, replay.boundaries, single_blocks, single_blocks + 1]
+        )
+    )
+    has_logs = (starts >= boundaries[0]) & ~np.isin(starts, skipped_blocks)
+    is_large = np.isin(starts, np.setdiff1d(large_blocks, skipped_blocks)) & (starts >= settings.first_block)
+    rates = events.evaluate(starts) / events_per_operation * (has_logs & ~is_large)
+    minimums = is_large * int(settings.large_block_events / events_per_operation)
+
+    burst_pools = _draw_burst_pools(random, tables, settings, bursts).evaluate(starts)
+    burst_rates = has_logs * bursts.evaluate(starts) / OPERATION_SIZES.mean(axis=1)[tables.kinds[burst_pools]]
+    replay_counts = has_logs * replay.evaluate(starts)
+    background_rates = has_logs * settings.background_logs_per_block
+    max_extra_count = (np.ceil(2 * burst_rates) + replay_counts + np.ceil(2 * background_rates)).max()
+    if max_extra_count:
+        columns = [burst_pools, burst_rates * RATE_UNIT, replay_counts, background_rates * RATE_UNIT]
+        tables = tables._replace(window_extras=np.column_stack(columns).astype(np.int64))
+    return _set_windows(tables, starts, minimums, rates, max_extra_count)
+
+
 def build_tables(seed: int, settings: ChainSettings, skipped_blocks: NDArray[np.int64]) -> Tables:
     random = np.random.default_rng(seed)
     history_start = settings.first_block + 1
     live_block_count = min(LIVE_BLOCK_COUNT, (settings.block_count - settings.first_block) // 4)
     live_start = settings.block_count + 1 - live_block_count
-    window_count = min(WINDOW_COUNT, live_start - history_start)
-    boundaries = history_start + np.arange(window_count + 1) * (live_start - history_start) // window_count
-    densities = _draw_densities(random, window_count, settings.density_ratio)
-    child_blocks = _draw_creation_blocks(random, settings, boundaries, densities)
+    densities = draw_densities(random, history_start, live_start, settings)
+    child_blocks = _draw_creation_blocks(random, settings, densities)
     child_blocks = find_existing_blocks(skipped_blocks, child_blocks, 1)
     kinds, parents = _draw_contracts(random, settings, child_blocks)
     noise_threshold = int(settings.noise_share * SHARE_UNIT)
@@ -220,27 +284,11 @@ def build_tables(seed: int, settings: ChainSettings, skipped_blocks: NDArray[np.
         window_starts=unset,
         window_minimums=unset,
         window_rates=unset,
+        window_extras=np.zeros((0, 4), np.int64),
+        replay_pool=_find_replay_pool(settings, kinds),
         kinds=kinds,
         parents=parents,
         creation_blocks=np.concatenate([np.zeros(FIRST_CHILD, np.int64), child_blocks]),
     )
     tables = _add_decoy_children(random, tables, settings, live_start)
-
-    weights = densities * np.diff(boundaries)
-    sample_blocks = random.choice(boundaries[:-1], 200, p=weights / weights.sum()).tolist()
-    events_per_operation = _measure_events_per_operation(tables, settings, sample_blocks)
-    live_event_count = live_block_count * settings.live_events_per_block
-    # A creation brings its own log and, on average, 1.5 logs of the child.
-    history_event_count = max(settings.event_count - 2.5 * settings.child_count - live_event_count, 0)
-    events_per_block = [0, *(densities * history_event_count / weights.sum()), settings.live_events_per_block]
-    rates = np.array(events_per_block) / events_per_operation
-
-    starts = np.concatenate([[0], boundaries])
-    large_blocks = np.setdiff1d(np.array(settings.large_blocks, np.int64), skipped_blocks)
-    single_blocks = np.concatenate([large_blocks, skipped_blocks])
-    window_starts = np.unique(np.concatenate([starts, single_blocks, single_blocks + 1]))
-    is_large = np.isin(window_starts, large_blocks)
-    rates = rates[np.searchsorted(starts, window_starts, side="right") - 1]
-    rates *= ~np.isin(window_starts, single_blocks)
-    minimums = is_large * int(settings.large_block_events / events_per_operation)
-    return _set_windows(tables, window_starts, minimums, rates)
+    return _lay_out_operations(random, tables, settings, densities, skipped_blocks)

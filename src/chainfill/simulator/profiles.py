@@ -71,6 +71,15 @@ CHAIN_PROFILES: dict[str, Overrides] = {
     "sparse": _define_chain(40_000_000, 1_000_000, 500, live_events_per_block=1),
     "range-cap": _define_chain(4_000_000, 2_000_000, 8_000) | _define_provider(max_block_range=2_000),
     "decoys": _define_chain(1_000_000, 4_000_000, 3_000, decoy_share=0.8),
+    "bursty": {"chain": {"density_ratio": 10, "epoch_count": 200, "burst_share": 0.2}},
+    "one-pool": {
+        "chain": {"event_count": 0, "child_count": 1, "factories": ["v3"], "live_creation_interval": 0}
+    },
+    "active-background": {"chain": {"background_logs_per_block": 3}},
+    "no-background": {"chain": {"background_logs_per_block": 0, "noise_share": 0, "decoy_share": 0}},
+    "fixed-timestamps": {"chain": {"timestamp_schedule": "fixed"}},
+    "slot-timestamps": {"chain": {"timestamp_schedule": "slots", "slot_ms": 12_000}},
+    "irregular-timestamps": {"chain": {"timestamp_schedule": "irregular"}},
     "nested": {"chain": {"nested": True}},
     "large-block": {"chain": {"large_blocks": [7_777]}},
     "reorgs": {"chain": {"reorg_interval": 5}},

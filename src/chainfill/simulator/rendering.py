@@ -24,6 +24,7 @@ from chainfill.simulator.primitives import (
     store_text,
 )
 from chainfill.simulator.timeline import ORPHAN_BRANCH
+from chainfill.simulator.timestamps import Schedule
 
 TIMESTAMP_FORMS = ("hex", "number", "zero", "absent")
 MAX_BYTES_WITHOUT_DATA = 720
@@ -84,21 +85,28 @@ def _store_logs(position: int, logs: LogColumns, removed: NDArray[np.bool_], for
 
 @kernel
 def _render_array(
-    seed: int, rows: Rows, removed: NDArray[np.bool_], form: int, output: NDArray[np.uint8]
+    seed: int,
+    schedule: Schedule,
+    rows: Rows,
+    removed: NDArray[np.bool_],
+    form: int,
+    output: NDArray[np.uint8],
 ) -> int:
     logs = allocate_columns(CHUNK_ROWS, CHUNK_DATA_BYTES)
     position = store_text(get_address(output), "[")
     for start in range(0, len(rows), CHUNK_ROWS):
-        fill_columns(seed, rows[start : start + CHUNK_ROWS], logs)
+        fill_columns(seed, schedule, rows[start : start + CHUNK_ROWS], logs)
         position = _store_logs(position, logs, removed[start : start + CHUNK_ROWS], form)
     return store_text(position - (len(rows) > 0), "]") - get_address(output)
 
 
-def render_logs(seed: int, rows: Rows, timestamp_form: str) -> memoryview:
+def render_logs(seed: int, schedule: Schedule, rows: Rows, timestamp_form: str) -> memoryview:
     """The logs of `ORPHAN_BRANCH` are marked as removed."""
     output = np.empty(2 + MAX_BYTES_WITHOUT_DATA * len(rows) + 2 * count_data_bytes(rows), np.uint8)
     removed = rows[:, BRANCH] == ORPHAN_BRANCH
-    return output.data[: _render_array(seed, rows, removed, TIMESTAMP_FORMS.index(timestamp_form), output)]
+    return output.data[
+        : _render_array(seed, schedule, rows, removed, TIMESTAMP_FORMS.index(timestamp_form), output)
+    ]
 
 
 @kernel

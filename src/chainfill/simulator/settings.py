@@ -53,6 +53,21 @@ class ChainSettings(Struct, frozen=True, forbid_unknown_fields=True):
     """Approximate number of matching logs at or below `block_count`."""
     child_count: Annotated[int, Meta(ge=0, le=4_000_000)] = 300
     density_ratio: Annotated[float, Meta(ge=1, le=1e9)] = 1000
+    epoch_count: Annotated[int, Meta(ge=0, le=1_000_000)] = 0
+    """Runs of random length, each of which multiplies the density by its own log-normal level."""
+    epoch_sigma: Annotated[float, Meta(ge=0, le=4)] = 1
+    empty_epoch_share: Annotated[float, Meta(ge=0, lt=1)] = 0.1
+    empty_epoch_level: Share = 0
+    burst_share: Share = 0
+    """Share of the events that are in bursts, each of which is that of one pool."""
+    burst_count: Annotated[int, Meta(ge=1, le=1_000_000)] = 3_000
+    burst_blocks: Annotated[int, Meta(ge=1, le=MAX_BLOCK_COUNT)] = 100
+    """The median length of a burst."""
+    density_file: str | None = None
+    """A CSV file of `block_number,count`. The first V3 pool emits these events too, from its creation."""
+    density_multiplier: Annotated[int, Meta(ge=1, le=10_000)] = 1
+    background_logs_per_block: Annotated[float, Meta(ge=0, le=5_000)] = 0
+    """Logs of undeclared contracts and events, at the same mean rate everywhere, also in empty epochs."""
     decoy_share: Annotated[float, Meta(ge=0, le=0.99)] = 0.2
     """Share of the logs with a declared topic that come from undeclared contracts."""
     noise_share: Annotated[float, Meta(ge=0, le=0.99)] = 0.2
@@ -74,6 +89,11 @@ class ChainSettings(Struct, frozen=True, forbid_unknown_fields=True):
     """Blocks between creations near and above the initial head; 0 for no creations."""
     block_time: Duration = 2
     """Wall-clock seconds per new block; 0 leaves mining to the control API."""
+    timestamp_schedule: Literal["by_branch", "fixed", "slots", "irregular"] = "by_branch"
+    """`by_branch` is `fixed`, but 1 s later on odd branches. `irregular` has exponential intervals."""
+    slot_ms: Annotated[int, Meta(ge=1, le=20_000)] = 2_000
+    missed_slot_share: Annotated[float, Meta(ge=0, le=0.5)] = 0.01
+    """Applies to `slots`."""
     finality_depth: Count = 64
     reorg_interval: Duration = 0
     """Mean seconds between random reorgs; 0 disables them. They stay above finality."""

@@ -15,7 +15,7 @@ import psutil
 from numpy.typing import NDArray
 
 from chainfill.simulator.catalog import EVENT_KINDS, EVENTS, Kind, Parameter
-from chainfill.simulator.chain import BranchView
+from chainfill.simulator.chain import BranchView, Chain
 from chainfill.simulator.columns import (
     CHUNK_DATA_BYTES,
     CHUNK_ROWS,
@@ -27,6 +27,7 @@ from chainfill.simulator.digest import Digest, extend_digest
 from chainfill.simulator.generator import BLOCK, COLUMN_COUNT, EVENT, Rows
 from chainfill.simulator.primitives import kernel
 from chainfill.simulator.settings import SimulatorError
+from chainfill.simulator.timestamps import Schedule
 
 MAX_LISTED_EVENTS = 200_000
 MIN_BLOCKS_PER_PART = 5_000
@@ -57,13 +58,18 @@ def count_by_block(rows: Rows, first_block: int, counts: NDArray[np.int64]) -> N
 
 @kernel
 def _digest_rows(
-    seed: int, rows: Rows, timestamps: bool, indexes: bool, event_counts: NDArray[np.int64]
+    seed: int,
+    schedule: Schedule,
+    rows: Rows,
+    timestamps: bool,
+    indexes: bool,
+    event_counts: NDArray[np.int64],
 ) -> np.uint64:
     logs = allocate_columns(CHUNK_ROWS, CHUNK_DATA_BYTES)
     value = np.uint64(0)
     for start in range(0, len(rows), CHUNK_ROWS):
         chunk = rows[start : start + CHUNK_ROWS]
-        fill_columns(seed, chunk, logs)
+        fill_columns(seed, schedule, chunk, logs)
         for index in range(len(chunk)):
             event_counts[chunk[index, EVENT]] += 1
             logs.block_timestamp[index] *= timestamps
@@ -113,13 +119,14 @@ def compute_truth(
     scope: Scope, timestamps: bool = True, indexes: bool = True
 ) -> tuple[Digest, dict[str, int]]:
     """The digest of the events in `scope`, and their number by source."""
+    chain = scope.view.chain
 
     def digest_part(part: Scope) -> tuple[Digest, NDArray[np.int64]]:
         digest = Digest()
         counts = np.zeros(len(EVENTS), np.int64)
         for rows in part.iterate_events():
             digest += Digest(
-                len(rows), int(_digest_rows(part.view.chain.seed, rows, timestamps, indexes, counts))
+                len(rows), int(_digest_rows(chain.seed, chain.schedule, rows, timestamps, indexes, counts))
             )
         return digest, counts
 
@@ -156,8 +163,8 @@ def _format_argument(parameter: Parameter, word: bytes) -> str | bool:
     return bool(number) if parameter.type == "bool" else str(number)
 
 
-def _describe_rows(seed: int, rows: Rows, raw: bool) -> Iterator[dict[str, Any]]:
-    logs = compute_columns(seed, rows)
+def _describe_rows(chain: Chain, rows: Rows, raw: bool) -> Iterator[dict[str, Any]]:
+    logs = compute_columns(chain.seed, rows, chain.schedule)
     for index, event_index in enumerate(rows[:, EVENT].tolist()):
         shape = EVENTS[event_index]
         topics = [topic.tobytes() for topic in logs.topics[index, : logs.topic_count[index]]]
@@ -198,7 +205,7 @@ def list_events(scope: Scope, raw: bool = False) -> list[dict[str, Any]]:
             raise SimulatorError(
                 f"Blocks {scope.first_block} to {scope.last_block} have over {MAX_LISTED_EVENTS:,} events"
             )
-    return [event for rows in parts for event in _describe_rows(scope.view.chain.seed, rows, raw)]
+    return [event for rows in parts for event in _describe_rows(scope.view.chain, rows, raw)]
 
 
 def find_children(scope: Scope) -> NDArray[np.int64]:
