@@ -5,6 +5,7 @@ import json
 import os
 import shutil
 import signal
+import socket
 import time
 
 import aiohttp
@@ -12,6 +13,8 @@ import msgspec
 
 from chainfill.metastore.backends.etcd.client import EtcdClient, create_tls_context
 from chainfill.metastore.backends.etcd.messages import DeleteRange, Operation, Put, TransactionRequest
+from chainfill.settings import EtcdLocation
+from chainfill.supervisor.binaries import find_program
 from chainfill.supervisor.data_directory import read_store_locations
 from chainfill.testbed.ports import PortRange
 from chainfill.testbed.processes import CHAINFILL_COMMAND, BackgroundProcess
@@ -32,17 +35,35 @@ chains.unused = {{ addresses = "*" }}
 """
 
 
-async def call_gateway(location, method, request, timeout):
+async def call_gateway(location, method, request, timeout, headers=None):
     """Call the first member through etcd's JSON gateway, which is independent of `etcd_messages`."""
     context = create_tls_context(location)
     context.set_alpn_protocols(["http/1.1"])
     async with (
         aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(timeout), raise_for_status=True) as session,
         session.post(
-            f"{location.urls[0]}/v3/{method}", data=msgspec.json.encode(request), ssl=context
+            f"{location.urls[0]}/v3/{method}", data=msgspec.json.encode(request), ssl=context, headers=headers
         ) as response,
     ):
         return await response.json()
+
+
+async def start_etcd_with_login(testbed, port, password, *options):
+    """Start an etcd that is no chainfill node on `port` and the next, with the user root. Return its URL."""
+    url = f"http://127.0.0.1:{port}"
+    command = [await find_program("etcd"), f"--data-dir={testbed.directory / 'etcd'}", "--bcrypt-cost=4"]
+    command += [f"--listen-client-urls={url}", f"--advertise-client-urls={url}"]
+    command += [f"--listen-peer-urls=http://127.0.0.1:{port + 1}", *options]
+    testbed.call_on_exit(BackgroundProcess(command, testbed.directory / "etcd.log").kill)
+    wait_until(lambda: socket.create_connection(("127.0.0.1", port)).close() is None, "etcd")
+    for method, request in {
+        "user/add": {"name": "root", "password": password},
+        "role/add": {"name": "root"},
+        "user/grant": {"user": "root", "role": "root"},
+        "enable": {},
+    }.items():
+        await call_gateway(EtcdLocation((url,)), f"auth/{method}", request, START_TIMEOUT)
+    return url
 
 
 async def write_value(client, url, key, value):

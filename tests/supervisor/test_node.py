@@ -1,7 +1,6 @@
 """`chainfill node`: machines with different roles, existing stores, and closed internal ports."""
 
 import dataclasses
-import socket
 import ssl
 import subprocess
 import urllib.error
@@ -13,14 +12,17 @@ import pytest
 from chainfill.metastore.connect import create_metadata_store
 from chainfill.metastore.store import MetadataUnavailableError
 from chainfill.protocol import WORKER_PATH
-from chainfill.settings import EtcdLocation
 from chainfill.supervisor.binaries import find_program
 from chainfill.supervisor.topology import Service
 from chainfill.testbed.api_client import ApiClient
-from chainfill.testbed.processes import BackgroundProcess
 from chainfill.testbed.verification import split_blocks, verify_ranges
 from chainfill.testbed.waiting import wait_until
-from tests.supervisor.nodes import START_TIMEOUT, NodeCluster, assert_watch_delivers_changes, call_gateway
+from tests.supervisor.nodes import (
+    START_TIMEOUT,
+    NodeCluster,
+    assert_watch_delivers_changes,
+    start_etcd_with_login,
+)
 
 
 def assert_indexes_chain(node, chain):
@@ -63,24 +65,7 @@ async def test_existing_etcd_with_a_login_and_existing_bucket(testbed):
     cluster = NodeCluster(testbed, peer_count=1, roles="metadata,storage", config_path=simulator.config_path)
     cluster.start().peers[0].wait_for_log("Garage on n0 is ready")
     bucket = cluster.peers[0].stores.objects
-    url, peer_url = (f"http://127.0.0.1:{cluster.first_port + offset}" for offset in (190, 191))
-    command = [await find_program("etcd"), f"--data-dir={testbed.directory / 'etcd'}", "--bcrypt-cost=4"]
-    command += [
-        f"--listen-client-urls={url}",
-        f"--advertise-client-urls={url}",
-        f"--listen-peer-urls={peer_url}",
-    ]
-    testbed.call_on_exit(BackgroundProcess(command, testbed.directory / "etcd.log").kill)
-    wait_until(
-        lambda: socket.create_connection(("127.0.0.1", cluster.first_port + 190)).close() is None, "etcd"
-    )
-    for method, request in {
-        "user/add": {"name": "root", "password": "pass:word"},
-        "role/add": {"name": "root"},
-        "user/grant": {"user": "root", "role": "root"},
-        "enable": {},
-    }.items():
-        await call_gateway(EtcdLocation((url,)), f"auth/{method}", request, START_TIMEOUT)
+    url = await start_etcd_with_login(testbed, cluster.first_port + 190, "pass:word")
 
     cluster.arguments = [f"--etcd={url}", "--etcd-prefix=indexer", f"--s3-bucket={bucket.bucket}"]
     cluster.arguments += [f"--s3-endpoint={bucket.endpoints[0]}", f"--s3-region={bucket.region}"]

@@ -27,6 +27,13 @@ def get_cache_directory() -> Path:
     return Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "chainfill"
 
 
+def read_version(program: Path) -> tuple[int, int] | None:
+    """Return the major and minor version, or None for a build that prints only a commit hash."""
+    output = subprocess.run([program, "--version"], capture_output=True, text=True).stdout
+    match = re.search(r"[ :v](\d+)\.(\d+)\.\d+", output.partition("\n")[0])
+    return (int(match[1]), int(match[2])) if match else None
+
+
 async def find_program(name: str) -> Path:
     """Return the path of `etcd` or `garage`."""
     if (found := shutil.which(name)) is None:
@@ -34,12 +41,10 @@ async def find_program(name: str) -> Path:
             return await install_package(PACKAGE_SPECS[name]) / name
         except InstallationError as error:
             raise InstallationError(f"{name} is not on PATH. {error}") from error
-    output = await asyncio.to_thread(subprocess.run, [found, "--version"], capture_output=True, text=True)
-    # Garage prints a commit hash instead of a version unless it was built from a release tag.
-    match = re.search(r"[ :v](\d+)\.(\d+)\.\d+", output.stdout.partition("\n")[0])
-    if match and (int(match[1]), int(match[2])) < MIN_VERSIONS[name]:
+    version = await asyncio.to_thread(read_version, Path(found))
+    if version and version < MIN_VERSIONS[name]:
         raise InstallationError(
-            f"{found} has version {match[1]}.{match[2]}, and chainfill needs {name} "
+            f"{found} has version {version[0]}.{version[1]}, and chainfill needs {name} "
             f"{'.'.join(map(str, MIN_VERSIONS[name]))} or later. Upgrade it or remove it from PATH."
         )
     return Path(found).absolute()

@@ -1,5 +1,6 @@
 """The settings of the bundled etcd server, and the maintenance that keeps it within its quota."""
 
+import asyncio
 import logging
 import os
 from pathlib import Path
@@ -14,6 +15,7 @@ from chainfill.metastore.backends.etcd.messages import (
 )
 from chainfill.runtime.files import create_directory
 from chainfill.runtime.key_derivation import derive_key
+from chainfill.supervisor.binaries import read_version
 from chainfill.supervisor.certificates import write_certificates
 from chainfill.supervisor.processes import Process, start_server
 from chainfill.supervisor.topology import NodePlan, Peer, Service
@@ -31,6 +33,16 @@ def get_peer_url(plan: NodePlan, peer: Peer) -> str:
         # etcd stores peer URLs. These name sockets in its working directory, so that --port can change.
         return f"unix://{peer.name}:0"
     return f"https://{peer.get_address(Service.ETCD_PEER)}"
+
+
+def _get_versioned_options(version: tuple[int, int] | None) -> dict[str, object]:
+    """etcd exits on an unknown option. `version` None is taken as the latest."""
+    prefix = "experimental-" if version and version < (3, 6) else ""
+    # A certificate proves the secret. Matching it to the source address would fail behind NAT.
+    options: dict[str, object] = {f"{prefix}peer-skip-client-san-verification": "true"}
+    if version and version < (3, 8):
+        options["max-snapshots"] = 2
+    return options
 
 
 async def start_etcd(
@@ -63,9 +75,9 @@ async def start_etcd(
         # etcd keeps this many entries in memory, and ours can be large.
         "snapshot-count": 5000,
         "max-wals": 2,
-        "max-snapshots": 2,
         "logger": "zap",
         "log-outputs": "stderr",
+        **_get_versioned_options(await asyncio.to_thread(read_version, program)),
     }
     tls_prefixes = [""]
     if plan.peer_socket_directory is None:
@@ -77,8 +89,6 @@ async def start_etcd(
         options[f"{prefix}client-cert-auth"] = "true"
     is_small_cluster = plan.peer_socket_directory is not None and plan.worker_count <= SMALL_WORKER_COUNT
     environment = {
-        # A certificate proves the secret. Matching it to the source address would fail behind NAT.
-        "ETCD_EXPERIMENTAL_PEER_SKIP_CLIENT_SAN_VERIFICATION": "true",
         # Idle Go threads spin. One is enough for the few clients of a small cluster on one machine.
         "GOMAXPROCS": os.environ.get("GOMAXPROCS", "1" if is_small_cluster else "4"),
     }

@@ -5,7 +5,9 @@ clients over one connection with 250 streams, which their watches exhaust.
 """
 
 import asyncio
+import contextlib
 import ssl
+from collections import defaultdict
 from collections.abc import AsyncGenerator
 
 from grpclib.client import Stream
@@ -24,6 +26,15 @@ from chainfill.metastore.store import MetadataUnavailableError
 from chainfill.runtime.errors import ChainfillError
 from chainfill.settings import EtcdLocation
 
+MAX_LOGIN_COUNT = 3
+_STALE_LOGIN_MESSAGES = (
+    "auth: revision in header is old",  # A JWT from before a change to any user or role, in etcd 3.4.16.
+    "etcdserver: revision of auth store is old",  # The same in later releases.
+    "etcdserver: user name is empty",  # Authentication was enabled after the login.
+    "etcdserver: authentication is not enabled",
+)
+"""Their status codes are shared with other errors. etcd has not applied the request."""
+
 
 class EtcdCallError(MetadataUnavailableError):
     """One member failed a call. `was_sent` is False if the request cannot have been applied."""
@@ -33,7 +44,7 @@ class EtcdCallError(MetadataUnavailableError):
         self.was_sent = was_sent
 
 
-class _ExpiredTokenError(EtcdCallError):
+class _StaleLoginError(EtcdCallError):
     """The member does not accept the authentication token."""
 
 
@@ -57,6 +68,7 @@ class EtcdClient:
         self._location = location
         self._tls_context = create_tls_context(location)
         self._tokens: dict[str, str] = {}
+        self._login_locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._channels: dict[str, EtcdChannel] = {}
 
     async def call(self, url: str, request: Request[Response], timeout: float) -> Response:
@@ -97,14 +109,24 @@ class EtcdClient:
     async def _send_authenticated(self, url: str, request: Request[Response]) -> Response:
         if self._location.username is None:
             return await self._send(url, request)
-        if url in self._tokens:
-            try:
-                return await self._send(url, request)
-            except _ExpiredTokenError:
-                self._tokens.pop(url, None)
-        credentials = AuthenticateRequest(self._location.username, self._location.password)
-        self._tokens[url] = (await self._send(url, credentials)).token
+        # Users and roles are often changed in a series, each step of which invalidates a new token.
+        for _ in range(MAX_LOGIN_COUNT):
+            if url in self._tokens:
+                with contextlib.suppress(_StaleLoginError):
+                    return await self._send(url, request)
+            await self._log_in(url)
         return await self._send(url, request)
+
+    async def _log_in(self, url: str) -> None:
+        """Concurrent callers share one login, since each costs the member a bcrypt hash."""
+        stale_token = self._tokens.get(url)
+        async with self._login_locks[url]:
+            if self._tokens.get(url) == stale_token:
+                credentials = AuthenticateRequest(self._location.username or "", self._location.password)
+                try:
+                    self._tokens[url] = (await self._send(url, credentials)).token
+                except _StaleLoginError:
+                    self._tokens[url] = ""  # Authentication is disabled.
 
     async def _send(self, url: str, request: Request[Response]) -> Response:
         stream = await self._open_stream(url, request, Cardinality.UNARY_UNARY)
@@ -113,8 +135,8 @@ class EtcdClient:
                 await stream.send_message(request)
                 response = await stream.recv_message()
         except GRPCError as error:
-            if error.status == Status.UNAUTHENTICATED:
-                raise _ExpiredTokenError(url, error.message, was_sent=False) from error
+            if error.status == Status.UNAUTHENTICATED or error.message in _STALE_LOGIN_MESSAGES:
+                raise _StaleLoginError(url, error.message, was_sent=False) from error
             raise EtcdCallError(url, error.message or error.status.name) from error
         except Exception as error:
             raise EtcdCallError(url, error) from error
@@ -134,10 +156,11 @@ class EtcdClient:
             raise EtcdCallError(url, cause, was_sent=False) from error
         except (OSError, ValueError) as error:
             raise EtcdCallError(url, error, was_sent=False) from error
+        token = None if isinstance(request, AuthenticateRequest) else self._tokens.get(url)
         return self._channels[url].request(
             f"/etcdserverpb.{request.method}",
             cardinality,
             type(request),
             request.get_response_type(),
-            metadata={"token": self._tokens[url]} if url in self._tokens else None,
+            metadata={"token": token} if token else None,
         )

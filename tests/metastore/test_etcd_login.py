@@ -1,0 +1,48 @@
+"""Logins on a real etcd whose users and roles change while a client runs."""
+
+import dataclasses
+
+import pytest
+from cryptography.hazmat.primitives import serialization
+from cryptography.hazmat.primitives.asymmetric import rsa
+
+from chainfill.metastore.connect import create_metadata_store
+from chainfill.settings import EtcdLocation
+from chainfill.testbed.ports import PortRange
+from tests.supervisor.nodes import assert_watch_delivers_changes, call_gateway, start_etcd_with_login
+
+
+@pytest.mark.parametrize("token_type", ["simple", "jwt"])
+async def test_client_logs_in_again_after_changes_to_users_and_roles(testbed, token_type):
+    key, key_path = rsa.generate_private_key(65537, 2048), testbed.directory / "jwt.pem"
+    key_format = serialization.PrivateFormat.TraditionalOpenSSL
+    key_path.write_bytes(
+        key.private_bytes(serialization.Encoding.PEM, key_format, serialization.NoEncryption())
+    )
+    option = f"jwt,priv-key={key_path},sign-method=RS256" if token_type == "jwt" else "simple"
+    ports = PortRange()
+    testbed.call_on_exit(ports.release)
+    url = await start_etcd_with_login(testbed, ports.first_port, "password", f"--auth-token={option}")
+    anonymous = EtcdLocation((url,))
+    location = dataclasses.replace(anonymous, username="root", password="password")
+
+    async def change_auth(method, **request):
+        login = await call_gateway(
+            anonymous, "auth/authenticate", {"name": "root", "password": "password"}, 60
+        )
+        await call_gateway(anonymous, f"auth/{method}", request, 60, {"Authorization": login["token"]})
+
+    async with create_metadata_store(location) as store:
+        assert await store.transact({"key": None}, {"key": b"1"})
+        await change_auth("role/add", name="other")
+        assert await store.get("key") == b"1"
+        await change_auth("user/add", name="other", password="other")
+        assert await store.transact({"key": b"1"}, {"key": b"2"})
+        await change_auth("disable")
+        assert await store.get("key") == b"2"
+    # A new client works while authentication is disabled, and after it is enabled again.
+    async with create_metadata_store(location) as store:
+        assert await store.get("key") == b"2"
+        await call_gateway(anonymous, "auth/enable", {}, 60)
+        assert await store.transact({"key": b"2"}, {"key": b"3"})
+    await assert_watch_delivers_changes(location)
