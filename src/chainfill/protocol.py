@@ -122,6 +122,14 @@ class LateChild(Struct, frozen=True, tag=5):
     address: bytes
 
 
+class ChainFailed(Struct, frozen=True, tag=30):
+    """After an unexpected exception, the worker starts no task of `chain` for `retry_seconds`."""
+
+    chain: str
+    reason: str
+    retry_seconds: float
+
+
 class AcquirePermit(Struct, frozen=True, tag=6):
     request_id: int
     request: PermitRequest
@@ -218,6 +226,7 @@ WorkerMessage = (
     | TaskStatus
     | CommitRequest
     | TaskFinished
+    | ChainFailed
     | LateChild
     | AcquirePermit
     | CancelPermit

@@ -83,8 +83,8 @@ class Leader:
         self.permits.report(CallReport("test", 0, is_probe=True, history_start=0))
         replica = Mock(state=self.state, log=AsyncMock())
         chain = ChainLeader(chains["test"], replica, *(Mock() for _ in range(5)), self.permits)
-        self._dispatcher = Dispatcher({"test": chain}, self.permits)
-        self.tasks = [asyncio.create_task(self._dispatcher.run())]
+        self._dispatcher = Dispatcher(["test"], self.permits)
+        self.tasks = [asyncio.gather(self._dispatcher.serve_chain(chain), self._dispatcher.run())]
 
     def connect_worker(self, *messages, running_tasks=()):
         channel = ScriptedChannel()

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import functools
 import time
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Awaitable, Callable
 from pathlib import Path
 
 from aiohttp import web
@@ -27,6 +27,7 @@ from chainfill.query.children import ChildLister
 from chainfill.query.errors import UnavailableError, UnknownChainError
 from chainfill.query.scan.scanner import Scanner
 from chainfill.query.snapshots import ChainReader
+from chainfill.runtime.fault_isolation import FaultBoundary
 from chainfill.settings import ProcessSettings
 from chainfill.storage import BlobStore, ObjectStoreError
 from chainfill.storage.child_index import ChildIndex
@@ -52,18 +53,24 @@ class Chain:
         self.children = ChildIndex(blobs)
         self.feed = LiveFeed(self.reader, scanner)
         self.reported = reported
+        self.boundary = FaultBoundary(f"Chain {self.name} on this API server")
         self._blobs = blobs
         self._scanner = scanner
         self._renderers: dict[str, EventRenderer] = {}
         self._child_load: asyncio.Task[int | None] | None = None
 
     async def run(self, process_count: int) -> None:
+        """An exception restarts only the component that raised it. Answers depend only on the first two."""
+        accelerators: dict[str, Callable[[], Awaitable[None]]] = {
+            "merged index": lambda: self._scanner.maintain_index(self.reader.get_active_snapshot),
+            "cache": lambda: maintain_cache(self._blobs, self.reader, process_count),
+            "head index": self._index_head,
+        }
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(self.reader.run())
-            tasks.create_task(self.feed.run())
-            tasks.create_task(self._scanner.maintain_index(self.reader.get_active_snapshot))
-            tasks.create_task(maintain_cache(self._blobs, self.reader, process_count))
-            tasks.create_task(self._index_head())
+            tasks.create_task(self.boundary.run_with_restarts(self.reader.run))
+            tasks.create_task(self.boundary.run_with_restarts(self.feed.run))
+            for name, run in accelerators.items():
+                tasks.create_task(FaultBoundary(f"The {name} of chain {self.name}").run_with_restarts(run))
 
     async def _index_head(self) -> None:
         while True:
@@ -99,6 +106,10 @@ class Chain:
             self._child_load = asyncio.create_task(self._load_child_count())
         task = self._child_load
         await asyncio.wait([task], timeout=CHILD_COUNT_TIMEOUT_SECONDS)
+        if task.done() and (error := task.exception()) is not None:
+            self.boundary.record_failure(error)
+            self.children = ChildIndex(self._blobs)
+            return None
         return task.result() if task.done() else None
 
 

@@ -62,6 +62,7 @@ class LiveFeed:
         return watermark is None or replica.is_confirmed(watermark)
 
     async def run(self) -> None:
+        self.is_closed = False
         try:
             await self._announce_updates()
         finally:

@@ -5,6 +5,8 @@ import contextlib
 import math
 from collections.abc import AsyncIterator, Sequence
 
+import msgspec
+
 from chainfill.api import models
 from chainfill.api.context import Chain, Context
 from chainfill.metastore.chain_state import ChainState
@@ -27,11 +29,14 @@ BlockRanges = list[tuple[int, int]]
 
 async def synchronize_chain(chain: Chain) -> bool:
     """Return whether the log could be read in time."""
-    with contextlib.suppress(MetadataUnavailableError, TimeoutError):
+    try:
         async with asyncio.timeout(SYNCHRONIZE_TIMEOUT_SECONDS):
             await chain.reader.replica.synchronize()
-        return True
-    return False
+    except Exception as error:
+        if not isinstance(error, MetadataUnavailableError | TimeoutError):
+            chain.boundary.record_failure(error)
+        return False
+    return True
 
 
 @contextlib.asynccontextmanager
@@ -41,7 +46,7 @@ async def report_current_state(chain: Chain) -> AsyncIterator[None]:
     A node that is cut off still reports its stall, but only from a process that knows all it has reported.
     """
     replica, reported = chain.reader.replica, chain.reported
-    if not await synchronize_chain(chain):
+    if not await synchronize_chain(chain) and chain.boundary.failure_reason is None:
         if math.isinf(replica.get_read_age()):
             raise UnavailableError(
                 f"This server has not loaded the metadata of chain {chain.name} yet."
@@ -92,9 +97,14 @@ def _get_saved_fraction(state: ChainState, definition: ChainDefinition) -> float
 
 
 async def describe_chain(context: Context, chain: Chain) -> models.ChainStatus:
-    progress = await _get_chain_progress(context, chain)
+    progress = await context.progress.get_progress()
+    chain_progress = progress.chains.get(chain.name) if progress else None
     async with report_current_state(chain):
-        return _build_chain_status(context, chain, progress, await chain.count_children())
+        status = _build_chain_status(context, chain, chain_progress, await chain.count_children())
+    leader_reason = progress.failure_reasons.get(chain.reader.replica.chain_key) if progress else None
+    if reason := chain.boundary.failure_reason or leader_reason:
+        return msgspec.structs.replace(status, state="stalled", stall_reason=reason)
+    return status
 
 
 def _build_chain_status(

@@ -45,8 +45,9 @@ async def wait_for_state(
     import time
 
     from chainfill.metastore.election import HEARTBEAT_KEY
+    from chainfill.metastore.progress import get_progress
 
-    previous_activity, activity_time = None, 0.0
+    previous_activity, activity_time = None, time.monotonic()
     while True:
         await replica.synchronize()
         state = replica.state
@@ -54,10 +55,13 @@ async def wait_for_state(
             return
         # Under a low rate limit, a healthy leader may commit nothing for minutes.
         activity = state.sequence, None if state.stall_reason else await store.get(HEARTBEAT_KEY)
-        if activity != previous_activity:
+        progress = await get_progress(store)
+        # Each restart of a failed chain commits an entry, which is no progress.
+        failure_reason = progress.failure_reasons.get(replica.chain_key) if progress else None
+        if activity != previous_activity and failure_reason is None:
             previous_activity, activity_time = activity, time.monotonic()
         elif time.monotonic() - activity_time > LEADER_TIMEOUT_SECONDS:
-            cause = state.stall_reason or "no leader is running"
+            cause = failure_reason or state.stall_reason or "no leader is running"
             raise ChainfillError(
                 f"No progress for {LEADER_TIMEOUT_SECONDS:g} seconds: {cause}. "
                 "The request is saved, and is carried out when the deployment can go on."

@@ -28,6 +28,8 @@ class Progress(Struct, frozen=True):
     """Connected workers by node."""
     chains: dict[str, ChainProgress]
     """By chain name."""
+    failure_reasons: dict[str, str] = {}
+    """By chain key. A chain that has failed on the leader may be unable to commit a stall reason."""
 
 
 async def get_progress(store: MetadataStore) -> Progress | None:

@@ -36,7 +36,7 @@ class ChainReplica:
         """Replaced when a checkpoint is loaded, so callers must not keep it across an await."""
         self.log = CommitLog(store, chain_key)
         self._store = store
-        self._chain_key = chain_key
+        self.chain_key = chain_key
         self._reads: deque[tuple[float, int]] = deque(maxlen=4096)
         """(start time, last sequence number seen) of recent reads, one per sequence number."""
         self._change = asyncio.Event()
@@ -52,20 +52,23 @@ class ChainReplica:
                 await self.log.wait_for_entries(self.state.sequence, READ_INTERVAL_SECONDS)
             except MetadataUnavailableError as error:
                 if is_available:
-                    logger.warning("Cannot read the commit log of chain %s: %s", self._chain_key, error)
+                    logger.warning("Cannot read the commit log of chain %s: %s", self.chain_key, error)
                 is_available = False
                 await asyncio.sleep(RETRY_SECONDS)
 
     async def synchronize(self) -> None:
         """Apply every entry that was committed before this call. Concurrent calls are safe."""
         start_time = time.monotonic()
-        tail = await self.log.read(self.state.sequence)
+        start_sequence = self.state.sequence
+        tail = await self.log.read(start_sequence)
+        if self.state.sequence < start_sequence:
+            raise MetadataUnavailableError(f"The state of chain {self.chain_key} is being loaded again")
         previous_sequence = self.state.sequence
         if tail.checkpoint is not None and tail.checkpoint_sequence > self.state.sequence:
             self.state = ChainState.decode_checkpoint(tail.checkpoint_sequence, tail.checkpoint)
         for sequence, payload in tail.entries:
             if sequence > self.state.sequence:
-                self.state.apply(sequence, _entry_decoder.decode(payload))
+                self._apply_entry(sequence, payload)
         if self._reads and self._reads[-1][1] == self.state.sequence:
             # A read that a failover has delayed ends after later ones.
             start_time = max(start_time, self._reads.pop()[0])
@@ -74,6 +77,16 @@ class ChainReplica:
             self._seen_versions.update(definition.version for definition in self.state.query_definitions[-1:])
             self._change.set()
             self._change = asyncio.Event()
+
+    def _apply_entry(self, sequence: int, payload: bytes) -> None:
+        entry = _entry_decoder.decode(payload)
+        try:
+            self.state.apply(sequence, entry)
+        except Exception:
+            # The process outlives this exception, and must not answer from a partly applied entry.
+            self.state = ChainState()
+            self._reads.clear()
+            raise
 
     async def wait_for_change(self, timeout: float) -> None:
         """Return after the next log entry is applied, or after `timeout` seconds."""
@@ -110,4 +123,4 @@ class ChainReplica:
 
     async def report_corrupt_object(self, object_key: str) -> None:
         """Ask the leader to fetch the blocks of a missing or corrupt object again."""
-        await report_corrupt_object(self._store, self._chain_key, object_key)
+        await report_corrupt_object(self._store, self.chain_key, object_key)

@@ -172,6 +172,12 @@ async def wait_before_retry(failure_count: int, retry_after: float = 0.0) -> Non
     await asyncio.sleep(max(min(backoff, MAX_BACKOFF), min(retry_after, MAX_OWN_RETRY_AFTER)))
 
 
+def redact_endpoints(endpoints: Sequence[Endpoint], text: str) -> str:
+    for endpoint in endpoints:
+        text = redact_url_parts(text, endpoint.url)
+    return text
+
+
 def redact_url_parts(text: str, url: str) -> str:
     """Remove what may be an API key from a provider's message, and make it safe to print."""
     parsed = URL(url)

@@ -1,8 +1,10 @@
 """The worker process: takes leased tasks from the leader and runs several at once."""
 
 import asyncio
+import contextlib
 import heapq
 import time
+from collections.abc import Iterator
 from functools import partial
 
 from chainfill.ingest.sources.get_logs.merge_memory import MergeBudget
@@ -14,6 +16,7 @@ from chainfill.model.config.model import Config, Endpoint
 from chainfill.protocol import (
     AssignTask,
     CancelTask,
+    ChainFailed,
     ChainUpdate,
     Heartbeat,
     Hello,
@@ -26,7 +29,9 @@ from chainfill.protocol import (
     WorkerMessage,
 )
 from chainfill.rpc.client import RpcTransport
+from chainfill.rpc.request_context import redact_endpoints
 from chainfill.runtime.errors import ChainfillError, get_first_error
+from chainfill.runtime.fault_isolation import FaultBoundary
 from chainfill.runtime.thread_clock import read_runnable_seconds
 from chainfill.settings import ProcessSettings
 from chainfill.storage import (
@@ -82,6 +87,10 @@ class Worker:
             MergeBudget(spill_directory=settings.scratch_directory),
         )
         self._views: dict[str, ChainView] = {}
+        self._child_loaders: dict[str, asyncio.Task[None]] = {}
+        self._boundaries: dict[str, FaultBoundary] = {}
+        self._discarded_chains: set[str] = set()
+        """Their messages are ignored until the next session, whose start releases the tasks among them."""
         self._runners: dict[str, tuple[TaskRunner, asyncio.Task[None]]] = {}
         self._capacity = MIN_CAPACITY
         self._fill_time = float("-inf")
@@ -107,11 +116,47 @@ class Worker:
         previous = self._list_endpoints()
         await self._active.refresh()
         current = self._list_endpoints()
+        for chain_key in previous:
+            if current.get(chain_key) != previous[chain_key]:
+                self._abort_tasks(chain_key, "the endpoints of its chain have changed")
+
+    def _abort_tasks(self, chain_key: str, reason: str) -> None:
         for task_id, (runner, task) in list(self._runners.items()):
-            if current.get(runner.task.chain) != previous.get(runner.task.chain):
+            if runner.task.chain == chain_key:
                 task.cancel()
                 del self._runners[task_id]
-                self._link.send(TaskFinished(task_id, "the endpoints of its chain have changed"))
+                self._link.send(TaskFinished(task_id, reason))
+
+    def _get_boundary(self, chain_key: str) -> FaultBoundary:
+        if chain_key not in self._boundaries:
+            self._boundaries[chain_key] = FaultBoundary(
+                f"Chain {chain_key} on {self._settings.name}",
+                lambda text: redact_endpoints(self._list_endpoints().get(chain_key, ()), text),
+            )
+        return self._boundaries[chain_key]
+
+    def _report_failure(self, chain_key: str, error: Exception) -> str:
+        boundary = self._get_boundary(chain_key)
+        reason = boundary.record_failure(error)
+        self._link.send(ChainFailed(chain_key, reason, boundary.retry_seconds))
+        return reason
+
+    @contextlib.contextmanager
+    def _guard_view(self, chain_key: str) -> Iterator[None]:
+        """An exception discards the chain's view, which the leader sends again in a new session."""
+        try:
+            yield
+        except Exception as error:
+            self._abort_tasks(chain_key, self._report_failure(chain_key, error))
+            self._discarded_chains.add(chain_key)
+            if self._views.pop(chain_key, None) is not None:
+                self._child_loaders.pop(chain_key).cancel()
+            retry_seconds = self._boundaries[chain_key].retry_seconds
+            asyncio.get_running_loop().call_later(retry_seconds, self._link.reconnect)
+
+    async def _load_children(self, chain_key: str, view: ChainView) -> None:
+        with self._guard_view(chain_key):
+            await view.load_children(partial(self._handle_load_error, chain_key))
 
     def _list_endpoints(self) -> dict[str, tuple[Endpoint, ...]]:
         return {chain.definition.key: chain.endpoints for chain in self._active.config.chains.values()}
@@ -119,7 +164,7 @@ class Worker:
     def _get_view(self, chain_key: str) -> ChainView:
         if chain_key not in self._views:
             view = self._views[chain_key] = ChainView(self._resources.blobs)
-            self._group.create_task(view.load_children(partial(self._handle_load_error, chain_key)))
+            self._child_loaders[chain_key] = self._group.create_task(self._load_children(chain_key, view))
         return self._views[chain_key]
 
     def _adjust_capacity(self, cpu_share: float) -> None:
@@ -150,6 +195,7 @@ class Worker:
 
     def _start_session(self) -> list[WorkerMessage]:
         runners = [runner for runner, _ in self._runners.values()]
+        self._discarded_chains.clear()
         loaded = {name: view.start_session() for name, view in self._views.items()}
         hello = Hello(self._settings.name, self._settings.node, [runner.task for runner in runners], loaded)
         self._sent_heartbeat = self._build_heartbeat()
@@ -159,10 +205,12 @@ class Worker:
         match message:
             case LeaderHeartbeat(awaited_blocks):
                 self._sinks.flush_due(awaited_blocks)
-            case ChainUpdate(chain_key):
-                self._get_view(chain_key).apply_update(message)
-            case AssignTask(task):
-                self._start_task(task)
+            case ChainUpdate(chain_key) if chain_key not in self._discarded_chains:
+                with self._guard_view(chain_key):
+                    self._get_view(chain_key).apply_update(message)
+            case AssignTask(task) if task.chain not in self._discarded_chains:
+                with self._guard_view(task.chain):
+                    self._start_task(task)
             case CancelTask(task_id) if task_id in self._runners:
                 self._runners.pop(task_id)[1].cancel()
             case SplitTask(task_id, is_forced) if task_id in self._runners:
@@ -187,15 +235,19 @@ class Worker:
         self._runners[task.id] = (runner, self._group.create_task(self._run_task(runner)))
 
     async def _run_task(self, runner: TaskRunner) -> None:
-        failure = None
+        chain_key, failure, reason = runner.task.chain, None, None
+        await self._get_boundary(chain_key).wait_for_retry()
         try:
             await runner.run()
         except* (ChainfillError, OSError) as errors:
             failure = get_first_error(errors)
+            reason = str(failure)
+        except* Exception as errors:
+            reason = self._report_failure(chain_key, errors)
         if isinstance(failure, OSError | ObjectStoreError):
-            await self._handle_store_error(runner.task.chain, failure)
+            await self._handle_store_error(chain_key, failure)
         self._runners.pop(runner.task.id, None)
-        self._link.send(TaskFinished(runner.task.id, None if failure is None else str(failure)))
+        self._link.send(TaskFinished(runner.task.id, reason))
 
     async def _handle_store_error(self, chain: str, error: Exception) -> None:
         if isinstance(error, MissingObjectError | CorruptObjectError):

@@ -6,6 +6,7 @@ import logging
 import math
 import time
 from collections import Counter
+from collections.abc import Iterable
 from functools import partial
 
 from chainfill.coordinator.chain_leader import ChainLeader
@@ -15,10 +16,12 @@ from chainfill.coordinator.scheduling.task_assigner import (
     SAVE_TIMEOUT_SECONDS,
     TaskAssigner,
 )
+from chainfill.metastore.progress import ChainProgress
 from chainfill.protocol import (
     AcquirePermit,
     CancelPermit,
     CancelTask,
+    ChainFailed,
     Channel,
     CommitRequest,
     CommitResult,
@@ -33,6 +36,7 @@ from chainfill.protocol import (
     get_worker_idle_seconds,
 )
 from chainfill.rpc.endpoints.local_permits import LocalPermitSource
+from chainfill.runtime.fault_isolation import FaultBoundary
 
 logger = logging.getLogger(__name__)
 
@@ -49,25 +53,70 @@ REVOCATION_INTERVAL_SECONDS = 1.0
 """Each revocation of spare permits costs every worker a round trip."""
 
 
+class _ChainGuard:
+    """Passes an exception from a loop that serves all chains to the `serve_chain` call of one."""
+
+    def __init__(self) -> None:
+        self.first_error: asyncio.Future[Exception] = asyncio.get_running_loop().create_future()
+        self.worker_boundary = FaultBoundary("A worker")
+
+    def __enter__(self) -> None:
+        pass
+
+    def __exit__(self, _type: object, error: BaseException | None, _traceback: object) -> bool:
+        if isinstance(error, Exception) and not self.first_error.done():
+            self.first_error.set_result(error)
+        return isinstance(error, Exception)
+
+
 class Dispatcher:
-    def __init__(self, chains: dict[str, ChainLeader], permits: LocalPermitSource) -> None:
-        self._chains = chains
-        """By name."""
+    def __init__(self, chain_names: Iterable[str], permits: LocalPermitSource) -> None:
+        self._chain_names = frozenset(chain_names)
+        self._chains: dict[str, ChainLeader] = {}
+        """Those that are running, by name."""
         self._permits = permits
         self._sessions: dict[str, WorkerSession] = {}
-        self._assigners = {
-            chain.key: TaskAssigner(chain, permits, self._sessions.values()) for chain in chains.values()
-        }
+        self._assigners: dict[str, TaskAssigner] = {}
+        self._guards: dict[str, _ChainGuard] = {}
+        """Both by chain key."""
+        self._orphaned_tasks: list[tuple[WorkerSession, str]] = []
         self._is_running = True
         self._adoption_time = self._heartbeat_time = 0.0
         self._has_changes = asyncio.Event()
         self._frame_slots = asyncio.Semaphore(FRAMES_PER_ITERATION)
         self._frame_count = 0
-        self._revocations = dict.fromkeys(chains, (0, 0.0))
+        self._revocations = dict.fromkeys(self._chain_names, (0, 0.0))
         """The limits epoch and the time of each chain's last revocation of spare permits."""
         self._connections: dict[asyncio.Task[object], Channel[WorkerMessage]] = {}
-        for chain in chains.values():
-            chain.on_change = self._has_changes.set
+
+    async def serve_chain(self, chain: ChainLeader) -> None:
+        """Assign the tasks of `chain` until cancelled, or raise the first exception of its scheduling."""
+        self._chains[chain.name] = chain
+        self._assigners[chain.key] = TaskAssigner(chain, self._permits, self._sessions.values())
+        self._guards[chain.key] = _ChainGuard()
+        chain.on_change = self._has_changes.set
+        try:
+            raise await self._guards[chain.key].first_error
+        finally:
+            del self._chains[chain.name], self._assigners[chain.key], self._guards[chain.key]
+            for session in self._sessions.values():
+                session.fetching_tasks.pop(chain.key, None)
+                for task_id in [task_id for task_id, key in session.task_chains.items() if key == chain.key]:
+                    del session.task_chains[task_id]
+                    self._orphaned_tasks.append((session, task_id))
+
+    def cancel_orphaned_tasks(self) -> None:
+        """Cancel the tasks of failed chains. At the end of a term, the next leader adopts them instead."""
+        while self._orphaned_tasks:
+            session, task_id = self._orphaned_tasks.pop()
+            session.channel.send(CancelTask(task_id))
+
+    def get_progress(self) -> dict[str, ChainProgress]:
+        progress = {}
+        for name, chain in self._chains.items():
+            with self._guards[chain.key]:
+                progress[name] = chain.get_progress()
+        return progress
 
     def count_workers(self) -> dict[str, int]:
         return dict(Counter(session.node for session in self._sessions.values()))
@@ -85,11 +134,12 @@ class Dispatcher:
                 is_throttled = False
                 is_adopting = now < min(self._adoption_time + ADOPTION_SECONDS, adoption_deadline)
                 for assigner in self._assigners.values():
-                    self._revoke_spares(assigner.chain.name, now)
-                    assigner.update_workers(is_heartbeat_due)
-                    is_throttled |= is_adopting or assigner.assign_tasks(now, is_heartbeat_due)
-                    if is_heartbeat_due and not is_adopting:
-                        assigner.rebalance_tasks()
+                    with self._guards[assigner.chain.key]:
+                        self._revoke_spares(assigner.chain.name, now)
+                        assigner.update_workers(is_heartbeat_due)
+                        is_throttled |= is_adopting or assigner.assign_tasks(now, is_heartbeat_due)
+                        if is_heartbeat_due and not is_adopting:
+                            assigner.rebalance_tasks()
                 await asyncio.sleep(MIN_TICK_SECONDS)
                 if not is_throttled:
                     with contextlib.suppress(TimeoutError):
@@ -130,8 +180,19 @@ class Dispatcher:
             if isinstance(message, Hello):
                 session = self._open_session(message, channel)
             elif session is not None and self._sessions.get(session.name) is session:
-                self._handle_message(session, message)
+                try:
+                    self._handle_message(session, message)
+                except Exception:
+                    with self._guards.get(self._find_chain_key(session, message), contextlib.nullcontext()):
+                        raise
         return session
+
+    def _find_chain_key(self, session: WorkerSession, message: WorkerMessage) -> str:
+        """Return an empty string if `message` belongs to no running chain."""
+        if isinstance(message, ReportCall | AcquirePermit):
+            name = message.report.chain if isinstance(message, ReportCall) else message.request.chain
+            return self._chains[name].key if name in self._chains else ""
+        return getattr(message, "chain", "") or session.task_chains.get(getattr(message, "task_id", ""), "")
 
     async def _wait_for_turn(self, channel: Channel[WorkerMessage]) -> None:
         """`channel` is not read meanwhile, so the wait does not count as its silence."""
@@ -153,8 +214,11 @@ class Dispatcher:
         session.send_heartbeat(LeaderHeartbeat({}, len(self._sessions)))
         for task in hello.tasks:
             self._adoption_time = time.monotonic()
-            assigner = self._assigners.get(task.chain)
-            if assigner is None or not assigner.adopt_task(session, task):
+            is_adopted = False
+            if task.chain in self._assigners:
+                with self._guards[task.chain]:
+                    is_adopted = self._assigners[task.chain].adopt_task(session, task)
+            if not is_adopted:
                 channel.send(CancelTask(task.id))
         return session
 
@@ -162,19 +226,24 @@ class Dispatcher:
         session.capacity = 0
         session.permits.close()
         for task_id, chain_key in list(session.task_chains.items()):
-            self._assigners[chain_key].release_task(task_id)
+            with self._guards[chain_key]:
+                self._assigners[chain_key].release_task(task_id)
         if self._sessions.get(session.name) is session:
             del self._sessions[session.name]
 
     def _handle_message(self, session: WorkerSession, message: WorkerMessage) -> None:
         match message:
-            case ReportCall() if (chain := self._chains.get(message.report.chain)) is not None:
-                chain.scheduler.call_count += message.report.call_count
+            case ReportCall() if message.report.chain in self._chain_names:
+                # Also while the chain restarts, or its permits would stay in flight.
                 self._permits.report(message.report)
+                if (chain := self._chains.get(message.report.chain)) is not None:
+                    chain.scheduler.call_count += message.report.call_count
+            case ChainFailed() if message.chain in self._guards:
+                self._guards[message.chain].worker_boundary.set_failure(message.reason, message.retry_seconds)
             case TaskStatus() if (chain_key := session.task_chains.get(message.task_id)) is not None:
                 self._assigners[chain_key].update_task(message)
                 self._has_changes.set()
-            case AcquirePermit() if message.request.chain in self._chains:
+            case AcquirePermit() if message.request.chain in self._chain_names:
                 session.permits.enqueue_request(message)
             case CancelPermit(request_id):
                 session.permits.cancel_request(request_id)
@@ -193,7 +262,8 @@ class Dispatcher:
                 if error is not None:
                     logger.warning("A task of worker %s failed: %s", session.name, error)
                     assigner.chain.record_task_failure()
-                assigner.release_task(task_id, is_finished=error is None)
+                with self._guards[assigner.chain.key]:
+                    assigner.release_task(task_id, is_finished=error is None)
             case LateChild() if message.chain in self._assigners:
                 self._assigners[message.chain].chain.report_late_child(message)
 
@@ -210,13 +280,15 @@ class Dispatcher:
         if now - self._heartbeat_time < 3 * HEARTBEAT_INTERVAL_SECONDS:
             self._check_sessions(now)
         self._heartbeat_time = now
-        blocks = {key: assigner.chain.list_awaited_blocks() for key, assigner in self._assigners.items()}
-        heartbeat = LeaderHeartbeat(blocks, len(self._sessions))
+        blocks = {}
         awaited_sessions: set[WorkerSession] = set()
         for key, assigner in self._assigners.items():
-            awaited_sessions |= assigner.check_awaited_tasks(blocks[key], now)
-            assigner.idle_sessions.rebuild(self._sessions.values())
-            assigner.chain.committer.worker_count = heartbeat.worker_count
+            with self._guards[key]:
+                blocks[key] = assigner.chain.list_awaited_blocks()
+                awaited_sessions |= assigner.check_awaited_tasks(blocks[key], now)
+                assigner.idle_sessions.rebuild(self._sessions.values())
+                assigner.chain.committer.worker_count = len(self._sessions)
+        heartbeat = LeaderHeartbeat(blocks, len(self._sessions))
         for session in self._sessions.values():
             if session in awaited_sessions or session.needs_heartbeat(heartbeat.worker_count, now):
                 session.send_heartbeat(heartbeat)
@@ -235,10 +307,15 @@ class Dispatcher:
         is_outage = len(failing) == len(self._sessions)
         if not is_outage:
             for task_id, chain_key in [item for session in failing for item in session.task_chains.items()]:
-                self._assigners[chain_key].cancel_task(task_id)
+                with self._guards[chain_key]:
+                    self._assigners[chain_key].cancel_task(task_id)
         for chain in self._chains.values():
             is_blocked = is_outage and failing and chain.scheduler.leases
-            chain.worker_error = f"no worker can save segments: {failing[0].error}" if is_blocked else None
+            chain.worker_error = (
+                f"no worker can save segments: {failing[0].error}"
+                if is_blocked
+                else self._guards[chain.key].worker_boundary.failure_reason
+            )
 
 
 def _send_commit_result(session: WorkerSession, record_id: str, refusal: str | None) -> None:

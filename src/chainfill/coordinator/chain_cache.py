@@ -1,0 +1,61 @@
+"""The chain states and child sets that a coordinator keeps across terms, so that a takeover loads little."""
+
+import asyncio
+import contextlib
+from collections.abc import Callable, Iterator
+from functools import partial
+
+from chainfill.metastore.active_config import ActiveConfig
+from chainfill.metastore.election import NotLeaderError
+from chainfill.metastore.replica import ChainReplica
+from chainfill.metastore.store import MetadataStore, MetadataUnavailableError
+from chainfill.runtime.fault_isolation import FaultBoundary
+from chainfill.storage import BlobStore, ObjectStoreError
+from chainfill.storage.child_index import ChildIndex
+
+STANDBY_INTERVAL_SECONDS = 1.0
+
+
+class ChainCache:
+    def __init__(self, store: MetadataStore, blobs: BlobStore) -> None:
+        self.blobs = blobs
+        self._store = store
+        self._chains: dict[str, tuple[ChainReplica, ChildIndex]] = {}
+
+    @contextlib.contextmanager
+    def use_chain(
+        self, chain_key: str, on_failure: Callable[[], None] = lambda: None
+    ) -> Iterator[tuple[ChainReplica, ChildIndex]]:
+        """An unexpected exception discards the entry, since it may have interrupted an update."""
+        if chain_key not in self._chains:
+            self._chains[chain_key] = (ChainReplica(self._store, chain_key), ChildIndex(self.blobs))
+        try:
+            yield self._chains[chain_key]
+        except* NotLeaderError:
+            raise
+        except* Exception:
+            del self._chains[chain_key]
+            on_failure()
+            raise
+
+    async def follow_chains(self, active: ActiveConfig) -> None:
+        """Follow the commit log of each configured chain, until cancelled."""
+        while True:
+            async with asyncio.TaskGroup() as group:
+                tasks = []
+                for name, chain in active.config.chains.items():
+                    boundary = FaultBoundary(f"Chain {name} on the standby")
+                    follow_chain = partial(self._follow_chain, chain.definition.key)
+                    tasks.append(group.create_task(boundary.run_with_restarts(follow_chain)))
+                await active.wait_for_change()
+                for task in tasks:
+                    task.cancel()
+
+    async def _follow_chain(self, chain_key: str) -> None:
+        with self.use_chain(chain_key) as (replica, children):
+            while True:
+                with contextlib.suppress(MetadataUnavailableError, ObjectStoreError):
+                    await replica.synchronize()
+                    for definition in replica.state.definitions:
+                        await children.synchronize(replica.state.build_child_snapshot(definition))
+                await asyncio.sleep(STANDBY_INTERVAL_SECONDS)

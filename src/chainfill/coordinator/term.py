@@ -1,0 +1,135 @@
+"""One term of the leader. Each chain runs, fails and restarts independently of the others."""
+
+import asyncio
+import contextlib
+import time
+from functools import partial
+
+import msgspec
+
+from chainfill.coordinator.chain_cache import ChainCache
+from chainfill.coordinator.chain_leader import ChainLeader
+from chainfill.coordinator.maintenance.suspect_ranges import repair_suspect_ranges
+from chainfill.coordinator.scheduling.dispatcher import Dispatcher
+from chainfill.metastore.election import Leadership, NotLeaderError
+from chainfill.metastore.progress import PROGRESS_KEY, Progress
+from chainfill.metastore.repair_requests import delete_repair_request, list_repair_requests
+from chainfill.metastore.store import MetadataStore, MetadataUnavailableError
+from chainfill.model.config.model import ChainConfig
+from chainfill.rpc.client import RpcTransport
+from chainfill.rpc.endpoints.local_permits import LocalPermitSource
+from chainfill.rpc.request_context import redact_endpoints
+from chainfill.runtime.fault_isolation import FaultBoundary
+from chainfill.storage import ObjectStore
+
+ENDPOINT_STATE_KEY = "endpoints"
+PROGRESS_INTERVAL_SECONDS = 1.0
+LOAD_TIMEOUT_SECONDS = 3.0
+"""How long the workers of a loaded chain wait for the other chains to load."""
+
+
+class Term:
+    def __init__(
+        self,
+        node: str,
+        leadership: Leadership,
+        chains: dict[str, ChainConfig],
+        store: MetadataStore,
+        objects: ObjectStore,
+        cache: ChainCache,
+        transport: RpcTransport,
+    ) -> None:
+        self._node = node
+        self._leadership = leadership
+        self._chains = chains
+        self._store = store
+        self._objects = objects
+        self._cache = cache
+        self._transport = transport
+        self._permits = LocalPermitSource(chains)
+        self._boundaries = {
+            name: FaultBoundary(
+                f"Chain {name} on the leader {node}", partial(redact_endpoints, chain.endpoints)
+            )
+            for name, chain in chains.items()
+        }
+        self.dispatcher = Dispatcher(chains, self._permits)
+        self.accepts_workers = False
+
+    async def run(self) -> None:
+        """Run until cancelled, or until the leadership ends, which raises an exception group."""
+        with contextlib.closing(self._permits):
+            if (endpoint_state := await self._store.get(ENDPOINT_STATE_KEY)) is not None:
+                self._permits.import_state(endpoint_state)
+            async with asyncio.TaskGroup() as group:
+                loads = []
+                for name, chain in self._chains.items():
+                    is_loaded = asyncio.Event()
+                    loads.append(group.create_task(is_loaded.wait()))
+                    lead_chain = partial(self._lead_chain, chain, is_loaded)
+                    group.create_task(self._boundaries[name].run_with_restarts(lead_chain, (NotLeaderError,)))
+                group.create_task(self._publish_progress())
+                # A worker that connects before a chain has loaded loses its running tasks of that chain.
+                if loads:
+                    await asyncio.wait(loads, return_when=asyncio.FIRST_COMPLETED)
+                    await asyncio.wait(loads, timeout=LOAD_TIMEOUT_SECONDS)
+                self.accepts_workers = True
+                await self.dispatcher.run()
+
+    async def _lead_chain(self, chain: ChainConfig, is_loaded: asyncio.Event) -> None:
+        with self._cache.use_chain(chain.definition.key, self.dispatcher.cancel_orphaned_tasks) as (
+            replica,
+            children,
+        ):
+            # The election has fenced the previous leader, so this read sees its last commits. A delayed
+            # commit of a failed run makes the next one fail on its sequence number, which ends the term.
+            await replica.synchronize()
+            leader = ChainLeader(
+                chain,
+                replica,
+                children,
+                self._leadership,
+                self._objects,
+                self._cache.blobs,
+                self._transport,
+                self._permits,
+            )
+            async with asyncio.TaskGroup() as group:
+                group.create_task(leader.run())
+                group.create_task(self.dispatcher.serve_chain(leader))
+                is_loaded.set()
+                while True:
+                    await asyncio.sleep(PROGRESS_INTERVAL_SECONDS)
+                    with contextlib.suppress(MetadataUnavailableError):
+                        await self._update_repairs(leader)
+
+    async def _update_repairs(self, leader: ChainLeader) -> None:
+        await repair_suspect_ranges(self._store, leader.state, self._permits.list_trust_states(leader.name))
+        chain_keys = {chain.definition.key for chain in self._chains.values()}
+        for request in await list_repair_requests(self._store):
+            if request.chain_key not in chain_keys or (
+                request.chain_key == leader.key and await leader.update_repair(request)
+            ):
+                await delete_repair_request(self._store, request)
+
+    async def _publish_progress(self) -> None:
+        while True:
+            await asyncio.sleep(PROGRESS_INTERVAL_SECONDS)
+            progress = Progress(
+                leader=self._node,
+                term=self._leadership.term,
+                unix_time=time.time(),
+                worker_counts=self.dispatcher.count_workers(),
+                chains=self.dispatcher.get_progress(),
+                failure_reasons={
+                    self._chains[name].definition.key: reason
+                    for name, boundary in self._boundaries.items()
+                    if (reason := boundary.failure_reason)
+                },
+            )
+            puts = {
+                PROGRESS_KEY: msgspec.msgpack.encode(progress),
+                ENDPOINT_STATE_KEY: self._permits.export_state(),
+            }
+            with contextlib.suppress(MetadataUnavailableError):
+                await self._store.transact(self._leadership.conditions, puts)
