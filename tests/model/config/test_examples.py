@@ -36,6 +36,13 @@ def test_each_example_has_its_sources_on_every_chain(examples):
         ] * chain_count
 
 
+def test_optimism_has_the_pools_from_before_its_regenesis_beside_its_factory(examples):
+    pools = {name: chain.definition.sources[1] for name, chain in examples["six-chains.toml"].chains.items()}
+    assert {name: len(pool.addresses) for name, pool in pools.items() if pool.addresses} == {"optimism": 103}
+    assert bytes.fromhex("03af20bdaaffb4cc0a521796a223f7d85e2aac31") in pools["optimism"].addresses
+    assert pools["optimism"].factories and pools["optimism"].start_block == 0
+
+
 def test_example_events_are_those_of_the_deployed_contracts(examples, real_data_directory):
     paths = [*real_data_directory.glob("abi/Uniswap*"), real_data_directory / "abi/AaveV3Pool.json"]
     layouts = {event.layout for path in paths for event in load_abi(path)}
