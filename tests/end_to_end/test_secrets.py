@@ -1,4 +1,4 @@
-"""The API keys in RPC URLs appear in no log, response, command line or stored byte."""
+"""The API keys in RPC URLs and headers appear in no log, response, command line or stored byte."""
 
 import subprocess
 
@@ -11,6 +11,7 @@ from tests.harness.ground_truth import assert_matches_ground_truth
 SECRETS = {
     "PASSWORD": "s3cretUserPassword",
     "PATH_KEY": "s3cretPathKey0123456789",
+    "HEADER_KEY": "s3cretHeaderKey",
     "QUERY_KEY": "s3cretQueryKey",
 }
 MARKER = b"s3cret"
@@ -26,12 +27,13 @@ PUBLIC_PATHS = (
 
 
 def add_secrets(simulator):
-    """Put variables for all three kinds of secret into the RPC URL of the written config."""
+    """Put variables for all kinds of secret into the endpoint of the written config."""
     (url,) = simulator.chain.get_status()["rpc_urls"]
     secret_url = url.replace("//", "//user:${PASSWORD}@") + "/${PATH_KEY}?apikey=${QUERY_KEY}"
     config = simulator.config_path.read_text()
-    assert url in config
-    simulator.config_path.write_text(config.replace(url, secret_url))
+    assert f'["{url}"]' in config
+    entry = f'{{ url = "{secret_url}", headers.X-Api-Key = "${{HEADER_KEY}}" }}'
+    simulator.config_path.write_text(config.replace(f'"{url}"', entry))
 
 
 def assert_no_secret_is_served(indexer):

@@ -92,19 +92,27 @@ def convert_reply(reply):
     result = reply.get("result")
     if not isinstance(result, list) or (result and not isinstance(result[0], dict)):
         return Reply(reply, None)
-    if result and "logs" in result[0]:
-        for receipt in result:
-            check_object(receipt, {"logs"})
-            require("logs" in receipt and isinstance(receipt["logs"], list | None))
-        result = [log for receipt in result for log in receipt["logs"] or []]
-    logs = [log for log in map(convert_log, result) if log]
-    return Reply(reply | {"result": None}, build_batch(logs), len(result) - len(logs))
+    is_receipts = bool(result) and "logs" in result[0]
+    logs, irregular_logs = [], []
+    for element in result:
+        try:
+            logs += filter(None, convert_receipt(element) if is_receipts else [convert_log(element)])
+        except ValueError:
+            members = element.get("logs", [element]) if isinstance(element, dict) else [element]
+            irregular_logs += members if isinstance(members, list) and members else [element]
+    return Reply(reply | {"result": None}, build_batch(logs), tuple(irregular_logs))
+
+
+def convert_receipt(receipt):
+    check_object(receipt, {"logs"})
+    require("logs" in receipt and isinstance(receipt["logs"], list | None))
+    return list(map(convert_log, receipt["logs"] or []))
 
 
 def parse_with_json(body):
-    """Raises ValueError where the parser must refuse `body`."""
+    """Raises ValueError where the parser must refuse `body`. `invalid_logs` has all irregular logs."""
     document = json.loads(
-        body.decode(), object_pairs_hook=JsonObject, parse_constant=lambda _: require(False)
+        body.decode(errors="replace"), object_pairs_hook=JsonObject, parse_constant=lambda _: require(False)
     )
     require(measure_depth(document) <= MAX_DEPTH)
     return [convert_reply(reply) for reply in (document if isinstance(document, list) else [document])]
@@ -130,9 +138,21 @@ def check_against_json(body):
         with pytest.raises(MalformedResponseError, match=re.escape(str(error.value))):
             parse_in_chunks(body, chunk_size)
         return False
-    assert parse_response(body) == expected, body
-    assert parse_in_chunks(body, chunk_size) == expected, body
-    return True
+    replies = parse_response(body)
+    assert parse_in_chunks(body, chunk_size) == replies, body
+    for reply, expected_reply in zip(replies, expected, strict=True):
+        if not expected_reply.invalid_logs:
+            assert reply == expected_reply, body
+            continue
+        # The regular logs are intact and in order, whatever becomes of the irregular ones.
+        rows = iter(split_rows(reply.logs))
+        assert all(row in rows for row in split_rows(expected_reply.logs)), body
+        assert len(reply.logs) <= len(expected_reply.logs) + len(expected_reply.invalid_logs), body
+    return not any(reply.invalid_logs for reply in expected)
+
+
+def split_rows(logs):
+    return [logs.slice(row, row + 1) for row in range(len(logs))]
 
 
 def format_log(log):

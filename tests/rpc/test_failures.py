@@ -2,9 +2,10 @@
 
 import pytest
 
+from chainfill.model.config.model import Endpoint
 from chainfill.rpc.endpoints.permits import Outcome
 from chainfill.rpc.failures import classify_error, classify_http_error
-from chainfill.rpc.request_context import redact_url_parts
+from chainfill.rpc.request_context import redact_secrets
 
 ALCHEMY_RESULTS = (
     "Log response size exceeded. You can make eth_getLogs requests with up to a 2K block range and no limit"
@@ -26,6 +27,11 @@ LIMITS_BY_OUTCOME = {
         "block range greater than 10000 max": 10_000,
         "requested too many blocks from 5 to 9000, maximum is set to 2048": 2_048,
         "Max range: 800": 800,
+        "maximum [from, to] blocks distance: 10000": 10_000,
+        "exceeds the range allowed for your plan (2000 > 500)": 500,
+        "query must be smaller than size 1024": 1_024,
+        "block range exceeds 1000": 1_000,
+        "Log response size exceeded. Maximum allowed number of requested blocks is 1000": 1_000,
         "please limit the query to at most 1000 blocks": 1_000,
         "Maximum allowed number of requested blocks is 1000": 1_000,
         "eth_getLogs range is too large, max is 10k blocks": 10_000,
@@ -45,9 +51,12 @@ LIMITS_BY_OUTCOME = {
         "query exceeds the maximum of 1000 addresses or topics per search position": 1_000,
         "This query contains 5600 filters. The current limit is 5000.": 5_000,
         "request body too large": None,
+        "Filter address count exceeds limit": None,
+        "please specify less number of addresses": None,
     },
     Outcome.BATCH_TOO_LARGE: {
         "batch too large": None,
+        "method eth_getLogs in batch triggered rate limit": None,
         "batch limit 100 exceeded: 200 requests given": 100,
         "Batch of more than 3 requests are not allowed on free tier": 3,
         "too many RPC calls in batch request": None,
@@ -60,24 +69,43 @@ TEXTS_BY_OUTCOME = {
         "credits limited to 6000/sec",
         "over rate limit",
         "backend is over capacity",
-        "Request timeout on the free tier, please upgrade your tier to the paid one",
+        "limit exceeded",
+        "Exceeded the quota usage",
     ],
     Outcome.QUOTA_EXCEEDED: ["Monthly capacity limit exceeded.", "Payment Required"],
-    Outcome.QUERY_TOO_SLOW: ["request timed out", "query timeout exceeded", "Timeout expired"],
+    Outcome.QUERY_TOO_SLOW: [
+        "Request timeout on the free tier, please upgrade your tier to the paid one",
+        "Query timeout exceeded. Consider reducing your block range",
+        "request timed out",
+        "query timeout exceeded",
+        "Timeout expired",
+    ],
     Outcome.UNKNOWN_BLOCK: [
         "block range extends beyond current head block",
         "requested block range [1, 9] is beyond latest executed block 5 (node is still syncing)",
         "requested block range is in the future",
         "invalid block range params",
         "block is out of range",
+        "invalid block range",
+        "header range not found, start block Number(10), end block Number(12)",
+        "request beyond head block: requested 11, head 10",
+        "block 123 not found",
+        "begin (12) > latest (11)",
+        "One of the blocks specified in filter (fromBlock, toBlock or blockHash) cannot be found.",
+        "requested epoch was a null round (5)",
         "finalized block not found",
     ],
-    Outcome.PRUNED: ["pruned history unavailable: requested 5, earliest available 900"],
+    Outcome.PRUNED: [
+        "Invalid Request. Requested data is older than 128 blocks.",
+        "Receipt not available for 'From' block '11052984'.",
+        "pruned history unavailable: requested 5, earliest available 900",
+    ],
     Outcome.ADDRESS_REQUIRED: ["Please specify an address in your request"],
     Outcome.UNSUPPORTED_METHOD: [
         "the method eth_getBlockReceipts does not exist/is not available",
         "Unsupported method: eth_getBlockReceipts",
     ],
+    Outcome.UNAVAILABLE: ["backend offline", "head block not available"],
     Outcome.UNKNOWN_ERROR: ["operation declined", ""],
 }
 
@@ -142,5 +170,6 @@ def test_signature_ignores_numbers():
 
 def test_secrets_and_control_characters_are_removed():
     url = "https://user:password1@host/v2/pathsecret?key=querysecret"
-    text = redact_url_parts("bad pathsecret, querysecret or password1\x1b[2J", url)
-    assert text == "bad ***, *** or *** [2J"
+    endpoint = Endpoint(url, "host", headers=(("Authorization", "Bearer tokensecret"),))
+    text = redact_secrets("bad pathsecret, querysecret, tokensecret or password1\x1b[2J", endpoint)
+    assert text == "bad ***, ***, *** or *** [2J"

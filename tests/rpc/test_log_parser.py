@@ -9,9 +9,11 @@ from random import Random
 
 import pytest
 
+from chainfill.rpc.parser.irregular import InvalidLog
 from chainfill.rpc.parser.responses import (
     MAX_DEPTH,
     MAX_ENVELOPE_VALUE_COUNT,
+    MAX_IRREGULAR_COUNT,
     MAX_REPLY_COUNT,
     MalformedResponseError,
     Reply,
@@ -56,7 +58,7 @@ def test_batch_keeps_envelopes_and_separates_logs():
         {"id": 6, "result": [{"logs": []}, {"logs": [format_log(LOG)] * 2, "status": "0x1"}]},
     ]
     assert parse_response(json.dumps(replies).encode()) == [
-        Reply({"id": 1, "result": None, "_streamStatus": "timeout"}, build_batch([LOG]), removed_count=1),
+        Reply({"id": 1, "result": None, "_streamStatus": "timeout"}, build_batch([LOG])),
         Reply(replies[1], None),
         Reply(replies[2], None),
         Reply({"id": 4, "result": None}, build_batch([])),
@@ -80,10 +82,29 @@ def test_batch_keeps_envelopes_and_separates_logs():
         ("topics", None, {"topics": ()}),
         ("data", "0x", {"data": b""}),
         ("removed", ABSENT, {}),
+        ("removed", "false", {}),
+        ("removed", 0, {}),
+        ("data", "", {"data": b""}),
+        ("data", "CCdd", {"data": b"\xcc\xdd"}),
+        ("address", LOG.address.hex(), {}),
+        ("topics", [f"0x{LOG.topics[0].hex()}", None, None, None], {}),
+        ("blockTimestamp", "1700000001", {"block_timestamp": 1_700_000_001}),
+        ("blockTimestamp", 1.7e9, {}),
+        *(
+            ("blockTimestamp", value, {"block_timestamp": 0})
+            for value in ["", "0x", -1, "2023-11-14", {}, 2**64]
+        ),
+        ("blockNumber", "17", {}),
+        *(("logIndex", value, {"log_index": 2**32 - 9}) for value in [hex(2**64 - 9), -9, "-0x9", "0x-9"]),
+        ("logIndex", hex(17 << 32 | 3), {}),
+        ("logIndex", "0x", {"log_index": 0}),
+        ("transactionIndex", hex(2**64 - 1), {"transaction_index": 2**32 - 1}),
+        ("transactionHash", "", {"transaction_hash": bytes(32)}),
     ],
 )
 def test_accepted_values(key, value, change):
-    assert parse_response(encode_changed_log(key, value))[0].logs == build_batch([replace(LOG, **change)])
+    [reply] = parse_response(encode_changed_log(key, value))
+    assert (reply.logs, reply.invalid_logs) == (build_batch([replace(LOG, **change)]), ())
 
 
 @pytest.mark.parametrize(
@@ -92,28 +113,70 @@ def test_accepted_values(key, value, change):
         *((key, ABSENT) for key in sorted(REQUIRED_KEYS)),
         *(
             ("blockNumber", value)
-            for value in [None, "0x", "17", "0xg", -1, 2**63, hex(2**63), hex(2**64), []]
+            for value in [None, "", "1f", "017", 1.5, True, "0xg", -1, 2**63, hex(2**63), hex(2**64), []]
         ),
         ("blockNumber", 2**64 + 1),
-        ("logIndex", "0x100000000"),
-        ("transactionIndex", 2**32),
+        ("logIndex", None),
+        ("transactionHash", "0xee"),
         ("address", "0x" + "a" * 38),
         ("address", "0x" + "a" * 42),
         ("blockHash", "0x" + "a" * 63 + "g"),
         ("topics", ["0x" + "a" * 64] * 5),
-        ("topics", [None]),
+        ("topics", [None, "0x" + "a" * 64]),
+        ("topics", ["0x1"]),
+        ("data", "0xaa bb"),
         ("data", "0x" + "a" * 65),
-        ("removed", "true"),
+        ("removed", "maybe"),
     ],
 )
-def test_error_names_the_invalid_key(key, value):
-    with pytest.raises(MalformedResponseError, match=f"{key} at byte"):
-        parse_response(encode_changed_log(key, value))
+def test_a_log_with_an_ambiguous_value_is_reported_and_not_guessed(key, value):
+    [reply] = parse_response(encode_changed_log(key, value))
+    assert (len(reply.logs), [log.key for log in reply.invalid_logs]) == (0, [key])
 
 
-@pytest.mark.parametrize(
-    "body", [b"<html>503</html>", b"null", b"[1]", b"{}{}", b'{"id":1,}', b'{"id":"\xff"}']
-)
+@pytest.mark.parametrize("second_index", [2**32 + 3, 2**32 + 1])
+def test_a_wide_log_index_is_invalid_if_narrowing_would_merge_or_reorder_logs(second_index):
+    [reply] = parse_response(
+        encode_reply([format_log(LOG), format_log(LOG) | {"logIndex": hex(second_index)}])
+    )
+    assert (reply.logs, [log.key for log in reply.invalid_logs]) == (build_batch([LOG]), ["logIndex"])
+
+
+@pytest.mark.parametrize(("value", "invalid_keys"), [(b"0x3", []), (b"0x4", ["logIndex"])])
+def test_a_repeated_key_needs_equal_values(value, invalid_keys):
+    [reply] = parse_response(
+        encode_reply([format_log(LOG)]).replace(b'"data"', b'"logIndex":"%b","data"' % value)
+    )
+    assert (len(reply.logs), [log.key for log in reply.invalid_logs]) == (1 - len(invalid_keys), invalid_keys)
+
+
+def test_irregular_logs_keep_their_position_in_every_chunk_size():
+    logs = [replace(LOG, log_index=index, data=b"" if index % 3 else LOG.data) for index in range(20)]
+    result = json.dumps(list(map(format_log, logs))).replace('"0x"', '""').encode()
+    body = b'[{"result":%b},{"result":%b}]' % (result, result)
+    for chunk_size in range(1, len(body), 211):
+        assert [reply.logs for reply in parse_in_chunks(body, chunk_size)] == [build_batch(logs)] * 2
+
+
+def test_logs_inherit_missing_keys_from_their_receipt():
+    log = format_log(LOG)
+    receipt = {key: log.pop(key) for key in ("blockHash", "transactionHash", "transactionIndex")}
+    receipts = [{"status": "0x0"}, receipt | {"logs": [log]}, {"logs": None}, {"logs": [format_log(LOG)]}]
+    for result in (receipts, receipts[1:]):
+        [reply] = parse_response(encode_reply(result))
+        assert (reply.logs, reply.invalid_logs) == (build_batch([LOG, LOG]), ())
+
+
+@pytest.mark.parametrize("receipt", [None, {"status": "0x1"}, {"logs": [None]}, {"logs": "0x"}])
+def test_a_receipt_whose_logs_are_unknown_is_reported(receipt):
+    [reply] = parse_response(encode_reply([{"logs": [format_log(LOG)]}, receipt]))
+    assert (reply.logs, reply.invalid_logs) == (
+        build_batch([LOG]),
+        (InvalidLog("address", None, None, None),),
+    )
+
+
+@pytest.mark.parametrize("body", [b"<html>503</html>", b"null", b"[1]", b"{}{}", b'{"id":1,}'])
 def test_other_text_is_refused(body):
     with pytest.raises(MalformedResponseError, match="not valid JSON"):
         parse_response(body)
@@ -152,6 +215,7 @@ def test_nesting_limit_is_exact(wrap):
     [
         (b'{"result":', b"[", 10_000_000, b"", f"more than {MAX_DEPTH} levels"),
         (b"[", b"{},", MAX_REPLY_COUNT, b"{}]", f"more than {MAX_REPLY_COUNT} replies"),
+        (b'{"result":[', b"{},", MAX_IRREGULAR_COUNT, b"{}]}", "irregular logs"),
         (b'{"error":[', b"0,", MAX_ENVELOPE_VALUE_COUNT, b"0]}", "values outside logs"),
     ],
 )
@@ -176,7 +240,7 @@ def test_every_chunk_size_gives_the_same_replies(template):
     logs[2]["logs"] = []
     body = template.replace(b"%b", json.dumps(logs).encode())
     expected = parse_with_json(body)
-    assert (len(expected[0].logs), expected[0].removed_count) == (4, 3)
+    assert len(expected[0].logs) == 4
     for chunk_size in [1, *range(50, len(body), 7)]:
         assert parse_in_chunks(body, chunk_size) == expected
     with pytest.raises(MalformedResponseError):
@@ -224,10 +288,7 @@ def test_fuzz_against_json():
     for _ in range(600):
         body = ResponseGenerator(random).generate_body()
         assert check_against_json(body)
-        for mutated in (mutate_body(random, body) for _ in range(12)):
-            # Unlike `json`, the parser does not check the encoding of strings that it ignores.
-            if mutated.decode(errors="ignore").encode() == mutated:
-                outcomes.append(check_against_json(mutated))
+        outcomes += (check_against_json(mutate_body(random, body)) for _ in range(12))
     assert 0.1 < sum(outcomes) / len(outcomes) < 0.9
 
 

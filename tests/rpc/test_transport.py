@@ -8,6 +8,7 @@ from contextlib import closing
 from dataclasses import replace
 from datetime import datetime
 from functools import partial
+from itertools import pairwise
 from random import Random
 
 import aiohttp
@@ -41,7 +42,9 @@ async def post(body, headers=None, request_count=1, **options):
 
     async with RawTestServer(respond) as server, RpcTransport(**options) as transport:
         url = str(server.make_url("/"))
-        return await asyncio.gather(*(transport.post(url, b"{}", 30) for _ in range(request_count)))
+        return await asyncio.gather(
+            *(transport.post(Endpoint(url, ""), b"{}", 30) for _ in range(request_count))
+        )
 
 
 async def test_gzip_is_inflated():
@@ -50,6 +53,36 @@ async def test_gzip_is_inflated():
     )
     assert len(response.replies[0].envelope["result"]) == 3_000_000
     assert response.retry_after == 2
+
+
+async def test_every_gzip_member_is_inflated():
+    body = build_body(3_000_000)
+    members = [gzip.compress(body[start:stop]) for start, stop in pairwise([0, 5, 5, 1 << 20, 2 << 20, None])]
+    [response] = await post(b"".join(members), {"Content-Encoding": "gzip"})
+    assert len(response.replies[0].envelope["result"]) == 3_000_000
+
+
+@pytest.mark.parametrize(
+    ("value", "seconds"),
+    [("Wed, 21 Oct 2015 07:28:30 GMT", 30), ("Wed, 21 Oct 2015 07:27:00 GMT", 0), ("1.5", 1.5), ("soon", 0)],
+)
+async def test_retry_after_is_a_delay_or_a_date(value, seconds):
+    [response] = await post(b"{}", {"Date": "Wed, 21 Oct 2015 07:28:00 GMT", "Retry-After": value})
+    assert response.retry_after == seconds
+
+
+async def test_headers_reach_the_endpoint_and_no_redirect_target():
+    requests = []
+
+    async def respond(request):
+        requests.append((request.path, request.headers.get("X-Api-Key")))
+        return web.Response(status=307, headers={"Location": "/other"})
+
+    async with RawTestServer(respond) as server, RpcTransport() as transport:
+        endpoint = Endpoint(str(server.make_url("/")), "", headers=(("X-Api-Key", API_KEY),))
+        with pytest.raises(TransportError, match="HTTP 307"):
+            await transport.post(endpoint, b"{}", 30)
+    assert requests == [("/", API_KEY)]
 
 
 @pytest.mark.parametrize(
@@ -88,6 +121,44 @@ def create_tls_context(directory):
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
     context.load_cert_chain(directory / "server.pem")
     return context
+
+
+@pytest.mark.parametrize(("no_proxy", "tunnel_count"), [("", 1), ("example.com, 127.0.0.1", 0), ("*", 0)])
+async def test_https_proxy_gets_a_tunnel_request_without_secrets(
+    monkeypatch, tmp_path, no_proxy, tunnel_count
+):
+    monkeypatch.setattr(aiohttp, "TCPConnector", partial(aiohttp.TCPConnector, ssl=False))
+    context, tunnel_requests = create_tls_context(tmp_path), []
+
+    async def serve_provider(reader, writer):
+        with closing(writer):
+            request = await reader.readuntil(b"{}")
+            writer.write(
+                b"HTTP/1.1 200 OK\r\n" + frame_body("length", b'{"id":%d}' % request.count(API_KEY.encode()))
+            )
+
+    async def serve_proxy(reader, writer):
+        tunnel_requests.append((await reader.readuntil(b"\r\n\r\n")).decode())
+        writer.write(b"HTTP/1.1 200 OK\r\n\r\n")
+        await writer.start_tls(context)
+        await serve_provider(reader, writer)
+
+    async with (
+        await asyncio.start_server(serve_provider, "127.0.0.1", ssl=context) as provider,
+        await asyncio.start_server(serve_proxy, "127.0.0.1") as proxy,
+        RpcTransport() as transport,
+    ):
+        monkeypatch.setenv(
+            "https_proxy", f"http://user:password@127.0.0.1:{proxy.sockets[0].getsockname()[1]}"
+        )
+        monkeypatch.setenv("no_proxy", no_proxy)
+        host = f"127.0.0.1:{provider.sockets[0].getsockname()[1]}"
+        endpoint = Endpoint(f"https://{host}/{API_KEY}", "", headers=(("X-Api-Key", API_KEY),))
+        assert (await transport.post(endpoint, b"{}", 30)).replies[0].envelope == {"id": 2}
+    assert len(tunnel_requests) == tunnel_count
+    for request in tunnel_requests:
+        assert request.startswith(f"CONNECT {host} ") and API_KEY not in request
+        assert "Proxy-Authorization: Basic dXNlcjpwYXNzd29yZA==" in request
 
 
 def frame_body(framing, body):
@@ -130,11 +201,11 @@ def test_logs_arrive_in_every_framing_and_a_cut_body_fails(monkeypatch, tmp_path
         ):
             url = f"{scheme}://127.0.0.1:{server.sockets[0].getsockname()[1]}"
             for _ in range(3):
-                response = await transport.post(url, b"{whole}", 30)
+                response = await transport.post(Endpoint(url, ""), b"{whole}", 30)
                 assert response.replies[0].logs == build_batch(logs)
             assert len(connections) == (3 if framing == "close" else 1)
             with pytest.raises(TransportError) as error:
-                await transport.post(url, b"{cut}", 30)
+                await transport.post(Endpoint(url, ""), b"{cut}", 30)
             assert error.value.failure.outcome is Outcome.UNAVAILABLE
 
     run(send_requests())
@@ -154,7 +225,9 @@ async def post_slowly(pause_seconds, part_count, request_count=1):
 
     async with RawTestServer(respond) as server, RpcTransport() as transport:
         url = str(server.make_url("/"))
-        return await asyncio.gather(*(transport.post(url, b"{}", 30) for _ in range(request_count)))
+        return await asyncio.gather(
+            *(transport.post(Endpoint(url, ""), b"{}", 30) for _ in range(request_count))
+        )
 
 
 @pytest.mark.parametrize("budget_bytes", [1, 48 << 20])
@@ -190,9 +263,13 @@ async def test_stalled_bodies_of_one_endpoint_do_not_block_another(monkeypatch):
 
     async with RawTestServer(respond) as server, RpcTransport() as transport:
         for _ in range(3):
-            transport.start_background_task(transport.post(str(server.make_url("/stalled")), b"{}", 30))
+            transport.start_background_task(
+                transport.post(Endpoint(str(server.make_url("/stalled")), ""), b"{}", 30)
+            )
         await stalled.wait()
-        response = await asyncio.wait_for(transport.post(str(server.make_url("/")), b"{}", 30), 30)
+        response = await asyncio.wait_for(
+            transport.post(Endpoint(str(server.make_url("/")), ""), b"{}", 30), 30
+        )
     assert len(response.replies[0].envelope["result"]) == 2_000_000
 
 

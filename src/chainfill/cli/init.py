@@ -148,8 +148,12 @@ async def _call_method(endpoint: "Endpoint", method: str, parameters: list[str])
 
     import aiohttp
 
+    from chainfill.rpc.transport.proxy import get_proxy_url
+
     body = {"jsonrpc": "2.0", "id": 1, "method": method, "params": parameters}
-    async with aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(RPC_TIMEOUT_SECONDS)) as session:
+    async with aiohttp.ClientSession(
+        timeout=aiohttp.ClientTimeout(RPC_TIMEOUT_SECONDS), proxy=get_proxy_url(endpoint.url)
+    ) as session:
         for attempt in range(RPC_ATTEMPTS):
             await asyncio.sleep(attempt / 2)
             try:

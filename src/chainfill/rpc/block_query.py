@@ -13,6 +13,7 @@ from chainfill.rpc.endpoint_client import EndpointClient
 from chainfill.rpc.endpoints.permits import Outcome
 from chainfill.rpc.errors import RpcError
 from chainfill.rpc.headers import BlockHeader, build_header_call
+from chainfill.rpc.invalid_logs import check_invalid_logs
 from chainfill.rpc.log_filter import LogFilter, pack_addresses
 from chainfill.rpc.log_scan import ENDPOINT_FAILURES, UNFILTERED
 from chainfill.rpc.parser.responses import MalformedResponseError, parse_response
@@ -147,6 +148,10 @@ async def fetch_transaction_logs(client: EndpointClient, header: BlockHeader) ->
                 [reply] = parse_response(
                     msgspec.json.encode({"result": [result.value for result in results]})
                 )
+                if failure := check_invalid_logs(
+                    reply.invalid_logs, client.sources, Call("eth_getTransactionReceipt", ())
+                ):
+                    raise client.build_error(failure.message)
                 return reply.logs
     raise MissingLogsError(
         f"{client.endpoint.label}: neither logs nor receipts show that block {header.number} has no events"

@@ -143,7 +143,7 @@ class ChainClient:
             self.transport.start_background_task(self._probe_endpoint(permit, permit.probe_from_block))
         self.limits[permit.endpoint_index] = permit.limits
         endpoint = self.chain.endpoints[permit.endpoint_index]
-        return RequestContext(request.chain, endpoint, permit, self.transport, self._permits)
+        return RequestContext(self.chain.definition, endpoint, permit, self.transport, self._permits)
 
     def report(self, endpoint_index: int = 0, **findings: Any) -> None:
         self._permits.report(CallReport(self.chain.definition.name, endpoint_index, **findings))

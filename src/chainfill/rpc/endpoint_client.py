@@ -76,6 +76,7 @@ class EndpointClient:
         self.peak_counts = PeakCounts()
         self._skip_error_signature: int | None = None
         """Of the error that a skipped block number has drawn, which is not worth retrying."""
+        self.sources = chain.definition.sources
         self._definition = chain.definition
         self._transport = transport
         self._permits = permits
@@ -139,7 +140,7 @@ class EndpointClient:
         self, permit: Permit, calls: Sequence[Call], timeout: float, is_final: Callable[[CallResult], bool]
     ) -> tuple[list[CallResult], Outcome]:
         with RequestContext(
-            self._definition.name, self.endpoint, permit, self._transport, self._permits
+            self._definition, self.endpoint, permit, self._transport, self._permits
         ) as exchange:
             results = await exchange.send(calls, timeout)
             self.latency = exchange.report.latency

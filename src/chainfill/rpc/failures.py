@@ -20,44 +20,63 @@ METHOD_NOT_FOUND_CODE = -32601
 _PATTERNS = [
     (outcome, re.compile(pattern))
     for outcome, pattern in (
-        (Outcome.PRUNED, r"pruned|history.{0,20}(unavailable|not available)|earliest available"),
-        (Outcome.QUOTA_EXCEEDED, r"monthly|daily|payment required|unauthori[sz]ed|invalid api.?key"),
+        (
+            Outcome.PRUNED,
+            r"pruned|history.{0,20}(unavailable|not available)|earliest available|no historical"
+            r"|older than \d|failed to get logs for block|receipts? not available",
+        ),
+        (Outcome.BATCH_TOO_LARGE, r"in batch triggered"),
+        (Outcome.QUERY_TOO_SLOW, r"(query|request) timeout"),
+        (
+            Outcome.QUOTA_EXCEEDED,
+            r"monthly|daily|payment required|unauthori[sz]ed|invalid api.?key|key is inactive"
+            r"|chain is not available|reached the free tier|(?<!range )limit for your current plan",
+        ),
         (
             Outcome.RATE_LIMITED,
             r"\brate\b|rate.?limit|too many requests|per second|/sec|throttl|slow down|over capacity"
-            r"|timeout on the free tier",
+            r"|^limit exceeded$|the quota|too much load|request limit reached|queue size",
         ),
         (Outcome.BATCH_TOO_LARGE, r"batch"),
         (
             Outcome.UNKNOWN_BLOCK,
-            r"beyond (current|latest)|in the future|unknown block|(block|header) not found|is out of range"
-            r"|invalid block (range params|height)|unfinalized|last accepted block|null round",
+            r"beyond (current|latest|head)|in the future|unknown block|is out of range|ahead of current"
+            r"|(block|header|receipts)( \w+)? not found|blocks? .{0,70}cannot be found|could not find block"
+            r"|invalid block (range( params|$)|height)|unfinalized|last accepted block|null round"
+            r"|(>|greater than) latest|height must be less|requested data not available",
         ),
         (
             Outcome.TOO_MANY_ADDRESSES,
-            r"(max|many|\d) (addresses|filters)|(body|length|entity) too large",
+            r"(max|many|\d|number of) (addresses|filters|topics)|address count"
+            r"|(body|length|entity) too large",
         ),
         (
             Outcome.ADDRESS_REQUIRED,
             r"(specify|provide|require|without).{0,20}address|address.{0,20}(required|mandatory)",
         ),
+        (Outcome.RANGE_TOO_WIDE, r"number of requested blocks"),
         (
             Outcome.TOO_MANY_RESULTS,
-            r"\bresults\b|(many|max|\d) logs|logs matched|response (size|(is )?too (big|large))",
+            r"\bresults\b|(many|max|\d) logs|logs matched|response (size|(is )?too (big|large))"
+            r"|paginat|query exceeds limit",
         ),
-        (Outcome.RANGE_TOO_WIDE, r"\branges?\b|(many|\d|requested) blocks"),
+        (Outcome.RANGE_TOO_WIDE, r"\branges?\b|(many|\d|requested) blocks|blocks distance|smaller than size"),
         (Outcome.QUERY_TOO_SLOW, r"timed? ?out"),
         (
             Outcome.UNSUPPORTED_METHOD,
-            r"method.{0,60}(not (found|exist|available|supported|allowed)|disabled)"
-            r"|(unsupported|unknown) method",
+            r"method.{0,60}(not (found|exist|available|supported|allowed|enabled|whitelisted)|disabled)"
+            r"|(unsupported|unknown|allowed to access) method|not included in your current plan",
         ),
-        (Outcome.UNAVAILABLE, r"internal (server )?error|unavailable|bad gateway|no backend"),
+        (
+            Outcome.UNAVAILABLE,
+            r"internal (server )?error|unavailable|bad gateway|backend|no server|head block not available",
+        ),
     )
 ]
 _NUMBER = r"(\d[\d,]*)(k\b)?"
 _STATED_LIMIT = re.compile(
-    r"(?:limit(?:ed)?|max(?:imum)?|more than|at most|up to|over|greater than|filter:)"
+    r"(?:limit(?:ed)?|distance|max(?:imum)?|more than|at most|up to|over|greater than|filter:"
+    r"|exceeds(?= \d)|smaller than|\d >)"
     rf"[^\d\[]{{0,40}}{_NUMBER}(?![\dx])(?! ?(?:bytes|[kmg]i?b))"
 )
 _RESULT_LIMIT = re.compile(rf"\b{_NUMBER} (?:logs|results)")

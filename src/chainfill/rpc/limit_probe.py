@@ -18,7 +18,7 @@ from chainfill.rpc.limit_search import SMALLEST_SHAPE, Boundary, FailureStreak, 
 
 FIRST_RETEST_DELAY = 1.0
 MAX_RETEST_DELAY = INFERRED_LIMIT_LIFETIME / 2
-MAX_OVERSIZED_CALLS = 64
+MAX_OVERSIZED_BLOCKS = 64
 
 _RANGE_OUTCOMES = (Outcome.RANGE_TOO_WIDE, Outcome.TOO_MANY_RESULTS, Outcome.QUERY_TOO_SLOW)
 _ADDRESS_TEXT_SIZE = len('"0x",') + 40
@@ -27,7 +27,8 @@ _ADDRESS_TEXT_SIZE = len('"0x",') + 40
 @dataclass(frozen=True)
 class FailedRequest:
     calls: Sequence[Call]
-    """The first one drew `failure`."""
+    call: Call
+    """The one that drew `failure`."""
     failure: Failure
     start_time: float
     send: Callable[[Sequence[Call]], Awaitable[bool]]
@@ -35,7 +36,12 @@ class FailedRequest:
     report_limit: Callable[[ProbedLimit], None]
 
     async def try_shape(self, shape: RequestShape) -> bool:
-        return await self.send([resize_call(call, shape) for call in self.calls[: shape.batch_size]])
+        """A batch has copies of `call`, since any other call might fail it for a reason of its own."""
+        return await self.send([resize_call(self.call, shape)] * shape.batch_size)
+
+    async def repeat(self, shape: RequestShape) -> bool:
+        others = (call for call in self.calls if call is not self.call)
+        return await self.send([resize_call(self.call, shape), *others])
 
 
 class LimitProbe:
@@ -49,25 +55,29 @@ class LimitProbe:
         self._suspect_signature: int | None = None
         """Of the error under search, once the smallest request has not drawn it."""
         self._retests: dict[Dimension, asyncio.Task[None]] = {}
-        self._oversized_calls: deque[Call] = deque(maxlen=MAX_OVERSIZED_CALLS)
+        self._oversized_blocks: deque[tuple[int, int]] = deque(maxlen=MAX_OVERSIZED_BLOCKS)
+        """(error signature, block) as `_list_blocks` names it."""
         self._generator = random.Random(0)
 
-    def is_oversized(self, call: Call) -> bool:
-        """Whether `call` asks for one block, and is known to fail only because of the logs it matches."""
-        return call in self._oversized_calls
+    def is_oversized(self, call: Call, failure: Failure) -> bool:
+        """Whether `call` includes a block whose logs alone are known to draw `failure`."""
+        return call.method == "eth_getLogs" and any(
+            block in _list_blocks(call) and signature == failure.signature
+            for signature, block in self._oversized_blocks
+        )
 
     def record_success(self, call: Call, batch_size: int) -> None:
         if streak := self._streaks.get(call.method):
             streak.record_success(measure_shape(call, batch_size))
 
     def record_failure(self, request: FailedRequest) -> None:
-        call, outcome = request.calls[0], request.failure.outcome
+        call, outcome = request.call, request.failure.outcome
         shape = measure_shape(call, len(request.calls))
         if outcome in _RANGE_OUTCOMES and shape.block_count > 1:
             return  # The caller narrows the range. The class is in doubt only once that has not helped.
         if outcome in (*_RANGE_OUTCOMES, Outcome.TIMEOUT):
             shape = shape._replace(block_count=0)
-        if shape == SMALLEST_SHAPE or self._search is not None:
+        if shape == SMALLEST_SHAPE or self._search is not None or self.is_oversized(call, request.failure):
             return
         if self._streaks[call.method].record_failure(shape, request.start_time, time.monotonic()):
             self._search = self._start_task(self._run_search(request, shape))
@@ -84,12 +94,13 @@ class LimitProbe:
             boundary = await self._find_boundary(request, shape)
         finally:
             self._search = self._suspect_signature = None
-        self._streaks[request.calls[0].method].record_search(has_found_limit=boundary is not None)
+        self._streaks[request.call.method].record_search(has_found_limit=boundary is not None)
         if boundary is None:
             return
         dimension, size, refused_shape = boundary
         if dimension is Dimension.BLOCK_COUNT and size == 0:
-            self._oversized_calls.append(resize_call(request.calls[0], refused_shape))
+            block = _list_blocks(request.call)[refused_shape.block_offset]
+            self._oversized_blocks.append((request.failure.signature, block))
             return
         request.report_limit(ProbedLimit(dimension, size, request.failure.signature, request.failure.outcome))
         if dimension in self._retests:
@@ -97,7 +108,7 @@ class LimitProbe:
         self._retests[dimension] = self._start_task(_retest_limit(request, boundary))
 
     async def _find_boundary(self, request: FailedRequest, shape: RequestShape) -> Boundary | None:
-        if not await request.try_shape(SMALLEST_SHAPE) or await request.try_shape(shape):
+        if not await request.try_shape(SMALLEST_SHAPE) or await request.repeat(shape):
             return None
         self._suspect_signature = request.failure.signature
         search = search_boundary(shape, self._generator)
@@ -127,7 +138,7 @@ def measure_shape(call: Call, batch_size: int) -> RequestShape:
     [query] = call.params
     return RequestShape(
         batch_size,
-        int(query["toBlock"], 16) - int(query["fromBlock"], 16) + 1 if "toBlock" in query else 1,
+        len(_list_blocks(call)),
         max(1, len(msgspec.json.encode(query.get("address"))) // _ADDRESS_TEXT_SIZE),
         len(query["topics"][0]) if "topics" in query else 1,
         int("address" not in query),
@@ -149,6 +160,15 @@ def resize_call(call: Call, shape: RequestShape) -> Call:
         if not (shape.is_topic_scan and own_shape.is_topic_scan):
             query["address"] = _generate_unused_values(min(shape.address_count, own_shape.address_count), 20)
     return Call(call.method, (query,))
+
+
+def _list_blocks(call: Call) -> range:
+    """A block hash counts as a number."""
+    [query] = call.params
+    first_block, last_block = (
+        int(query.get(key) or query["blockHash"], 16) for key in ("fromBlock", "toBlock")
+    )
+    return range(first_block, last_block + 1)
 
 
 def _generate_unused_values(count: int, byte_count: int) -> list[str]:

@@ -91,7 +91,7 @@ def search_boundary(
 def _search_dimension(
     shape: RequestShape, dimension: Dimension, generator: random.Random
 ) -> Generator[RequestShape, bool, Boundary | None]:
-    accepted_size = SMALLEST_SHAPE[dimension]
+    accepted_size, required_count = SMALLEST_SHAPE[dimension], CONFIRMATION_COUNT
     while accepted_size < shape[dimension]:
         refused_size = shape[dimension]
         while refused_size > (1 + RELATIVE_PRECISION) * accepted_size + 1:
@@ -101,11 +101,14 @@ def _search_dimension(
             else:
                 refused_size = size
         boundary = Boundary(dimension, accepted_size, shape.resize(dimension, refused_size))
-        # The first blocks of the refused range were accepted. If its last are too, no block is the cause.
-        block_offset = refused_size - accepted_size if dimension is Dimension.BLOCK_COUNT else 0
-        accepted_shape = shape.resize(dimension, accepted_size)._replace(
-            block_offset=block_offset if accepted_size else 0
-        )
+        accepted_shape = shape.resize(dimension, accepted_size)
+        if dimension is Dimension.BLOCK_COUNT and accepted_size:
+            # The cause may be in the last blocks of the refused range, and not its width.
+            tail = shape._replace(
+                block_offset=shape.block_offset + accepted_size, block_count=refused_size - accepted_size
+            )
+            if not ((yield tail) or (yield tail)):
+                return (yield from _search_dimension(tail, dimension, generator))
         # A random order defeats any pattern in time, such as a token bucket that admits every other call.
         success_count = failure_count = 0
         while True:
@@ -116,9 +119,10 @@ def _search_dimension(
                 success_count += 1
             else:
                 failure_count += 1
-            if CONFIRMATION_COUNT in (success_count, failure_count):
-                return boundary if success_count == CONFIRMATION_COUNT else None
-        accepted_size = refused_size
+            if required_count in (success_count, failure_count):
+                return boundary if success_count == required_count else None
+        # Each further confirmation is stricter, so that their error probabilities have a small sum.
+        accepted_size, required_count = refused_size, required_count + 2
     return None
 
 

@@ -7,9 +7,10 @@ from dataclasses import replace
 from typing import Self
 
 import msgspec
-from yarl import URL
 
-from chainfill.model.config.model import Endpoint
+from chainfill.model.config.endpoints import list_secrets
+from chainfill.model.config.model import ChainDefinition, Endpoint, Source
+from chainfill.model.logs import LogBatch
 from chainfill.rpc.calls import Call, CallResult
 from chainfill.rpc.endpoints.permits import (
     CallReport,
@@ -21,13 +22,13 @@ from chainfill.rpc.endpoints.permits import (
     build_release_report,
 )
 from chainfill.rpc.failures import MAX_MESSAGE_LENGTH, Failure, classify_error, classify_http_error
+from chainfill.rpc.invalid_logs import check_invalid_logs
 from chainfill.rpc.limit_probe import FailedRequest, measure_shape
 from chainfill.rpc.parser.responses import Reply
 from chainfill.rpc.transport.http import Response, RpcTransport, TransportError
 
 __all__ = ["Call", "CallResult", "RequestContext", "wait_before_retry"]
 
-MIN_SECRET_LENGTH = 6
 MAX_BACKOFF = 2.0
 MAX_OWN_RETRY_AFTER = 1.0
 """The pool enforces longer delays, per endpoint, so that the retry can go to another one."""
@@ -40,12 +41,18 @@ class RequestContext:
     """A context manager that sends `report` when it exits. The holder may add its findings to it."""
 
     def __init__(
-        self, chain: str, endpoint: Endpoint, permit: Permit, transport: RpcTransport, permits: PermitSource
+        self,
+        chain: ChainDefinition,
+        endpoint: Endpoint,
+        permit: Permit,
+        transport: RpcTransport,
+        permits: PermitSource,
     ) -> None:
         self.endpoint = endpoint
         self.permit = permit
         self.limits = permit.limits
-        self.report = build_release_report(chain, permit)
+        self.report = build_release_report(chain.name, permit)
+        self._sources = chain.sources
         self._transport = transport
         self._permits = permits
         self._probe = transport.limit_probes[endpoint]
@@ -96,8 +103,12 @@ class RequestContext:
             results = await self._post_calls(calls, timeout)
         except asyncio.CancelledError:
             if time.monotonic() - start_time > self.limits.hedge_delay:
-                self._notify_probe(calls, _NO_RESPONSE, start_time)
+                self._notify_probe(calls, calls[0], _NO_RESPONSE, start_time)
             raise
+        failures = [self._redact_failure(result.failure) for result in results if result.failure]
+        if len(failures) == len(calls) > 1 and any(map(self._probe.is_oversized, calls, failures)):
+            self.report.call_count += len(calls)
+            return [result for call in calls for result in await self._send_batch([call], timeout)]
         # An unrecognized error for every call of a batch may mean that the endpoint refuses this batch size.
         outcomes = {result.failure and result.failure.outcome for result in results}
         is_batch_suspect = (
@@ -105,16 +116,17 @@ class RequestContext:
             and outcomes <= {Outcome.UNKNOWN_ERROR, Outcome.UNSUPPORTED_METHOD}
             and await self._send_trial(calls[:1])
         )
-        has_failed = False
+        failed_calls = []
         for index, (call, result) in enumerate(zip(calls, results, strict=True)):
             if result.failure is None:
                 self._probe.record_success(call, len(calls))
                 continue
             failure = self._amend_failure(call, result.failure, is_batch_suspect)
             results[index] = CallResult(failure=failure)
-            if not has_failed:
-                self._notify_probe([*calls[index:], *calls[:index]], failure, start_time)
-            has_failed = True
+            failed_calls.append((call, failure))
+        if failed_calls:
+            call, failure = max(failed_calls, key=lambda entry: entry[0].method == "eth_getLogs")
+            self._notify_probe(calls, call, failure, start_time)
         return results
 
     async def _post_calls(self, calls: Sequence[Call], timeout: float) -> list[CallResult]:
@@ -124,40 +136,48 @@ class RequestContext:
         ]
         body = msgspec.json.encode(messages if len(messages) > 1 else messages[0])
         try:
-            return _match_replies(await self._transport.post(self.endpoint.url, body, timeout), len(calls))
+            return _match_replies(
+                await self._transport.post(self.endpoint, body, timeout), calls, self._sources
+            )
         except TransportError as error:
             return [CallResult(failure=error.failure)] * len(calls)
 
     def _amend_failure(self, call: Call, failure: Failure, is_batch_suspect: bool) -> Failure:
         """Remove secrets from the message, and replace a class that a search has refuted."""
-        message = redact_url_parts(failure.message, self.endpoint.url)[:MAX_MESSAGE_LENGTH]
-        failure = replace(failure, message=message)
+        failure = self._redact_failure(failure)
         max_block_count = dict(self.limits.range_errors).get(failure.signature)
         if max_block_count is not None and measure_shape(call, 1).block_count > max_block_count:
-            return Failure(Outcome.RANGE_TOO_WIDE, message)
-        if self._probe.is_oversized(call) and failure.outcome not in (Outcome.PRUNED, Outcome.UNKNOWN_BLOCK):
-            return Failure(Outcome.TOO_MANY_RESULTS, message)
+            return Failure(Outcome.RANGE_TOO_WIDE, failure.message)
+        if self._probe.is_oversized(call, failure) and failure.outcome not in (
+            Outcome.PRUNED,
+            Outcome.UNKNOWN_BLOCK,
+        ):
+            return Failure(Outcome.TOO_MANY_RESULTS, failure.message)
         if is_batch_suspect:
             # Callers retry this class, and draw no conclusion about the method from it.
             return replace(failure, outcome=Outcome.UNAVAILABLE)
         return failure
 
-    def _notify_probe(self, calls: Sequence[Call], failure: Failure, start_time: float) -> None:
+    def _redact_failure(self, failure: Failure) -> Failure:
+        return replace(failure, message=redact_secrets(failure.message, self.endpoint)[:MAX_MESSAGE_LENGTH])
+
+    def _notify_probe(self, calls: Sequence[Call], call: Call, failure: Failure, start_time: float) -> None:
         self._probe.record_failure(
-            FailedRequest(calls, failure, start_time, self._send_trial, self._report_limit)
+            FailedRequest(calls, call, failure, start_time, self._send_trial, self._report_limit)
         )
 
     async def _send_trial(self, calls: Sequence[Call]) -> bool:
         """Its failure is expected, so it counts against neither the endpoint's health nor its rate."""
         chain = self.report.chain
         permit = await self._permits.acquire(PermitRequest(chain, 0, len(calls), self.permit.endpoint_index))
+        report, start_time = build_release_report(chain, permit), time.monotonic()
+        report.call_count = len(calls)
         try:
-            timeout = PROBE_TIMEOUT_HEDGE_DELAYS * permit.limits.hedge_delay + self.report.latency
-            failure = (await self._post_calls(calls, timeout))[0].failure
+            timeout = PROBE_TIMEOUT_HEDGE_DELAYS * permit.limits.hedge_delay
+            if (failure := (await self._post_calls(calls, timeout))[0].failure) is None:
+                report.outcome, report.latency = Outcome.SUCCESS, time.monotonic() - start_time
         finally:
-            self._permits.report(
-                msgspec.structs.replace(build_release_report(chain, permit), call_count=len(calls))
-            )
+            self._permits.report(report)
         if failure is not None:
             await wait_before_retry(0, failure.retry_after)
         return failure is None
@@ -174,32 +194,26 @@ async def wait_before_retry(failure_count: int, retry_after: float = 0.0) -> Non
 
 def redact_endpoints(endpoints: Sequence[Endpoint], text: str) -> str:
     for endpoint in endpoints:
-        text = redact_url_parts(text, endpoint.url)
+        text = redact_secrets(text, endpoint)
     return text
 
 
-def redact_url_parts(text: str, url: str) -> str:
+def redact_secrets(text: str, endpoint: Endpoint) -> str:
     """Remove what may be an API key from a provider's message, and make it safe to print."""
-    parsed = URL(url)
-    parts = {parsed.user, parsed.password, parsed.raw_password, *parsed.parts, *parsed.raw_parts}
-    parts |= {*parsed.query.values(), parsed.raw_query_string}
-    for part in sorted(filter(None, parts), key=len, reverse=True):
-        if len(part) >= MIN_SECRET_LENGTH:
-            text = text.replace(part, "***")
+    for secret in list_secrets(endpoint):
+        text = text.replace(secret, "***")
     return "".join(character if character.isprintable() else " " for character in text)
 
 
-def _match_replies(response: Response, call_count: int) -> list[CallResult]:
-    replies = {
-        reply.envelope["id"]: reply for reply in response.replies if type(reply.envelope.get("id")) is int
-    }
+def _match_replies(response: Response, calls: Sequence[Call], sources: Sequence[Source]) -> list[CallResult]:
+    replies = {str(reply.envelope.get("id")): reply for reply in response.replies}
     errors = [
         reply.envelope["error"] for reply in response.replies if reply.envelope.get("error") is not None
     ]
     results = []
-    for call_id in range(1, call_count + 1):
-        if call_id in replies:
-            results.append(_interpret_reply(replies[call_id], response))
+    for call_id, call in enumerate(calls, 1):
+        if str(call_id) in replies:
+            results.append(_interpret_reply(replies[str(call_id)], response, call, sources))
         elif errors:
             results.append(
                 CallResult(failure=classify_error(errors[0], response.status, response.retry_after))
@@ -211,7 +225,7 @@ def _match_replies(response: Response, call_count: int) -> list[CallResult]:
     return results
 
 
-def _interpret_reply(reply: Reply, response: Response) -> CallResult:
+def _interpret_reply(reply: Reply, response: Response, call: Call, sources: Sequence[Source]) -> CallResult:
     envelope = reply.envelope
     if envelope.get("error") is not None:
         return CallResult(failure=classify_error(envelope["error"], response.status, response.retry_after))
@@ -224,4 +238,8 @@ def _interpret_reply(reply: Reply, response: Response) -> CallResult:
         return CallResult(
             failure=Failure(outcome, f"the result is partial: _streamStatus is {stream_status!r}")
         )
+    if invalid_log_failure := check_invalid_logs(reply.invalid_logs, sources, call):
+        return CallResult(failure=invalid_log_failure)
+    if call.method == "eth_getLogs" and envelope["result"] is None and reply.logs is None:
+        return CallResult(logs=LogBatch.empty())  # Go encodes an empty slice as null.
     return CallResult(envelope["result"], reply.logs)

@@ -15,6 +15,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 from chainfill.metastore.store import MetadataUnavailableError
+from chainfill.rpc.transport.proxy import NO_PROXY_VARIABLE
 from chainfill.runtime.errors import ChainfillError, get_first_error
 from chainfill.settings import ProcessSettings, S3Location, SqliteLocation
 from chainfill.supervisor.credentials import derive_config_key
@@ -145,7 +146,8 @@ async def _run_deployment(options: SupervisorOptions, plan_deployment: Callable[
 
 def _exclude_peers_from_proxy(plan: NodePlan) -> None:
     """The S3 client and etcd obey HTTP(S)_PROXY, but a proxy cannot reach loopback or private addresses."""
-    hosts = [os.environ.get("NO_PROXY") or os.environ.get("no_proxy"), get_connect_host(plan.bind_host)]
+    os.environ[NO_PROXY_VARIABLE] = os.environ.get("NO_PROXY") or os.environ.get("no_proxy", "")
+    hosts = [os.environ[NO_PROXY_VARIABLE], get_connect_host(plan.bind_host)]
     hosts += (peer.host for peer in plan.storage_peers + plan.metadata_peers)
     os.environ["NO_PROXY"] = ",".join(filter(None, hosts))
 

@@ -2,9 +2,10 @@ import json
 import subprocess
 import sys
 
+import msgspec
 import pytest
 
-from chainfill.model.config import ConfigError, load_config
+from chainfill.model.config import ConfigError, Endpoint, load_config
 from chainfill.model.config.changes import describe_changes
 
 FACTORY_ADDRESS = "0x33128a8fC17869897dcE68Ed026d694621f6FDfD"
@@ -210,3 +211,39 @@ def test_import_loads_no_heavy_library():
     code = "import sys, chainfill.model.config; "
     code += "print({'numba', 'numpy', 'pyarrow', 'eth_abi'} & set(sys.modules))"
     assert subprocess.check_output([sys.executable, "-c", code], text=True).strip() == "set()"
+
+
+def load_endpoints(load, *header_tables):
+    entries = ", ".join(
+        f'{{ url = "https://rpc.example.com", headers = {table} }}' for table in header_tables
+    )
+    return load(CONFIG.replace('"${TEST_RPC_URL}"', entries)).chains["base"].endpoints
+
+
+def test_headers_read_variables_and_distinguish_endpoints(load, monkeypatch):
+    monkeypatch.setenv("TOKEN", "SECRET")
+    endpoints = load_endpoints(load, *['{ Authorization = "Bearer ${TOKEN}" }'] * 2, "{}")
+    assert [endpoint.headers or None for endpoint in endpoints] == [
+        (("Authorization", "Bearer SECRET"),),
+        None,
+    ]
+    assert "SECRET" not in repr(endpoints)
+    assert msgspec.msgpack.decode(msgspec.msgpack.encode(endpoints), type=tuple[Endpoint, ...]) == endpoints
+    assert b"headers" not in msgspec.msgpack.encode(endpoints[1])
+
+
+@pytest.mark.parametrize(
+    "table",
+    [
+        '{ "Key: SECRET" = "" }',
+        '{ Key = "SECRET\\r\\nOther: 1" }',
+        '{ Key = "SECRET", key = "SECRET" }',
+        '{ Content-Length = "SECRET" }',
+        '{ Key = "SECRET${UNSET_TEST_VARIABLE}" }',
+        '{ Key = ["SECRET"] }',
+    ],
+)
+def test_an_invalid_header_is_refused_without_its_value(load, table):
+    with pytest.raises(ConfigError, match=r"rpc_urls\[0\]\.headers") as error:
+        load_endpoints(load, table)
+    assert "SECRET" not in str(error.value)

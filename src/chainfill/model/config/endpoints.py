@@ -1,33 +1,85 @@
-"""Validates RPC URLs and gives them labels that are safe to log."""
+"""Validates RPC URLs and their headers, and tells their secrets from what is safe to log."""
 
 import os
 import re
 from collections import Counter
 from collections.abc import Sequence
-from urllib.parse import urlsplit
+from urllib.parse import parse_qsl, unquote, urlsplit
+
+from msgspec import UNSET
 
 from chainfill.model.config.errors import ConfigError
 from chainfill.model.config.model import Endpoint
 from chainfill.model.config.schema import EndpointTable, convert_table
 
+MIN_SECRET_LENGTH = 6
+
+_HEADER_NAME = re.compile(r"[A-Za-z0-9!#$%&'*+.^_`|~-]+")
+_TRANSPORT_HEADERS = {
+    "accept-encoding",
+    "connection",
+    "content-encoding",
+    "content-length",
+    "expect",
+    "transfer-encoding",
+    "upgrade",
+}
 _VARIABLE = re.compile(r"\$\{([A-Za-z_][A-Za-z0-9_]*)\}")
 
 
 def build_endpoints(entries: Sequence[object] | str, key: str) -> tuple[Endpoint, ...]:
-    """Convert the value of `rpc_urls`. A repeated URL counts once."""
-    endpoints: dict[str, Endpoint] = {}
+    """Convert the value of `rpc_urls`. A URL that is repeated with the same headers counts once."""
+    endpoints: dict[object, Endpoint] = {}
     host_counts: Counter[str] = Counter()
     for index, entry in enumerate([entries] if isinstance(entries, str) else entries):
         entry_key = key if isinstance(entries, str) else f"{key}[{index}]"
         table = convert_table({"url": entry} if isinstance(entry, str) else entry, EndpointTable, entry_key)
         url = _expand_variables(table.url, entry_key).strip()
-        if url in endpoints:
+        headers = _build_headers(table.headers, f"{entry_key}.headers")
+        if (url, headers) in endpoints:
             continue
         host = _get_host(url, entry_key)
+        if urlsplit(url).username is not None and any(name.lower() == "authorization" for name, _ in headers):
+            raise ConfigError(f"{entry_key}: both the URL's user name and headers set Authorization")
         host_counts[host] += 1
         label = host if host_counts[host] == 1 else f"{host}#{host_counts[host]}"
-        endpoints[url] = Endpoint(url, label, table.max_requests_per_second, table.account)
+        endpoints[url, headers] = Endpoint(
+            url, label, table.max_requests_per_second, table.account, headers or UNSET
+        )
     return tuple(endpoints.values())
+
+
+def list_secrets(endpoint: Endpoint) -> list[str]:
+    """Return the parts of the URL and of the headers that may be an API key, longest first."""
+    url = urlsplit(endpoint.url)
+    parts = {url.username or "", url.password or "", *url.path.split("/"), url.query}
+    parts |= {
+        *map(unquote, parts),
+        *(value for _, value in parse_qsl(url.query)),
+        *list_header_secrets(endpoint),
+    }
+    return sorted((part for part in parts if len(part) >= MIN_SECRET_LENGTH), key=len, reverse=True)
+
+
+def list_header_secrets(endpoint: Endpoint) -> list[str]:
+    """A provider may quote a value without its scheme, such as `Bearer`, or one cookie of several."""
+    values = [value for _, value in endpoint.headers or ()]
+    words = [word for value in values for word in re.split(r'[ ,;="]', value)[1:]]
+    return [part for part in values + words if len(part) >= MIN_SECRET_LENGTH]
+
+
+def _build_headers(table: dict[str, str], key: str) -> tuple[tuple[str, str], ...]:
+    headers: dict[str, tuple[str, str]] = {}
+    for name, template in table.items():
+        if not _HEADER_NAME.fullmatch(name):
+            raise ConfigError(f"{key}: a header name is empty or has a character that HTTP does not allow")
+        if name.lower() in headers.keys() | _TRANSPORT_HEADERS:
+            raise ConfigError(f"{key}.{name}: this header is repeated, or is one that chainfill sets")
+        value = _expand_variables(template, f"{key}.{name}").strip()
+        if not (value.isascii() and value.isprintable()):
+            raise ConfigError(f"{key}.{name}: the value has a character that is not printable ASCII")
+        headers[name.lower()] = name, value
+    return tuple(sorted(headers.values()))
 
 
 def _expand_variables(text: str, key: str) -> str:

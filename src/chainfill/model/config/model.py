@@ -3,7 +3,7 @@
 from dataclasses import dataclass, field
 from typing import Annotated
 
-from msgspec import Meta, Struct
+from msgspec import UNSET, Meta, Struct, UnsetType
 
 from chainfill.model.abi.model import Event
 
@@ -84,6 +84,8 @@ class Endpoint:
     """Safe to log, and unique within the chain: no credentials, path or query."""
     max_requests_per_second: float | None = None
     account: str | None = None
+    headers: tuple[tuple[str, str], ...] | UnsetType = field(default=UNSET, repr=False)
+    """Unset rather than empty, so that a config without headers keeps its stored digest."""
 
 
 @dataclass(frozen=True)

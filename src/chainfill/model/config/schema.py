@@ -32,6 +32,7 @@ class EndpointTable(Struct):
     url: str
     max_requests_per_second: Annotated[float, Meta(gt=0, le=1e9)] | None = None
     account: str | None = None
+    headers: dict[str, str] = {}
 
 
 class SourceTable(Struct):

@@ -24,9 +24,8 @@ MAX_DEPTH = 64
 """The most arrays and objects that may enclose a value: one bit each in an int64."""
 
 # Reasons for a failure.
-INVALID_SYNTAX, TOO_DEEP, INVALID_VALUE, MISSING_KEY, REPEATED_KEY, TOO_MANY_REPLIES = range(6)
+INVALID_SYNTAX, TOO_DEEP, INVALID_VALUE, REPEATED_KEY, TOO_MANY_REPLIES = range(5)
 REASON_SHIFT = 40
-KEY_SHIFT = 44
 _FAILURE_BIT = -1 << 63
 
 QUOTE, BACKSLASH, COMMA, COLON, SPACE = b'"\\,: '

@@ -1,7 +1,8 @@
 """Parses JSON-RPC responses. Logs go straight into columns, with no Python object per log.
 
 A log needs `address`, `topics`, `data`, `blockHash`, `blockNumber` and `logIndex`. `transactionHash`,
-`transactionIndex` and `blockTimestamp` are zero where absent or null. Unknown keys are ignored.
+`transactionIndex` and `blockTimestamp` are zero where absent or null. Unknown keys are ignored. Logs in
+any other form take the slow path of `irregular`.
 """
 
 import math
@@ -14,9 +15,12 @@ import numpy as np
 from chainfill.model.logs import LogBatch
 from chainfill.model.logs.batch import ROW_COLUMNS, ROW_SIZES
 from chainfill.rpc.parser import json_syntax as json
+from chainfill.rpc.parser.irregular import InvalidLog, insert_irregular_logs
 from chainfill.rpc.parser.scanner import (
     CUT_END,
+    CUT_IRREGULAR_COUNT,
     CUT_ROW_COUNT,
+    IRREGULAR_COUNT,
     PREDICTION_COUNT,
     REPLY_COUNT,
     ROW_COUNT,
@@ -29,6 +33,7 @@ MAX_DEPTH = json.MAX_DEPTH
 MAX_REPLY_COUNT = 10_000
 MAX_ENVELOPE_VALUE_COUNT = 2_000_000
 """Bounds the Python objects built for all that is not a log, such as the transaction hashes of headers."""
+MAX_IRREGULAR_COUNT = 100_000
 
 MIN_SCAN_BYTES = 96 << 10
 """A scan costs as much interpreter time as parsing tens of kilobytes."""
@@ -44,7 +49,7 @@ _ROW_WIDTHS = {name: math.prod(shape) for name, (_, shape) in ROW_COLUMNS.items(
 
 
 class MalformedResponseError(ChainfillError):
-    """A response is cut short, is not JSON-RPC, exceeds a limit or has an invalid log."""
+    """A response is cut short, is not JSON-RPC or exceeds a limit."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -53,8 +58,8 @@ class Reply:
     """The reply object. Its `result` is None when `logs` is set."""
     logs: LogBatch | None
     """Set when the result is an array of logs or of receipts, or is empty. In response order."""
-    removed_count: int = 0
-    """How many logs were left out because they are marked `removed`."""
+    invalid_logs: tuple[InvalidLog, ...] = ()
+    """Left out of `logs`. Pass them to `check_invalid_logs` before relying on those."""
 
 
 class ResponseParser:
@@ -73,14 +78,18 @@ class ResponseParser:
         self._scan_size = MIN_SCAN_BYTES
         self._column_bytes = 0
         self._output = _create_output()
+        self._irregular: list[tuple[int, bytes]] = []
+        """The row that follows each irregular element, and its text."""
+        self._irregular_size = 0
 
     @property
     def nbytes(self) -> int:
         """The memory held, or about to be allocated for `expected_size`."""
         expected_bytes = self._expected_size * (sum(ROW_SIZES) + _TYPICAL_DATA_SIZE) // _TYPICAL_LOG_SIZE
-        return (self._column_bytes or expected_bytes) + self.size - self._cut_size
+        return (self._column_bytes or expected_bytes) + self.size - self._cut_size + self._irregular_size
 
     def add_chunk(self, chunk: bytes) -> None:
+        """Raises `MalformedResponseError`."""
         self._parts.append(chunk)
         self.size += len(chunk)
         if self.size - self._cut_size < self._scan_size:
@@ -89,6 +98,7 @@ class ResponseParser:
         self._scan_text(text)  # A failure recurs in `finish`, unless its cause is that `text` is incomplete.
         start, end, _, _ = self._output.checkpoint.tolist()
         self._output.checkpoint[CUT_END] = start
+        self._collect_irregular(text, self._output.checkpoint.item(CUT_IRREGULAR_COUNT))
         self._parts = [text[:start], text[end:]]
         self._cut_size += end - start
         self._scan_size = max(MIN_SCAN_BYTES, RESCAN_GROWTH * (self.size - self._cut_size))
@@ -101,16 +111,25 @@ class ResponseParser:
             raise MalformedResponseError(_describe_failure(position + self._cut_size, self.size))
         self._shrink_columns()
         results = self._output.results[: self._output.counts[REPLY_COUNT]].tolist()
+        cut_count = len(self._irregular)
+        self._collect_irregular(text, self._output.counts.item(IRREGULAR_COUNT))
         replies = []
-        first_row = 0
-        for envelope, (_, end, end_row, removed_count) in zip(
+        first_row = first_element = 0
+        for envelope, (_, end, end_row, irregular_count) in zip(
             _decode_envelopes(text, results), results, strict=True
         ):
+            elements = self._irregular[first_element : cut_count + irregular_count]
+            logs = self._get_rows(first_row, end_row) if end else None
             replies.append(
-                Reply(envelope, self._get_rows(first_row, end_row) if end else None, removed_count)
+                _build_reply(envelope, logs, [(row - first_row, element) for row, element in elements])
             )
-            first_row = end_row
+            first_row, first_element = end_row, cut_count + irregular_count
         return replies
+
+    def _collect_irregular(self, text: bytes, count: int) -> None:
+        for start, end, row in self._output.irregular[:count].tolist():
+            self._irregular.append((row, text[start:end]))
+            self._irregular_size += end - start
 
     def _scan_text(self, text: bytes) -> int:
         output = self._output
@@ -123,7 +142,17 @@ class ResponseParser:
         if data_size + len(text) // 2 > len(output.data):
             capacity = self._extrapolate_count(data_size, _TYPICAL_DATA_SIZE) + len(text) // 2
             self._grow_columns(data=(data_size, capacity))
-        return scan_response(np.frombuffer(text, np.uint8), self._output)
+        checkpoint = output.checkpoint.copy()
+        position = scan_response(np.frombuffer(text, np.uint8), self._output)
+        irregular_count = output.counts.item(IRREGULAR_COUNT)
+        if len(self._irregular) + irregular_count > MAX_IRREGULAR_COUNT:
+            raise MalformedResponseError(f"response has more than {MAX_IRREGULAR_COUNT} irregular logs")
+        if irregular_count <= len(output.irregular):
+            return position
+        self._output = self._output._replace(
+            checkpoint=checkpoint, irregular=np.empty((2 * irregular_count, 3), np.int64)
+        )
+        return self._scan_text(text)
 
     def _extrapolate_count(self, count: int, typical_count: int) -> int:
         """Scale `count` in the text cut so far to the whole body. `typical_count` is that of one log."""
@@ -173,6 +202,16 @@ def parse_response(body: bytes | bytearray | memoryview) -> list[Reply]:
     return parser.finish()
 
 
+def _build_reply(envelope: dict[str, Any], logs: LogBatch | None, elements: list[tuple[int, bytes]]) -> Reply:
+    if logs is None or not elements:
+        return Reply(envelope, logs)
+    try:
+        logs, invalid_logs = insert_irregular_logs(logs, elements)
+    except ValueError as error:  # A number has more digits than Python converts.
+        raise MalformedResponseError(f"response is not valid JSON: {error}") from None
+    return Reply(envelope, logs, tuple(invalid_logs))
+
+
 def _create_output() -> Output:
     columns: dict[str, Any] = {name: np.empty(0, ROW_COLUMNS[name][0]) for name in _ROW_WIDTHS}
     return Output(
@@ -182,6 +221,7 @@ def _create_output() -> Output:
         counts=np.zeros(3, np.int64),
         checkpoint=np.zeros(4, np.int64),
         results=np.empty((MAX_REPLY_COUNT, 4), np.int64),
+        irregular=np.empty((0, 3), np.int64),
         predictions=np.zeros((PREDICTION_COUNT, 3), np.int64),
     )
 
@@ -194,8 +234,8 @@ def _decode_envelopes(body: bytes, results: list[list[int]]) -> list[dict[str, A
     if len(text) > MAX_ENVELOPE_VALUE_COUNT and sum(map(text.count, b",[{")) > MAX_ENVELOPE_VALUE_COUNT:
         raise MalformedResponseError(f"response has more than {MAX_ENVELOPE_VALUE_COUNT} values outside logs")
     try:
-        decoded = msgspec.json.decode(text)
-    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        decoded = msgspec.json.decode(text.decode(errors="replace"))
+    except msgspec.DecodeError as error:
         raise MalformedResponseError(f"response is not valid JSON: {error}") from None
     return decoded if isinstance(decoded, list) else [decoded]
 
@@ -204,16 +244,9 @@ def _describe_failure(position: int, body_size: int) -> str:
     offset = position & (1 << json.REASON_SHIFT) - 1
     if offset >= body_size:
         return f"response is cut short after {body_size} bytes"
-    reason = (position & (1 << json.KEY_SHIFT) - 1) >> json.REASON_SHIFT
-    keys = ", ".join(
-        name for index, name in enumerate(json.KEY_NAMES) if position >> json.KEY_SHIFT + index & 1
-    )
     description = {
-        json.INVALID_SYNTAX: f"has an invalid {keys}" if keys else "is not valid JSON-RPC",
         json.TOO_DEEP: f"is nested more than {MAX_DEPTH} levels deep",
-        json.INVALID_VALUE: f"has an invalid {keys or 'log'}",
-        json.MISSING_KEY: f"has a log or receipt without {keys}",
-        json.REPEATED_KEY: f"repeats the key {keys}",
+        json.REPEATED_KEY: "repeats the key result",
         json.TOO_MANY_REPLIES: f"has more than {MAX_REPLY_COUNT} replies",
-    }[reason]
+    }.get(position >> json.REASON_SHIFT & 0xF, "is not valid JSON-RPC")
     return f"response {description} at byte {offset}"

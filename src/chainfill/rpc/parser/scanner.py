@@ -1,8 +1,9 @@
 """One pass over a JSON-RPC response that validates it and decodes its logs into columns.
 
-Positions and failures are those of `log_parser_json`. A scan of an incomplete body fails, but leaves a
+Positions and failures are those of `json_syntax`. A scan of an incomplete body fails, but leaves a
 checkpoint in the logs of the first reply. The caller cuts the logs before the checkpoint out of the text, and
-the next scan continues their rows.
+the next scan continues their rows. A log or receipt that is valid JSON but not in the standard form gets no
+row, and is listed for `irregular`.
 """
 
 from typing import NamedTuple
@@ -31,6 +32,7 @@ from chainfill.rpc.parser.vectors import (
 from chainfill.runtime.jit import inline_subroutine, kernel, kernel_part, prevent_inlining, subroutine
 
 REQUIRED_KEYS = json.ADDRESS | json.TOPICS | json.DATA | json.BLOCK_HASH | json.BLOCK_NUMBER | json.LOG_INDEX
+_TRANSACTION_KEYS = json.TRANSACTION_HASH | json.TRANSACTION_INDEX
 _INDEX_KEYS = json.TRANSACTION_INDEX | json.LOG_INDEX
 _QUANTITY_KEYS = _INDEX_KEYS | json.BLOCK_NUMBER | json.BLOCK_TIMESTAMP
 _LOG_KEYS = REQUIRED_KEYS | _QUANTITY_KEYS | json.TRANSACTION_HASH | json.REMOVED
@@ -44,8 +46,8 @@ _PREFETCHED_LINE_COUNT = 11
 
 PREDICTION_COUNT = 32
 _OFFSET, _LENGTH, _KEY = range(3)
-ROW_COUNT, REMOVED_COUNT, REPLY_COUNT = range(3)
-CUT_START, CUT_END, CUT_ROW_COUNT, CUT_REMOVED_COUNT = range(4)
+ROW_COUNT, IRREGULAR_COUNT, REPLY_COUNT = range(3)
+CUT_START, CUT_END, CUT_ROW_COUNT, CUT_IRREGULAR_COUNT = range(4)
 _OTHER_RESULT, _LOGS_RESULT, _RECEIPTS_RESULT = range(3)
 
 
@@ -64,19 +66,16 @@ class Output(NamedTuple):
     data_offsets: NDArray[np.int64]
     data: NDArray[np.uint8]
     counts: NDArray[np.int64]
-    """ROW_COUNT, REMOVED_COUNT (of the current reply) and REPLY_COUNT."""
+    """ROW_COUNT, IRREGULAR_COUNT and REPLY_COUNT."""
     checkpoint: NDArray[np.int64]
     """CUT_START and CUT_END of the logs to cut, and the two counts before CUT_END. All 0 before any log."""
     results: NDArray[np.int64]
-    """Per reply: the start and end of its array of logs or receipts (0 and 0 without one), the row count
-    after it, and how many removed logs it had."""
+    """Per reply: the start and end of its array of logs or receipts (0 and 0 without one), and the two counts
+    after it."""
+    irregular: NDArray[np.int64]
+    """Per irregular element, as far as they fit: its start, its end, and the row count before it."""
     predictions: NDArray[np.int64]
     """Per member index in a log: _OFFSET and _LENGTH of the text that last led up to its value, and _KEY."""
-
-
-@inline_subroutine
-def _encode_key_failure(position: int, reason: int, keys: int) -> int:
-    return encode_failure(position, reason | keys << json.KEY_SHIFT - json.REASON_SHIFT)
 
 
 @inline_subroutine
@@ -119,7 +118,7 @@ def _read_topics(text: Span, position: int, topics: Span, row: int) -> tuple[int
 
 
 @kernel_part
-def _read_log(text: Span, position: int, depth: int, output: Output) -> int:
+def _read_log(text: Span, position: int, depth: int, required_keys: int, output: Output) -> int:
     """Append the log at `position`, unless it is removed. `depth` counts the containers around it."""
     row = output.counts[ROW_COUNT]
     if load_byte(text, position) != json.OPEN_OBJECT or row >= len(output.block_number):
@@ -141,7 +140,7 @@ def _read_log(text: Span, position: int, depth: int, output: Output) -> int:
             break
         member_index += 1
         if seen_keys & key & _LOG_KEYS:
-            return _encode_key_failure(position, json.REPEATED_KEY, key)
+            return encode_failure(position, json.REPEATED_KEY)
         seen_keys |= key
 
         if key & _SKIPPED_VALUE:
@@ -173,17 +172,12 @@ def _read_log(text: Span, position: int, depth: int, output: Output) -> int:
         else:
             position, is_removed = json.read_boolean(text, position)
         if position < 0:
-            return position | key << json.KEY_SHIFT
+            return position
 
     # Go encodes an empty slice as null. For any other key, null means absent.
-    missing_keys = REQUIRED_KEYS & (~seen_keys | null_keys & ~(json.TOPICS | json.DATA))
-    if position < 0:
-        return position
-    if is_removed:
-        output.counts[REMOVED_COUNT] += 1
-    elif missing_keys:
-        return _encode_key_failure(position - 1, json.MISSING_KEY, missing_keys)
-    else:
+    if position < 0 or required_keys & (~seen_keys | null_keys & ~(json.TOPICS | json.DATA)):
+        return encode_failure(position, json.INVALID_VALUE)
+    if not is_removed:
         output.data_offsets[row + 1] = data_offset
         output.counts[ROW_COUNT] = row + 1
     return position
@@ -208,11 +202,11 @@ def _skip_object_end(text: Span, position: int, depth: int, key: int) -> int:
     """Skip the members after the value of `key`, which must not be among them."""
     prevent_inlining()
     position, is_repeated = _find_value(text, position, depth, key, False)
-    return _encode_key_failure(position, json.REPEATED_KEY, key) if is_repeated else position
+    return encode_failure(position, json.REPEATED_KEY) if is_repeated else position
 
 
 @subroutine
-def _open_reply(text: Span, position: int, depth: int) -> tuple[int, int]:
+def _open_reply(text: Span, position: int, depth: int, is_resumed: bool) -> tuple[int, int]:
     """Return the kind of the reply's result, and where its array starts or else where the reply ends."""
     prevent_inlining()
     position = json.skip_byte(text, position, json.OPEN_OBJECT)
@@ -221,7 +215,8 @@ def _open_reply(text: Span, position: int, depth: int) -> tuple[int, int]:
         return position, _OTHER_RESULT
     if load_byte(text, position) == json.OPEN_ARRAY:
         first_element, has_element = find_element(text, position + 1, True)
-        if not has_element:
+        # Only the first element decides the kind, and that of a resumed array may have been cut out.
+        if is_resumed or not has_element:
             return position, _LOGS_RESULT
         if load_byte(text, first_element) == json.OPEN_OBJECT:
             end, is_receipt = _find_value(text, first_element + 1, depth + 2, json.LOGS, True)
@@ -230,54 +225,60 @@ def _open_reply(text: Span, position: int, depth: int) -> tuple[int, int]:
 
 
 @subroutine
-def _find_receipt_logs(text: Span, position: int, depth: int, is_first: bool) -> tuple[int, bool]:
-    """From the start of the receipts or the end of a receipt's logs, find the next array of logs.
-
-    Return (its start, True) or (the end of the receipts, False).
-    """
+def _open_receipt(text: Span, position: int, depth: int) -> tuple[int, bool]:
+    """Return (start of the receipt's first log, True) or (end of its `logs` value, False)."""
     prevent_inlining()
-    while True:
-        position = position + 1 if is_first else _skip_object_end(text, position, depth, json.LOGS)
-        position, has_receipt = find_element(text, position, is_first)
-        if not has_receipt:
-            return position, False
-        position = json.skip_byte(text, position, json.OPEN_OBJECT)
-        position, has_logs = _find_value(text, position, depth, json.LOGS, True)
-        if not has_logs:
-            return _encode_key_failure(position - (position > 0), json.MISSING_KEY, json.LOGS), False
-        if load_byte(text, position) == json.OPEN_ARRAY:
-            return position, True
-        if not json.is_literal(text, position, json.NULL):
-            return _encode_key_failure(position, json.INVALID_VALUE, json.LOGS), False
-        position = json.skip_literal(text, position, json.NULL)
-        is_first = False
+    position, has_logs = _find_value(
+        text, json.skip_byte(text, position, json.OPEN_OBJECT), depth, json.LOGS, True
+    )
+    if not has_logs:
+        return encode_failure(position, json.INVALID_VALUE), False
+    return find_element(text, json.skip_byte(text, position, json.OPEN_ARRAY), True)
+
+
+@kernel_part
+def _read_element(text: Span, position: int, depth: int, is_receipt: bool, output: Output) -> int:
+    """Append the log at `position`, or the logs of the receipt there."""
+    has_log, required_keys = True, REQUIRED_KEYS
+    if is_receipt:
+        position, has_log = _open_receipt(text, position, depth)
+        required_keys |= _TRANSACTION_KEYS  # `irregular` takes them from the receipt.
+    while has_log:
+        for line in range(_PREFETCHED_LINE_COUNT):
+            prefetch_byte(text, position + _PREFETCH_DISTANCE + 64 * line)
+        position = _read_log(text, position, depth + 2 * is_receipt, required_keys, output)
+        if not is_receipt:
+            return position
+        position, has_log = find_element(text, position, False)
+    return _skip_object_end(text, position, depth, json.LOGS)
 
 
 @kernel_part
 def _read_result(text: Span, position: int, depth: int, is_receipts: bool, output: Output) -> int:
     """Append the logs of the array of logs or receipts at `position`."""
-    is_first_array = True
-    while is_receipts or is_first_array:
-        if is_receipts:
-            position, has_logs = _find_receipt_logs(text, position, depth + 1, is_first_array)
-            if not has_logs:
+    position, has_element = find_element(text, position + 1, True)
+    array_start = position
+    while has_element:
+        start = position
+        row_count, irregular_count = output.counts[ROW_COUNT], output.counts[IRREGULAR_COUNT]
+        position = _read_element(text, start, depth + 1, is_receipts, output)
+        if position < 0:
+            output.counts[ROW_COUNT] = row_count
+            position = skip_value(text, start, depth + 1)
+            if position < 0:
                 break
-        is_first_array = False
-        position, has_log = find_element(text, position + 1, True)
-        array_start = position
-        while has_log:
-            for line in range(_PREFETCHED_LINE_COUNT):
-                prefetch_byte(text, position + _PREFETCH_DISTANCE + 64 * line)
-            log_start = position
-            row_count, removed_count = output.counts[ROW_COUNT], output.counts[REMOVED_COUNT]
-            position = _read_log(text, position, depth + 1 + 2 * is_receipts, output)
-            if position >= 0 and not is_receipts and output.counts[REPLY_COUNT] == 0:
-                # The last valid log stays in the text, so that the next scan checks the separator after it.
-                output.checkpoint[CUT_START] = array_start
-                output.checkpoint[CUT_END] = log_start
-                output.checkpoint[CUT_ROW_COUNT] = row_count
-                output.checkpoint[CUT_REMOVED_COUNT] = removed_count
-            position, has_log = find_element(text, position, False)
+            if irregular_count < len(output.irregular):
+                output.irregular[irregular_count, 0] = start
+                output.irregular[irregular_count, 1] = position
+                output.irregular[irregular_count, 2] = row_count
+            output.counts[IRREGULAR_COUNT] = irregular_count + 1
+        if not is_receipts and output.counts[REPLY_COUNT] == 0:
+            # The last log stays in the text, so that the next scan checks the separator after it.
+            output.checkpoint[CUT_START] = array_start
+            output.checkpoint[CUT_END] = start
+            output.checkpoint[CUT_ROW_COUNT] = row_count
+            output.checkpoint[CUT_IRREGULAR_COUNT] = irregular_count
+        position, has_element = find_element(text, position, False)
     return position
 
 
@@ -286,7 +287,7 @@ def scan_response(body: NDArray[np.uint8], output: Output) -> int:
     """Fill `output` from one reply or a batch of them. Return a failure, or the length of `body`."""
     text = get_span(body)
     output.counts[ROW_COUNT] = output.checkpoint[CUT_ROW_COUNT]
-    output.counts[REMOVED_COUNT] = output.checkpoint[CUT_REMOVED_COUNT]
+    output.counts[IRREGULAR_COUNT] = output.checkpoint[CUT_IRREGULAR_COUNT] = 0
     output.counts[REPLY_COUNT] = output.data_offsets[0] = 0
     for index in range(PREDICTION_COUNT):
         output.predictions[index, _LENGTH] = VECTOR_SIZE
@@ -302,18 +303,17 @@ def scan_response(body: NDArray[np.uint8], output: Output) -> int:
         if reply_index == len(output.results):
             return encode_failure(position, json.TOO_MANY_REPLIES)
         start = end = 0
-        position, kind = _open_reply(text, position, depth)
+        position, kind = _open_reply(
+            text, position, depth, reply_index == 0 and output.checkpoint[CUT_START] > 0
+        )
         if kind != _OTHER_RESULT:
             start = position
-            # Only the array's first element decides its kind, and that may have been cut out.
-            is_resumed = reply_index == 0 and output.checkpoint[CUT_START] > 0
-            end = _read_result(text, position, depth + 1, kind == _RECEIPTS_RESULT and not is_resumed, output)
+            end = _read_result(text, position, depth + 1, kind == _RECEIPTS_RESULT, output)
             position = _skip_object_end(text, end, depth, json.RESULT)
         output.results[reply_index, 0] = start
         output.results[reply_index, 1] = end
         output.results[reply_index, 2] = output.counts[ROW_COUNT]
-        output.results[reply_index, 3] = output.counts[REMOVED_COUNT]
-        output.counts[REMOVED_COUNT] = 0
+        output.results[reply_index, 3] = output.counts[IRREGULAR_COUNT]
         output.counts[REPLY_COUNT] += 1
         if not depth:
             break

@@ -5,10 +5,12 @@ incomplete bodies. See journal/receiving-responses.md.
 """
 
 import asyncio
+import time
 from collections import defaultdict
 from collections.abc import Coroutine
-from contextlib import closing
+from contextlib import closing, suppress
 from dataclasses import dataclass, field
+from email.utils import mktime_tz, parsedate_tz
 from typing import Any, Self
 
 import aiohttp
@@ -21,6 +23,7 @@ from chainfill.rpc.limit_probe import LimitProbe
 from chainfill.rpc.parser.responses import MalformedResponseError, Reply, ResponseParser
 from chainfill.rpc.transport.chunk_reader import read_chunks
 from chainfill.rpc.transport.compression import SAMPLE_BYTES, EncodingChooser
+from chainfill.rpc.transport.proxy import get_proxy_url
 from chainfill.runtime.budget import Budget
 from chainfill.runtime.heap import Heap
 from chainfill.runtime.thread_clock import read_idle_seconds
@@ -56,6 +59,7 @@ class Response:
 class _Link:
     """What the responses of one URL have shown."""
 
+    proxy_url: str | None
     encodings: EncodingChooser = field(default_factory=EncodingChooser)
     overcommit_lock: asyncio.Lock = field(default_factory=asyncio.Lock)
     """Its holder may exceed the receive budget, so that slow bodies of one URL cannot block another."""
@@ -117,9 +121,15 @@ class _Body:
                 self._finish_sample()
             return
         try:
-            while text := self._inflater.decompress(chunk, INFLATE_STEP_BYTES):
-                self._add_text(text)
-                chunk = self._inflater.unconsumed_tail
+            while chunk:
+                if self._inflater.eof:  # A gzip stream may have several members.
+                    self._inflater = isal_zlib.decompressobj(wbits=31)
+                while not self._inflater.eof and (
+                    text := self._inflater.decompress(chunk, INFLATE_STEP_BYTES)
+                ):
+                    self._add_text(text)
+                    chunk = self._inflater.unconsumed_tail
+                chunk = self._inflater.unused_data
         except isal_zlib.error as error:  # type: ignore[misc]
             raise TransportError(Failure(Outcome.UNAVAILABLE, f"corrupt gzip body: {error}")) from None
 
@@ -128,8 +138,10 @@ class _Body:
             raise TransportError(Failure(Outcome.UNAVAILABLE, "the gzip body is cut short"))
         self._finish_sample()
         self._link.body_size = max(self.parser.size, self._link.body_size * 15 // 16)
-        status, retry_text = self._response.status, self._response.headers.get("Retry-After", "")
-        retry_after = float(retry_text) if retry_text.replace(".", "", 1).isdecimal() else 0.0
+        status = self._response.status
+        retry_after = _parse_retry_after(
+            self._response.headers.get("Retry-After", ""), self._response.headers.get("Date", "")
+        )
         try:
             return Response(status, retry_after, self.parser.finish())
         except MalformedResponseError as error:
@@ -155,13 +167,24 @@ class _Body:
             raise TransportError(Failure(Outcome.TOO_MANY_RESULTS, message))
 
 
+def _parse_retry_after(value: str, server_date: str) -> float:
+    """A date is relative to `server_date`, if that is valid, so that the clocks need not agree."""
+    with suppress(ValueError, OverflowError):
+        if retry_date := parsedate_tz(value):
+            current_date = parsedate_tz(server_date)
+            return max(
+                0.0, mktime_tz(retry_date) - (mktime_tz(current_date) if current_date else time.time())
+            )
+    return float(value) if value.replace(".", "", 1).isdecimal() else 0.0
+
+
 class RpcTransport:
     """One per process. Use it as an async context manager."""
 
     def __init__(self, max_response_bytes: int = MAX_RESPONSE_BYTES) -> None:
         self._max_response_bytes = max_response_bytes
         self._receive_budget = Budget(RECEIVE_BUDGET_BYTES)
-        self._links: defaultdict[str, _Link] = defaultdict(_Link)
+        self._links: dict[str, _Link] = {}
         self._background_tasks: set[asyncio.Task[None]] = set()
         self.limit_probes = defaultdict[Endpoint, LimitProbe](lambda: LimitProbe(self.start_background_task))
 
@@ -194,17 +217,29 @@ class RpcTransport:
         task.add_done_callback(self._background_tasks.discard)
         return task
 
-    async def post(self, url: str, body: bytes, timeout: float) -> Response:
+    async def post(self, endpoint: Endpoint, body: bytes, timeout: float) -> Response:
         """Raises `TransportError`."""
-        link = self._links[url]
+        url = endpoint.url
+        link = self._links.get(url) or self._links.setdefault(url, _Link(get_proxy_url(url)))
         try:
             async with asyncio.timeout(timeout):
-                headers = {"Accept-Encoding": link.encodings.choose_encoding()}
-                response = await self._session.post(url, data=body, headers=headers, allow_redirects=False)
+                headers = {
+                    "Accept-Encoding": link.encodings.choose_encoding(),
+                    **dict(endpoint.headers or ()),
+                }
+                response = await self._session.post(
+                    url, data=body, headers=headers, allow_redirects=False, proxy=link.proxy_url
+                )
             async with response:
                 return await self._receive_body(response, link)
         except TimeoutError:
             raise TransportError(Failure(Outcome.TIMEOUT, "the request timed out")) from None
+        except MalformedResponseError as error:
+            raise TransportError(classify_http_error(200, str(error), 0.0)) from None
+        except aiohttp.ClientHttpProxyError as error:
+            raise TransportError(
+                Failure(Outcome.UNAVAILABLE, f"the proxy returned HTTP {error.status}")
+            ) from None
         except (aiohttp.ClientError, OSError) as error:
             # The text of an aiohttp error may quote the URL, and with it an API key.
             cause = getattr(error, "strerror", None) or type(error).__name__

@@ -1,0 +1,69 @@
+"""A log that cannot be read voids its response only if a source may need it."""
+
+import msgspec
+import pytest
+from aiohttp import web
+
+from chainfill.model.config.model import FactoryRule
+from chainfill.rpc.calls import Call
+from chainfill.rpc.endpoints.permits import Outcome
+from chainfill.rpc.log_filter import LogFilter, pack_addresses
+from tests.model.logs.builders import Log, build_batch
+from tests.rpc.fake_provider import ADDRESS, DEFINITION, EVENT, SOURCE, open_client
+from tests.rpc.log_parser_reference import format_log
+
+LOG = Log(17, 2, 3, ADDRESS, (EVENT.topic0,))
+OTHER_ADDRESS = {"address": "0x" + "77" * 20}
+OTHER_TOPIC = {"topics": ["0x" + "77" * 32]}
+RECEIPTS_CALL = Call("eth_getBlockReceipts", ("0x11",))
+SCAN_CALL = LogFilter((EVENT.topic0,), None).build_range_call(0, 99)
+LIST_CALL = LogFilter((EVENT.topic0,), pack_addresses([ADDRESS])).build_range_call(0, 99)
+
+
+async def call_provider(call, result, definition=DEFINITION):
+    class Provider:
+        async def handle_request(self, _):
+            return web.json_response({"id": "1", "result": result})
+
+    async with open_client(Provider(), definition) as (client, _):
+        return (await client.select_endpoint(0, 0).call([call], lambda _: True))[0]
+
+
+@pytest.mark.parametrize(
+    "changes",
+    [
+        OTHER_ADDRESS | {"data": "0xabc"},
+        OTHER_ADDRESS | {"topics": "none", "blockHash": None, "logIndex": None},
+        OTHER_TOPIC | {"address": "xdc123"},
+        OTHER_TOPIC | {"data": 5},
+        {"topics": OTHER_TOPIC["topics"] * 5},
+    ],
+)
+async def test_an_unneeded_invalid_log_is_left_out(changes):
+    logs = [format_log(LOG) | changes, format_log(LOG)]
+    assert (await call_provider(SCAN_CALL, logs)).logs == build_batch([LOG])
+    assert (await call_provider(RECEIPTS_CALL, [{"logs": logs}])).logs == build_batch([LOG])
+
+
+@pytest.mark.parametrize(
+    ("key", "value"), [("data", "0xabc"), ("address", None), ("topics", ["0x1"]), ("blockNumber", None)]
+)
+async def test_a_needed_invalid_log_fails_the_call(key, value):
+    logs = [format_log(LOG), format_log(LOG) | {key: value}]
+    for call, response in ((LIST_CALL, logs), (RECEIPTS_CALL, [{"logs": logs}])):
+        result = await call_provider(call, response)
+        assert result.logs is None and result.failure.outcome is Outcome.UNAVAILABLE
+        assert result.failure.message.endswith(f"has no valid {key}")
+
+
+async def test_an_invalid_log_of_a_possible_child_needs_an_address_list():
+    child_source = msgspec.structs.replace(SOURCE, addresses=(), factories=(FactoryRule(0, EVENT, (0,)),))
+    definition = msgspec.structs.replace(DEFINITION, sources=(SOURCE, child_source))
+    logs = [format_log(LOG), format_log(LOG) | OTHER_ADDRESS | {"data": "0xabc"}]
+    assert (await call_provider(SCAN_CALL, logs, definition)).failure.outcome is Outcome.ADDRESS_REQUIRED
+    assert (await call_provider(LIST_CALL, logs, definition)).logs == build_batch([LOG])
+
+
+async def test_null_is_an_empty_array_only_for_logs():
+    assert await call_provider(LIST_CALL, None) == await call_provider(LIST_CALL, [])
+    assert (await call_provider(RECEIPTS_CALL, None)).logs is None
