@@ -26,7 +26,7 @@ ERRORS = [
     (429, "Too many requests"),
     (200, "declined"),
     (200, "block range is too wide"),
-    (200, "too many addresses"),
+    (200, "too many addresses, the limit is 10"),
     (200, "header not found"),
     (402, "Payment Required"),
 ]
