@@ -90,6 +90,19 @@ async def test_rotated_key_keeps_an_applied_rate_limit(store):
     assert (endpoint.url, endpoint.max_requests_per_second) == (NEW_URL, 5)
 
 
+async def test_rotated_header_keeps_the_applied_config(store):
+    def add_header(config, value):
+        return config.replace(f'"{OLD_URL}"', f'{{ url = "{OLD_URL}", headers = {{ x-key = "{value}" }} }}')
+
+    await start_node(store, "a", add_header(FILE_CONFIG, "old-header"))
+    await apply_text(store, add_header(APPLIED_CONFIG, "old-header"))
+    await start_node(store, "a", add_header(FILE_CONFIG, "new-header"))
+
+    expected = parse_config(add_header(APPLIED_CONFIG, "new-header"), Path()).chains["main"]
+    assert await read_chain(store) == expected
+    assert not any(b"-header" in value for _, value in await store.get_prefix("config/"))
+
+
 async def test_only_edited_chains_are_added_or_removed(store):
     await start_node(store, "a", FILE_CONFIG)
     await apply_text(store, OTHER_CHAIN)
