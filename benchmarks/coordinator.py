@@ -25,6 +25,7 @@ from chainfill.metastore.connect import open_metadata_store
 from chainfill.metastore.election import get_leader
 from chainfill.metastore.manifest import ManifestEntry, ObjectBlob, RecordKind, RowCount
 from chainfill.metastore.object_keys import build_object_key
+from chainfill.metastore.operations import FetchContext
 from chainfill.metastore.replica import ChainReplica
 from chainfill.model.matching import Children
 from chainfill.protocol import (
@@ -112,7 +113,12 @@ class SimulatedWorker:
                 )
             record = await self.build_record(task, first_block, last_block)
             await self.link.offer(
-                CommitRequest(task.chain, task.definition_version, task.branch_epoch, last_block, record)
+                CommitRequest(
+                    task.chain,
+                    task.id,
+                    FetchContext(task.definition_version, task.branch_epoch, last_block),
+                    record,
+                )
             )
         del self.tasks[task.id]
         self.link.send(TaskFinished(task.id))

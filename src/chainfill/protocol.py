@@ -15,6 +15,7 @@ from aiohttp import web
 from msgspec import Struct
 
 from chainfill.metastore.manifest import ManifestEntry, RecordKind
+from chainfill.metastore.operations import ChildSetChange, FetchContext, RecordDifference
 from chainfill.model.config.model import ChainDefinition
 from chainfill.rpc.endpoints.permits import CallReport, Permit, PermitRequest
 
@@ -54,6 +55,14 @@ class Task(Struct, frozen=True):
     """The task yields one record in place of these: it fetches one again, or merges several."""
     keeps_block_counts: bool = False
     """The merged record has unfinalized blocks, so a rollback must be able to clip it."""
+
+    @property
+    def is_merge(self) -> bool:
+        return not (self.event_mask or self.child_mask)
+
+    @property
+    def is_repair(self) -> bool:
+        return bool(self.replaces) and not self.is_merge
 
 
 class TaskStatus(Struct, frozen=True, tag=0):
@@ -100,12 +109,12 @@ class CommitRequest(Struct, frozen=True, tag=3):
     """A record whose objects are durable, with the evidence that the leader checks."""
 
     chain: str
-    definition_version: str
-    branch_epoch: int
-    frontier: int
-    """The child sets that filtered the rows were complete through this block."""
+    task_id: str
+    context: FetchContext
     record: ManifestEntry
     replaces: tuple[str, ...] = ()
+    difference: RecordDifference | None = None
+    """Set by a repair."""
 
 
 class TaskFinished(Struct, frozen=True, tag=4):
@@ -118,8 +127,7 @@ class LateChild(Struct, frozen=True, tag=5):
 
     chain: str
     branch_epoch: int
-    block_number: int
-    address: bytes
+    change: ChildSetChange
 
 
 class ChainFailed(Struct, frozen=True, tag=30):

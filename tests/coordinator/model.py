@@ -29,6 +29,7 @@ from chainfill.metastore.manifest import (
     RecordKind,
     RowCount,
 )
+from chainfill.metastore.operations import FetchContext
 from chainfill.metastore.preconditions import PendingEntry, Rejection, build_entry
 from chainfill.model.config import parse_config
 from chainfill.protocol import CommitRequest, TaskStatus
@@ -55,6 +56,8 @@ factories = [{{ source = "Child", event = "Created", parameter = "child" }}]
 """
 DEFINITION = parse_config(CONFIG, Path()).chains["test"].definition
 ADDRESS_COUNT = 25
+UNRELATED_LEVEL = 3
+"""Of a source without factories or children, which `DEFINITION` lacks."""
 
 
 @dataclass(frozen=True)
@@ -71,11 +74,14 @@ class Log:
 @dataclass(frozen=True)
 class Block:
     header: BlockHeader
-    logs: tuple[Log, ...]
+    logs: list[Log]
 
 
 def is_match(log, children):
-    return log.level == 0 or children.get((log.level, log.address), 1 << 62) <= log.block_number
+    return (
+        log.level in (0, UNRELATED_LEVEL)
+        or children.get((log.level, log.address), 1 << 62) <= log.block_number
+    )
 
 
 def add_children(children, logs):
@@ -94,11 +100,11 @@ def list_stages(work):
     return stages + [(RecordKind.EVENTS, work.event_mask)] * bool(work.event_mask)
 
 
-def compute_truth(blocks):
+def compute_truth(blocks, definition):
     logs, children = [log for block in blocks for log in block.logs], {}
     for level in (0, 1):
         add_children(children, select_logs(logs, RecordKind.CHILDREN, 2 << level, children))
-    return select_logs(logs, RecordKind.EVENTS, 0b111, children)
+    return select_logs(logs, RecordKind.EVENTS, (1 << len(definition.sources)) - 1, children)
 
 
 class Chain:
@@ -113,8 +119,8 @@ class Chain:
         for _ in range(count):
             number, block_hash = len(self.blocks), self.rng.randbytes(32)
             parent_hash = self.blocks[-1].header.hash if self.blocks else bytes(32)
-            levels = [level for level, share in enumerate((0.1, 0.4, 0.8)) if self.rng.random() < share]
-            logs = tuple(
+            levels = [level for level, share in enumerate((0.1, 0.4, 0.8, 0.3)) if self.rng.random() < share]
+            logs = list(
                 Log(
                     number,
                     block_hash,
@@ -159,6 +165,7 @@ class Chain:
 @dataclass
 class RunningTask:
     task: object
+    definition: object
     next_blocks: dict
     """The next block of each stage."""
 
@@ -173,16 +180,20 @@ class World:
         self.ids = map(str, itertools.count())
         self.rows = {}
         self.entries, self.checkpoint = [], (0, ChainState().encode_checkpoint())
-        self.tasks, self.offers = {}, []
+        self.tasks, self.commit_requests = {}, []
         self.counts = Counter()
         self.time = 0.0
+        self.definition = DEFINITION
         self.fail_over()
+
+    def commit_entry(self, entry):
+        self.counts.update(type(operation).__name__ for operation in entry.operations)
+        self.commit(entry.mutations)
 
     def commit(self, mutations):
         if mutations:
             self.entries.append(msgspec.msgpack.encode(mutations))
             self.state.apply(len(self.entries), mutations)
-            self.counts.update(type(mutation).__name__ for mutation in mutations)
             for task_id in self.scheduler.find_obsolete_tasks():
                 self.scheduler.release_task(task_id)  # Its worker may never hear of it.
 
@@ -193,7 +204,7 @@ class World:
         self.scheduler = Scheduler(self.state, self.ids.__next__)
         self.follower = HeadFollower(self.state, 1)
         self.poll = None
-        self.commit([ProposeDefinition(DEFINITION)])
+        self.commit([ProposeDefinition(self.definition)])
         for running in self.tasks.values():
             if self.rng.random() < 0.7:
                 self.scheduler.adopt_task(running.task)
@@ -202,8 +213,11 @@ class World:
         self.checkpoint = (self.state.sequence, self.state.encode_checkpoint())
 
     def read_rows(self, record):
+        source_mask = record.source_mask >> (record.kind is RecordKind.CHILDREN)
         return [
-            log for log in self.rows[record.id] if record.first_block <= log.block_number <= record.last_block
+            log
+            for log in self.rows[record.id]
+            if record.first_block <= log.block_number <= record.last_block and source_mask >> log.level & 1
         ]
 
     def read_children(self):
@@ -231,15 +245,34 @@ class World:
         self.rows[record.id] = logs
         return record
 
+    def index_blocks(self, definition, kind, mask, blocks, children, has_block_counts):
+        logs = select_logs([log for block in blocks for log in block.logs], kind, mask, children)
+        sources = list_fingerprints(definition, mask)
+        return self.build_record(
+            kind, sources, blocks[0].header.number, blocks[-1].header, logs, has_block_counts
+        )
+
+    def build_context(self, definition, record):
+        return FetchContext(definition.version, self.state.branch_epoch, record.last_block)
+
     def lease_task(self):
         task = self.scheduler.lease_task(self.limits, 1 << 30)
         if task is not None:
             assert self.limits.allows_topic_scans or not task.pending_discovery_mask
             self.counts["combined"] += bool(task.event_mask and task.child_mask)
-            self.tasks[task.id] = RunningTask(task, dict.fromkeys(list_stages(task), task.first_block))
+            definition = self.scheduler.leases[task.id].definition
+            for kind, mask in list_stages(task):
+                scope = ManifestEntry(
+                    "", kind, task.first_block, task.last_block, b"", list_fingerprints(definition, mask)
+                )
+                is_stored = self.state.coverage.overlaps(scope)
+                assert not is_stored or self.scheduler.repairs.is_pending(scope), f"{scope} is fetched again"
+            self.tasks[task.id] = RunningTask(
+                task, definition, dict.fromkeys(list_stages(task), task.first_block)
+            )
 
     def advance_task(self, is_faulty=False):
-        """Offer the next record of one stage. A faulty worker doesn't wait for the frontier."""
+        """Submit the next record of one stage. A faulty worker doesn't wait for the frontier."""
         if not self.tasks:
             return
         running = self.rng.choice(list(self.tasks.values()))
@@ -257,12 +290,12 @@ class World:
             if last_block >= len(self.chain.blocks):
                 return
         blocks += self.chain.blocks[middle : last_block + 1]
-        logs = select_logs([log for block in blocks for log in block.logs], kind, mask, self.read_children())
-        sources = list_fingerprints(DEFINITION, mask)
-        record = self.build_record(kind, sources, first_block, blocks[-1].header, logs, False)
-        replaces = tuple(replaced.id for replaced in task.replaces)
-        offer = CommitRequest("test", task.definition_version, task.branch_epoch, frontier, record, replaces)
-        self.offers.append(offer)
+        record = self.index_blocks(running.definition, kind, mask, blocks, self.read_children(), False)
+        context = FetchContext(task.definition_version, task.branch_epoch, frontier)
+        if task.is_repair:
+            self.submit_repair(task.id, record, context, task.replaces[0])
+        else:
+            self.commit_requests.append(CommitRequest("test", task.id, context, record))
         running.next_blocks[kind, mask] = last_block + 1
         if task.id in self.scheduler.leases:
             status = TaskStatus(
@@ -286,7 +319,7 @@ class World:
                 self.scheduler.update_task(TaskStatus(task_id, next_block, last_block))
 
     def expire_lease(self):
-        """The worker is dead, or only paused and goes on offering."""
+        """The worker is dead, or only paused and goes on submitting records."""
         if self.tasks:
             task_id = self.rng.choice(list(self.tasks))
             if task_id in self.scheduler.leases:
@@ -294,16 +327,17 @@ class World:
             if self.rng.random() < 0.5:
                 del self.tasks[task_id]
 
-    def deliver_offers(self, duplicate_share=0.2):
-        self.rng.shuffle(self.offers)
-        batch = self.offers[: self.rng.randint(1, 4)]
-        self.offers = self.offers[len(batch) :] + [
-            offer for offer in batch if self.rng.random() < duplicate_share
+    def deliver_commit_requests(self, duplicate_share=0.2):
+        self.rng.shuffle(self.commit_requests)
+        batch = self.commit_requests[: self.rng.randint(1, 4)]
+        self.commit_requests = self.commit_requests[len(batch) :] + [
+            request for request in batch if self.rng.random() < duplicate_share
         ]
         entry = PendingEntry(self.state)
-        refusals = [add_commit_request(entry, request) for request in batch]
-        self.counts["refusals"] += sum(refusal is not None for refusal in refusals)
-        self.commit(entry.mutations)
+        rejections = [add_commit_request(entry, request) for request in batch]
+        self.counts["rejections"] += sum(rejection is not None for rejection in rejections)
+        if entry.operations:
+            self.commit_entry(entry)
 
     def merge_records(self):
         records = plan_merge(self.state, self.scheduler.is_busy, False)
@@ -316,16 +350,10 @@ class World:
                 first.kind, first.sources, first.first_block, header, logs, task.keeps_block_counts
             )
             ids = tuple(record.id for record in records)
-            self.offers.append(
-                CommitRequest("test", task.definition_version, task.branch_epoch, 0, record, ids)
+            self.commit_requests.append(
+                CommitRequest("test", task.id, self.build_context(self.definition, record), record, ids)
             )
             self.scheduler.release_task(task.id)
-
-    def request_repair(self):
-        finalized_block = self.state.finalized_block or 0
-        ids = [record.id for record in self.state.records.values() if record.last_block <= finalized_block]
-        if ids:
-            self.scheduler.repair_ids.add(self.rng.choice(ids))
 
     def step_follower(self, is_faulty=False):
         """Run one command, so that reorgs and commits fall between the calls of one poll."""
@@ -338,8 +366,9 @@ class World:
                 observation = Observation(
                     0, head, self.state.sequence, self.state.branch_epoch, self.time, 0.0, finality
                 )
-                is_following = self.follower.can_index(DEFINITION) and not self.scheduler.has_unleased_blocks(
-                    DEFINITION
+                active = self.state.definition
+                is_following = self.follower.can_index(active) and not self.scheduler.has_unleased_blocks(
+                    active
                 )
                 steps = self.follower.handle_observation(observation, is_following)
                 self.poll = (steps, next(steps))
@@ -364,33 +393,27 @@ class World:
                 children = self.read_children()
                 for mask in split_by_depth(DEFINITION, gap.child_mask):
                     add_children(children, select_logs(logs, RecordKind.CHILDREN, mask, children))
+                blocks = [self.chain.by_hash[header.hash] for header in headers]
                 return [
-                    self.build_record(
-                        kind,
-                        list_fingerprints(definition, mask),
-                        gap.first_block,
-                        headers[-1],
-                        select_logs(logs, kind, mask, children),
-                        True,
-                    )
-                    for kind, mask in list_stages(gap)
+                    self.index_blocks(definition, *stage, blocks, children, True)
+                    for stage in list_stages(gap)
                 ]
             case Commit(operations):
                 entry = build_entry(self.state, operations)
-                assert not isinstance(entry, Rejection), entry
-                self.commit(entry.mutations)
+                if isinstance(entry, Rejection):
+                    raise RpcError(entry.reason)
+                self.commit_entry(entry)
                 return None
 
-    def run_random_step(self):
-        actions = [
+    def list_actions(self):
+        return [
             (self.lease_task, 8),
             (self.advance_task, 22),
             (lambda: self.advance_task(is_faulty=True), 3),
             (self.split_task, 2),
             (self.expire_lease, 1),
-            (self.deliver_offers, 12),
+            (self.deliver_commit_requests, 12),
             (self.merge_records, 2),
-            (self.request_repair, 0.5),
             (self.step_follower, 30),
             (lambda: self.step_follower(is_faulty=True), 2),
             (lambda: self.chain.mine(self.rng.choice([1, 1, 1, 2, 3])), 5),
@@ -399,24 +422,34 @@ class World:
             (self.write_checkpoint, 1),
             (self.fail_over, 0.7),
         ]
-        functions, weights = zip(*actions, strict=True)
+
+    def run_random_step(self):
+        functions, weights = zip(*self.list_actions(), strict=True)
         self.rng.choices(functions, weights)[0]()
+
+    def run_maintenance(self):
+        """Return whether no maintenance is left."""
+        return True
+
+    def get_last_correct_block(self):
+        return 1 << 62
 
     def run_until_live(self):
         """Stop the faults. A shorter branch is accepted only once it grows, so the chain goes on."""
         self.chain.mine(45)
         head = self.chain.blocks[-1].header
         for _ in range(5000):
-            snapshot = self.state.get_snapshot(DEFINITION)
-            if (snapshot.watermark, snapshot.watermark_hash) == (head.number, head.hash):
+            is_idle = self.run_maintenance()
+            snapshot = self.state.get_snapshot(self.state.query_definition)
+            if is_idle and (snapshot.watermark, snapshot.watermark_hash) == (head.number, head.hash):
                 return
             for task_id in self.tasks.keys() - self.scheduler.leases.keys():
                 del self.tasks[task_id]
             if self.rng.random() < 0.02:
-                self.expire_lease()  # A worker ends a task when one of its offers is refused.
+                self.expire_lease()  # A worker ends a task when one of its records is rejected.
             self.lease_task()
             self.advance_task()
-            self.deliver_offers(duplicate_share=0)
+            self.deliver_commit_requests(duplicate_share=0)
             self.step_follower()
         raise AssertionError(f"the watermark stays at {snapshot.watermark}, below the head {head.number}")
 
@@ -429,13 +462,14 @@ class World:
 
     def check_events(self):
         """The events through the watermark are exactly those of the stored branch."""
-        snapshot = self.state.get_snapshot(DEFINITION)
+        snapshot = self.state.get_snapshot(self.state.query_definition)
         if snapshot.watermark is None:
             return
-        expected = compute_truth(self.chain.get_branch(self.state.tip.hash)[: snapshot.watermark + 1])
-        records = snapshot.get_records(RecordKind.EVENTS, 0, snapshot.watermark)
-        stored = [log for record in records for log in self.read_rows(record)]
-        assert Counter(log for log in stored if log.block_number <= snapshot.watermark) == Counter(expected)
-        assert snapshot.saved_event_count == sum(
-            map(len, map(self.read_rows, snapshot.get_records(RecordKind.EVENTS)))
+        last_block = min(snapshot.watermark, self.get_last_correct_block())
+        expected = compute_truth(
+            self.chain.get_branch(self.state.tip.hash)[: last_block + 1], snapshot.definition
         )
+        rows = (log for record in snapshot.get_records(RecordKind.EVENTS) for log in self.read_rows(record))
+        stored = [log for log in rows if log.level < len(snapshot.definition.sources)]
+        assert Counter(log for log in stored if log.block_number <= last_block) == Counter(expected)
+        assert snapshot.saved_event_count == len(stored)

@@ -1,12 +1,12 @@
-"""Seeded interleavings of late, duplicate and out-of-order commits, failovers and reorgs."""
+"""Seeded interleavings of late, duplicate and out-of-order commits, failovers, reorgs and operator commands."""
 
 from collections import Counter
 
 import pytest
 
 from chainfill.coordinator.maintenance import compaction
-from chainfill.metastore.preconditions import records
-from tests.coordinator.model import World
+from chainfill.metastore.preconditions import records, sources
+from tests.coordinator.operator_model import OperatedWorld
 
 STEP_COUNT = 300
 SEEDS_PER_TEST = 125
@@ -19,7 +19,7 @@ def merge_short_runs(monkeypatch):
 
 
 def run_seed(seed, crosses_finality=False):
-    world = World(seed, crosses_finality)
+    world = OperatedWorld(seed, crosses_finality)
     checked_sequence = 0
     for _ in range(STEP_COUNT):
         world.run_random_step()
@@ -44,15 +44,35 @@ def test_invariants_hold_in_every_interleaving(first_seed, crosses_finality):
         except AssertionError as error:
             error.add_note(f"seed {seed}")
             raise
-    assert all(counts[name] > 10 for name in ("Rollback", "RemoveRecords", "refusals", "combined"))
+    operations = [
+        "Append",
+        "Compact",
+        "Repair",
+        "InvalidateSources",
+        "ActivateConfig",
+        "Reorg",
+        "Finalize",
+        "Prune",
+    ]
+    assert all(counts[name] > 10 for name in [*operations, "rejections", "combined"]), counts
 
 
-@pytest.mark.parametrize("rule", ["check_gate", "check_overlap", "check_branch"])
-def test_simulation_detects_a_removed_commit_rule(monkeypatch, rule):
-    monkeypatch.setattr(records, rule, lambda *_: None)
-    if rule == "check_branch":
-        # A replacement's hash is also compared with that of the replaced record.
-        monkeypatch.setattr(records, "check_replaced_range", lambda *_: None)
-    with pytest.raises((AssertionError, KeyError)):
+@pytest.mark.parametrize(
+    ("module", "rule"),
+    [
+        (records, "check_gate"),
+        (records, "check_overlap"),
+        (records, "check_branch"),
+        (records, "check_replaced_range"),
+        (records, "check_compacted_rows"),
+        (records, "check_repaired_rows"),
+        (sources, "check_invalidation"),
+        (sources, "check_activation"),
+        (sources, "check_prune"),
+    ],
+)
+def test_simulation_detects_a_removed_precondition(monkeypatch, module, rule):
+    monkeypatch.setattr(module, rule, lambda *_: None)
+    with pytest.raises(AssertionError):
         for seed in range(500):
             run_seed(seed, crosses_finality=rule == "check_branch")

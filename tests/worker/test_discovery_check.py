@@ -5,6 +5,7 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
+from chainfill.metastore.operations import ChildSetChange
 from chainfill.model.abi import parse_signature
 from chainfill.model.config import parse_config
 from chainfill.protocol import LateChild, Task
@@ -56,4 +57,5 @@ def test_a_child_that_is_announced_before_its_known_block_is_reported(
             runner._check_discovery(logs, bits["Child"])
     else:
         runner._check_discovery(logs, bits["Child"])
-    assert messages == [LateChild("chain", 0, 10, CHILD)] * is_late
+    change = ChildSetChange(definition.sources[1].fingerprint, 10, f"discovery missed child 0x{CHILD.hex()}")
+    assert messages == [LateChild("chain", 0, change)] * is_late

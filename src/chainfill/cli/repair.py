@@ -1,6 +1,5 @@
 """`chainfill repair`."""
 
-from functools import partial
 from typing import TYPE_CHECKING, Annotated
 
 import typer
@@ -28,7 +27,7 @@ def repair_range(
 
 
 async def _repair_range(store: "MetadataStore", chain_name: str, first_block: int, last_block: int) -> None:
-    import asyncio
+    import secrets
 
     from chainfill.metastore.repair_requests import RepairRequest, submit_repair_request
     from chainfill.metastore.replica import ChainReplica
@@ -43,14 +42,18 @@ async def _repair_range(store: "MetadataStore", chain_name: str, first_block: in
     watermark = None if definition is None else replica.state.get_watermark(definition)
     if definition is None or watermark is None or last_block > watermark:
         raise ChainfillError(f"--to-block {last_block} is above the watermark {watermark} of {chain_name}")
-    request = RepairRequest(definition.key, first_block=first_block, last_block=last_block)
+    request = RepairRequest(definition.key, None, first_block, last_block, command_id=secrets.token_hex(8))
     await submit_repair_request(store, request)
-    while await store.get(request.key) is not None:
-        await wait_for_state(store, replica, partial(_is_after, replica.state.sequence))
-        await asyncio.sleep(0.2)
-    # A child found in the range lowers the watermark until its events are fetched.
-    await wait_for_state(store, replica, lambda state: (state.get_watermark(definition) or 0) >= watermark)
 
+    def is_complete(state: "ChainState") -> bool:
+        """A changed child set lowers the watermark until its dependent sources are fetched again."""
+        active = state.definitions[0]
+        assert state.tip is not None
+        return (state.get_watermark(active) or 0) >= min(
+            watermark, state.tip.number, active.end_block or watermark
+        )
 
-def _is_after(sequence: int, state: "ChainState") -> bool:
-    return state.sequence > sequence
+    def list_record_ids(state: "ChainState") -> set[str]:
+        return {record.id for record in state.records.values() if record.first_block <= watermark}
+
+    await wait_for_state(store, replica, is_complete, request.key, list_record_ids)

@@ -39,9 +39,16 @@ def run_on_store(
 
 
 async def wait_for_state(
-    store: "MetadataStore", replica: "ChainReplica", predicate: Callable[["ChainState"], bool]
+    store: "MetadataStore",
+    replica: "ChainReplica",
+    predicate: Callable[["ChainState"], bool],
+    request_key: str | None = None,
+    get_activity: Callable[["ChainState"], object] = lambda state: state.sequence,
 ) -> None:
-    """Wait for `predicate`, unless the chain has no leader or is stalled for `LEADER_TIMEOUT_SECONDS`."""
+    """Wait for `predicate`, unless the chain has no leader or is stalled for `LEADER_TIMEOUT_SECONDS`.
+
+    The leader must also have deleted `request_key`. A stall does not count while `get_activity` changes.
+    """
     import time
 
     from chainfill.metastore.election import HEARTBEAT_KEY
@@ -49,12 +56,13 @@ async def wait_for_state(
 
     previous_activity, activity_time = None, time.monotonic()
     while True:
+        is_pending = request_key is not None and await store.get(request_key) is not None
         await replica.synchronize()
         state = replica.state
-        if predicate(state):
+        if not is_pending and predicate(state):
             return
         # Under a low rate limit, a healthy leader may commit nothing for minutes.
-        activity = state.sequence, None if state.stall_reason else await store.get(HEARTBEAT_KEY)
+        activity = get_activity(state), None if state.stall_reason else await store.get(HEARTBEAT_KEY)
         progress = await get_progress(store)
         # Each restart of a failed chain commits an entry, which is no progress.
         failure_reason = progress.failure_reasons.get(replica.chain_key) if progress else None

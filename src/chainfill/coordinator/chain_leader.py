@@ -7,17 +7,18 @@ from collections.abc import Callable
 
 import msgspec
 
-from chainfill.coordinator.committer import Committer
+from chainfill.coordinator.committer import CommitCallback, Committer
 from chainfill.coordinator.head.driver import HeadDriver
 from chainfill.coordinator.maintenance.compaction import plan_merge
 from chainfill.coordinator.maintenance.count_driver import CountDriver
 from chainfill.coordinator.maintenance.garbage_collection import GarbageCollector
+from chainfill.coordinator.maintenance.repair.driver import RepairDriver
+from chainfill.coordinator.maintenance.repair.unfinalized import UnfinalizedFetcher
 from chainfill.coordinator.scheduling.scheduler import ProviderLimits, Scheduler
 from chainfill.coordinator.scheduling.throughput import ThroughputMeter, estimate_remaining_calls
 from chainfill.metastore.election import Leadership
 from chainfill.metastore.manifest import (
     REORG_REASON,
-    ObjectBlob,
     ProposeDefinition,
     RecordKind,
     ReportHead,
@@ -26,17 +27,15 @@ from chainfill.metastore.manifest import (
 from chainfill.metastore.operations import (
     ActivateConfig,
     Append,
-    Compact,
     InvalidateSources,
     Operation,
     Reorg,
 )
 from chainfill.metastore.progress import ChainProgress
-from chainfill.metastore.repair_requests import RepairRequest
 from chainfill.metastore.replica import ChainReplica
 from chainfill.model.config.model import ChainConfig
-from chainfill.protocol import LateChild, Task
-from chainfill.rpc.client import RpcTransport
+from chainfill.protocol import CommitRequest, Task
+from chainfill.rpc.client import ChainClient, RpcTransport
 from chainfill.rpc.endpoints.local_permits import LocalPermitSource
 from chainfill.storage import BlobStore, ObjectStore
 from chainfill.storage.child_index import ChildIndex
@@ -88,8 +87,11 @@ class ChainLeader:
         )
         self._count_driver = CountDriver(replica, self.committer, children, blobs)
         self._collector = GarbageCollector(chain.definition.key, self.state, self.committer, objects)
-        self._late_child: LateChild | None = None
-        self._repairs: dict[RepairRequest, set[str]] = {}
+        self._client = ChainClient(chain, transport, permits)
+        fetcher = UnfinalizedFetcher(self.state, blobs, children, self._head.fetch_stored_logs)
+        self.repairs = RepairDriver(
+            self.state, self.scheduler, self.committer, blobs, fetcher, self._fetch_block_hash
+        )
         self._backfill_time = self._merge_time = time.monotonic()
         self._failure_time = self._stall_log_time = float("-inf")
         self._throughput = ThroughputMeter()
@@ -103,6 +105,7 @@ class ChainLeader:
         async with asyncio.TaskGroup() as group:
             group.create_task(self.committer.run())
             group.create_task(self._head.run())
+            group.create_task(self.repairs.run())
             group.create_task(self._count_driver.run())
             group.create_task(self._collector.run())
             while True:
@@ -121,7 +124,7 @@ class ChainLeader:
 
     def lease_merge(self) -> Task | None:
         now = time.monotonic()
-        merge_count = sum(len(lease.task.replaces) > 1 for lease in self.scheduler.leases.values())
+        merge_count = sum(lease.task.is_merge for lease in self.scheduler.leases.values())
         if merge_count < len(self.scheduler.leases):
             self._backfill_time = now
         interval = max(MERGE_INTERVAL_SECONDS, len(self.state.records) / MERGE_SCAN_RECORDS_PER_SECOND)
@@ -142,51 +145,15 @@ class ChainLeader:
             {(kind, coverage.get_prefix_end(kind, source) + 1) for kind in RecordKind for source in sources}
         )
 
-    def record_task_failure(self) -> None:
+    def submit_commit_request(self, request: CommitRequest, callback: CommitCallback) -> None:
+        receiver = self.committer if request.difference is None else self.repairs
+        receiver.submit_commit_request(request, callback)
+
+    def record_task_failure(self, task_id: str, error: str) -> None:
         """The cause may be a reorg below the base, and an immediate retry would only spend calls."""
         self._merge_time = self._failure_time = time.monotonic()
         self._head.request_poll()
-
-    def report_late_child(self, late_child: LateChild) -> None:
-        if self._late_child is None or late_child.block_number < self._late_child.block_number:
-            self._late_child = late_child
-
-    async def update_repair(self, request: RepairRequest) -> bool:
-        """Start the repair if it is new. Return whether it is complete."""
-        state = self.state
-        if request not in self._repairs:
-            if request.object_key is None:
-                records = state.get_records(RecordKind.EVENTS, request.first_block, request.last_block)
-            else:
-                records = [
-                    record
-                    for record in state.records.values()
-                    if any(
-                        isinstance(blob, ObjectBlob) and blob.key == request.object_key
-                        for blob in record.blobs
-                    )
-                ]
-            subject = request.object_key or f"blocks {request.first_block} to {request.last_block}"
-            logger.warning("Repairing %s of chain %s: %d records", subject, self.name, len(records))
-            assert state.finalized_block is not None or not records
-            unfinalized = [record for record in records if record.last_block > (state.finalized_block or 0)]
-            self._repairs[request] = {record.id for record in records}
-            self.scheduler.repair_ids.update(self._repairs[request] - {record.id for record in unfinalized})
-            if unfinalized:
-                # Only the follower may fetch unfinalized blocks, and it fetches what is missing.
-                ancestor = min(record.first_block for record in unfinalized) - 1
-                await self.committer.commit(
-                    lambda: [
-                        InvalidateSources(
-                            ancestor + 1, state.branch_epoch, f"repair of {subject}", time.time()
-                        )
-                    ]
-                )
-        self.scheduler.drop_finished_repairs()
-        if any(record_id in self.scheduler.repair_ids for record_id in self._repairs[request]):
-            return False
-        del self._repairs[request]
-        return True
+        self.scheduler.repairs.record_failure(task_id, error)
 
     def get_progress(self) -> ChainProgress:
         now = time.monotonic()
@@ -205,34 +172,22 @@ class ChainLeader:
             endpoints=msgspec.to_builtins(self._permits.describe_endpoints(self.name)),
         )
 
+    async def _fetch_block_hash(self, block_number: int) -> bytes:
+        return (await self._client.get_finalized_header(block_number)).hash
+
     def _has_backlog(self) -> bool:
         return self.state.definition is None or self.scheduler.has_backlog(self.state.definition)
 
     def _decide_maintenance(self) -> list[Operation]:
         state = self.state
-        late_child, self._late_child = self._late_child, None
-        if late_child is not None and not state.is_abandoned(
-            late_child.branch_epoch, late_child.block_number
-        ):
-            self.scheduler.suspect_block = late_child.block_number
-            reason = (
-                f"discovery missed child 0x{late_child.address.hex()}, created at block"
-                f" {late_child.block_number}; the blocks from there on are fetched again"
-            )
-            return [InvalidateSources(late_child.block_number, late_child.branch_epoch, reason, time.time())]
         stall_reason = (
             self.committer.get_stall_reason()
+            or self.scheduler.repairs.get_stall_reason()
             or self._permits.get_stall_reason(self.name)
             or self._head.get_stall_reason()
             or self.worker_error
         )
         return [SetStallReason(stall_reason)] if stall_reason != state.stall_reason else []
-
-    def _transfer_repairs(self, merged_ids: tuple[str, ...], record_id: str) -> None:
-        """A merge that was under way when a repair began has copied the rows that need it."""
-        for record_ids in (self.scheduler.repair_ids, *self._repairs.values()):
-            if not record_ids.isdisjoint(merged_ids):
-                record_ids.add(record_id)
 
     def _log_stall(self, reason: str | None) -> None:
         if reason is None:
@@ -243,14 +198,13 @@ class ChainLeader:
 
     def _handle_commit(self, operations: list[Operation]) -> None:
         for operation in operations:
+            self.scheduler.repairs.handle_commit(operation)
             match operation:
                 case Append(record) if record.kind is RecordKind.EVENTS:
                     self._event_count += record.row_count
                     continue
                 case ReportHead():
                     continue
-                case Compact(record, replaced_ids):
-                    self._transfer_repairs(replaced_ids, record.id)
                 case Reorg(ancestor=ancestor, reason=reason):
                     level = logging.INFO if reason == REORG_REASON else logging.ERROR
                     logger.log(

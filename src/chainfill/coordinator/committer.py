@@ -71,6 +71,15 @@ class Committer:
             await self._append(entry)
         return bool(entry.operations)
 
+    async def commit_operation(self, operation: Operation) -> Rejection | None:
+        """Commit `operation`, or return its rejection, which the caller then has to report."""
+        async with self._lock:
+            entry = build_entry(self._state, [operation])
+            if isinstance(entry, Rejection):
+                return entry
+            await self._append(entry)
+        return None
+
     def submit_commit_request(self, request: CommitRequest, callback: CommitCallback) -> None:
         """Call `callback` with None once the record is committed, or with the reason of its rejection."""
         self._commit_requests.append((request, callback))

@@ -11,6 +11,7 @@ from chainfill.coordinator.chain_cache import ChainCache
 from chainfill.coordinator.chain_leader import ChainLeader
 from chainfill.coordinator.maintenance.suspect_ranges import repair_suspect_ranges
 from chainfill.coordinator.scheduling.dispatcher import Dispatcher
+from chainfill.metastore.connect import raise_format_version
 from chainfill.metastore.election import Leadership, NotLeaderError
 from chainfill.metastore.progress import PROGRESS_KEY, Progress
 from chainfill.metastore.repair_requests import delete_repair_request, list_repair_requests
@@ -59,6 +60,7 @@ class Term:
     async def run(self) -> None:
         """Run until cancelled, or until the leadership ends, which raises an exception group."""
         with contextlib.closing(self._permits):
+            await raise_format_version(self._store)
             if (endpoint_state := await self._store.get(ENDPOINT_STATE_KEY)) is not None:
                 self._permits.import_state(endpoint_state)
             async with asyncio.TaskGroup() as group:
@@ -108,7 +110,7 @@ class Term:
         chain_keys = {chain.definition.key for chain in self._chains.values()}
         for request in await list_repair_requests(self._store):
             if request.chain_key not in chain_keys or (
-                request.chain_key == leader.key and await leader.update_repair(request)
+                request.chain_key == leader.key and await leader.repairs.update_request(request)
             ):
                 await delete_repair_request(self._store, request)
 

@@ -33,8 +33,11 @@ class Backup(msgspec.Struct, frozen=True):
             backup = msgspec.msgpack.decode(gzip.decompress(content), type=Backup)
         except (OSError, EOFError, zlib.error, msgspec.DecodeError) as error:
             raise BackupError(f"The file is damaged or not a chainfill backup: {error}") from error
-        if backup.format_version != FORMAT_VERSION:
-            raise BackupError(f"The backup has format version {backup.format_version}, not {FORMAT_VERSION}")
+        if backup.format_version > FORMAT_VERSION:
+            raise BackupError(
+                f"The backup has format version {backup.format_version}, "
+                f"and this version of chainfill reads only format versions 1 to {FORMAT_VERSION}"
+            )
         return backup
 
 
@@ -45,7 +48,8 @@ async def create_backup(store: MetadataStore) -> Backup:
     items = {key: value for key, value in others if not key.startswith((ELECTION_PREFIX, FORMAT_VERSION_KEY))}
     for name in await list_log_names(store):
         items |= await CommitLog(store, name).export_items()
-    return Backup(FORMAT_VERSION, items)
+    # Read last, since a leader raises the version before it writes its first entry.
+    return Backup(int(await store.get(FORMAT_VERSION_KEY) or FORMAT_VERSION), items)
 
 
 async def restore_backup(store: MetadataStore, backup: Backup) -> None:

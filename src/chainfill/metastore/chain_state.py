@@ -10,7 +10,7 @@ Rules:
 - Queries see the config's sources, in `query_definitions`. Records and tasks see their parts, in
   `definitions`.
 
-`apply` trusts its input: the leader validates each mutation before it commits it.
+`apply` trusts its input: every mutation comes from an operation whose preconditions held.
 """
 
 from bisect import bisect_left
@@ -35,6 +35,7 @@ from chainfill.metastore.manifest import (
     AppendBlocks,
     BlockId,
     CountEvents,
+    DiscardSources,
     InlineBlob,
     ManifestEntry,
     Mutation,
@@ -43,6 +44,7 @@ from chainfill.metastore.manifest import (
     RecordKind,
     RemoveRecords,
     ReportHead,
+    ResetChildren,
     Rollback,
     SetBase,
     SetEndBlock,
@@ -241,6 +243,10 @@ class ChainState:
             case RemoveRecords(ids):
                 for record_id in ids:
                     self._remove_record(self.records[record_id])
+            case DiscardSources():
+                self._discard_sources(mutation)
+            case ResetChildren():
+                self._raise_branch_epoch(mutation)
             case AppendBlocks(hashes):
                 first_block = self.blocks[-1].number + 1
                 self.blocks += [BlockId(first_block + index, value) for index, value in enumerate(hashes)]
@@ -323,22 +329,23 @@ class ChainState:
         else:
             self.blocks = [block]
 
+    def _discard_sources(self, discard: DiscardSources) -> None:
+        fingerprints = set(discard.fingerprints)
+        for kind in RecordKind:
+            for record in reversed(self.get_records(kind, discard.first_block, discard.last_block)):
+                if not fingerprints.isdisjoint(record.sources):
+                    self._remove_record(record)
+                    if (remainder := record.remove_sources(fingerprints)).sources:
+                        self._add_record(remainder)
+
     def _roll_back(self, rollback: Rollback) -> None:
         ancestor = rollback.ancestor_block
-        depth = self.blocks[-1].number - ancestor
+        self._raise_branch_epoch(rollback)
         for kind in RecordKind:
             for record in reversed(self.get_records(kind, ancestor + 1)):
                 self._remove_record(record)
                 if record.has_block_counts and record.first_block <= ancestor and rollback.ancestor_hash:
-                    clipped = msgspec.structs.replace(
-                        record,
-                        last_block=ancestor,
-                        last_block_hash=rollback.ancestor_hash,
-                        row_counts=tuple(
-                            entry for entry in record.row_counts if entry.last_block <= ancestor
-                        ),
-                    )
-                    self._add_record(clipped)
+                    self._add_record(record.clip_blocks(BlockId(ancestor, rollback.ancestor_hash)))
         if rollback.ancestor_hash is not None:
             self.blocks = [block for block in self.blocks if block.number < ancestor]
             self.blocks.append(BlockId(ancestor, rollback.ancestor_hash))
@@ -348,6 +355,10 @@ class ChainState:
             self.confirmation = None
         if self.end_block is not None and self.end_block.number > ancestor:
             self.end_block = None
+
+    def _raise_branch_epoch(self, rollback: Rollback | ResetChildren) -> None:
+        ancestor = rollback.ancestor_block
+        depth = self.blocks[-1].number - ancestor
         self.branch_epoch += 1
         entry = RollbackEntry(self.branch_epoch, ancestor, rollback.reason, rollback.unix_time, depth)
         entries = [*self.rollbacks, entry]

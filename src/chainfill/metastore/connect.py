@@ -9,6 +9,7 @@ from chainfill.settings import MetadataLocation, SqliteLocation
 
 FORMAT_VERSION_KEY = "format_version"
 RESTORING = b"restoring"
+READABLE_FORMAT_VERSIONS = [b"%d" % version for version in range(1, FORMAT_VERSION + 1)]
 
 
 class FormatVersionError(ChainfillError):
@@ -35,12 +36,18 @@ async def open_metadata_store(location: MetadataLocation, must_exist: bool = Fal
             raise FormatVersionError(
                 "A restore of the metadata is incomplete. Run `chainfill restore` again."
             )
-        if found != expected:
+        if found not in READABLE_FORMAT_VERSIONS:
             raise FormatVersionError(
                 f"The metadata store has format version {found.decode(errors='replace')}, "
-                f"and this version of chainfill reads only format version {FORMAT_VERSION}"
+                f"and this version of chainfill reads only format versions 1 to {FORMAT_VERSION}"
             )
     except BaseException:
         await store.close()
         raise
     return store
+
+
+async def raise_format_version(store: MetadataStore) -> None:
+    """Keep earlier releases from opening the store, before entries that they cannot read are written."""
+    for version in READABLE_FORMAT_VERSIONS[:-1]:
+        await store.transact({FORMAT_VERSION_KEY: version}, {FORMAT_VERSION_KEY: b"%d" % FORMAT_VERSION})

@@ -109,7 +109,7 @@ class Coverage:
         if kind is RecordKind.CHILDREN and not source.factories:
             return MAX_BLOCK
         end = self._sets[kind, source.fingerprint].find_first_missing(source.start_block) - 1
-        return MAX_BLOCK if end >= _get_end_block(kind, source) else end
+        return MAX_BLOCK if end >= get_end_block(kind, source) else end
 
     def find_missing_blocks(self, definition: ChainDefinition) -> BlockSet:
         """Return the blocks, future ones included, for which the events of any source are not saved."""
@@ -127,13 +127,13 @@ class Coverage:
         )
 
 
-def _get_end_block(kind: RecordKind, source: Source) -> int:
+def get_end_block(kind: RecordKind, source: Source) -> int:
     return source.end_block if kind is RecordKind.EVENTS else source.discovery_end_block
 
 
 def list_blocks_past_end(kind: RecordKind, source: Source) -> list[BlockSet]:
     """Return, as at most one set, the blocks that need no record because `source` has ended."""
-    if (end_block := _get_end_block(kind, source)) == MAX_BLOCK:
+    if (end_block := get_end_block(kind, source)) == MAX_BLOCK:
         return []
     blocks = BlockSet()
     blocks.add(end_block + 1, MAX_BLOCK)

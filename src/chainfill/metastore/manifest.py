@@ -1,12 +1,16 @@
 """The stored form of a chain's metadata: records, and the mutations of its commit log."""
 
+from collections import Counter
+from collections.abc import Collection
 from enum import IntEnum
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from chainfill.model.config.model import ChainDefinition
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
+"""Each version reads all earlier ones. See docs/storage-format.md."""
 REORG_REASON = "reorg"
 """`Rollback.reason` for an ordinary reorg. Any other reason describes an error."""
 
@@ -45,7 +49,7 @@ class ManifestEntry(Struct, frozen=True, array_like=True, gc=False):
     """All rows of `sources` in a block range. Blob rows outside the range or the sources are void."""
 
     id: str
-    """Random, so that a repeated offer is recognized."""
+    """Random, so that a repeated commit request is recognized."""
     kind: RecordKind
     first_block: int
     last_block: int
@@ -61,6 +65,39 @@ class ManifestEntry(Struct, frozen=True, array_like=True, gc=False):
     first_timestamp: int = 0
     last_timestamp: int = 0
     """Bounds of the rows' timestamps; 0 without rows or timestamps."""
+    content_digest: int = 0
+    """Of the rows of `logs`, whatever their encoding. 0 if unknown."""
+    void_row_count: int = 0
+    """Rows of `logs` that have lost all of their sources. Compaction frees their space."""
+
+    def remove_sources(self, fingerprints: Collection[str]) -> "ManifestEntry":
+        """Return the record with the same blobs and fewer `sources`, which may then be empty."""
+        mask = sum(1 << bit for bit, key in enumerate(self.sources) if key and key not in fingerprints)
+        counts: Counter[tuple[int, int]] = Counter()
+        for entry in self.row_counts:
+            if entry.source_mask & mask:
+                counts[entry.last_block, entry.source_mask & mask] += entry.count
+        return replace(
+            self,
+            sources=tuple("" if key in fingerprints else key for key in self.sources[: mask.bit_length()]),
+            row_counts=tuple(RowCount(*key, count) for key, count in counts.items()),
+            content_digest=0,
+            void_row_count=self.void_row_count + self.row_count - counts.total(),
+        )
+
+    def clip_blocks(self, last_block: "BlockId") -> "ManifestEntry":
+        """Return the record through `last_block`. Its `row_counts` are right only with `has_block_counts`."""
+        return replace(
+            self,
+            last_block=last_block.number,
+            last_block_hash=last_block.hash,
+            row_counts=tuple(entry for entry in self.row_counts if entry.last_block <= last_block.number),
+            content_digest=0,
+        )
+
+    def count_source_rows(self, fingerprint: str) -> int:
+        bit = self.sources.index(fingerprint)
+        return sum(entry.count for entry in self.row_counts if entry.source_mask >> bit & 1)
 
     @property
     def row_count(self) -> int:
@@ -110,7 +147,7 @@ class Rollback(Struct, frozen=True, array_like=True, tag=5):
 
     ancestor_block: int
     ancestor_hash: bytes | None
-    """None when the branch stands and only the records were wrong."""
+    """None, only in format 1, when the branch stands and the records were wrong."""
     reason: str
     unix_time: float
 
@@ -165,8 +202,26 @@ class CountEvents(Struct, frozen=True, array_like=True, tag=12):
     duplicates: tuple[DuplicateRange, ...]
 
 
+class DiscardSources(Struct, frozen=True, array_like=True, tag=30):
+    """Remove the sources from every record that intersects the block range."""
+
+    fingerprints: tuple[str, ...]
+    first_block: int
+    last_block: int
+
+
+class ResetChildren(Struct, frozen=True, array_like=True, tag=31):
+    """Raise the branch epoch, which voids the tasks and the loaded children above `ancestor_block`."""
+
+    ancestor_block: int
+    reason: str
+    unix_time: float
+
+
 Mutation = (
     AddRecord
+    | DiscardSources
+    | ResetChildren
     | RemoveRecords
     | AppendBlocks
     | SetBase

@@ -4,7 +4,10 @@ An operation states an intent and carries the evidence that `preconditions` chec
 that it expands to are stored.
 """
 
+from collections.abc import Set
 from dataclasses import dataclass
+
+from msgspec import Struct
 
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.manifest import (
@@ -13,18 +16,38 @@ from chainfill.metastore.manifest import (
     AppendBlocks,
     BlockId,
     CountEvents,
+    DiscardSources,
     ManifestEntry,
     Mutation,
     ProposeDefinition,
     RaiseObjectGeneration,
+    RecordKind,
     RemoveRecords,
     ReportHead,
+    ResetChildren,
     Rollback,
     SetBase,
     SetEndBlock,
     SetFinalized,
     SetStallReason,
 )
+from chainfill.model.config.model import MAX_BLOCK
+
+
+class ChildSetChange(Struct, frozen=True):
+    """The stored children of one source are wrong in `block_number`."""
+
+    fingerprint: str
+    block_number: int
+    description: str
+
+
+class RecordDifference(Struct, frozen=True):
+    """How a record that was fetched again differs from the stored one."""
+
+    changed_blocks: dict[str, int]
+    """By source fingerprint, the first block in which a row differs. Unchanged sources are absent."""
+    child_set_change: ChildSetChange | None = None
 
 
 @dataclass(frozen=True)
@@ -49,7 +72,7 @@ class Append:
 
 @dataclass(frozen=True)
 class Compact:
-    """Replace adjacent records with one that has the same rows."""
+    """Replace a run of adjacent records with one that has the same rows, and no void ones."""
 
     record: ManifestEntry
     replaced_ids: tuple[str, ...]
@@ -57,21 +80,44 @@ class Compact:
 
 @dataclass(frozen=True)
 class Repair:
-    """Replace a record's rows with rows that were fetched again."""
+    """Replace a record's rows with rows that were fetched again. Sources that `record` lacks keep theirs."""
 
     record: ManifestEntry
     context: FetchContext
     replaced_id: str
+    difference: RecordDifference
+    unix_time: float
+    may_remove_rows: bool = False
+    """An operator has asked for the repair."""
 
 
 @dataclass(frozen=True)
 class InvalidateSources:
-    """Discard what depends on a child set that is wrong from `first_block` on."""
+    """Discard what depends on a wrong child set, from the block of `change` on."""
 
-    first_block: int
+    change: ChildSetChange
     branch_epoch: int
-    reason: str
+    """Under which `change` was found."""
+    fingerprints: frozenset[str]
+    prefixes: tuple[ManifestEntry, ...]
+    """For each of `find_straddling_records`, the part below the block, which is kept."""
     unix_time: float
+
+    @property
+    def reason(self) -> str:
+        return (
+            f"{self.change.description}; the sources that depend on it are fetched again"
+            f" from block {self.change.block_number}"
+        )
+
+
+@dataclass(frozen=True)
+class Prune:
+    """Remove sources that no definition uses from the records that intersect the block range."""
+
+    fingerprints: frozenset[str]
+    first_block: int = 0
+    last_block: int = MAX_BLOCK
 
 
 @dataclass(frozen=True)
@@ -109,7 +155,21 @@ Bookkeeping = (
 )
 """Mutations that add, remove and relabel no row. Each is its own operation."""
 
-Operation = Append | Compact | Repair | InvalidateSources | ActivateConfig | Reorg | Finalize | Bookkeeping
+Operation = (
+    Append | Compact | Repair | InvalidateSources | Prune | ActivateConfig | Reorg | Finalize | Bookkeeping
+)
+
+
+def find_straddling_records(
+    state: ChainState, fingerprints: Set[str], block_number: int
+) -> list[ManifestEntry]:
+    """Return the records that cover `block_number` and the block before it, reduced to `fingerprints`."""
+    return [
+        record.remove_sources(set(record.sources) - fingerprints)
+        for kind in RecordKind
+        for record in state.get_records(kind, block_number, block_number)
+        if record.first_block < block_number and not fingerprints.isdisjoint(record.sources)
+    ]
 
 
 def build_mutations(state: ChainState, operation: Operation) -> list[Mutation]:
@@ -119,10 +179,12 @@ def build_mutations(state: ChainState, operation: Operation) -> list[Mutation]:
             return [AddRecord(record)]
         case Compact(record, replaced_ids):
             return [RemoveRecords(replaced_ids), AddRecord(record)]
-        case Repair(record, _, replaced_id):
-            return [RemoveRecords((replaced_id,)), AddRecord(record)]
-        case InvalidateSources(first_block, _, reason, unix_time):
-            return [Rollback(first_block - 1, None, reason, unix_time)]
+        case Repair():
+            return _build_repair_mutations(state, operation)
+        case InvalidateSources():
+            return _build_invalidation_mutations(operation)
+        case Prune(fingerprints, first_block, last_block):
+            return [DiscardSources(tuple(sorted(fingerprints)), first_block, last_block)]
         case ActivateConfig():
             return [ActivateDefinition()]
         case Reorg(ancestor, reason, unix_time):
@@ -131,3 +193,19 @@ def build_mutations(state: ChainState, operation: Operation) -> list[Mutation]:
             return [*([SetBase(backfill_end)] if backfill_end else []), SetFinalized(finalized_block)]
         case _:
             return [operation]
+
+
+def _build_repair_mutations(state: ChainState, repair: Repair) -> list[Mutation]:
+    mutations: list[Mutation] = [RemoveRecords((repair.replaced_id,)), AddRecord(repair.record)]
+    if (remainder := state.records[repair.replaced_id].remove_sources(repair.record.sources)).sources:
+        mutations.append(AddRecord(remainder))
+    return mutations
+
+
+def _build_invalidation_mutations(invalidation: InvalidateSources) -> list[Mutation]:
+    first_block, fingerprints = invalidation.change.block_number, tuple(sorted(invalidation.fingerprints))
+    return [
+        DiscardSources(fingerprints, first_block, MAX_BLOCK),
+        *map(AddRecord, invalidation.prefixes),
+        ResetChildren(first_block - 1, invalidation.reason, invalidation.unix_time),
+    ]

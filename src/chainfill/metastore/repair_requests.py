@@ -17,10 +17,13 @@ class RepairRequest(Struct, frozen=True):
     object_key: str | None = None
     first_block: int = 0
     last_block: int = -1
+    command_id: str = ""
+    """Unique for each `chainfill repair`, and empty for an automatic repair, which may not remove rows."""
 
     @property
     def key(self) -> str:
-        return f"{_PREFIX}{self.chain_key}/{self.object_key or f'{self.first_block}-{self.last_block}'}"
+        name = self.object_key or self.command_id or f"{self.first_block}-{self.last_block}"
+        return f"{_PREFIX}{self.chain_key}/{name}"
 
 
 async def submit_repair_request(store: MetadataStore, request: RepairRequest) -> None:

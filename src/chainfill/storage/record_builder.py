@@ -1,17 +1,21 @@
 """Collects consecutive block ranges into one record and saves its blobs."""
 
 import secrets
-from collections import Counter
+from collections import Counter, defaultdict
 
 import numpy as np
+import xxhash
 
 from chainfill.metastore.manifest import Blob, InlineBlob, ManifestEntry, RecordKind, RowCount
 from chainfill.metastore.object_keys import build_object_key
 from chainfill.model.config.model import ChainDefinition
 from chainfill.model.logs import LogBatch
+from chainfill.model.logs.batch import ROW_COLUMNS
 from chainfill.model.matching import Children
 from chainfill.storage import BlobStore, EncodedSegment, SegmentWriter
 
+MAX_INLINE_BYTES = 8 << 10
+"""For the blobs of finalized records."""
 INLINE_COMPRESSION_RATIO = 6
 """Columns up to this many times the inline limit are kept as they are, since they may compress to fit."""
 
@@ -24,6 +28,42 @@ def list_fingerprints(definition: ChainDefinition, source_mask: int) -> tuple[st
     """Return the `sources` of a record whose rows carry the definition's source bits."""
     sources = enumerate(definition.sources[: source_mask.bit_length()])
     return tuple(source.fingerprint if source_mask >> index & 1 else "" for index, source in sources)
+
+
+class RowCounter:
+    def __init__(self, has_block_counts: bool) -> None:
+        self._has_block_counts = has_block_counts
+        self._counts: Counter[tuple[int, int]] = Counter()
+
+    def add_rows(self, logs: LogBatch) -> None:
+        if self._has_block_counts:
+            self._counts.update(zip(logs.block_number.tolist(), logs.source_mask.tolist(), strict=True))
+        else:
+            masks, counts = np.unique(logs.source_mask, return_counts=True)
+            for mask, count in zip(masks.tolist(), counts.tolist(), strict=True):
+                self._counts[0, mask] += count
+
+    def list_counts(self, last_block: int) -> tuple[RowCount, ...]:
+        return tuple(
+            RowCount(block if self._has_block_counts else last_block, mask, count)
+            for (block, mask), count in self._counts.items()
+        )
+
+
+class ContentDigest:
+    """Hashes each column as its own stream, so the digest does not depend on where batches end."""
+
+    def __init__(self) -> None:
+        self._hashes: defaultdict[int, xxhash.xxh3_64] = defaultdict(xxhash.xxh3_64)
+
+    def add_rows(self, logs: LogBatch) -> None:
+        columns = [getattr(logs, name) for name in ROW_COLUMNS]
+        columns += [np.diff(logs.data_offsets), logs.data[: logs.data_offsets[-1]]]
+        for index, column in enumerate(columns):
+            self._hashes[index].update(np.ascontiguousarray(column).data)
+
+    def compute_digest(self) -> int:
+        return xxhash.xxh3_64_intdigest(b"".join(item.digest() for item in self._hashes.values()))
 
 
 class RecordBuilder:
@@ -48,7 +88,8 @@ class RecordBuilder:
         self._writer: SegmentWriter | None = None
         self._encoded: InlineBlob | EncodedSegment | None = None
         self._children: list[Children] = []
-        self._counts: Counter[tuple[int, int]] = Counter()
+        self._counter = RowCounter(has_block_counts)
+        self._digest = ContentDigest()
         self._timestamps = (0, 0)
 
     @property
@@ -70,7 +111,8 @@ class RecordBuilder:
         first_timestamp = self._timestamps[0] if self.row_count else int(logs.block_timestamp.min())
         self._timestamps = (first_timestamp, max(self._timestamps[1], int(logs.block_timestamp.max())))
         self.row_count += len(logs)
-        self._count_rows(logs)
+        self._counter.add_rows(logs)
+        self._digest.add_rows(logs)
         self._batches.append(logs)
         self._batch_bytes += logs.nbytes
         if self._writer is not None or self._batch_bytes > INLINE_COMPRESSION_RATIO * self._max_inline_bytes:
@@ -113,22 +155,12 @@ class RecordBuilder:
             sources=self._sources,
             logs=logs,
             children=children,
-            row_counts=tuple(
-                RowCount(block if self._has_block_counts else self.last_block, mask, count)
-                for (block, mask), count in self._counts.items()
-            ),
+            row_counts=self._counter.list_counts(self.last_block),
+            content_digest=self._digest.compute_digest(),
             has_block_counts=self._has_block_counts,
             first_timestamp=self._timestamps[0],
             last_timestamp=self._timestamps[1],
         )
-
-    def _count_rows(self, logs: LogBatch) -> None:
-        if self._has_block_counts:
-            self._counts.update(zip(logs.block_number.tolist(), logs.source_mask.tolist(), strict=True))
-        else:
-            masks, counts = np.unique(logs.source_mask, return_counts=True)
-            for mask, count in zip(masks.tolist(), counts.tolist(), strict=True):
-                self._counts[0, mask] += count
 
     def _write_batches(self) -> None:
         if self._writer is None:

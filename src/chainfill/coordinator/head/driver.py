@@ -24,10 +24,12 @@ from chainfill.coordinator.head.prefetcher import MAX_HEADER_COUNT, HeadPrefetch
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.manifest import ManifestEntry, RecordKind, ReportHead
 from chainfill.metastore.replica import ChainReplica
-from chainfill.model.config.model import ChainConfig
+from chainfill.model.config.model import ChainConfig, ChainDefinition
+from chainfill.model.logs import LogBatch
 from chainfill.rpc.client import BlockHeader, ChainClient, RpcTransport
 from chainfill.rpc.endpoints.local_permits import LocalPermitSource
 from chainfill.rpc.errors import RpcError
+from chainfill.rpc.log_filter import build_head_filter
 from chainfill.storage import BlobStore, CorruptObjectError, MissingObjectError, ObjectStoreError
 from chainfill.storage.child_index import ChildIndex
 
@@ -92,6 +94,26 @@ class HeadDriver:
 
     def get_stall_reason(self) -> str | None:
         return self._last_error if time.monotonic() - self._success_time > STALL_SECONDS else None
+
+    async def fetch_stored_logs(
+        self, definition: ChainDefinition, first_block: int, last_block: int
+    ) -> LogBatch:
+        """Fetch the logs of stored blocks again, from an endpoint on their branch. Raises `RpcError`."""
+        error = RpcError(f"no endpoint has blocks {first_block} to {last_block} of the stored branch")
+        for endpoint_index in range(len(self._chain.endpoints)):
+            try:
+                found = await self._client.get_headers(range(first_block, last_block + 1), endpoint_index)
+                headers = [
+                    item
+                    for item in found
+                    if item and self._state.get_block_hash(item.number) in (None, item.hash)
+                ]
+                if len(headers) == len(found):
+                    log_filter = build_head_filter(definition.sources)
+                    return await self._client.get_block_logs(headers, log_filter, endpoint_index)
+            except RpcError as failure:
+                error = failure
+        raise error
 
     async def run(self) -> None:
         with contextlib.closing(self._prefetcher):

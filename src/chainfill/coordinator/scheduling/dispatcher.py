@@ -256,16 +256,16 @@ class Dispatcher:
                 session.set_error(error)
             case CommitRequest() if message.chain in self._assigners:
                 callback = partial(_send_commit_result, session, message.record.id)
-                self._assigners[message.chain].chain.committer.submit_commit_request(message, callback)
+                self._assigners[message.chain].chain.submit_commit_request(message, callback)
             case TaskFinished(task_id, error) if task_id in session.task_chains:
                 assigner = self._assigners[session.task_chains[task_id]]
                 if error is not None:
                     logger.warning("A task of worker %s failed: %s", session.name, error)
-                    assigner.chain.record_task_failure()
+                    assigner.chain.record_task_failure(task_id, error)
                 with self._guards[assigner.chain.key]:
                     assigner.release_task(task_id, is_finished=error is None)
             case LateChild() if message.chain in self._assigners:
-                self._assigners[message.chain].chain.report_late_child(message)
+                self._assigners[message.chain].chain.repairs.report_late_child(message)
 
     def _revoke_spares(self, chain_name: str, now: float) -> None:
         epoch = self._permits.get_limits_epoch(chain_name)

@@ -6,7 +6,7 @@ Rules:
   longer is split.
 - Discovery is a pass of its own where that is nearly free, or where address lists save more than it costs.
   Elsewhere under a block range cap, one task scans for both, and only its commit waits for the frontier.
-- Leases only prevent duplicate work. `commit_rules` keeps the records right without them.
+- Leases only prevent duplicate work. The operations' preconditions keep the records right without them.
 """
 
 from bisect import bisect_left, insort
@@ -17,6 +17,7 @@ from itertools import takewhile
 
 import msgspec
 
+from chainfill.coordinator.maintenance.repair.tracker import RepairTracker
 from chainfill.coordinator.scheduling.gaps import (
     Gap,
     SourceCoverage,
@@ -99,8 +100,7 @@ class Scheduler:
         self.leases: dict[str, Lease] = {}
         self.ungated_leases: dict[str, Lease] = {}
         """Those of `leases` whose logs wait for a frontier."""
-        self.repair_ids: set[str] = set()
-        """Records to fetch again."""
+        self.repairs = RepairTracker(state)
         self.suspect_block = -1
         """Discovery alone once missed a child here, so the block is scanned for both."""
         self.waiting_bytes = 0
@@ -133,13 +133,12 @@ class Scheduler:
         )
 
     def is_busy(self, record: ManifestEntry) -> bool:
-        return record.id in self._replaced_ids or record.id in self.repair_ids
-
-    def drop_finished_repairs(self) -> None:
-        self.repair_ids = {record_id for record_id in self.repair_ids if record_id in self._state.records}
+        return record.id in self._replaced_ids or self.repairs.is_pending(record)
 
     def lease_task(self, limits: ProviderLimits, max_waiting_bytes: int) -> Task | None:
         """Lease the most urgent range that can be fetched now."""
+        if task := self._lease_repair():
+            return task
         for definition in self._list_served_definitions():
             gap = self._choose_gap(definition, limits, max_waiting_bytes)
             if gap is not None:
@@ -148,7 +147,7 @@ class Scheduler:
                     measurements.longest_span, gap.last_block - gap.first_block + 1
                 )
                 return self._lease(definition, gap)
-        return self._lease_repair()
+        return None
 
     def lease_merge(self, records: list[ManifestEntry]) -> Task:
         gap = Gap(records[0].first_block, records[-1].last_block, 0, 0)
@@ -164,6 +163,7 @@ class Scheduler:
         if (
             definition is None
             or task.id in self.leases
+            or task.is_repair
             or state.is_abandoned(task.branch_epoch, task.last_block)
         ):
             return False
@@ -196,6 +196,7 @@ class Scheduler:
     def release_task(self, task_id: str, is_finished: bool = False) -> None:
         lease = self.leases.pop(task_id)
         self.ungated_leases.pop(task_id, None)
+        self.repairs.end_attempt(task_id)
         task = lease.task
         self.waiting_bytes -= lease.status.waiting_bytes
         self._replaced_ids.difference_update(record.id for record in task.replaces)
@@ -382,21 +383,11 @@ class Scheduler:
         return last_block if last_block - first_block < span * 1.25 else first_block + span - 1
 
     def _lease_repair(self) -> Task | None:
-        self.drop_finished_repairs()
-        for record_id in self.repair_ids - self._replaced_ids:
-            record = self._state.records[record_id]
-            definition, mask = max(
-                (
-                    (definition, _get_record_mask(definition, record))
-                    for definition in self._state.definitions
-                ),
-                key=lambda entry: entry[1].bit_count(),
-            )
-            if not mask:
-                self.repair_ids.remove(record_id)  # No query reads it.
-            elif self._get_gate_frontier(definition, record.kind, mask) >= record.last_block:
-                masks = (mask, 0) if record.kind is RecordKind.EVENTS else (0, mask)
-                return self._lease(definition, Gap(record.first_block, record.last_block, *masks), (record,))
+        for record, definition, mask in self.repairs.iterate_targets(is_finalized=True):
+            masks = (mask, 0) if record.kind is RecordKind.EVENTS else (0, mask)
+            task = self._lease(definition, Gap(record.first_block, record.last_block, *masks), (record,))
+            self.repairs.start_attempt(task.id, record)
+            return task
         return None
 
     def _lease(self, definition: ChainDefinition, gap: Gap, replaces: tuple[ManifestEntry, ...] = ()) -> Task:
@@ -480,12 +471,6 @@ def _start_splits(leases: list[Lease]) -> list[str]:
     for lease in leases:
         lease.is_splitting = True
     return [lease.task.id for lease in leases]
-
-
-def _get_record_mask(definition: ChainDefinition, record: ManifestEntry) -> int:
-    return sum(
-        1 << index for index, source in enumerate(definition.sources) if source.fingerprint in record.sources
-    )
 
 
 def _get_gap_masks(task: Task) -> dict[RecordKind, int]:

@@ -108,7 +108,10 @@ class TaskAssigner:
         """Return whether only the pace of assignments held a task back."""
         chain, scheduler = self.chain, self._scheduler
         if not chain.state.definitions or not (
-            considers_merges or scheduler.leases or scheduler.repair_ids or self._has_unleased_blocks()
+            considers_merges
+            or scheduler.leases
+            or scheduler.repairs.has_requests
+            or self._has_unleased_blocks()
         ):
             return False
         # Pacing counts too, since the first refusal can take many seconds to come.

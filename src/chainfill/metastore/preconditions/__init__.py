@@ -18,6 +18,7 @@ from chainfill.metastore.operations import (
     Finalize,
     InvalidateSources,
     Operation,
+    Prune,
     Reorg,
     Repair,
 )
@@ -26,7 +27,7 @@ from chainfill.metastore.preconditions.pending_entry import PendingEntry, Reject
 
 __all__ = ["PendingEntry", "Rejection", "add_operation", "build_entry"]
 
-_EXCLUSIVE_TYPES = (InvalidateSources, ActivateConfig, Reorg)
+_EXCLUSIVE_TYPES = (InvalidateSources, ActivateConfig, Reorg, Prune)
 
 
 def add_operation(entry: PendingEntry, operation: Operation) -> Rejection | None:
@@ -65,6 +66,8 @@ def _check_operation(entry: PendingEntry, operation: Operation) -> Rejection | N
             return records.check_repair(entry, operation)
         case InvalidateSources():
             return sources.check_invalidation(entry.state, operation)
+        case Prune():
+            return sources.check_prune(entry.state, operation)
         case ActivateConfig():
             return sources.check_activation(entry.state)
         case Reorg():

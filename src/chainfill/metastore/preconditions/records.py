@@ -10,6 +10,10 @@ from chainfill.metastore.object_keys import get_object_generation
 from chainfill.metastore.operations import Append, Compact, FetchContext, Repair
 from chainfill.metastore.preconditions.pending_entry import PendingEntry, Rejection
 
+CHANGED_CHILDREN = Rejection(
+    "the children have changed, so the sources that depend on them must be invalidated"
+)
+
 
 def check_append(entry: PendingEntry, append: Append) -> Rejection | None:
     return (
@@ -34,6 +38,7 @@ def check_repair(entry: PendingEntry, repair: Repair) -> Rejection | None:
         check_branch(entry, repair.record, repair.context)
         or check_gate(entry, repair.record, repair.context)
         or check_replaced_range(entry, repair.record, (repair.replaced_id,))
+        or check_repaired_rows(entry, repair)
         or check_objects(entry, repair.record)
     )
 
@@ -128,6 +133,21 @@ def check_compacted_rows(entry: PendingEntry, compact: Compact) -> Rejection | N
             stalls_chain=True,
         )
     return None
+
+
+def check_repaired_rows(entry: PendingEntry, repair: Repair) -> Rejection | None:
+    record, replaced = repair.record, entry.state.records[repair.replaced_id]
+    for fingerprint in filter(None, record.sources):
+        if fingerprint not in replaced.sources:
+            return Rejection(f"the replaced record does not cover source {fingerprint}")
+        expected, found = replaced.count_source_rows(fingerprint), record.count_source_rows(fingerprint)
+        if found < expected and not repair.may_remove_rows:
+            return Rejection(
+                f"the provider returns {found} events where {expected} were saved; apply a config with a "
+                f"complete endpoint, or accept its answer with `{_format_repair_command(entry, record)}`",
+                stalls_chain=True,
+            )
+    return None if repair.difference.child_set_change is None else CHANGED_CHILDREN
 
 
 def _count_rows_by_mask(records: Iterable[ManifestEntry]) -> Counter[int]:

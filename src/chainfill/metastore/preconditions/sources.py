@@ -1,13 +1,32 @@
 """The preconditions of the operations on whole sources."""
 
 from chainfill.metastore.chain_state import ChainState
-from chainfill.metastore.operations import InvalidateSources
+from chainfill.metastore.manifest import ManifestEntry
+from chainfill.metastore.operations import InvalidateSources, Prune, find_straddling_records
 from chainfill.metastore.preconditions.pending_entry import Rejection
+from chainfill.metastore.source_dependencies import find_dependent_fingerprints, find_used_fingerprints
 
 
 def check_invalidation(state: ChainState, invalidation: InvalidateSources) -> Rejection | None:
-    if state.is_abandoned(invalidation.branch_epoch, invalidation.first_block):
-        return Rejection(f"block {invalidation.first_block} was rolled back already")
+    change, fingerprints = invalidation.change, invalidation.fingerprints
+    if state.is_abandoned(invalidation.branch_epoch, change.block_number):
+        return Rejection(f"block {change.block_number} was rolled back already")
+    if fingerprints != find_dependent_fingerprints(state, [change.fingerprint]):
+        return Rejection(f"the sources are not those that depend on source {change.fingerprint}")
+    straddling = find_straddling_records(state, fingerprints, change.block_number)
+    expected = [(*_identify_rows(record), change.block_number - 1) for record in straddling]
+    if expected != [(*_identify_rows(record), record.last_block) for record in invalidation.prefixes]:
+        return Rejection(f"the prefixes do not keep all rows below block {change.block_number}")
+    return None
+
+
+def _identify_rows(record: ManifestEntry) -> tuple[object, ...]:
+    return record.kind, record.sources, record.blobs, record.first_block
+
+
+def check_prune(state: ChainState, prune: Prune) -> Rejection | None:
+    if used := prune.fingerprints & find_used_fingerprints(state):
+        return Rejection(f"the active or the pending config uses sources {', '.join(sorted(used))}")
     return None
 
 

@@ -18,14 +18,16 @@ from chainfill.ingest.sources.get_logs.planner import FetchHint
 from chainfill.ingest.sources.get_logs.range_fetcher import FetchedRange, RangeFetcher
 from chainfill.metastore.coverage import get_gate_mask, get_parent_mask, split_by_depth
 from chainfill.metastore.manifest import ManifestEntry, RecordKind
+from chainfill.metastore.operations import ChildSetChange, FetchContext
 from chainfill.model.config.model import ChainConfig, Endpoint
 from chainfill.model.logs import LogBatch
-from chainfill.model.matching import Children
 from chainfill.protocol import CommitRequest, LateChild, Task, TaskStatus
 from chainfill.rpc.client import ChainClient, RpcTransport
 from chainfill.runtime.errors import ChainfillError
 from chainfill.storage import BlobStore
-from chainfill.storage.record_builder import RecordBuilder, list_fingerprints
+from chainfill.storage.record_builder import MAX_INLINE_BYTES, RecordBuilder, list_fingerprints
+from chainfill.storage.record_comparison import compare_records
+from chainfill.storage.record_content import read_record_children, read_record_rows
 from chainfill.worker.chain_view import ChainView
 from chainfill.worker.coordinator_client import LeaderLink
 from chainfill.worker.tasks.sinks import RecordSink, SinkPool, SinkTarget
@@ -89,7 +91,7 @@ class TaskRunner:
     async def run(self) -> None:
         try:
             async with asyncio.TaskGroup() as group:
-                if len(self.task.replaces) > 1:
+                if self.task.is_merge:
                     await self._merge_records(group)
                 else:
                     await self._start_stages(group)
@@ -234,31 +236,24 @@ class TaskRunner:
         late_rows = np.flatnonzero((creation_blocks < 0) | (creation_blocks > children.block_number))
         if len(late_rows):
             row = late_rows[np.argmin(children.block_number[late_rows])]
-            block_number, address = int(children.block_number[row]), children.address[row].tobytes()
-            self._resources.link.send(
-                LateChild(self.task.chain, self.task.branch_epoch, block_number, address)
+            change = ChildSetChange(
+                self._definition.sources[children.source_index[row]].fingerprint,
+                int(children.block_number[row]),
+                f"discovery missed child 0x{children.address[row].tobytes().hex()}",
             )
-            raise TaskError(f"discovery missed child 0x{address.hex()} of block {block_number}")
+            self._resources.link.send(LateChild(self.task.chain, self.task.branch_epoch, change))
+            raise TaskError(f"{change.description} of block {change.block_number}")
 
     async def _merge_records(self, group: asyncio.TaskGroup) -> None:
         records = self.task.replaces
         target = self._create_target(records[0].kind, records[0].sources, {})
         with RecordSink(self._resources.sinks, group, target, records[0].first_block) as sink:
             for record in records:
-                if record.logs is not None:
-                    async for logs in self._resources.blobs.read_logs(record.logs):
-                        rows = logs.slice_blocks(record.first_block, record.last_block)
-                        await sink.append(rows, record.last_block, record.last_block_hash)
-                children = await self._read_children(record)
+                async for rows in read_record_rows(self._resources.blobs, record):
+                    await sink.append(rows, record.last_block, record.last_block_hash)
+                children = await read_record_children(self._resources.blobs, record)
                 await sink.append(LogBatch.empty(), record.last_block, record.last_block_hash, children)
                 await asyncio.sleep(0)  # Inline records never yield, and heartbeats must go on.
-
-    async def _read_children(self, record: ManifestEntry) -> Children | None:
-        if record.children is None:
-            return None
-        children = Children.from_bytes(await self._resources.blobs.read_bytes(record.children))
-        rows = children.block_number <= record.last_block
-        return Children(children.address[rows], children.block_number[rows], children.source_index[rows])
 
     def _create_target(
         self, kind: RecordKind, sources: tuple[str, ...], frontiers: dict[int, int]
@@ -271,6 +266,8 @@ class TaskRunner:
             partial(self._request_commit, frontiers),
             self._fetch_block_hash,
             is_single_record=bool(self.task.replaces),
+            # A merge exists to move rows out of the metadata store.
+            max_inline_bytes=0 if self.task.is_merge else MAX_INLINE_BYTES,
             has_block_counts=self.task.keeps_block_counts,
             start_block=min(source.start_block for source in self._definition.sources),
         )
@@ -290,13 +287,16 @@ class TaskRunner:
             for block, frontier in frontiers.items()
             if record.first_block <= block <= record.last_block and frontier < block
         ]
-        frontier = min(short, default=record.last_block)
-        replaces = tuple(replaced.id for replaced in task.replaces)
-        offer = CommitRequest(
-            task.chain, task.definition_version, task.branch_epoch, frontier, record, replaces
+        context = FetchContext(
+            task.definition_version, task.branch_epoch, min(short, default=record.last_block)
         )
-        if (refusal := await self._resources.link.offer(offer)) is not None:
-            raise TaskError(f"blocks {record.first_block} to {record.last_block} were refused: {refusal}")
+        replaces = tuple(replaced.id for replaced in task.replaces)
+        difference = None
+        if task.is_repair:
+            difference = await compare_records(self._resources.blobs, task.replaces[0], record)
+        request = CommitRequest(task.chain, task.id, context, record, replaces, difference)
+        if (reason := await self._resources.link.offer(request)) is not None:
+            raise TaskError(f"blocks {record.first_block} to {record.last_block} were rejected: {reason}")
 
 
 async def _fill_spool(ranges: AsyncGenerator[FetchedRange, None], spool: Spool) -> None:

@@ -1,4 +1,4 @@
-"""Cuts a task's rows into records, saves them and offers them, under one memory budget per worker."""
+"""Cuts a task's rows into records and saves them, under one memory budget per worker."""
 
 import asyncio
 import logging
@@ -12,7 +12,7 @@ from chainfill.model.logs import LogBatch
 from chainfill.model.matching import Children
 from chainfill.runtime.budget import Budget
 from chainfill.storage import ObjectStoreError
-from chainfill.storage.record_builder import RecordBuilder
+from chainfill.storage.record_builder import MAX_INLINE_BYTES, RecordBuilder
 
 logger = logging.getLogger(__name__)
 
@@ -24,7 +24,6 @@ AWAITED_AGE_SECONDS = 0.5
 """For the record that the watermark or a frontier waits for."""
 OPEN_BYTES = 80 << 20
 UPLOAD_BYTES = 40 << 20
-MAX_INLINE_BYTES = 8 << 10
 MIN_WINDOW_BYTES = 1 << 20
 MAX_WINDOW_BYTES = 32 << 20
 """Of the pending uploads, at most this much is being sent."""
@@ -43,6 +42,7 @@ class SinkTarget:
     request_commit: Callable[[ManifestEntry], Awaitable[None]]
     fetch_block_hash: Callable[[int], Awaitable[bytes]]
     is_single_record: bool = False
+    max_inline_bytes: int = MAX_INLINE_BYTES
     has_block_counts: bool = False
     start_block: int = -1
     """Of the chain. The record that starts there is cut at its first rows, so that queries work at once."""
@@ -198,8 +198,6 @@ class RecordSink:
 
     def _create_builder(self, first_block: int) -> RecordBuilder:
         target = self.target
-        # A merge exists to move rows out of the metadata store.
-        max_inline_bytes = 0 if target.is_single_record else MAX_INLINE_BYTES
         return RecordBuilder(
-            target.kind, target.sources, first_block, max_inline_bytes, target.has_block_counts
+            target.kind, target.sources, first_block, target.max_inline_bytes, target.has_block_counts
         )

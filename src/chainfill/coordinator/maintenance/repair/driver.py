@@ -1,0 +1,138 @@
+"""Commits the repairs and invalidations of one chain, and fetches its unfinalized records again."""
+
+import asyncio
+import dataclasses
+import logging
+import time
+from collections.abc import Awaitable, Callable, Coroutine
+from functools import partial
+
+from chainfill.coordinator.committer import CommitCallback, Committer
+from chainfill.coordinator.maintenance.repair.invalidation import prepare_invalidation
+from chainfill.coordinator.maintenance.repair.tracker import RepairTarget
+from chainfill.coordinator.maintenance.repair.unfinalized import UnfinalizedFetcher, select_window
+from chainfill.coordinator.scheduling.scheduler import Scheduler
+from chainfill.metastore.chain_state import ChainState
+from chainfill.metastore.operations import ChildSetChange, FetchContext, Repair
+from chainfill.metastore.preconditions import Rejection
+from chainfill.metastore.preconditions.records import CHANGED_CHILDREN
+from chainfill.metastore.repair_requests import RepairRequest
+from chainfill.protocol import CommitRequest, LateChild
+from chainfill.rpc.errors import RpcError
+from chainfill.storage import BlobStore, ObjectStoreError
+from chainfill.storage.record_builder import create_id
+from chainfill.storage.record_comparison import compare_records
+
+logger = logging.getLogger(__name__)
+
+POLL_SECONDS = 0.25
+
+
+class RepairDriver:
+    def __init__(
+        self,
+        state: ChainState,
+        scheduler: Scheduler,
+        committer: Committer,
+        blobs: BlobStore,
+        fetcher: UnfinalizedFetcher,
+        fetch_block_hash: Callable[[int], Awaitable[bytes]],
+    ) -> None:
+        self._state = state
+        self._scheduler = scheduler
+        self._tracker = scheduler.repairs
+        self._committer = committer
+        self._blobs = blobs
+        self._fetcher = fetcher
+        self._fetch_block_hash = fetch_block_hash
+        self._jobs: asyncio.Queue[Callable[[], Coroutine[object, object, object]]] = asyncio.Queue()
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as group:
+            group.create_task(self._repair_unfinalized_records())
+            while True:
+                group.create_task((await self._jobs.get())())
+
+    async def update_request(self, request: RepairRequest) -> bool:
+        """Start the repair if it is new. Return whether it is complete."""
+        if not self._tracker.has_request(request):
+            records = self._tracker.add_request(request)
+            subject = request.object_key or f"blocks {request.first_block} to {request.last_block}"
+            logger.warning("Repairing %s of chain %s: %d records", subject, request.chain_key, len(records))
+        if not self._tracker.is_complete(request):
+            return False
+        await self._committer.commit(partial(self._tracker.finish_request, request))
+        return True
+
+    def submit_commit_request(self, request: CommitRequest, callback: CommitCallback) -> None:
+        """Call `callback` with None once the repair is committed, or with the reason of its rejection."""
+
+        async def commit_request() -> None:
+            assert request.difference is not None
+            repair = Repair(
+                request.record, request.context, request.replaces[0], request.difference, time.time()
+            )
+            rejection = await self._commit_repair(request.task_id, repair)
+            callback(None if rejection is None else rejection.reason)
+
+        self._jobs.put_nowait(commit_request)
+
+    def report_late_child(self, late_child: LateChild) -> None:
+        """If the invalidation fails, the next task for the block reports the child again."""
+        self._jobs.put_nowait(partial(self._invalidate_sources, late_child.change, late_child.branch_epoch))
+
+    async def _commit_repair(self, attempt_id: str, repair: Repair) -> Rejection | None:
+        if (attempt := self._tracker.attempts.get(attempt_id)) is None:
+            return Rejection("the repair task has lost its lease")
+        repair = dataclasses.replace(repair, may_remove_rows=attempt.may_remove_rows)
+        rejection = await self._committer.commit_operation(repair)
+        if rejection is None:
+            self._tracker.record_success(attempt, repair.record)
+        elif rejection is CHANGED_CHILDREN:
+            assert repair.difference.child_set_change is not None
+            rejection = await self._invalidate_sources(
+                repair.difference.child_set_change, repair.context.branch_epoch
+            )
+        if rejection is not None:
+            self._tracker.record_failure(attempt_id, *rejection)
+        return rejection
+
+    async def _invalidate_sources(self, change: ChildSetChange, branch_epoch: int) -> Rejection | None:
+        try:
+            invalidation = await prepare_invalidation(
+                self._state, self._blobs, self._fetch_block_hash, change, branch_epoch
+            )
+        except (RpcError, ObjectStoreError) as error:
+            logger.warning("Cannot discard the blocks from %d on: %s", change.block_number, error)
+            return Rejection(str(error))
+        if (rejection := await self._committer.commit_operation(invalidation)) is None:
+            self._scheduler.suspect_block = change.block_number
+        return rejection
+
+    async def _repair_unfinalized_records(self) -> None:
+        """Workers fetch by block number, which does not identify an unfinalized block."""
+        tracker = self._tracker
+        while True:
+            tracker.now = time.monotonic()
+            targets = {
+                create_id(): item for item in select_window(tracker.iterate_targets(is_finalized=False))
+            }
+            for attempt_id, target in targets.items():
+                tracker.start_attempt(attempt_id, target.record)
+            try:
+                await (self._repair_window(targets) if targets else asyncio.sleep(POLL_SECONDS))
+            except (RpcError, ObjectStoreError) as error:
+                for attempt_id in targets:
+                    tracker.record_failure(attempt_id, str(error))
+
+    async def _repair_window(self, targets: dict[str, RepairTarget]) -> None:
+        """`targets` is keyed by attempt id."""
+        branch_epoch = self._state.branch_epoch
+        records = await self._fetcher.fetch_records(list(targets.values()))
+        for (attempt_id, target), record in zip(targets.items(), records, strict=True):
+            context = FetchContext(target.definition.version, branch_epoch, record.last_block)
+            difference = await compare_records(self._blobs, target.record, record)
+            await self._commit_repair(
+                attempt_id, Repair(record, context, target.record.id, difference, time.time())
+            )
+            self._tracker.end_attempt(attempt_id)

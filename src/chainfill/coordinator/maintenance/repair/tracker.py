@@ -1,0 +1,232 @@
+"""Which records each repair request still has to fetch again. No I/O and no clock.
+
+Rules:
+
+- A request is tracked as blocks per source, not as record ids, so merges and rollbacks need no bookkeeping.
+- Only an attempt that started after a request counts for it. An earlier one may hold the wrong rows.
+- Likewise, a task may hold wrong rows for blocks that have no record yet, so a request waits for those.
+- A record whose attempt has failed is retried with exponential backoff.
+"""
+
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass
+from itertools import product
+from typing import NamedTuple
+
+from chainfill.metastore.chain_state import ChainState
+from chainfill.metastore.coverage import Coverage, get_end_block, get_gate_mask
+from chainfill.metastore.manifest import ManifestEntry, ObjectBlob, RecordKind
+from chainfill.metastore.operations import InvalidateSources, Operation, Prune, Reorg
+from chainfill.metastore.repair_requests import RepairRequest
+from chainfill.metastore.source_dependencies import (
+    find_dependent_fingerprints,
+    find_unused_fingerprints,
+    find_used_fingerprints,
+)
+from chainfill.model.config.model import MAX_BLOCK, ChainDefinition
+
+MIN_RETRY_SECONDS = 0.5
+MAX_RETRY_SECONDS = 60.0
+STALL_FAILURE_COUNT = 3
+
+
+class RepairTarget(NamedTuple):
+    record: ManifestEntry
+    definition: ChainDefinition
+    source_mask: int
+    """The sources of `definition` that `record` covers."""
+
+
+class RepairAttempt(NamedTuple):
+    record: ManifestEntry
+    requests: tuple[RepairRequest, ...]
+
+    @property
+    def may_remove_rows(self) -> bool:
+        return any(request.command_id for request in self.requests)
+
+
+@dataclass
+class _Failure:
+    count: int = 0
+    retry_time: float = 0.0
+    stall_reason: str | None = None
+
+
+class RepairTracker:
+    def __init__(self, state: ChainState) -> None:
+        self.now = 0.0
+        """The caller's monotonic time."""
+        self.attempts: dict[str, RepairAttempt] = {}
+        self._state = state
+        self._pending: dict[RepairRequest, Coverage] = {}
+        self._failures: dict[str, _Failure] = {}
+        """By record id."""
+
+    @property
+    def has_requests(self) -> bool:
+        return bool(self._pending)
+
+    def has_request(self, request: RepairRequest) -> bool:
+        return request in self._pending
+
+    def add_request(self, request: RepairRequest) -> list[ManifestEntry]:
+        """Return the records that `request` names."""
+        state, pending = self._state, Coverage()
+        if request.object_key is not None:
+            records = [record for record in state.records.values() if _has_object(record, request.object_key)]
+        else:
+            records = _find_range_records(state, request.first_block, request.last_block)
+            last_block = min(request.last_block, state.tip.number if state.tip else -1)
+            if request.first_block <= last_block:
+                for kind, fingerprint in product(RecordKind, find_used_fingerprints(state)):
+                    pending.get_blocks(kind, fingerprint).add(request.first_block, last_block)
+        for record in records:
+            pending.add(record)
+            if request.command_id:
+                self._failures.pop(record.id, None)
+        self._pending[request] = pending
+        return records
+
+    def is_complete(self, request: RepairRequest) -> bool:
+        return not any(self._iterate_ranges(self._pending[request], RecordKind))
+
+    def finish_request(self, request: RepairRequest) -> list[Prune]:
+        """Forget `request`, and return the operation that drops the sources that it could not repair.
+
+        No task can fetch a removed source, and a later config must not reuse its lost or wrong rows.
+        """
+        pending, unused = self._pending.pop(request), find_unused_fingerprints(self._state)
+        ranges = [
+            (key, *blocks)
+            for kind in RecordKind
+            for key in unused
+            for blocks in pending.get_blocks(kind, key)
+        ]
+        if not ranges:
+            return []
+        fingerprints, first_blocks, last_blocks = zip(*ranges, strict=True)
+        if request.object_key is not None:
+            return [Prune(frozenset(fingerprints), min(first_blocks), max(last_blocks))]
+        # Their children may be wrong too, and have filtered all later rows.
+        return [
+            Prune(
+                frozenset(unused & find_dependent_fingerprints(self._state, fingerprints)), min(first_blocks)
+            )
+        ]
+
+    def is_pending(self, record: ManifestEntry) -> bool:
+        return any(pending.overlaps(record) for pending in self._pending.values())
+
+    def get_stall_reason(self) -> str | None:
+        records = self._state.records
+        self._failures = {
+            key: value
+            for key, value in self._failures.items()
+            if key in records and self.is_pending(records[key])
+        }
+        return next((item.stall_reason for item in self._failures.values() if item.stall_reason), None)
+
+    def iterate_targets(self, is_finalized: bool) -> Iterator[RepairTarget]:
+        """Yield the records that can be fetched now. Children come first, since events depend on them."""
+        finalized_block = self._state.finalized_block or 0
+        min_block = 0
+        if not is_finalized:
+            boundary = finalized_block + 1
+            records = (
+                item for kind in RecordKind for item in self._state.get_records(kind, boundary, boundary)
+            )
+            min_block = min((record.first_block for record in records), default=boundary)
+        skipped_ids = {attempt.record.id for attempt in self.attempts.values()}
+        skipped_ids.update(key for key, failure in self._failures.items() if self.now < failure.retry_time)
+        for record, fingerprint in self._iterate_pending_records(min_block):
+            if record.id in skipped_ids or (record.last_block <= finalized_block) != is_finalized:
+                continue
+            skipped_ids.add(record.id)
+            _, definition, mask = target = self._build_target(record, fingerprint)
+            gate_mask = get_gate_mask(definition, record.kind, mask)
+            if self._state.coverage.get_frontier(definition, gate_mask) >= record.last_block:
+                yield target
+
+    def start_attempt(self, attempt_id: str, record: ManifestEntry) -> None:
+        requests = tuple(request for request, pending in self._pending.items() if pending.overlaps(record))
+        self.attempts[attempt_id] = RepairAttempt(record, requests)
+
+    def end_attempt(self, attempt_id: str) -> None:
+        self.attempts.pop(attempt_id, None)
+
+    def record_success(self, attempt: RepairAttempt, replacement: ManifestEntry) -> None:
+        self._failures.pop(attempt.record.id, None)
+        for request in self._pending.keys() & attempt.requests:
+            self._pending[request].remove(replacement)
+
+    def record_failure(self, attempt_id: str, reason: str, stalls_chain: bool = False) -> None:
+        """End the attempt, if it is a running one. Repeated failures stall the chain too."""
+        if (attempt := self.attempts.pop(attempt_id, None)) is None:
+            return
+        record = attempt.record
+        failure = self._failures.setdefault(record.id, _Failure())
+        failure.retry_time = self.now + min(
+            MIN_RETRY_SECONDS * 2 ** min(failure.count, 32), MAX_RETRY_SECONDS
+        )
+        failure.count += 1
+        if stalls_chain or failure.count >= STALL_FAILURE_COUNT:
+            failure.stall_reason = (
+                f"cannot repair blocks {record.first_block} to {record.last_block}: {reason}"
+            )
+
+    def handle_commit(self, operation: Operation) -> None:
+        """Blocks that lose their records are fetched under a new branch epoch, so they need no repair."""
+        for pending in self._pending.values():
+            match operation:
+                case Reorg(ancestor=ancestor):
+                    pending.truncate(ancestor.number)
+                case InvalidateSources(change=change, fingerprints=fingerprints):
+                    for kind in RecordKind:
+                        for fingerprint in fingerprints:
+                            pending.get_blocks(kind, fingerprint).remove(change.block_number, MAX_BLOCK)
+
+    def _iterate_ranges(
+        self, pending: Coverage, kinds: Iterable[RecordKind], min_block: int = 0
+    ) -> Iterator[tuple[str, tuple[int, int]]]:
+        """Yield the pending block ranges for which a source in use needs records, with its fingerprint."""
+        for kind, definition in product(kinds, self._state.definitions):
+            for source in definition.sources:
+                if kind is RecordKind.CHILDREN and not source.factories:
+                    continue
+                end_block = get_end_block(kind, source)
+                if definition.end_block is not None:
+                    end_block = min(end_block, definition.end_block)
+                for first_block, last_block in pending.get_blocks(kind, source.fingerprint):
+                    blocks = max(first_block, source.start_block, min_block), min(last_block, end_block)
+                    if blocks[0] <= blocks[1]:
+                        yield source.fingerprint, blocks
+
+    def _iterate_pending_records(self, min_block: int) -> Iterator[tuple[ManifestEntry, str]]:
+        for kind in (RecordKind.CHILDREN, RecordKind.EVENTS):
+            for pending in self._pending.values():
+                for fingerprint, blocks in self._iterate_ranges(pending, [kind], min_block):
+                    records = self._state.get_records(kind, *blocks)
+                    yield from ((record, fingerprint) for record in records if fingerprint in record.sources)
+
+    def _build_target(self, record: ManifestEntry, fingerprint: str) -> RepairTarget:
+        """Choose the definition that has `fingerprint` and the most other sources of `record`."""
+        targets = []
+        for definition in self._state.definitions:
+            keys = [source.fingerprint for source in definition.sources]
+            if fingerprint in keys:
+                mask = sum(1 << index for index, key in enumerate(keys) if key in record.sources)
+                targets.append(RepairTarget(record, definition, mask))
+        return max(targets, key=lambda target: target.source_mask.bit_count())
+
+
+def _has_object(record: ManifestEntry, key: str) -> bool:
+    return any(isinstance(blob, ObjectBlob) and blob.key == key for blob in record.blobs)
+
+
+def _find_range_records(state: ChainState, first_block: int, last_block: int) -> list[ManifestEntry]:
+    """Discovery is repaired wherever events are, or a creation event could appear without its child."""
+    records = state.get_records(RecordKind.EVENTS, first_block, last_block)
+    first_block = min([first_block, *(record.first_block for record in records)])
+    last_block = max([last_block, *(record.last_block for record in records)])
+    return records + state.get_records(RecordKind.CHILDREN, first_block, last_block)
