@@ -3,7 +3,7 @@
 import itertools
 import random
 from collections import Counter
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 import msgspec
@@ -29,7 +29,7 @@ from chainfill.metastore.manifest import (
     RecordKind,
     RowCount,
 )
-from chainfill.metastore.operations import FetchContext
+from chainfill.metastore.operations import FetchContext, Reorg, list_unclippable_records
 from chainfill.metastore.preconditions import PendingEntry, Rejection, build_entry
 from chainfill.model.config import parse_config
 from chainfill.protocol import CommitRequest, TaskStatus
@@ -120,7 +120,7 @@ class Chain:
             number, block_hash = len(self.blocks), self.rng.randbytes(32)
             parent_hash = self.blocks[-1].header.hash if self.blocks else bytes(32)
             levels = [level for level, share in enumerate((0.1, 0.4, 0.8, 0.3)) if self.rng.random() < share]
-            logs = list(
+            logs = [
                 Log(
                     number,
                     block_hash,
@@ -129,7 +129,7 @@ class Chain:
                     self.rng.randrange(ADDRESS_COUNT),
                 )
                 for level in (levels if number else ())
-            )
+            ]
             self.blocks.append(Block(BlockHeader(number, block_hash, parent_hash, number + 1), logs))
             self.by_hash[block_hash] = self.blocks[-1]
         self.highest_finalized = max(self.highest_finalized, len(self.blocks) - 1 - FINALITY_DEPTH)
@@ -181,6 +181,7 @@ class World:
         self.rows = {}
         self.entries, self.checkpoint = [], (0, ChainState().encode_checkpoint())
         self.tasks, self.commit_requests = {}, []
+        self.delayed_requests = []
         self.counts = Counter()
         self.time = 0.0
         self.definition = DEFINITION
@@ -188,7 +189,10 @@ class World:
 
     def commit_entry(self, entry):
         self.counts.update(type(operation).__name__ for operation in entry.operations)
+        branch_epoch = self.state.branch_epoch
         self.commit(entry.mutations)
+        if self.state.branch_epoch > branch_epoch:
+            self.commit_requests, self.delayed_requests = self.commit_requests + self.delayed_requests, []
 
     def commit(self, mutations):
         if mutations:
@@ -250,6 +254,19 @@ class World:
         sources = list_fingerprints(definition, mask)
         return self.build_record(
             kind, sources, blocks[0].header.number, blocks[-1].header, logs, has_block_counts
+        )
+
+    def build_prefixes(self, records, last_block):
+        return tuple(
+            self.build_record(
+                record.kind,
+                record.sources,
+                record.first_block,
+                self.chain.get_branch(record.last_block_hash)[last_block].header,
+                [log for log in self.read_rows(record) if log.block_number <= last_block],
+                record.has_block_counts,
+            )
+            for record in records
         )
 
     def build_context(self, definition, record):
@@ -339,6 +356,10 @@ class World:
         if entry.operations:
             self.commit_entry(entry)
 
+    def pause_worker(self):
+        """Its commit requests arrive after the next rollback."""
+        self.delayed_requests += self.commit_requests
+
     def merge_records(self):
         records = plan_merge(self.state, self.scheduler.is_busy, False)
         if records is not None:
@@ -399,6 +420,11 @@ class World:
                     for stage in list_stages(gap)
                 ]
             case Commit(operations):
+                if isinstance(reorg := operations[0], Reorg):
+                    records = list_unclippable_records(self.state, reorg.ancestor.number)
+                    operations[0] = replace(
+                        reorg, prefixes=self.build_prefixes(records, reorg.ancestor.number)
+                    )
                 entry = build_entry(self.state, operations)
                 if isinstance(entry, Rejection):
                     raise RpcError(entry.reason)
@@ -413,6 +439,7 @@ class World:
             (self.split_task, 2),
             (self.expire_lease, 1),
             (self.deliver_commit_requests, 12),
+            (self.pause_worker, 2),
             (self.merge_records, 2),
             (self.step_follower, 30),
             (lambda: self.step_follower(is_faulty=True), 2),

@@ -6,7 +6,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from chainfill.metastore.manifest import BlockId, ProposeDefinition, RecordKind
+from chainfill.metastore.manifest import ProposeDefinition, RecordKind
 from chainfill.metastore.operations import (
     ActivateConfig,
     ChildSetChange,
@@ -92,14 +92,7 @@ class OperatedWorld(World):
         match operation:
             case Reorg(ancestor=ancestor):
                 assert self.crosses_finality or ancestor.number >= self.state.finalized_block
-                # A worker's record may mix both branches, so the one that holds the ancestor goes whole.
-                return {
-                    (record.kind, FINGERPRINTS.index(fingerprint), number)
-                    for record in self.state.records.values()
-                    for fingerprint in filter(None, record.sources)
-                    for number in range(record.first_block, record.last_block + 1)
-                    if (number if record.has_block_counts else record.last_block) > ancestor.number
-                }
+                return {item for item in covered if item[2] > ancestor.number}
             case InvalidateSources(change=change):
                 levels = range(FINGERPRINTS.index(change.fingerprint), UNRELATED_LEVEL)
                 return {item for item in covered if item[1] in levels and item[2] >= change.block_number}
@@ -120,7 +113,8 @@ class OperatedWorld(World):
         self.fail_over()
 
     def activate_config(self):
-        self.try_operation(ActivateConfig(self.time))
+        if self.state.pending_definition is not None:
+            self.try_operation(ActivateConfig(self.time))
 
     def prune_source(self):
         self.try_operation(Prune(frozenset([self.rng.choice(FINGERPRINTS)])))
@@ -189,17 +183,10 @@ class OperatedWorld(World):
         )
 
     def build_invalidation(self, change, fingerprints):
-        prefixes = []
-        for record in find_straddling_records(self.state, fingerprints, change.block_number):
-            header = self.chain.get_branch(record.last_block_hash)[change.block_number - 1].header
-            rows = self.read_rows(record.clip_blocks(BlockId(header.number, header.hash)))
-            prefixes.append(
-                self.build_record(
-                    record.kind, record.sources, record.first_block, header, rows, record.has_block_counts
-                )
-            )
+        records = find_straddling_records(self.state, fingerprints, change.block_number)
+        prefixes = self.build_prefixes(records, change.block_number - 1)
         return InvalidateSources(
-            change, self.state.branch_epoch, frozenset(fingerprints), tuple(prefixes), self.time
+            change, self.state.branch_epoch, frozenset(fingerprints), prefixes, self.time
         )
 
     def repair_unfinalized_record(self):

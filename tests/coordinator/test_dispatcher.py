@@ -4,6 +4,7 @@ import asyncio
 import math
 import time
 from pathlib import Path
+from unittest import mock
 from unittest.mock import AsyncMock, Mock
 
 import pytest
@@ -138,7 +139,9 @@ async def test_repair_is_not_moved_for_the_gap_of_another_source(leader):
     """A repair saves one record at its end, so under a low rate limit it would start again forever."""
     record = build_record(RecordKind.EVENTS, 0b001)
     leader.state.apply(2, [AddRecord(record)])
-    repairing = connect_fetching_worker(leader, 0b001, replaces=(record,))
+    with mock.patch.object(Task, "is_repair", False):  # A new leader adopts no repair.
+        repairing = connect_fetching_worker(leader, 0b001, replaces=(record,))
+        await repairing.wait_for_message(LeaderHeartbeat)
 
     await connect_fetching_worker(leader, 0b010).wait_for_message(CancelTask)
 

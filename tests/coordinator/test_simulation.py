@@ -1,4 +1,4 @@
-"""Seeded interleavings of late, duplicate and out-of-order commits, failovers, reorgs and operator commands."""
+"""Seeded interleavings of late and duplicate commits, failovers, reorgs and operator commands."""
 
 from collections import Counter
 

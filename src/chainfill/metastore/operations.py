@@ -5,7 +5,7 @@ that it expands to are stored.
 """
 
 from collections.abc import Set
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from msgspec import Struct
 
@@ -134,6 +134,8 @@ class Reorg:
     ancestor: BlockId
     reason: str
     unix_time: float
+    prefixes: tuple[ManifestEntry, ...] = field(default=(), kw_only=True)
+    """For `list_unclippable_records`, the parts through `ancestor`, which are kept."""
 
 
 @dataclass(frozen=True)
@@ -172,6 +174,12 @@ def find_straddling_records(
     ]
 
 
+def list_unclippable_records(state: ChainState, last_block: int) -> list[ManifestEntry]:
+    """Return the records that go on after `last_block`, and don't tell their row counts through it."""
+    records = (record for kind in RecordKind for record in state.get_records(kind, last_block, last_block))
+    return [record for record in records if record.last_block > last_block and not record.has_block_counts]
+
+
 def build_mutations(state: ChainState, operation: Operation) -> list[Mutation]:
     """Return the stored form of `operation`, whose preconditions hold in `state`."""
     match operation:
@@ -188,7 +196,10 @@ def build_mutations(state: ChainState, operation: Operation) -> list[Mutation]:
         case ActivateConfig():
             return [ActivateDefinition()]
         case Reorg(ancestor, reason, unix_time):
-            return [Rollback(ancestor.number, ancestor.hash, reason, unix_time)]
+            return [
+                Rollback(ancestor.number, ancestor.hash, reason, unix_time),
+                *map(AddRecord, operation.prefixes),
+            ]
         case Finalize(finalized_block, backfill_end):
             return [*([SetBase(backfill_end)] if backfill_end else []), SetFinalized(finalized_block)]
         case _:

@@ -21,8 +21,10 @@ from chainfill.coordinator.head.follower import (
 from chainfill.coordinator.head.indexer import build_head_records
 from chainfill.coordinator.head.poll_schedule import MAX_LIVE_POLL_SECONDS, ROUND_TRIPS_PER_POLL, PollSchedule
 from chainfill.coordinator.head.prefetcher import MAX_HEADER_COUNT, HeadPrefetcher
+from chainfill.coordinator.record_prefixes import add_reorg_prefixes
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.manifest import ManifestEntry, RecordKind, ReportHead
+from chainfill.metastore.operations import Reorg
 from chainfill.metastore.replica import ChainReplica
 from chainfill.model.config.model import ChainConfig, ChainDefinition
 from chainfill.model.logs import LogBatch
@@ -324,6 +326,8 @@ class HeadDriver:
                 except ObjectStoreError as error:
                     raise RpcError(f"the object store failed: {error}") from error
             case Commit(operations):
+                if isinstance(operations[0], Reorg):
+                    operations[0] = await add_reorg_prefixes(self._state, self._blobs, operations[0])
                 epoch = observation.branch_epoch
                 if not await self._committer.commit(
                     lambda: operations if self._state.branch_epoch == epoch else []

@@ -163,7 +163,7 @@ class Scheduler:
         if (
             definition is None
             or task.id in self.leases
-            or task.is_repair
+            or task.is_repair  # It may have started before the request that it would count for.
             or state.is_abandoned(task.branch_epoch, task.last_block)
         ):
             return False

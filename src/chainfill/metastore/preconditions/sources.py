@@ -2,7 +2,13 @@
 
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.manifest import ManifestEntry
-from chainfill.metastore.operations import InvalidateSources, Prune, find_straddling_records
+from chainfill.metastore.operations import (
+    InvalidateSources,
+    Prune,
+    Reorg,
+    find_straddling_records,
+    list_unclippable_records,
+)
 from chainfill.metastore.preconditions.pending_entry import Rejection
 from chainfill.metastore.source_dependencies import find_dependent_fingerprints, find_used_fingerprints
 
@@ -17,6 +23,16 @@ def check_invalidation(state: ChainState, invalidation: InvalidateSources) -> Re
     expected = [(*_identify_rows(record), change.block_number - 1) for record in straddling]
     if expected != [(*_identify_rows(record), record.last_block) for record in invalidation.prefixes]:
         return Rejection(f"the prefixes do not keep all rows below block {change.block_number}")
+    return None
+
+
+def check_reorg_prefixes(state: ChainState, reorg: Reorg) -> Rejection | None:
+    stored = list(map(_identify_rows, list_unclippable_records(state, reorg.ancestor.number)))
+    if any(
+        _identify_rows(item) not in stored or item.last_block != reorg.ancestor.number
+        for item in reorg.prefixes
+    ):
+        return Rejection(f"a prefix is not that of a stored record through block {reorg.ancestor.number}")
     return None
 
 

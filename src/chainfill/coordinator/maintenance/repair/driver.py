@@ -8,9 +8,9 @@ from collections.abc import Awaitable, Callable, Coroutine
 from functools import partial
 
 from chainfill.coordinator.committer import CommitCallback, Committer
-from chainfill.coordinator.maintenance.repair.invalidation import prepare_invalidation
 from chainfill.coordinator.maintenance.repair.tracker import RepairTarget
 from chainfill.coordinator.maintenance.repair.unfinalized import UnfinalizedFetcher, select_window
+from chainfill.coordinator.record_prefixes import prepare_invalidation
 from chainfill.coordinator.scheduling.scheduler import Scheduler
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.operations import ChildSetChange, FetchContext, Repair

@@ -1,5 +1,7 @@
-"""Prepares `InvalidateSources`, which cuts records at a block at which their rows are not counted."""
+"""Prepares the operations that cut records at a block. The rows below it are counted, and kept."""
 
+import contextlib
+import dataclasses
 import time
 from collections.abc import Awaitable, Callable
 
@@ -7,9 +9,15 @@ from msgspec.structs import replace
 
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.manifest import BlockId, ManifestEntry
-from chainfill.metastore.operations import ChildSetChange, InvalidateSources, find_straddling_records
+from chainfill.metastore.operations import (
+    ChildSetChange,
+    InvalidateSources,
+    Reorg,
+    find_straddling_records,
+    list_unclippable_records,
+)
 from chainfill.metastore.source_dependencies import find_dependent_fingerprints
-from chainfill.storage import BlobStore, CorruptObjectError, MissingObjectError
+from chainfill.storage import BlobStore, CorruptObjectError, MissingObjectError, ObjectStoreError
 from chainfill.storage.record_builder import RowCounter, create_id
 from chainfill.storage.record_content import read_record_rows
 
@@ -33,6 +41,15 @@ async def prepare_invalidation(
             change = replace(change, block_number=record.first_block)
             return await prepare_invalidation(state, blobs, fetch_block_hash, change, branch_epoch)
     return InvalidateSources(change, branch_epoch, fingerprints, tuple(prefixes), time.time())
+
+
+async def add_reorg_prefixes(state: ChainState, blobs: BlobStore, reorg: Reorg) -> Reorg:
+    """Only a reorg below finality reads objects. A record that can't be read is discarded whole."""
+    prefixes = []
+    for record in list_unclippable_records(state, reorg.ancestor.number):
+        with contextlib.suppress(ObjectStoreError):
+            prefixes.append(await _build_prefix(blobs, record, reorg.ancestor))
+    return dataclasses.replace(reorg, prefixes=tuple(prefixes))
 
 
 async def _build_prefix(blobs: BlobStore, record: ManifestEntry, last_block: BlockId) -> ManifestEntry:
