@@ -21,6 +21,7 @@ from operator import attrgetter
 import msgspec
 from msgspec import Struct, field
 
+from chainfill.metastore.change_feed import ChangeFeed, FeedPosition
 from chainfill.metastore.coverage import Coverage
 from chainfill.metastore.event_count import (
     EventCount,
@@ -29,17 +30,22 @@ from chainfill.metastore.event_count import (
     find_counted_block,
     revise_tally,
 )
+from chainfill.metastore.feed_migration import convert_rollbacks
 from chainfill.metastore.manifest import (
     ActivateDefinition,
     AddRecord,
     AppendBlocks,
     BlockId,
+    Change,
+    ChangeReason,
     CountEvents,
     DiscardSources,
     InlineBlob,
     ManifestEntry,
+    MarkRestored,
     Mutation,
     ProposeDefinition,
+    PublishChanges,
     RaiseObjectGeneration,
     RecordKind,
     RemoveRecords,
@@ -59,6 +65,7 @@ from chainfill.model.config.parts import divide_sources
 RETAINED_FINALIZED_HASHES = 256
 """Hashes kept below the base, which give a reorg slightly below finality its exact ancestor."""
 RETAINED_ROLLBACKS = 4096
+RETAINED_DEFINITIONS = 16
 
 _get_first_block = attrgetter("first_block")
 
@@ -81,6 +88,9 @@ class _Checkpoint(Struct):
     end_block: BlockId | None = None
     match_rules: dict[str, MatchRule] = field(default_factory=dict)
     event_tallies: dict[str, EventTally] = field(default_factory=dict)
+    feed: ChangeFeed | None = None
+    """None in format 1."""
+    previous_definitions: dict[str, ChainDefinition] = field(default_factory=dict)
 
 
 class ChainState:
@@ -90,6 +100,9 @@ class ChainState:
         """The active definition, which answers queries."""
         self.pending_query_definition: ChainDefinition | None = None
         """Backfills beside the active definition and then replaces it."""
+        self.previous_definitions: dict[str, ChainDefinition] = {}
+        """The last ones that answered queries, by version. Cursors name them."""
+        self.feed = ChangeFeed()
         self.match_rules: dict[str, MatchRule] = {}
         """By fingerprint, for the parts in use and for earlier ones that still have records."""
         self.event_tallies: dict[str, EventTally] = {}
@@ -139,6 +152,11 @@ class ChainState:
     @property
     def tip(self) -> BlockId | None:
         return self.blocks[-1] if self.blocks else None
+
+    def find_definition(self, version: str) -> ChainDefinition | None:
+        """Return the active, the pending or a retained previous definition."""
+        current = (definition for definition in self.query_definitions if definition.version == version)
+        return next(current, self.previous_definitions.get(version))
 
     def get_block_hash(self, number: int) -> bytes | None:
         """Return the hash from the hash-linked run, or from a record that ends at this block."""
@@ -207,6 +225,7 @@ class ChainState:
             discovery_frontier=self._get_prefix_end(definition, [RecordKind.CHILDREN]),
             branch_epoch=self.branch_epoch,
             rollbacks=self.rollbacks,
+            feed_position=FeedPosition(self.feed.epoch, self.finalized_block, self.feed.rewrites),
             layers={key: tuple(self.layers[key]) for key in keys},
             row_counts={key: dict(self._row_counts[key]) for key in keys},
         )
@@ -256,7 +275,15 @@ class ChainState:
                 self.end_block = block
             case SetFinalized(block_number):
                 self.finalized_block = block_number
-            case Rollback():
+            case PublishChanges(changes):
+                self.feed = self.feed.append_changes(changes, self.finalized_block)
+            case MarkRestored(min_epoch):
+                self.feed = self.feed.append_restore(
+                    min_epoch, self._list_unsaved_rows(), self.finalized_block
+                )
+            case Rollback(ancestor_block, ancestor_hash):
+                change = Change(ChangeReason.REORG if ancestor_hash else ChangeReason.REPAIR, ancestor_block)
+                self.feed = self.feed.append_changes([change], self.finalized_block)
                 self._roll_back(mutation)
             case ReportHead():
                 self.head_report = mutation
@@ -268,8 +295,10 @@ class ChainState:
                 if mutation.confirmed_block is not None:
                     self.confirmation = mutation
             case ProposeDefinition(definition):
+                self._retain_definition(self.pending_query_definition)
                 self._propose_definition(definition)
             case ActivateDefinition():
+                self._retain_definition(self.query_definition)
                 self.query_definition, self.pending_query_definition = self.pending_query_definition, None
             case CountEvents(version):
                 self.event_tallies[version] = self._get_tally(version).extend(mutation)
@@ -277,6 +306,25 @@ class ChainState:
                 self.stall_reason = reason
             case RaiseObjectGeneration():
                 self.object_generation += 1
+
+    def _list_unsaved_rows(self) -> list[Change]:
+        changes = []
+        listed: frozenset[str] = frozenset()
+        for definition in self.query_definitions:
+            watermark = self.get_watermark(definition)
+            sources = frozenset(source.fingerprint for source in definition.sources)
+            ancestor_block = -1 if watermark is None else watermark
+            changes.append(
+                Change(ChangeReason.RESTORE, ancestor_block, sources=sources - listed if listed else None)
+            )
+            listed = sources
+        return changes
+
+    def _retain_definition(self, definition: ChainDefinition | None) -> None:
+        if definition is not None:
+            self.previous_definitions.pop(definition.version, None)
+            retained = [*self.previous_definitions.values(), definition][-RETAINED_DEFINITIONS:]
+            self.previous_definitions = {item.version: item for item in retained}
 
     def _propose_definition(self, definition: ChainDefinition) -> None:
         active, pending = self.query_definition, self.pending_query_definition
@@ -380,6 +428,7 @@ class ChainState:
         state = cls()
         state.sequence = sequence
         vars(state).update(msgspec.structs.asdict(fields))
+        state.feed = fields.feed or convert_rollbacks(fields.rollbacks)
         for record in records:
             state._add_record(record)
         return state

@@ -2,12 +2,12 @@
 
 from collections import Counter
 from collections.abc import Collection
-from enum import IntEnum
+from enum import IntEnum, StrEnum
 
 from msgspec import Struct
 from msgspec.structs import replace
 
-from chainfill.model.config.model import ChainDefinition
+from chainfill.model.config.model import MAX_BLOCK, ChainDefinition
 
 FORMAT_VERSION = 2
 """Each version reads all earlier ones. See docs/storage-format.md."""
@@ -218,6 +218,42 @@ class ResetChildren(Struct, frozen=True, array_like=True, tag=31):
     unix_time: float
 
 
+class ChangeReason(StrEnum):
+    REORG = "reorg"
+    REPAIR = "repair"
+    CONFIG = "config"
+    RESTORE = "restore"
+
+
+class Change(Struct, frozen=True, array_like=True, gc=False):
+    """A superset of the rows that were added, removed or altered. None stands for all values."""
+
+    reason: ChangeReason
+    ancestor_block: int
+    """The last unchanged block."""
+    last_block: int = MAX_BLOCK
+    sources: frozenset[str] | None = None
+    """Fingerprints of sources or of their parts."""
+    addresses: frozenset[bytes] | None = None
+    """The contracts that emitted the logs."""
+    topics: frozenset[bytes] | None = None
+    """The first topics of the logs."""
+    kind: RecordKind | None = None
+
+
+class PublishChanges(Struct, frozen=True, array_like=True, tag=13):
+    """Add an epoch to the change feed. A `Rollback` adds its own."""
+
+    changes: tuple[Change, ...]
+
+
+class MarkRestored(Struct, frozen=True, array_like=True, tag=14):
+    """The log through the previous entry came from a backup."""
+
+    min_epoch: int
+    """Above every epoch that the change feed can have reached after the backup."""
+
+
 Mutation = (
     AddRecord
     | DiscardSources
@@ -234,4 +270,6 @@ Mutation = (
     | RaiseObjectGeneration
     | SetEndBlock
     | CountEvents
+    | PublishChanges
+    | MarkRestored
 )

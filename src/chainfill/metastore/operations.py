@@ -10,6 +10,7 @@ from dataclasses import dataclass, field
 from msgspec import Struct
 
 from chainfill.metastore.chain_state import ChainState
+from chainfill.metastore.config_changes import find_config_changes
 from chainfill.metastore.manifest import (
     ActivateDefinition,
     AddRecord,
@@ -20,6 +21,7 @@ from chainfill.metastore.manifest import (
     ManifestEntry,
     Mutation,
     ProposeDefinition,
+    PublishChanges,
     RaiseObjectGeneration,
     RecordKind,
     RemoveRecords,
@@ -194,7 +196,8 @@ def build_mutations(state: ChainState, operation: Operation) -> list[Mutation]:
         case Prune(fingerprints, first_block, last_block):
             return [DiscardSources(tuple(sorted(fingerprints)), first_block, last_block)]
         case ActivateConfig():
-            return [ActivateDefinition()]
+            changes = tuple(find_config_changes(*state.query_definitions))
+            return [ActivateDefinition(), *([PublishChanges(changes)] if changes else [])]
         case Reorg(ancestor, reason, unix_time):
             return [
                 Rollback(ancestor.number, ancestor.hash, reason, unix_time),

@@ -9,6 +9,7 @@ from operator import attrgetter
 
 from msgspec import Struct
 
+from chainfill.metastore.change_feed import FeedPosition
 from chainfill.metastore.manifest import (
     ManifestEntry,
     RecordKind,
@@ -62,6 +63,7 @@ class Snapshot:
     discovery_frontier: int | None
     branch_epoch: int
     rollbacks: tuple[RollbackEntry, ...]
+    feed_position: FeedPosition
     layers: Mapping[LayerKey, tuple[ManifestEntry, ...]]
     """Only layers that cover a source of `definition`."""
     row_counts: Mapping[LayerKey, Mapping[int, int]]

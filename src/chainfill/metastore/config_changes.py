@@ -1,0 +1,142 @@
+"""Finds the events and children that differ between two definitions of a chain. No I/O.
+
+A row differs if only one definition matches it, or if they give it different source, event or argument
+names.
+"""
+
+from collections.abc import Iterable, Iterator
+from functools import cache
+from itertools import combinations
+
+from chainfill.metastore.manifest import Change, ChangeReason, RecordKind
+from chainfill.model.abi.model import Event
+from chainfill.model.config.model import MAX_BLOCK, ChainDefinition, Source
+
+_NO_SOURCE = Source("", "", (), (), False, MAX_BLOCK, (), 0)
+
+
+def find_config_changes(old: ChainDefinition, new: ChainDefinition) -> list[Change]:
+    """Return what changes for a consumer that has read under `old` and continues under `new`."""
+    if old.version == new.version:
+        return []
+    if (old.chain_id, old.block_timestamps) != (new.chain_id, new.block_timestamps):
+        return [Change(ChangeReason.CONFIG, min(item.start_block for item in old.sources + new.sources) - 1)]
+    changes = list(_Comparison(old, new).list_changes())
+    if new.end_block is not None and (old.end_block is None or new.end_block < old.end_block):
+        changes.append(Change(ChangeReason.CONFIG, new.end_block))
+    return changes
+
+
+class _Comparison:
+    def __init__(self, old: ChainDefinition, new: ChainDefinition) -> None:
+        self._definitions = old, new
+        self._old_sources = {source.name: source for source in old.sources}
+        self._new_sources = {source.name: source for source in new.sources}
+        self._find_child_change = cache(self._compute_child_change)
+
+    def list_changes(self) -> Iterator[Change]:
+        for name in self._old_sources | self._new_sources:
+            old, new = self._get_sources(name)
+            for addresses, first_block, last_block in _list_address_changes(old, new):
+                yield _create_change((old, new), first_block, last_block, addresses, old.events + new.events)
+            if events := set(old.events) ^ set(new.events):
+                first_block = min(old.start_block, new.start_block)
+                yield _create_change((old, new), first_block, MAX_BLOCK, _list_addresses(old, new), events)
+            if (first_block := self._find_child_change(name)) < MAX_BLOCK:
+                yield _create_change((old, new), first_block, MAX_BLOCK, None, old.events + new.events)
+            if (first_block := min(first_block, self._find_renamed_creation(name))) < MAX_BLOCK:
+                sources = frozenset({old.fingerprint, new.fingerprint} - {""})
+                yield Change(ChangeReason.CONFIG, first_block - 1, sources=sources, kind=RecordKind.CHILDREN)
+        yield from self._list_order_changes()
+
+    def _get_sources(self, name: str) -> tuple[Source, Source]:
+        return self._old_sources.get(name, _NO_SOURCE), self._new_sources.get(name, _NO_SOURCE)
+
+    def _list_rules(self, name: str) -> list[set[tuple[str, Event, tuple[int, ...]]]]:
+        """Return the parent's name, the event and the path of the factory rules in each definition."""
+        return [
+            {(definition.sources[rule.parent_index].name, rule.event, rule.path) for rule in source.factories}
+            for definition, source in zip(self._definitions, self._get_sources(name), strict=True)
+        ]
+
+    def _get_start_block(self, names: Iterable[str]) -> int:
+        sources = (source for name in names for source in self._get_sources(name))
+        return min((source.start_block for source in sources), default=MAX_BLOCK)
+
+    def _compute_child_change(self, name: str) -> int:
+        """Return the first block in which the source's set of children can differ, or `MAX_BLOCK`."""
+        old, new = self._get_sources(name)
+        if old.fingerprint == new.fingerprint:
+            return MAX_BLOCK
+        old_rules, new_rules = (
+            {(parent, event.layout, path) for parent, event, path in rules}
+            for rules in self._list_rules(name)
+        )
+        blocks = [self._get_start_block(parent for parent, _, _ in old_rules ^ new_rules)]
+        for parent, _, _ in old_rules & new_rules:
+            blocks += [first_block for _, first_block, _ in _list_address_changes(*self._get_sources(parent))]
+            blocks.append(self._find_child_change(parent))
+        return min(blocks)
+
+    def _find_renamed_creation(self, name: str) -> int:
+        """Return the first block in which a child's parent source or arguments can have other names."""
+        old_rules, new_rules = self._list_rules(name)
+        return self._get_start_block(parent for parent, _, _ in old_rules ^ new_rules)
+
+    def _list_order_changes(self) -> Iterator[Change]:
+        """A log of several sources has the name of the first."""
+        new_indexes = {name: index for index, name in enumerate(self._new_sources)}
+        kept = [source for name, source in self._old_sources.items() if name in new_indexes]
+        for first, second in combinations(kept, 2):
+            if new_indexes[first.name] > new_indexes[second.name]:
+                known = [item for item in map(_list_addresses, (first, second)) if item is not None]
+                addresses = frozenset.intersection(*known) if known else None
+                if (events := list_shared_events(first, second)) and addresses != frozenset():
+                    first_block = max(first.start_block, second.start_block)
+                    yield _create_change((first, second), first_block, MAX_BLOCK, addresses, events)
+
+
+def list_shared_events(first: Source, second: Source) -> list[Event]:
+    """Return the events of `first` whose logs can also be an event of `second`."""
+    return [
+        left
+        for left in first.events
+        if any(left.anonymous or right.anonymous or left.topic0 == right.topic0 for right in second.events)
+    ]
+
+
+def _list_addresses(*sources: Source) -> frozenset[bytes] | None:
+    """Return all contracts of `sources`, or None if the config does not list them."""
+    if any(source.matches_any_address or source.factories for source in sources):
+        return None
+    return frozenset(address for source in sources for address in source.addresses)
+
+
+def _list_address_changes(old: Source, new: Source) -> Iterator[tuple[frozenset[bytes] | None, int, int]]:
+    """Yield declared addresses (None for all) with a block range in which only one source matches them."""
+    for source, other in ((old, new), (new, old)):
+        if source.matches_any_address and not other.matches_any_address:
+            yield None, source.start_block, MAX_BLOCK
+        elif addresses := frozenset(source.addresses).difference(other.addresses):
+            yield addresses, source.start_block, MAX_BLOCK
+    lower_block, higher_block = sorted((old.start_block, new.start_block))
+    if lower_block < higher_block:
+        if old.matches_any_address and new.matches_any_address:
+            yield None, lower_block, higher_block - 1
+        elif addresses := frozenset(old.addresses).intersection(new.addresses):
+            yield addresses, lower_block, higher_block - 1
+
+
+def _create_change(
+    sources: Iterable[Source],
+    first_block: int,
+    last_block: int,
+    addresses: frozenset[bytes] | None,
+    events: Iterable[Event],
+) -> Change:
+    events = list(events)
+    topics = None if any(event.anonymous for event in events) else frozenset(item.topic0 for item in events)
+    fingerprints = frozenset(source.fingerprint for source in sources) - {""}
+    return Change(
+        ChangeReason.CONFIG, first_block - 1, last_block, fingerprints, addresses, topics, RecordKind.EVENTS
+    )
