@@ -34,12 +34,16 @@ class Fault:
     chain: dict = field(default_factory=dict)
     reserved_fields: tuple = ()
     """Provider fields that no other fault of the run may set, since the run would have no defined outcome."""
+    other_provider: dict = field(default_factory=dict)
+    """Settings of the endpoints without this fault."""
     blocks_endpoint: bool = False
     """No route of an endpoint with this fault gives all the data."""
     changes_indexes: bool = False
     """More than one numbering of a block's logs is right."""
     on_all_endpoints: bool = False
     starts_at_head: bool = False
+    start_block: int = 0
+    """Of the factories in the indexer's config."""
 
 
 def draw_history_block(generator):
@@ -197,9 +201,20 @@ def draw_failing_finality(generator):
 
 
 def draw_pruned_headers(generator):
-    block, has_logs = draw_history_block(generator), generator.random() < 0.6
-    provider = {"headers_pruned_before": block, "pruned_before": 0 if has_logs else block}
-    return Fault(provider, reserved_fields=("timestamp_form",), blocks_endpoint=not has_logs)
+    block = draw_history_block(generator)
+    with_logs = Fault({"headers_pruned_before": block}, reserved_fields=("timestamp_form",))
+    # The other endpoint has only the old blocks, so the pruned one must serve the rest.
+    lag = {"lag_share": 1, "lag_blocks": BLOCK_COUNT - block - 1_500}
+    pruning = {"headers_pruned_before": block, "pruned_before": block}
+    without_logs = Fault(
+        pruning, {}, (*lag, "other_network", "log_faults", "finalized_error_share"), lag, blocks_endpoint=True
+    )
+    # The sources start where the endpoint's history does.
+    error = {"code": 4444, "message": "pruned history unavailable"}
+    provider = {"below_first_block": "error", "error_texts": {"below_first_block": error}}
+    chain = {"first_block": block, "unlinked_blocks": [block]}
+    below_start_block = Fault(provider, chain, PRUNING_FIELDS, on_all_endpoints=True, start_block=block)
+    return generator.choice([with_logs, without_logs, without_logs, below_start_block])
 
 
 def draw_cut_start(generator):

@@ -31,6 +31,7 @@ class Scenario:
     """Applied before the indexer starts."""
     blocked_endpoints: list[int] = field(default_factory=list)
     compares_indexes: bool = True
+    start_block: int = 0
 
     @property
     def may_stall(self):
@@ -93,6 +94,10 @@ def add_fault(scenario, kind, fault, endpoint_indexes):
     scenario.kinds.append(kind)
     scenario.settings |= {f"chain.{name}": value for name, value in fault.chain.items()}
     scenario.compares_indexes &= not fault.changes_indexes
+    scenario.start_block = max(scenario.start_block, fault.start_block)
+    for index in range(scenario.endpoint_count):
+        if fault.other_provider and index not in endpoint_indexes:
+            scenario.initial_changes.append(Change(0, index, fault.other_provider))
     for index in endpoint_indexes:
         if fault.starts_at_head:
             scenario.changes.append(Change(None, index, fault.provider))

@@ -159,6 +159,11 @@ class CampaignRun:
         healthy_settings = self._change_provider(0, {})
         for change in self._scenario.initial_changes:
             self._change_provider(change.endpoint_index, change.settings)
+        if start_block := self._scenario.start_block:
+            path = self._indexer.config_path
+            path.write_text(
+                path.read_text().replace("{ addresses", f"{{ start_block = {start_block}, addresses")
+            )
         self._indexer.start(wait=False)
         try:
             self._apply_changes()
@@ -171,8 +176,7 @@ class CampaignRun:
         return "right", ""
 
 
-def run_scenario(seed, options):
-    scenario = draw_scenario(seed, options.kinds, options.sudden_share)
+def run_scenario(seed, scenario, options):
     arguments = ["--endpoint=default"] * scenario.endpoint_count
     start_time = time.monotonic()
     with (
@@ -248,9 +252,10 @@ def main():
     options = parse_options()
     seeds = range(options.seed, options.seed + options.runs)
     print(f"seeds {seeds[0]} to {seeds[-1]}", flush=True)
+    scenarios = [draw_scenario(seed, options.kinds, options.sudden_share) for seed in seeds]
     compile_kernels("run", options.executable)
     with ProcessPoolExecutor(options.jobs) as executor:
-        results = list(executor.map(partial(run_scenario, options=options), seeds))
+        results = list(executor.map(partial(run_scenario, options=options), seeds, scenarios))
     print_summary(results)
     sys.exit(any(result.outcome not in ACCEPTED_OUTCOMES for result in results))
 

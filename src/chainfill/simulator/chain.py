@@ -114,7 +114,7 @@ class BranchView:
 
     def format_parent_hash(self, block: int) -> str:
         chain, settings = self.chain, self.chain.settings
-        if block <= settings.first_block:
+        if block <= settings.first_block and block not in settings.unlinked_blocks:
             return "0x" + "00" * 32
         parent = chain.find_existing_block(block - 1)
         if block in settings.unlinked_blocks or is_sampled(

@@ -27,7 +27,7 @@ from chainfill.simulator.generator import (
     draw_rank,
 )
 from chainfill.simulator.primitives import derive_key, get_address, inline_kernel, kernel, store_word
-from chainfill.simulator.timestamps import DEFAULT_SCHEDULE, Schedule, compute_timestamp
+from chainfill.simulator.timestamps import DEFAULT_SCHEDULE, Schedule, compute_timestamp_in_kernel
 
 Word = tuple[int, int, int, int]
 """32 bytes as signed big-endian integers, the most significant first."""
@@ -164,7 +164,7 @@ def fill_columns(seed: int, schedule: Schedule, rows: Rows, columns: LogColumns)
         if rows[index, BLOCK] != block or rows[index, BRANCH] != branch:
             block, branch = rows[index, BLOCK], rows[index, BRANCH]
             block_hash = compute_hash(seed, branch, block, BLOCK_SLOT)
-            timestamp = compute_timestamp(schedule, branch, block)
+            timestamp = compute_timestamp_in_kernel(schedule, branch, block)
         event, key, child = np.uint64(rows[index, EVENT]), rows[index, KEY], rows[index, CHILD]
         indexed_count = EVENT_SIZES[event, 0]
         columns.block_number[index] = block

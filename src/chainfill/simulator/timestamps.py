@@ -36,9 +36,12 @@ def build_schedule(seed: int, settings: ChainSettings) -> Schedule:
     return Schedule(RANDOM_PERIOD_BITS, np.concatenate([[0], intervals.cumsum()]))
 
 
-@inline_kernel
 def compute_timestamp(schedule: Schedule, branch: int, block: int) -> int:
     period_index = block >> schedule.period_bits
     offset_ms = schedule.offsets_ms[block - (period_index << schedule.period_bits)]
-    seconds: int = (period_index * schedule.offsets_ms[-1] + offset_ms) // 1000
+    seconds = int(period_index * schedule.offsets_ms[-1] + offset_ms) // 1000
     return GENESIS_TIMESTAMP + seconds + schedule.odd_branch_seconds * (branch & 1)
+
+
+compute_timestamp_in_kernel = inline_kernel(compute_timestamp)
+"""Python calls the plain function: dispatching on a named tuple would add a quarter to a header's cost."""

@@ -1,0 +1,31 @@
+"""The provider fault campaign tells its outcomes apart."""
+
+import importlib
+from argparse import Namespace
+from pathlib import Path
+
+import pytest
+
+CHAIN = {"chain.block_count": 2_000, "chain.event_count": 5_000, "chain.block_time": 0.2}
+UNDETECTABLE_OMISSION = {"log_faults": [{"sources": ["V3Pool"], "share": 0.01}]}
+
+
+@pytest.mark.parametrize(
+    ("provider", "blocked_endpoints", "timeout", "expected_outcome"),
+    [
+        ({}, [], 60, "right"),
+        (UNDETECTABLE_OMISSION, [], 60, "wrong_digest"),
+        ({"pruned_before": 1_000}, [0], 60, "rightly_stalled"),
+        ({"pruned_before": 1_000}, [], 3, "wrongly_stalled"),
+    ],
+)
+def test_outcome_of_a_run(monkeypatch, provider, blocked_endpoints, timeout, expected_outcome):
+    monkeypatch.syspath_prepend(Path(__file__).resolve().parents[2] / "benchmarks")
+    campaign, scenarios = map(importlib.import_module, ("provider_faults", "fault_scenarios"))
+    changes = [scenarios.Change(0, 0, provider)]
+    scenario = scenarios.Scenario(
+        "small", CHAIN, 1, [], initial_changes=changes, blocked_endpoints=blocked_endpoints
+    )
+    options = Namespace(runs=1, timeout=timeout, executable=None, output_directory=None)
+
+    assert campaign.run_scenario(1, scenario, options).outcome == expected_outcome
