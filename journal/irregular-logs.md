@@ -12,8 +12,8 @@ the log belonged to a contract that nobody indexes.
 
 A log that stays unreadable is left out only if its readable address, first topic or block rules out every source. Otherwise the call
 fails, so another endpoint is tried, and the stall reason names the block, the contract and the key. The request layer does not know the
-children. A malformed log of an unknown contract with a child's event therefore moves the backfill to address lists, and holds the head
-until the block is backfilled.
+children. At first, a malformed log of an unknown contract with a child's event moved the backfill to address lists, but that held the head.
+Now the caller remembers such logs, and checks them against the complete children before it saves anything.
 
 Two conventions are assumed. Digits without `0x` are decimal. An index above 32 bits keeps its low 32, unless that would reorder or merge
 logs of the response. Short addresses, hashes and topics are never padded.

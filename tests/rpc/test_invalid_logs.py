@@ -1,12 +1,16 @@
 """A log that cannot be read voids its response only if a source may need it."""
 
 import msgspec
+import numpy as np
 import pytest
 from aiohttp import web
 
 from chainfill.model.config.model import FactoryRule
+from chainfill.model.matching import ChildSet
 from chainfill.rpc.calls import Call
 from chainfill.rpc.endpoints.permits import Outcome
+from chainfill.rpc.errors import InvalidResponseError
+from chainfill.rpc.invalid_logs import InvalidLogScope
 from chainfill.rpc.log_filter import LogFilter, pack_addresses
 from tests.model.logs.builders import Log, build_batch
 from tests.rpc.fake_provider import ADDRESS, DEFINITION, EVENT, SOURCE, open_client
@@ -56,12 +60,23 @@ async def test_a_needed_invalid_log_fails_the_call(key, value):
         assert result.failure.message.endswith(f"has no valid {key}")
 
 
-async def test_an_invalid_log_of_a_possible_child_needs_an_address_list():
+async def test_an_invalid_log_of_a_possible_child_is_omitted_until_the_children_are_checked():
     child_source = msgspec.structs.replace(SOURCE, addresses=(), factories=(FactoryRule(0, EVENT, (0,)),))
     definition = msgspec.structs.replace(DEFINITION, sources=(SOURCE, child_source))
     logs = [format_log(LOG), format_log(LOG) | OTHER_ADDRESS | {"data": "0xabc"}]
-    assert (await call_provider(SCAN_CALL, logs, definition)).failure.outcome is Outcome.ADDRESS_REQUIRED
+    assert (await call_provider(SCAN_CALL, logs, definition)).failure
     assert (await call_provider(LIST_CALL, logs, definition)).logs == build_batch([LOG])
+
+    child_sets, address = {SOURCE.fingerprint: ChildSet()}, pack_addresses([b"\x77" * 20])
+    scope = InvalidLogScope(definition.sources, child_sets)
+    with scope.activate():
+        assert (await call_provider(SCAN_CALL, logs)).logs == build_batch([LOG])
+        child_sets[SOURCE.fingerprint].add(address, np.array([LOG.block_number + 1]))
+        scope.check_children(child_sets)
+        child_sets[SOURCE.fingerprint].add(address, np.array([LOG.block_number]))
+        with pytest.raises(InvalidResponseError, match="a log of block 17 from 0x7777"):
+            scope.check_children(child_sets)
+        assert (await call_provider(SCAN_CALL, logs)).failure
 
 
 async def test_null_is_an_empty_array_only_for_logs():

@@ -25,6 +25,7 @@ from chainfill.rpc.client import ChainClient, RpcTransport
 from chainfill.rpc.endpoints.local_permits import LocalPermitSource
 from chainfill.rpc.endpoints.unconfirmed_ranges import BlockRange
 from chainfill.rpc.errors import RpcError
+from chainfill.rpc.invalid_logs import InvalidLogScope
 from chainfill.rpc.preflight import check_endpoints
 from chainfill.runtime.errors import ChainfillError, get_first_error
 
@@ -119,7 +120,8 @@ async def compare_ranges(
             verifier = Verifier(ChainClient(chain, transport, permits), matcher, head_block, read_stored_logs)
             bar = progress.add_task("Verifying", total=sum(last - first + 1 for first, last in ranges))
             compare = verifier.compare_with_receipts if uses_receipts else verifier.compare_with_logs
-            task = asyncio.create_task(compare(ranges))
+            with InvalidLogScope(chain.definition.sources, matcher.child_sets).activate():
+                task = asyncio.create_task(compare(ranges))
             stalled_seconds = 0.0
             try:
                 while not (await asyncio.wait([task], timeout=POLL_INTERVAL_SECONDS))[0]:

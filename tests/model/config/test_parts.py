@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 
 from chainfill.coordinator.head.indexer import build_head_records
+from chainfill.coordinator.head.prefetcher import BlockLogs
 from chainfill.coordinator.scheduling.gaps import find_gap, find_lowest_unclaimed, list_timelines
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.manifest import (
@@ -121,7 +122,9 @@ class IndexedChain(StoredChain):
             index = ChildIndex(self.blobs)
             await index.synchronize(self.state.get_snapshot(parts))
             logs = self.logs.slice_blocks(gap.first_block, gap.last_block)
-            for builder in build_head_records(index, parts, gap, logs, bytes(32), max_inline_bytes):
+            for builder in build_head_records(
+                index, parts, gap, BlockLogs(logs, []), bytes(32), max_inline_bytes
+            ):
                 record = await builder.save(self.blobs, parts.key, 0)
                 self.commit(AddRecord(record))
                 if record.kind is RecordKind.EVENTS and record.logs:

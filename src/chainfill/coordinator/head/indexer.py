@@ -1,5 +1,6 @@
 """Turns the logs of unfinalized blocks into records."""
 
+from chainfill.coordinator.head.prefetcher import BlockLogs
 from chainfill.coordinator.scheduling.gaps import Gap
 from chainfill.metastore.coverage import split_by_depth
 from chainfill.metastore.manifest import RecordKind
@@ -14,12 +15,12 @@ def build_head_records(
     index: ChildIndex,
     definition: ChainDefinition,
     gap: Gap,
-    logs: LogBatch,
+    fetched: BlockLogs,
     last_block_hash: bytes,
     max_inline_bytes: int,
 ) -> list[RecordBuilder]:
     """Return finished builders. `index` must hold all children below the gap, and is left without the new."""
-    matcher = index.create_matcher(definition)
+    logs, matcher = fetched.logs, index.create_matcher(definition)
     child_sources = list_fingerprints(definition, gap.child_mask)
     depth_masks = split_by_depth(definition, gap.child_mask)
     builders = []
@@ -42,6 +43,8 @@ def build_head_records(
             row_masks, children = matcher.find_children(logs, depth_mask)
             index.add_children(child_sources, children, gap.last_block)
             add_builder(RecordKind.CHILDREN, depth_mask, logs.select(row_masks), children)
+        for scope in fetched.scopes:
+            scope.check_children(matcher.child_sets)
         if gap.event_mask:
             add_builder(
                 RecordKind.EVENTS, gap.event_mask, logs.select(matcher.match(logs, gap.event_mask)), None

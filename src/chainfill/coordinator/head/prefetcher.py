@@ -13,6 +13,7 @@ from chainfill.metastore.chain_state import ChainState
 from chainfill.model.config.model import ChainDefinition
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.client import BlockHeader, ChainClient
+from chainfill.rpc.invalid_logs import InvalidLogScope
 from chainfill.rpc.log_filter import build_head_filter
 
 MAX_HEADER_COUNT = 128
@@ -29,6 +30,11 @@ class _LogKey(NamedTuple):
     block_hash: bytes
 
 
+class BlockLogs(NamedTuple):
+    logs: LogBatch
+    scopes: list[InvalidLogScope]
+
+
 class HeadPrefetcher:
     def __init__(self, state: ChainState, client: ChainClient) -> None:
         self._state = state
@@ -36,7 +42,7 @@ class HeadPrefetcher:
         self._headers: dict[bytes, BlockHeader] = {}
         self._header_tasks: dict[tuple[int, int], asyncio.Task[None]] = {}
         """By endpoint index and block number."""
-        self._log_tasks: dict[_LogKey, asyncio.Task[LogBatch]] = {}
+        self._log_tasks: dict[_LogKey, asyncio.Task[BlockLogs]] = {}
         self._tasks: set[asyncio.Task[Any]] = set()
 
     def close(self) -> None:
@@ -90,14 +96,16 @@ class HeadPrefetcher:
 
     async def fetch_logs(
         self, definition: ChainDefinition, headers: Sequence[BlockHeader], endpoint_index: int
-    ) -> LogBatch:
+    ) -> BlockLogs:
         """Return the logs of consecutive blocks. Raises `RpcError`."""
         tasks = self._request_logs(definition, headers, endpoint_index)
-        batches = []
+        batches, scopes = [], []
         for task, pairs in groupby(zip(tasks, headers, strict=True), key=lambda pair: pair[0]):
             numbers = [header.number for _, header in pairs]
-            batches.append((await task).slice_blocks(numbers[0], numbers[-1]))
-        return LogBatch.concatenate(batches)
+            fetched = await task
+            batches.append(fetched.logs.slice_blocks(numbers[0], numbers[-1]))
+            scopes += fetched.scopes
+        return BlockLogs(LogBatch.concatenate(batches), scopes)
 
     def discard_logs(self) -> None:
         """Forget failures and the logs of stored blocks, so that a retry or a repair asks again."""
@@ -105,7 +113,7 @@ class HeadPrefetcher:
         self._log_tasks = {
             key: task
             for key, task in self._log_tasks.items()
-            if key.block_number > tip_number and not (task.done() and task.exception())
+            if key.block_number > tip_number and not _has_failed(task)
         }
 
     def _list_branch(self, head: BlockHeader) -> list[BlockHeader]:
@@ -124,9 +132,16 @@ class HeadPrefetcher:
             for number in numbers:
                 del self._header_tasks[endpoint_index, number]
 
+    async def _run_log_task(
+        self, definition: ChainDefinition, headers: Sequence[BlockHeader], endpoint_index: int
+    ) -> BlockLogs:
+        scope, log_filter = InvalidLogScope(definition.sources, {}), build_head_filter(definition.sources)
+        with scope.activate():
+            return BlockLogs(await self._client.get_block_logs(headers, log_filter, endpoint_index), [scope])
+
     def _request_logs(
         self, definition: ChainDefinition, headers: Sequence[BlockHeader], endpoint_index: int
-    ) -> list[asyncio.Task[LogBatch]]:
+    ) -> list[asyncio.Task[BlockLogs]]:
         """Return for each header the task that fetches its logs, with those of its neighbors."""
 
         def get_key(header: BlockHeader) -> _LogKey:
@@ -134,8 +149,8 @@ class HeadPrefetcher:
 
         for is_requested, group in groupby(headers, key=lambda header: get_key(header) in self._log_tasks):
             if not is_requested:
-                run, log_filter = list(group), build_head_filter(definition.sources)
-                task = self._start_task(self._client.get_block_logs(run, log_filter, endpoint_index))
+                run = list(group)
+                task = self._start_task(self._run_log_task(definition, run, endpoint_index))
                 self._log_tasks.update(dict.fromkeys(map(get_key, run), task))
         return [self._log_tasks[get_key(header)] for header in headers]
 
@@ -149,3 +164,9 @@ class HeadPrefetcher:
         self._tasks.remove(task)
         if not task.cancelled():
             task.exception()  # Marks it as retrieved: no step asks for the logs of an abandoned block.
+
+
+def _has_failed(task: asyncio.Task[BlockLogs]) -> bool:
+    return task.done() and (
+        task.exception() is not None or any(scope.has_failed for scope in task.result().scopes)
+    )

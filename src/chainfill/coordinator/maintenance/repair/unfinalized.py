@@ -9,6 +9,7 @@ from chainfill.metastore.manifest import ManifestEntry, RecordKind
 from chainfill.model.config.model import ChainDefinition
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.errors import RpcError
+from chainfill.rpc.invalid_logs import InvalidLogScope
 from chainfill.storage import BlobStore
 from chainfill.storage.child_index import ChildIndex
 from chainfill.storage.record_builder import MAX_INLINE_BYTES, RecordBuilder, list_fingerprints
@@ -49,8 +50,11 @@ class UnfinalizedFetcher:
             min(item.first_block for item in builders), end_block + 1, WINDOW_BLOCK_COUNT
         ):
             last_block = min(end_block, first_block + WINDOW_BLOCK_COUNT - 1)
-            logs = await self._fetch_logs(definition, first_block, last_block)
+            scope = InvalidLogScope(definition.sources, {})
+            with scope.activate():
+                logs = await self._fetch_logs(definition, first_block, last_block)
             await self._children.synchronize(self._state.build_child_snapshot(definition))
+            scope.check_children(self._children.create_matcher(definition).child_sets)
             for target, builder in zip(targets, builders, strict=True):
                 self._append_rows(target, builder, logs)
         for builder in builders:
