@@ -55,6 +55,8 @@ class Task(Struct, frozen=True):
     """The task yields one record in place of these: it fetches one again, or merges several."""
     keeps_block_counts: bool = False
     """The merged record has unfinalized blocks, so a rollback must be able to clip it."""
+    inputs: tuple[ManifestEntry, ...] | None = None
+    """Stored records that hold all of the task's rows, which it copies instead of fetching them."""
 
     @property
     def is_merge(self) -> bool:

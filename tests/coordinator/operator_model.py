@@ -6,7 +6,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from chainfill.metastore.manifest import ProposeDefinition, RecordKind
+from chainfill.metastore.manifest import Change, ChangeReason, ProposeDefinition, RecordKind
 from chainfill.metastore.operations import (
     ActivateConfig,
     ChildSetChange,
@@ -159,7 +159,7 @@ class OperatedWorld(World):
         if (attempt := tracker.attempts.get(attempt_id)) is None:
             return
         difference = self.compare_records(replaced, record)
-        repair = Repair(record, context, replaced.id, difference, self.time, attempt.may_remove_rows)
+        repair = Repair(record, context, replaced.id, difference, attempt.may_remove_rows)
         rejection = self.try_operation(repair)
         if rejection is None:
             tracker.record_success(attempt, record)
@@ -175,12 +175,10 @@ class OperatedWorld(World):
             Counter(self.read_rows(replace(item, sources=fetched.sources))) for item in (stored, fetched)
         )
         changes = sorted((log.block_number, log.level + fetched.kind) for log in (old - new) + (new - old))
-        changed_blocks = {FINGERPRINTS[level]: number for number, level in reversed(changes)}
+        published = tuple(Change(ChangeReason.REPAIR, number - 1) for number, _ in changes[:1])
         if fetched.kind is RecordKind.EVENTS or not changes:
-            return RecordDifference(changed_blocks)
-        return RecordDifference(
-            changed_blocks, ChildSetChange(FINGERPRINTS[changes[0][1]], changes[0][0], "")
-        )
+            return RecordDifference(published)
+        return RecordDifference(published, ChildSetChange(FINGERPRINTS[changes[0][1]], changes[0][0], ""))
 
     def build_invalidation(self, change, fingerprints):
         records = find_straddling_records(self.state, fingerprints, change.block_number)
@@ -214,7 +212,7 @@ class OperatedWorld(World):
         change = ChildSetChange(FINGERPRINTS[1], stored.last_block, "")
         operations = [
             Compact(record, (stored.id,)),
-            Repair(record, context, stored.id, RecordDifference({}), self.time),
+            Repair(record, context, stored.id, RecordDifference()),
             self.build_invalidation(change, set(self.rng.choice([FINGERPRINTS, FINGERPRINTS[1:2]]))),
         ]
         self.try_operation(self.rng.choice(operations))

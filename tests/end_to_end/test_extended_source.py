@@ -92,6 +92,28 @@ def test_additions_fetch_only_their_own_events_and_undoing_them_fetches_nothing(
     assert chain.get("served")["events_served"] == 0
 
 
+def test_removing_an_event_fetches_no_finalized_block(testbed):
+    simulator = testbed.start_simulator("small", {"chain.block_time": 0, "chain.finality_depth": 0})
+    chain, path = simulator.chain, testbed.directory / "first.toml"
+    path.write_text(format_config(simulator, **LAST_OPTIONS | {"rule_count": 1}))
+    indexer = testbed.start_indexer(path)
+    indexer.wait_for_paused_head(chain)
+    # The source now has two parts, and neither one holds all of its remaining events.
+    apply_config(testbed, indexer, format_config(simulator, **LAST_OPTIONS), "--wait")
+    events, children = indexer.api.list_events(timeout=30), indexer.api.list_children(timeout=30)
+    expected = [event for event in events if event["event"] != "Sync"]
+    assert 0 < len(expected) < len(events)
+    chain.post("counters/reset")
+
+    apply_config(
+        testbed, indexer, format_config(simulator, **LAST_OPTIONS | {"omitted_event": "Sync"}), "--wait"
+    )
+
+    assert indexer.api.list_events(timeout=30) == expected
+    assert indexer.api.list_children(timeout=30) == children
+    assert chain.get("served")["events_served"] == 0
+
+
 def test_additions_survive_a_crash_and_a_reorg_below_finality(testbed):
     simulator = testbed.start_simulator("small", {"chain.block_time": 0.5})
     chain = simulator.chain

@@ -107,6 +107,10 @@ class ScriptedChain:
             self._logs[block_number].append(served_log)
             return served_log
 
+    def remove_logs(self, block_number):
+        with self._lock:
+            self._logs.pop(block_number, None)
+
     def add_recorded_logs(self, logs):
         """Serve `logs` unchanged. Their blocks take the hashes and timestamps that they carry."""
         for log in logs:

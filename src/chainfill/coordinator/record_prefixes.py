@@ -59,4 +59,5 @@ async def _build_prefix(blobs: BlobStore, record: ManifestEntry, last_block: Blo
     counter = RowCounter(has_block_counts=False)
     async for rows in read_record_rows(blobs, prefix):
         counter.add_rows(rows)
-    return replace(prefix, row_counts=counter.list_counts(last_block.number))
+    prefix = replace(prefix, row_counts=counter.list_counts(last_block.number))
+    return replace(prefix, void_row_count=record.void_row_count + record.row_count - prefix.row_count)

@@ -102,8 +102,8 @@ class ChangeFeed(Struct, frozen=True):
         unfinalized, finalized = list(self.unfinalized_entries), list(self.finalized_entries)
         dropped, rewrites = self.dropped_entry, self.rewrites
         for change in changes:
-            stored = replace(change, addresses=_limit_values(change.addresses))
-            entry = FeedEntry(epoch, replace(stored, topics=_limit_values(change.topics)))
+            stored = replace(change, addresses=limit_values(change.addresses))
+            entry = FeedEntry(epoch, replace(stored, topics=limit_values(change.topics)))
             if finalized_block is None or change.ancestor_block >= finalized_block:
                 unfinalized.append(entry)
             else:
@@ -159,7 +159,7 @@ def _can_intersect(left: frozenset[ValueT] | None, right: frozenset[ValueT] | No
     return left is None or right is None or not left.isdisjoint(right)
 
 
-def _limit_values(values: frozenset[bytes] | None) -> frozenset[bytes] | None:
+def limit_values(values: frozenset[bytes] | None) -> frozenset[bytes] | None:
     return None if values is None or len(values) > MAX_STORED_VALUES else values
 
 

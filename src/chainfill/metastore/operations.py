@@ -16,6 +16,8 @@ from chainfill.metastore.manifest import (
     AddRecord,
     AppendBlocks,
     BlockId,
+    Change,
+    ChangeReason,
     CountEvents,
     DiscardSources,
     ManifestEntry,
@@ -47,8 +49,7 @@ class ChildSetChange(Struct, frozen=True):
 class RecordDifference(Struct, frozen=True):
     """How a record that was fetched again differs from the stored one."""
 
-    changed_blocks: dict[str, int]
-    """By source fingerprint, the first block in which a row differs. Unchanged sources are absent."""
+    changes: tuple[Change, ...] = ()
     child_set_change: ChildSetChange | None = None
 
 
@@ -88,7 +89,6 @@ class Repair:
     context: FetchContext
     replaced_id: str
     difference: RecordDifference
-    unix_time: float
     may_remove_rows: bool = False
     """An operator has asked for the repair."""
 
@@ -213,6 +213,8 @@ def _build_repair_mutations(state: ChainState, repair: Repair) -> list[Mutation]
     mutations: list[Mutation] = [RemoveRecords((repair.replaced_id,)), AddRecord(repair.record)]
     if (remainder := state.records[repair.replaced_id].remove_sources(repair.record.sources)).sources:
         mutations.append(AddRecord(remainder))
+    if repair.difference.changes:
+        mutations.append(PublishChanges(repair.difference.changes))
     return mutations
 
 
@@ -222,4 +224,5 @@ def _build_invalidation_mutations(invalidation: InvalidateSources) -> list[Mutat
         DiscardSources(fingerprints, first_block, MAX_BLOCK),
         *map(AddRecord, invalidation.prefixes),
         ResetChildren(first_block - 1, invalidation.reason, invalidation.unix_time),
+        PublishChanges((Change(ChangeReason.REPAIR, first_block - 1, sources=invalidation.fingerprints),)),
     ]

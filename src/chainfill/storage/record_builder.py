@@ -11,7 +11,7 @@ from chainfill.metastore.object_keys import build_object_key
 from chainfill.model.config.model import ChainDefinition
 from chainfill.model.logs import LogBatch
 from chainfill.model.logs.batch import ROW_COLUMNS
-from chainfill.model.matching import Children
+from chainfill.model.matching import Children, Matcher
 from chainfill.storage import BlobStore, EncodedSegment, SegmentWriter
 
 MAX_INLINE_BYTES = 8 << 10
@@ -28,6 +28,16 @@ def list_fingerprints(definition: ChainDefinition, source_mask: int) -> tuple[st
     """Return the `sources` of a record whose rows carry the definition's source bits."""
     sources = enumerate(definition.sources[: source_mask.bit_length()])
     return tuple(source.fingerprint if source_mask >> index & 1 else "" for index, source in sources)
+
+
+def select_rows(
+    matcher: Matcher, kind: RecordKind, source_mask: int, logs: LogBatch
+) -> tuple[LogBatch, Children | None]:
+    """Return the rows and the children that a record of `kind` and `source_mask` takes from `logs`."""
+    if kind is RecordKind.EVENTS:
+        return logs.select(matcher.match(logs, source_mask)), None
+    row_masks, children = matcher.find_children(logs, source_mask)
+    return logs.select(row_masks), children
 
 
 class RowCounter:

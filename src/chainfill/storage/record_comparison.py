@@ -1,20 +1,31 @@
 """Finds where a record that was fetched again differs from the stored one."""
 
-from collections.abc import AsyncIterator
-from dataclasses import replace
+from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
-from chainfill.metastore.manifest import ManifestEntry, ObjectBlob, RecordKind
+from chainfill.metastore.change_feed import limit_values, unite_values
+from chainfill.metastore.manifest import Change, ChangeReason, ManifestEntry, ObjectBlob, RecordKind
 from chainfill.metastore.operations import ChildSetChange, RecordDifference
-from chainfill.model.config.model import MAX_BLOCK
 from chainfill.model.logs import LogBatch
 from chainfill.model.matching import Children
 from chainfill.storage import BlobStore, CorruptObjectError, MissingObjectError
-from chainfill.storage.record_content import read_record_children, read_record_rows
+from chainfill.storage.record_content import align_rows, read_record_children, read_record_rows
 
 _SourceBits = dict[str, tuple[int, int]]
 """By fingerprint, a source's bit in the stored record and in the fetched one."""
+
+
+class _Row(NamedTuple):
+    block_number: int
+    transaction_index: int
+    log_index: int
+    block_hash: bytes
+    transaction_hash: bytes
+    address: bytes
+    topics: tuple[bytes, ...]
+    data: bytes
 
 
 async def compare_records(
@@ -22,78 +33,82 @@ async def compare_records(
 ) -> RecordDifference:
     """Compare the sources of `fetched`. A lost blob counts as changed unless a digest proves otherwise."""
     if stored.content_digest and stored.content_digest == fetched.content_digest:
-        return RecordDifference({})
+        return RecordDifference()
     bits = {key: (stored.sources.index(key), bit) for bit, key in enumerate(fetched.sources) if key}
     try:
-        changed_blocks = await _compare_rows(blobs, stored, fetched, bits)
+        changes = await _compare_rows(blobs, stored, fetched, bits)
     except (MissingObjectError, CorruptObjectError):
-        changed_blocks = dict.fromkeys(bits, stored.first_block)
-    if stored.kind is RecordKind.EVENTS or not changed_blocks:
-        return RecordDifference(changed_blocks)
-    return RecordDifference(changed_blocks, await _compare_children(blobs, stored, fetched, bits))
-
-
-class _RowBuffer:
-    """Reads a record in runs of whole blocks."""
-
-    def __init__(self, batches: AsyncIterator[LogBatch]) -> None:
-        self.complete_block = -1
-        self._batches = batches
-        self._rows = LogBatch.empty()
-
-    async def read_batch(self) -> None:
-        if (batch := await anext(self._batches, None)) is None:
-            self.complete_block = MAX_BLOCK
-        else:
-            self._rows = LogBatch.concatenate([self._rows, batch])
-            self.complete_block = int(batch.block_number[-1]) - 1
-
-    def take_rows(self, last_block: int) -> LogBatch:
-        rows = self._rows.slice_blocks(0, last_block)
-        self._rows = self._rows.slice(len(rows), len(self._rows))
-        return rows
+        changes = (
+            Change(
+                ChangeReason.REPAIR,
+                stored.first_block - 1,
+                stored.last_block,
+                frozenset(bits),
+                kind=stored.kind,
+            ),
+        )
+    if stored.kind is RecordKind.EVENTS or not changes:
+        return RecordDifference(changes)
+    return RecordDifference(changes, await _compare_children(blobs, stored, fetched, bits))
 
 
 async def _compare_rows(
     blobs: BlobStore, stored: ManifestEntry, fetched: ManifestEntry, bits: _SourceBits
-) -> dict[str, int]:
-    buffers = [_RowBuffer(read_record_rows(blobs, record)) for record in (stored, fetched)]
-    changed_blocks: dict[str, int] = {}
-    last_block = -1
-    while last_block < MAX_BLOCK:
-        await min(buffers, key=lambda buffer: buffer.complete_block).read_batch()
-        last_block = min(buffer.complete_block for buffer in buffers)
-        batches = [buffer.take_rows(last_block) for buffer in buffers]
-        for fingerprint in bits.keys() - changed_blocks.keys():
-            block_number = _find_changed_block(*map(_select_source_rows, batches, bits[fingerprint]))
-            if block_number is not None:
-                changed_blocks[fingerprint] = block_number
-    return changed_blocks
+) -> tuple[Change, ...]:
+    """Return one change for each source whose rows differ."""
+    changes: dict[str, Change] = {}
+    async for batches in align_rows([read_record_rows(blobs, record) for record in (stored, fetched)]):
+        for fingerprint, source_bits in bits.items():
+            if rows := _list_changed_rows(*map(_select_source_rows, batches, source_bits)):
+                change = changes.get(fingerprint) or Change(
+                    ChangeReason.REPAIR,
+                    rows[0].block_number - 1,
+                    sources=frozenset([fingerprint]),
+                    addresses=frozenset(),
+                    topics=frozenset(),
+                    kind=stored.kind,
+                )
+                changes[fingerprint] = _extend_change(change, rows)
+    return tuple(changes.values())
+
+
+def _extend_change(change: Change, rows: list[_Row]) -> Change:
+    addresses = frozenset(row.address for row in rows)
+    topics = frozenset(topic for row in rows for topic in row.topics[:1])
+    return replace(
+        change,
+        last_block=rows[-1].block_number,
+        addresses=limit_values(unite_values(change.addresses, addresses)),
+        topics=limit_values(unite_values(change.topics, topics if all(row.topics for row in rows) else None)),
+    )
 
 
 def _select_source_rows(logs: LogBatch, bit: int) -> LogBatch:
     return logs.select(logs.source_mask >> np.uint64(bit) & np.uint64(1))
 
 
-def _find_changed_block(stored: LogBatch, fetched: LogBatch) -> int | None:
-    """Bisect for the first row that differs."""
-    start, stop = 0, min(len(stored), len(fetched))
-    while start < stop:
-        middle = (start + stop + 1) // 2
-        if _are_rows_equal(stored.slice(start, middle), fetched.slice(start, middle)):
-            start = middle
-        else:
-            stop = middle - 1
-    return min(
-        (int(logs.block_number[start]) for logs in (stored, fetched) if start < len(logs)), default=None
+def _list_changed_rows(stored: LogBatch, fetched: LogBatch) -> list[_Row]:
+    if stored == fetched:
+        return []
+    old, new = _map_timestamps(stored), _map_timestamps(fetched)
+    # A timestamp of 0 is unknown, which depends on the endpoint and not on the log.
+    retimed = {row for row in old.keys() & new.keys() if 0 != old[row] != new[row] != 0}
+    return sorted(old.keys() ^ new.keys() | retimed)
+
+
+def _map_timestamps(logs: LogBatch) -> dict[_Row, int]:
+    rows = map(
+        _Row,
+        logs.block_number.tolist(),
+        logs.transaction_index.tolist(),
+        logs.log_index.tolist(),
+        map(bytes, logs.block_hash),
+        map(bytes, logs.transaction_hash),
+        map(bytes, logs.address),
+        (tuple(logs.get_topics(row)) for row in range(len(logs))),
+        map(logs.get_data, range(len(logs))),
     )
-
-
-def _are_rows_equal(stored: LogBatch, fetched: LogBatch) -> bool:
-    """A timestamp of 0 is unknown, which depends on the endpoint and not on the log."""
-    is_known = (stored.block_timestamp != 0) & (fetched.block_timestamp != 0)
-    timestamps = np.where(is_known, fetched.block_timestamp, stored.block_timestamp)
-    return stored == replace(fetched, block_timestamp=timestamps)
+    return dict(zip(rows, logs.block_timestamp.tolist(), strict=True))
 
 
 async def _compare_children(

@@ -1,18 +1,21 @@
-"""Reads the rows and children of one record, without those that are void in its blobs."""
+"""Reads the rows and children of records, without those that are void in their blobs."""
 
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Sequence
 
 import numpy as np
 
 from chainfill.metastore.manifest import ManifestEntry
+from chainfill.model.config.model import MAX_BLOCK
 from chainfill.model.logs import LogBatch
 from chainfill.model.matching import Children
 from chainfill.storage import BlobStore
 
 
-async def read_record_rows(blobs: BlobStore, record: ManifestEntry) -> AsyncIterator[LogBatch]:
-    """Yield sorted, non-empty batches."""
-    if record.logs is not None:
+async def read_record_rows(blobs: BlobStore, *records: ManifestEntry) -> AsyncIterator[LogBatch]:
+    """Yield the rows of each record in turn, as sorted, non-empty batches."""
+    for record in records:
+        if record.logs is None:
+            continue
         async for batch in blobs.read_logs(record.logs):
             logs = batch.slice_blocks(record.first_block, record.last_block)
             if len(rows := logs.select(logs.source_mask & np.uint64(record.source_mask))):
@@ -25,3 +28,35 @@ async def read_record_children(blobs: BlobStore, record: ManifestEntry) -> Child
     children = Children.from_bytes(await blobs.read_bytes(record.children))
     is_covered = np.uint64(record.source_mask) >> children.source_index & 1 != 0
     return children.take(is_covered & (children.block_number <= record.last_block))
+
+
+async def align_rows(streams: Sequence[AsyncIterator[LogBatch]]) -> AsyncIterator[list[LogBatch]]:
+    """For consecutive block ranges, yield the rows that each of the sorted `streams` has in it."""
+    buffers = list(map(_RowBuffer, streams))
+    last_block = -1
+    while buffers and last_block < MAX_BLOCK:
+        await min(buffers, key=lambda buffer: buffer.complete_block).read_batch()
+        if (complete_block := min(buffer.complete_block for buffer in buffers)) > last_block:
+            last_block = complete_block
+            yield [buffer.take_rows(last_block) for buffer in buffers]
+
+
+class _RowBuffer:
+    """Reads a stream in runs of whole blocks."""
+
+    def __init__(self, batches: AsyncIterator[LogBatch]) -> None:
+        self.complete_block = -1
+        self._batches = batches
+        self._rows = LogBatch.empty()
+
+    async def read_batch(self) -> None:
+        if (batch := await anext(self._batches, None)) is None:
+            self.complete_block = MAX_BLOCK
+        else:
+            self._rows = LogBatch.concatenate([self._rows, batch])
+            self.complete_block = int(batch.block_number[-1]) - 1
+
+    def take_rows(self, last_block: int) -> LogBatch:
+        rows = self._rows.slice_blocks(0, last_block)
+        self._rows = self._rows.slice(len(rows), len(self._rows))
+        return rows

@@ -54,7 +54,16 @@ def plan_merge(
                     return run
             elif len(run) >= MIN_INLINE_COUNT or _is_large_inline_run(run):
                 return run
-    return None
+    if is_backfilling:
+        return None
+    return next(
+        ([item] for item in state.records.values() if has_void_rows(item) and not is_busy(item)), None
+    )
+
+
+def has_void_rows(record: ManifestEntry) -> bool:
+    """Tell whether a rewrite frees space in the object store. Inline records are merged in any case."""
+    return record.void_row_count > 0 and _has_object(record)
 
 
 def _has_object(record: ManifestEntry) -> bool:

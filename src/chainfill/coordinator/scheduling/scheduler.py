@@ -18,6 +18,7 @@ from itertools import takewhile
 import msgspec
 
 from chainfill.coordinator.maintenance.repair.tracker import RepairTracker
+from chainfill.coordinator.scheduling.copy_planner import CopyPlanner
 from chainfill.coordinator.scheduling.gaps import (
     Gap,
     SourceCoverage,
@@ -110,6 +111,7 @@ class Scheduler:
         self._has_seen_range_cap = False
         self._state = state
         self._create_id = create_id
+        self._copies = CopyPlanner(state)
         self._leased = Coverage()
         self._lease_starts: dict[RecordKind, list[tuple[int, str]]] = {kind: [] for kind in RecordKind}
         """The sorted (first block, id) of the tasks that fill a gap."""
@@ -140,6 +142,8 @@ class Scheduler:
         if task := self._lease_repair():
             return task
         for definition in self._list_served_definitions():
+            if task := self._lease_copy(definition):
+                return task
             gap = self._choose_gap(definition, limits, max_waiting_bytes)
             if gap is not None:
                 measurements = self._get_measurements(gap.event_mask)
@@ -290,7 +294,7 @@ class Scheduler:
     ) -> Gap | None:
         last_block = self._get_last_block(definition)
         data = self._find_data_gap(definition, last_block, limits.has_spare_rate)
-        timelines = self._list_timelines(definition, RecordKind.CHILDREN)
+        timelines = self._list_fetched_timelines(definition, RecordKind.CHILDREN)
         if not limits.allows_topic_scans:
             # Without topic scans a nested factory can only be asked for by address, so its level waits.
             timelines = [timeline for timeline in timelines if self._is_gate_open(definition, timeline)]
@@ -304,7 +308,7 @@ class Scheduler:
                 or self._is_window_full(first_block, max_waiting_bytes)
             ):
                 return data
-            timelines = self._list_timelines(definition, *RecordKind)
+            timelines = self._list_fetched_timelines(definition, *RecordKind)
             return find_gap(timelines, first_block, self._choose_end(self._data, definition, first_block))
         # Under a range cap the cost of discovery is known, so it runs whenever data tasks wait for it.
         is_discovery_due = self._can_start(self._discovery) if limits.range_cap is None else data is None
@@ -318,7 +322,7 @@ class Scheduler:
     def _find_data_gap(
         self, definition: ChainDefinition, last_block: int, has_spare_rate: bool
     ) -> Gap | None:
-        timelines = self._list_timelines(definition, RecordKind.EVENTS)
+        timelines = self._list_fetched_timelines(definition, RecordKind.EVENTS)
         first_block = find_lowest_unclaimed(timelines)
         if first_block > last_block or not self._can_start(self._data):
             return None
@@ -390,7 +394,32 @@ class Scheduler:
             return task
         return None
 
-    def _lease(self, definition: ChainDefinition, gap: Gap, replaces: tuple[ManifestEntry, ...] = ()) -> Task:
+    def _can_copy(self) -> bool:
+        """During a repair, or after a child set has proved wrong, the stored sources are suspect too."""
+        return not self.repairs.has_requests and self.suspect_block < 0
+
+    def _lease_copy(self, definition: ChainDefinition) -> Task | None:
+        if not (self._can_copy() and self._copies.has_origins(definition)):
+            return None
+        timelines = self._list_timelines(definition, *RecordKind)
+        plan = self._copies.plan_copy(definition, timelines, self._get_last_block(definition))
+        return None if plan is None else self._lease(definition, plan[0], inputs=plan[1])
+
+    def _list_fetched_timelines(
+        self, definition: ChainDefinition, *kinds: RecordKind
+    ) -> list[SourceCoverage]:
+        timelines = self._list_timelines(definition, *kinds)
+        if not self._can_copy():
+            return timelines
+        return [self._copies.exclude_copied_blocks(definition, timeline) for timeline in timelines]
+
+    def _lease(
+        self,
+        definition: ChainDefinition,
+        gap: Gap,
+        replaces: tuple[ManifestEntry, ...] = (),
+        inputs: tuple[ManifestEntry, ...] | None = None,
+    ) -> Task:
         state = self._state
         gate_mask = get_gate_mask(definition, RecordKind.EVENTS, gap.event_mask)
         gate_mask |= get_gate_mask(definition, RecordKind.CHILDREN, gap.child_mask)
@@ -411,6 +440,7 @@ class Scheduler:
             head_block=state.head_report.head_block if state.head_report else gap.last_block,
             hint=nearest.hint if nearest else None,
             replaces=replaces,
+            inputs=inputs,
             keeps_block_counts=gap.last_block > (state.finalized_block or 0),
         )
         self._add_lease(task, definition)

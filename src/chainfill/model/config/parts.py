@@ -10,7 +10,7 @@ Rules:
 - Every replica of the commit log makes the same choice.
 """
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from functools import cache
 
 from msgspec.structs import replace
@@ -46,6 +46,21 @@ def divide_sources(
         reused = [rule for rule in stored.rules if rule in division.indexes]
         stored.rules.remove((reused or stored.rules)[-1])
     return division.build_definition(), list(division.indexes)
+
+
+def find_covering_rules(rule: MatchRule, candidates: Iterable[MatchRule]) -> list[MatchRule]:
+    """Return the first `candidates` that together match all logs of `rule`, or none if they don't."""
+    addresses, children = [_get_address_region(rule)], [_get_child_region(rule)]
+    chosen = []
+    for other in candidates:
+        if (other.chain_id, other.block_timestamps) != (rule.chain_id, rule.block_timestamps):
+            continue
+        address_region, child_region = _get_address_region(other), _get_child_region(other)
+        if any(map(address_region.overlaps, addresses)) or any(map(child_region.overlaps, children)):
+            chosen.append(other)
+            addresses = [piece for item in addresses for piece in subtract_regions(item, [address_region])]
+            children = [piece for item in children for piece in subtract_regions(item, [child_region])]
+    return [] if addresses or children else chosen
 
 
 class _StoredParts:

@@ -25,9 +25,9 @@ from chainfill.protocol import CommitRequest, LateChild, Task, TaskStatus
 from chainfill.rpc.client import ChainClient, RpcTransport
 from chainfill.runtime.errors import ChainfillError
 from chainfill.storage import BlobStore
-from chainfill.storage.record_builder import MAX_INLINE_BYTES, RecordBuilder, list_fingerprints
+from chainfill.storage.record_builder import MAX_INLINE_BYTES, RecordBuilder, list_fingerprints, select_rows
 from chainfill.storage.record_comparison import compare_records
-from chainfill.storage.record_content import read_record_children, read_record_rows
+from chainfill.storage.record_content import align_rows, read_record_children, read_record_rows
 from chainfill.worker.chain_view import ChainView
 from chainfill.worker.coordinator_client import LeaderLink
 from chainfill.worker.tasks.sinks import RecordSink, SinkPool, SinkTarget
@@ -93,6 +93,8 @@ class TaskRunner:
             async with asyncio.TaskGroup() as group:
                 if self.task.is_merge:
                     await self._merge_records(group)
+                elif self.task.inputs is not None:
+                    await self._copy_records(group, self.task.inputs)
                 else:
                     await self._start_stages(group)
         finally:
@@ -254,6 +256,32 @@ class TaskRunner:
                 children = await read_record_children(self._resources.blobs, record)
                 await sink.append(LogBatch.empty(), record.last_block, record.last_block_hash, children)
                 await asyncio.sleep(0)  # Inline records never yield, and heartbeats must go on.
+
+    async def _copy_records(self, group: asyncio.TaskGroup, inputs: tuple[ManifestEntry, ...]) -> None:
+        task, definition = self.task, self._definition
+        kind, mask = (
+            RecordKind.EVENTS if task.event_mask else RecordKind.CHILDREN,
+            task.event_mask | task.child_mask,
+        )
+        await self._view.wait_for_frontier(definition, get_gate_mask(definition, kind, mask), task.last_block)
+        partitions = [
+            [item for item in inputs if item.sources == key] for key in {item.sources for item in inputs}
+        ]
+        streams = [read_record_rows(self._resources.blobs, *records) for records in partitions]
+        last_hash = next(
+            (item.last_block_hash for item in inputs if item.last_block == task.last_block), None
+        )
+        target = self._create_target(kind, list_fingerprints(definition, mask), {})
+        with RecordSink(self._resources.sinks, group, target, task.first_block) as sink:
+            async for batches in align_rows(streams):
+                logs = LogBatch.merge(batches).slice_blocks(task.first_block, task.last_block)
+                if len(logs):
+                    rows, children = select_rows(self._matcher, kind, mask, logs)
+                    await sink.append(
+                        rows, int(logs.block_number[-1]), logs.block_hash[-1].tobytes(), children
+                    )
+                await asyncio.sleep(0)
+            await sink.append(LogBatch.empty(), task.last_block, last_hash)
 
     def _create_target(
         self, kind: RecordKind, sources: tuple[str, ...], frontiers: dict[int, int]

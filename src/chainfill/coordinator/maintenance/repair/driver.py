@@ -69,9 +69,7 @@ class RepairDriver:
 
         async def commit_request() -> None:
             assert request.difference is not None
-            repair = Repair(
-                request.record, request.context, request.replaces[0], request.difference, time.time()
-            )
+            repair = Repair(request.record, request.context, request.replaces[0], request.difference)
             rejection = await self._commit_repair(request.task_id, repair)
             callback(None if rejection is None else rejection.reason)
 
@@ -132,7 +130,5 @@ class RepairDriver:
         for (attempt_id, target), record in zip(targets.items(), records, strict=True):
             context = FetchContext(target.definition.version, branch_epoch, record.last_block)
             difference = await compare_records(self._blobs, target.record, record)
-            await self._commit_repair(
-                attempt_id, Repair(record, context, target.record.id, difference, time.time())
-            )
+            await self._commit_repair(attempt_id, Repair(record, context, target.record.id, difference))
             self._tracker.end_attempt(attempt_id)

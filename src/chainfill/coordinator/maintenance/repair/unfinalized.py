@@ -5,14 +5,14 @@ from collections.abc import Awaitable, Callable, Iterable
 from chainfill.coordinator.maintenance.repair.tracker import RepairTarget
 from chainfill.metastore.chain_state import ChainState, count_inline_bytes
 from chainfill.metastore.coverage import get_gate_mask
-from chainfill.metastore.manifest import ManifestEntry, RecordKind
+from chainfill.metastore.manifest import ManifestEntry
 from chainfill.model.config.model import ChainDefinition
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.errors import RpcError
 from chainfill.rpc.invalid_logs import InvalidLogScope
 from chainfill.storage import BlobStore
 from chainfill.storage.child_index import ChildIndex
-from chainfill.storage.record_builder import MAX_INLINE_BYTES, RecordBuilder, list_fingerprints
+from chainfill.storage.record_builder import MAX_INLINE_BYTES, RecordBuilder, list_fingerprints, select_rows
 
 WINDOW_BLOCK_COUNT = 256
 
@@ -70,11 +70,8 @@ class UnfinalizedFetcher:
             raise RpcError(f"the children through block {record.last_block} changed during the request")
         matcher = self._children.create_matcher(definition)
         logs = logs.slice_blocks(record.first_block, record.last_block)
-        if record.kind is RecordKind.CHILDREN:
-            row_masks, children = matcher.find_children(logs, source_mask)
-        else:
-            row_masks, children = matcher.match(logs, source_mask), None
-        builder.append(logs.select(row_masks), record.last_block, record.last_block_hash, children)
+        rows, children = select_rows(matcher, record.kind, source_mask, logs)
+        builder.append(rows, record.last_block, record.last_block_hash, children)
 
 
 def _create_builder(target: RepairTarget) -> RecordBuilder:
