@@ -23,6 +23,7 @@ from chainfill.model.config.model import ChainConfig, Endpoint
 from chainfill.model.logs import LogBatch
 from chainfill.protocol import CommitRequest, LateChild, Task, TaskStatus
 from chainfill.rpc.client import ChainClient, RpcTransport
+from chainfill.rpc.invalid_logs import InvalidLogScope
 from chainfill.runtime.errors import ChainfillError
 from chainfill.storage import BlobStore
 from chainfill.storage.record_builder import MAX_INLINE_BYTES, RecordBuilder, list_fingerprints, select_rows
@@ -57,6 +58,7 @@ class TaskRunner:
         self._resources = resources
         self._definition = view.definitions[task.definition_version]
         self._matcher = view.children.create_matcher(self._definition)
+        self._log_scope = InvalidLogScope(self._definition.sources, self._matcher.child_sets)
         sources = [source for definition in view.definitions.values() for source in definition.sources]
         self._client = ChainClient(
             ChainConfig(self._definition, endpoints), resources.transport, resources.link, sources
@@ -96,7 +98,8 @@ class TaskRunner:
                 elif self.task.inputs is not None:
                     await self._copy_records(group, self.task.inputs)
                 else:
-                    await self._start_stages(group)
+                    with self._log_scope.activate():
+                        await self._start_stages(group)
         finally:
             for spool in self._spools:
                 spool.close()
@@ -197,6 +200,7 @@ class TaskRunner:
         with RecordSink(self._resources.sinks, group, target, self.task.first_block) as sink:
             async with contextlib.aclosing(ranges):
                 async for fetched in ranges:
+                    self._log_scope.check_children(self._matcher.child_sets)
                     frontiers[fetched.last_block] = self._view.get_frontier(self._definition, gate_mask)
                     if kind is RecordKind.CHILDREN:
                         row_masks, children = self._matcher.find_children(fetched.logs, source_mask)
