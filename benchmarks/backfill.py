@@ -18,6 +18,8 @@ import time
 from collections import Counter
 from pathlib import Path
 
+import trustme
+
 from chainfill.runtime.errors import ChainfillError
 from chainfill.testbed.indexer import Indexer
 from chainfill.testbed.resources import ResourceMonitor
@@ -52,6 +54,7 @@ def parse_options(arguments=None):
     add("--simulator-nodes", type=int, default=4, help="simulator processes")
     add("--set", action="append", default=[], metavar="KEY=JSON", help="simulator setting")
     add("--endpoint", action="append", default=[], metavar="PROFILES", help="simulator endpoint")
+    add("--tls", action="store_true", help="the provider sends gzip in chunks over TLS, as hosted ones do")
     add("--floor-seconds", type=float, help="set the rate limit at which the floor takes this long")
     add("--faults", action="store_true", help="kill one node at 40%% of the events, and reorganize at 70%%")
     add("--kill-node", default="node0", help="the node that --faults kills")
@@ -137,8 +140,19 @@ def describe_progress(timeline):
     )
 
 
+def configure_tls(directory):
+    """Return the simulator's arguments and the indexer's environment."""
+    authority = trustme.CA()
+    authority.cert_pem.write_to_path(directory / "authority.pem")
+    authority.issue_cert("127.0.0.1").private_key_and_cert_chain_pem.write_to_path(directory / "server.pem")
+    arguments = [f"--tls-certificate={directory / 'server.pem'}"]
+    arguments += ["--set=provider.forces_gzip=true", "--set=provider.chunk_bytes=16384"]
+    return arguments, {"SSL_CERT_FILE": str(directory / "authority.pem")}
+
+
 def run_benchmark(options, directory):
-    arguments = [f"--set={setting}" for setting in options.set]
+    arguments, environment = configure_tls(directory) if options.tls else ([], {})
+    arguments += [f"--set={setting}" for setting in options.set]
     arguments += [f"--endpoint={endpoint}" for endpoint in options.endpoint]
     with (
         Simulator(
@@ -156,6 +170,7 @@ def run_benchmark(options, directory):
             options.mode,
             options.workers,
             cores=options.cores,
+            environment=environment,
             executable=options.executable,
         ) as indexer,
     ):

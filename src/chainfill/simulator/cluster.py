@@ -6,6 +6,7 @@ import multiprocessing
 import os
 import signal
 import socket
+import ssl
 import sys
 import time
 from collections.abc import Mapping, Sequence
@@ -110,14 +111,30 @@ def _build_application(
     return application
 
 
-async def _serve_node(application: web.Application, listener: socket.socket, parent_pipe: int) -> None:
+async def _serve_node(
+    application: web.Application, sites: list[tuple[socket.socket, ssl.SSLContext | None]], parent_pipe: int
+) -> None:
     runner = web.AppRunner(application, access_log=None, handler_cancellation=True)
     await runner.setup()
-    await web.SockSite(runner, listener, backlog=LISTEN_BACKLOG).start()
+    for listener, tls_context in sites:
+        await web.SockSite(runner, listener, backlog=LISTEN_BACKLOG, ssl_context=tls_context).start()
     parent_exited = asyncio.Event()
     asyncio.get_running_loop().add_reader(parent_pipe, parent_exited.set)
     await parent_exited.wait()
     os._exit(0)  # A node has nothing to save, and a stalled request or a thread would delay the exit.
+
+
+def _load_certificate(path: Path) -> ssl.SSLContext:
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    try:
+        context.load_cert_chain(path)
+    except OSError as error:
+        raise SimulatorError(f"Cannot load a certificate and its key from {path}: {error.strerror}") from None
+    return context
+
+
+def _format_url(scheme: str, host: str, listener: socket.socket) -> str:
+    return f"{scheme}://{'127.0.0.1' if host == '0.0.0.0' else host}:{listener.getsockname()[1]}"
 
 
 def run_cluster(
@@ -128,19 +145,23 @@ def run_cluster(
     node_count: int,
     genesis_time: float | None,
     config_path: Path | None,
+    certificate_path: Path | None,
 ) -> None:
     """Serve until SIGINT or SIGTERM."""
     _retain_freed_memory()
     listeners = _open_listeners(host, port, node_count)
+    tls_context = None if certificate_path is None else _load_certificate(certificate_path)
+    tls_listeners = _open_listeners(host, 0, node_count) if tls_context else []
     chains = [Chain(seed, chain_settings) for chain_settings in settings]
     _load_kernels(chains[0])
     runtimes = _create_runtimes(
         chains, settings, node_count, time.time() if genesis_time is None else genesis_time
     )
-    url = f"http://{'127.0.0.1' if host == '0.0.0.0' else host}:{listeners[0].getsockname()[1]}"
+    url = _format_url("http", host, listeners[0])
+    rpc_url = _format_url("https", host, tls_listeners[0]) if tls_listeners else url
     if config_path is not None:
         try:
-            config_path.write_text(format_cluster_config(url, runtimes), encoding="utf-8")
+            config_path.write_text(format_cluster_config(rpc_url, runtimes), encoding="utf-8")
         except OSError as error:
             raise SimulatorError(f"Cannot write the config to {config_path}: {error.strerror}") from None
     node_pids = allocate_shared_array((node_count,), np.int64)
@@ -150,12 +171,13 @@ def run_cluster(
     def run_node(node_index: int) -> None:
         os.close(pipe_writer)  # The parent holds the only writer, so its exit closes the pipe.
         signal.signal(signal.SIGINT, signal.SIG_IGN)
-        listener = listeners.pop(node_index)
-        for other_listener in listeners:
+        groups = ((listeners, None), (tls_listeners, tls_context))
+        sites = [(group.pop(node_index), site_context) for group, site_context in groups if group]
+        for other_listener in listeners + tls_listeners:
             other_listener.close()
         for runtime in runtimes.values():
             runtime.bind_to_node(node_index)
-        uvloop.run(_serve_node(application, listener, pipe_reader))
+        uvloop.run(_serve_node(application, sites, pipe_reader))
 
     context = multiprocessing.get_context("fork")
     nodes = [context.Process(target=run_node, args=(index,)) for index in range(node_count)]
@@ -163,7 +185,7 @@ def run_cluster(
         for index, node in enumerate(nodes):
             node.start()
             node_pids[index] = node.pid
-        for listener in listeners:
+        for listener in listeners + tls_listeners:
             listener.close()  # The kernel then sends no connection to a node that has died.
         for stop_signal in STOP_SIGNALS:
             signal.signal(stop_signal, signal.default_int_handler)

@@ -30,6 +30,10 @@ def simulate(
     endpoints: Annotated[
         list[str] | None, typer.Option("--endpoint", help="Add an endpoint with these profiles. Repeatable.")
     ] = None,
+    tls_certificate: Annotated[
+        Path | None,
+        typer.Option(help="PEM certificate and key. Adds an HTTPS port, which --write-config names."),
+    ] = None,
 ) -> None:
     """Serve a simulated chain over JSON-RPC, with its ground truth under /control."""
     # BLAS is unused, and its threads would only spin and make the later fork unsafe.
@@ -41,7 +45,7 @@ def simulate(
         settings = resolve_profiles(profile, scale, assignments or (), endpoints or ())
         from chainfill.simulator.cluster import run_cluster
 
-        run_cluster(settings, seed, host, port, nodes, genesis_time, write_config)
+        run_cluster(settings, seed, host, port, nodes, genesis_time, write_config, tls_certificate)
     except SimulatorError as error:
         typer.echo(f"Error: {error}", err=True)
         raise typer.Exit(1) from None

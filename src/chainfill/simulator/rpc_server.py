@@ -188,7 +188,7 @@ class Exchange:
         size = sum(map(len, reply.parts))
         backend.increment_counter("response_bytes", size)
         is_cut = backend.draw_fault(provider.cut_body_share)
-        if size <= MAX_JOINED_BYTES and not is_cut and not is_silent:
+        if size <= (provider.chunk_bytes or MAX_JOINED_BYTES) and not is_cut and not is_silent:
             return web.Response(body=b"".join(reply.parts), status=reply.status, headers=reply.headers)
         if is_cut or is_silent:
             reply.parts = [b"".join(reply.parts)[: backend.runtime.random.randrange(size)]]
@@ -196,7 +196,15 @@ class Exchange:
             # A proxy that forwards what it got: valid HTTP around incomplete JSON.
             return web.Response(body=reply.parts[0], status=reply.status, headers=reply.headers)
         response = web.StreamResponse(status=reply.status, headers=reply.headers)
-        response.content_length = size
+        if chunk_size := provider.chunk_bytes:
+            response.enable_chunked_encoding()
+            reply.parts = [
+                memoryview(part)[start : start + chunk_size]
+                for part in reply.parts
+                for start in range(0, len(part), chunk_size)
+            ]
+        else:
+            response.content_length = size
         try:
             await response.prepare(request)
             for part in reply.parts:
@@ -220,7 +228,7 @@ def _abort_connection(request: web.Request) -> web.StreamResponse:
 
 
 def _compress_reply(reply: Reply, provider: ProviderSettings, request: web.Request) -> None:
-    if provider.gzip and "gzip" in request.headers.get("Accept-Encoding", ""):
+    if provider.forces_gzip or (provider.gzip and "gzip" in request.headers.get("Accept-Encoding", "")):
         if "multi_member_gzip" in provider.irregularities:
             reply.parts = [isal_zlib.compress(part, 1, GZIP_WINDOW_BITS) for part in reply.parts]
         else:

@@ -244,6 +244,10 @@ class ProviderSettings(Struct, frozen=True, forbid_unknown_fields=True):
     """Share of the backends to which `block_hash_filter` applies. The others support the filter."""
     serves_orphans: bool = True
     gzip: bool = False
+    forces_gzip: bool = False
+    """Compress whatever the request accepts, so that a benchmark on loopback times that path."""
+    chunk_bytes: Annotated[int, Meta(ge=1)] | None = None
+    """Send bodies with chunked transfer encoding, in chunks of this size."""
 
     latency_ms: Duration = 0
     tail_latency_ms: Duration = 0
