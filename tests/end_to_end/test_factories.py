@@ -323,3 +323,20 @@ def test_children_created_while_live_are_indexed_after_a_restart(testbed, downti
 
     assert list_events(indexer.api) == expected
     assert list_children(indexer.api) == [("Child", FIRST, 21), ("Child", SECOND, 39)]
+
+
+@pytest.mark.parametrize("block", [5, 45], ids=["backfill", "head"])
+def test_a_malformed_log_stalls_only_if_it_is_from_a_child(testbed, block):
+    chain = testbed.start_scripted_chain(head_block=50, finality_depth=30)
+    chain.add_log(block, build_ping(UNRELATED) | {"data": "0xabc"})
+    child_log = chain.add_log(block, build_ping(FIRST) | {"data": "0xabc"})
+    chain.add_log(block, build_creation(FACTORY, FIRST))
+    indexer = testbed.start_indexer(testbed.write_config(Case([], []).format_config("live", chain)))
+
+    reason = f"a log of block {block} from {FIRST} has no valid data"
+    status = indexer.wait_for_status(lambda status: reason in (status["stall_reason"] or ""), reason)
+    assert (status["watermark"] or 0) < block
+
+    child_log["data"] = build_ping(FIRST)["data"]
+    wait_for_chain_head(indexer, chain)
+    assert [event["address"] for event in indexer.api.list_events()] == [FIRST, FACTORY]
