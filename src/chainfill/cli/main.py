@@ -6,7 +6,7 @@ from typing import Annotated
 
 import typer
 
-from chainfill.cli import apply, backup, demo, export, init, keys, repair, run, sql, status, verify
+from chainfill.cli import apply, backup, demo, export, init, keys, prune, repair, run, sql, status, verify
 from chainfill.runtime.errors import ChainfillError
 from chainfill.simulator.command import simulate
 
@@ -44,6 +44,7 @@ app.command("export")(export.export_events)
 app.command("apply")(apply.apply_config_file)
 app.command("verify")(verify.verify_events)
 app.command("repair")(repair.repair_range)
+app.command("prune")(prune.prune_events)
 app.add_typer(keys.app, name="keys")
 app.command("backup")(backup.back_up_metadata)
 app.command("restore")(backup.restore_metadata)

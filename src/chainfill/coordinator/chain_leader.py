@@ -86,7 +86,7 @@ class ChainLeader:
             chain, replica, self.committer, children, blobs, transport, permits, self._has_backlog
         )
         self._count_driver = CountDriver(replica, self.committer, children, blobs)
-        self._collector = GarbageCollector(chain.definition.key, self.state, self.committer, objects)
+        self.collector = GarbageCollector(chain.definition.key, self.state, self.committer, objects)
         self._client = ChainClient(chain, transport, permits)
         fetcher = UnfinalizedFetcher(self.state, blobs, children, self._head.fetch_stored_logs)
         self.repairs = RepairDriver(
@@ -107,7 +107,7 @@ class ChainLeader:
             group.create_task(self._head.run())
             group.create_task(self.repairs.run())
             group.create_task(self._count_driver.run())
-            group.create_task(self._collector.run())
+            group.create_task(self.collector.run())
             while True:
                 await self.committer.commit(self._decide_maintenance)
                 await asyncio.sleep(MAINTENANCE_SECONDS)

@@ -2,18 +2,25 @@
 
 import asyncio
 import contextlib
+import logging
 import time
+from collections.abc import Awaitable, Callable
 from functools import partial
 
 import msgspec
 
 from chainfill.coordinator.chain_cache import ChainCache
 from chainfill.coordinator.chain_leader import ChainLeader
+from chainfill.coordinator.committer import Committer
+from chainfill.coordinator.maintenance.garbage_collection import GarbageCollector
+from chainfill.coordinator.maintenance.pruning import prune_sources
 from chainfill.coordinator.maintenance.suspect_ranges import repair_suspect_ranges
 from chainfill.coordinator.scheduling.dispatcher import Dispatcher
 from chainfill.metastore.connect import raise_format_version
 from chainfill.metastore.election import Leadership, NotLeaderError
+from chainfill.metastore.manifest import DeactivateDefinitions
 from chainfill.metastore.progress import PROGRESS_KEY, Progress
+from chainfill.metastore.prune_requests import PruneRequest, delete_prune_request, list_prune_requests
 from chainfill.metastore.repair_requests import delete_repair_request, list_repair_requests
 from chainfill.metastore.store import MetadataStore, MetadataUnavailableError
 from chainfill.model.config.model import ChainConfig
@@ -21,7 +28,9 @@ from chainfill.rpc.client import RpcTransport
 from chainfill.rpc.endpoints.local_permits import LocalPermitSource
 from chainfill.rpc.request_context import redact_endpoints
 from chainfill.runtime.fault_isolation import FaultBoundary
-from chainfill.storage import ObjectStore
+from chainfill.storage import ObjectStore, ObjectStoreError
+
+logger = logging.getLogger(__name__)
 
 ENDPOINT_STATE_KEY = "endpoints"
 PROGRESS_INTERVAL_SECONDS = 1.0
@@ -71,6 +80,8 @@ class Term:
                     lead_chain = partial(self._lead_chain, chain, is_loaded)
                     group.create_task(self._boundaries[name].run_with_restarts(lead_chain, (NotLeaderError,)))
                 group.create_task(self._publish_progress())
+                boundary = FaultBoundary("The pruning of removed chains")
+                group.create_task(boundary.run_with_restarts(self._prune_removed_chains, (NotLeaderError,)))
                 # A worker that connects before a chain has loaded loses its running tasks of that chain.
                 if loads:
                     await asyncio.wait(loads, return_when=asyncio.FIRST_COMPLETED)
@@ -99,6 +110,7 @@ class Term:
             async with asyncio.TaskGroup() as group:
                 group.create_task(leader.run())
                 group.create_task(self.dispatcher.serve_chain(leader))
+                group.create_task(self._prune_chain(leader))
                 is_loaded.set()
                 while True:
                     await asyncio.sleep(PROGRESS_INTERVAL_SECONDS)
@@ -113,6 +125,41 @@ class Term:
                 request.chain_key == leader.key and await leader.repairs.update_request(request)
             ):
                 await delete_repair_request(self._store, request)
+
+    async def _prune_chain(self, leader: ChainLeader) -> None:
+        await self._serve_prune_requests(
+            lambda chain_key: chain_key == leader.key,
+            lambda request: prune_sources(
+                leader.state, leader.committer, leader.collector, request.fingerprints
+            ),
+        )
+
+    async def _prune_removed_chains(self) -> None:
+        async def prune_chain(request: PruneRequest) -> None:
+            with self._cache.use_chain(request.chain_key) as (replica, _):
+                await replica.synchronize()
+                committer = Committer(replica.state, replica.log, self._leadership, lambda _: None)
+                collector = GarbageCollector(request.chain_key, replica.state, committer, self._objects)
+                await committer.commit(lambda: [DeactivateDefinitions()])
+                await prune_sources(replica.state, committer, collector, request.fingerprints)
+
+        chain_keys = {chain.definition.key for chain in self._chains.values()}
+        await self._serve_prune_requests(lambda chain_key: chain_key not in chain_keys, prune_chain)
+
+    async def _serve_prune_requests(
+        self, is_served: Callable[[str], bool], prune_chain: Callable[[PruneRequest], Awaitable[None]]
+    ) -> None:
+        while True:
+            await asyncio.sleep(PROGRESS_INTERVAL_SECONDS)
+            try:
+                for request in await list_prune_requests(self._store):
+                    if is_served(request.chain_key):
+                        await prune_chain(request)
+                        await delete_prune_request(self._store, request)
+            except ObjectStoreError as error:
+                logger.warning("Cannot delete pruned objects: %s", error)
+            except MetadataUnavailableError:
+                continue
 
     async def _publish_progress(self) -> None:
         while True:

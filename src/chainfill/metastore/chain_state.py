@@ -39,6 +39,7 @@ from chainfill.metastore.manifest import (
     Change,
     ChangeReason,
     CountEvents,
+    DeactivateDefinitions,
     DiscardSources,
     InlineBlob,
     ManifestEntry,
@@ -262,6 +263,9 @@ class ChainState:
             case RemoveRecords(ids):
                 for record_id in ids:
                     self._remove_record(self.records[record_id])
+            case DeactivateDefinitions():
+                self._retain_definition(self.query_definition)
+                self.query_definition = self.pending_query_definition = None
             case DiscardSources():
                 self._discard_sources(mutation)
             case ResetChildren():

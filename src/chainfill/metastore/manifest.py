@@ -254,8 +254,13 @@ class MarkRestored(Struct, frozen=True, array_like=True, tag=14):
     """Above every epoch that the change feed can have reached after the backup."""
 
 
+class DeactivateDefinitions(Struct, frozen=True, array_like=True, tag=32):
+    """The config no longer has the chain, so none of its sources is in use."""
+
+
 Mutation = (
     AddRecord
+    | DeactivateDefinitions
     | DiscardSources
     | ResetChildren
     | RemoveRecords

@@ -19,6 +19,7 @@ from chainfill.metastore.manifest import (
     Change,
     ChangeReason,
     CountEvents,
+    DeactivateDefinitions,
     DiscardSources,
     ManifestEntry,
     Mutation,
@@ -153,6 +154,7 @@ Bookkeeping = (
     | ReportHead
     | SetEndBlock
     | ProposeDefinition
+    | DeactivateDefinitions
     | CountEvents
     | SetStallReason
     | RaiseObjectGeneration

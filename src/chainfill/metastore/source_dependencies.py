@@ -9,10 +9,13 @@ def find_used_fingerprints(state: ChainState) -> set[str]:
     return {source.fingerprint for definition in state.definitions for source in definition.sources}
 
 
+def find_stored_fingerprints(state: ChainState) -> set[str]:
+    return {fingerprint for _, sources in state.layers for fingerprint in sources if fingerprint}
+
+
 def find_unused_fingerprints(state: ChainState) -> set[str]:
     """Return the fingerprints that have records, but are in neither the active nor the pending definition."""
-    stored = {fingerprint for _, sources in state.layers for fingerprint in sources if fingerprint}
-    return stored - find_used_fingerprints(state)
+    return find_stored_fingerprints(state) - find_used_fingerprints(state)
 
 
 def find_dependent_fingerprints(state: ChainState, fingerprints: Iterable[str]) -> set[str]:

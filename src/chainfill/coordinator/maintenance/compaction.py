@@ -54,8 +54,6 @@ def plan_merge(
                     return run
             elif len(run) >= MIN_INLINE_COUNT or _is_large_inline_run(run):
                 return run
-    if is_backfilling:
-        return None
     return next(
         ([item] for item in state.records.values() if has_void_rows(item) and not is_busy(item)), None
     )

@@ -15,6 +15,11 @@ from chainfill.storage import ObjectStore, ObjectStoreError
 
 logger = logging.getLogger(__name__)
 
+UPLOAD_GRACE_SECONDS = 2.0
+"""For workers to learn of a new generation. An upload under a closed one is rejected and fetched again."""
+READ_GRACE_SECONDS = 30.0
+"""The default SQL timeout. An export outlasts it, but continues from a newer snapshot."""
+
 
 class GarbageCollector:
     def __init__(self, chain_key: str, state: ChainState, committer: Committer, objects: ObjectStore) -> None:
@@ -33,15 +38,27 @@ class GarbageCollector:
                 logger.warning("Cannot collect garbage on chain %s: %s", self._chain_key, error)
 
     async def collect(self) -> None:
-        if self._candidates:
-            await self._objects.delete(self._candidates)
-            logger.info("Deleted %d unreferenced objects of chain %s", len(self._candidates), self._chain_key)
+        await self._delete_objects(self._candidates)
+        self._candidates = await self._list_candidates()
+
+    async def collect_now(self) -> None:
+        """Delete every object that no record names now, on an operator's command."""
+        await self._committer.commit(lambda: [RaiseObjectGeneration()])
+        await asyncio.sleep(UPLOAD_GRACE_SECONDS)
+        keys = await self._list_candidates()
+        await asyncio.sleep(READ_GRACE_SECONDS)
+        await self._delete_objects(keys)
+
+    async def _delete_objects(self, keys: list[str]) -> None:
+        if keys:
+            await self._objects.delete(keys)
+            logger.info("Deleted %d unreferenced objects of chain %s", len(keys), self._chain_key)
+
+    async def _list_candidates(self) -> list[str]:
         keys = await self._objects.list_keys(f"{self._chain_key}/")
         # The fenced commit also proves that `state` is current and not that of a deposed leader.
         await self._committer.commit(lambda: [RaiseObjectGeneration()])
         blobs = (blob for record in self._state.records.values() for blob in record.blobs)
         referenced = {blob.key for blob in blobs if isinstance(blob, ObjectBlob)}
         oldest_open = self._state.object_generation - 1
-        self._candidates = [
-            key for key in keys if key not in referenced and get_object_generation(key) < oldest_open
-        ]
+        return [key for key in keys if key not in referenced and get_object_generation(key) < oldest_open]

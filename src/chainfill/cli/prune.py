@@ -1,0 +1,77 @@
+"""`chainfill prune`."""
+
+from collections.abc import Set
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from chainfill.cli.run import DEFAULT_DATA_DIRECTORY, DataDirectoryOption
+from chainfill.cli.store_access import run_on_store, wait_for_state
+
+if TYPE_CHECKING:
+    from chainfill.metastore.chain_state import ChainState
+    from chainfill.metastore.store import MetadataStore
+
+
+def prune_events(
+    data_directory: DataDirectoryOption = DEFAULT_DATA_DIRECTORY,
+    is_confirmed: Annotated[
+        bool, typer.Option("--yes", help="Delete them. Otherwise only list them.")
+    ] = False,
+    waits: Annotated[bool, typer.Option("--wait", help="Return when the disk space is free.")] = False,
+) -> None:
+    """Delete the stored events that the config no longer matches."""
+    run_on_store(data_directory, lambda store: _prune_events(store, is_confirmed, waits), must_exist=True)
+
+
+async def _prune_events(store: "MetadataStore", is_confirmed: bool, waits: bool) -> None:
+    import secrets
+
+    from chainfill.metastore.commit_log import list_log_names
+    from chainfill.metastore.prune_requests import PruneRequest, list_prune_requests, submit_prune_request
+    from chainfill.metastore.replica import ChainReplica
+    from chainfill.metastore.source_dependencies import find_stored_fingerprints, find_unused_fingerprints
+    from chainfill.metastore.stored_config import read_definitions
+
+    names = {definition.key: name for name, definition in (await read_definitions(store)).items()}
+    replicas = {key: ChainReplica(store, key) for key in await list_log_names(store)}
+    requests = []
+    for key, replica in replicas.items():
+        await replica.synchronize()
+        state = replica.state
+        if key in names and state.pending_definition is not None:
+            print(f"{names[key]}: the active config keeps its events until the applied one has caught up.")
+        if unused := (find_unused_fingerprints if key in names else find_stored_fingerprints)(state):
+            print(f"{names.get(key, f'{key} (removed chain)')}: {_describe_rows(state, unused)}")
+            requests.append(PruneRequest(key, secrets.token_hex(8), frozenset(unused)))
+    if not is_confirmed:
+        print("Add --yes to delete them." if requests else "Nothing to prune.")
+        return
+    for request in requests:
+        await submit_prune_request(store, request)
+    if not (requests := await list_prune_requests(store)):
+        print("Nothing to prune.")
+        return
+    print("The leader is deleting them.", flush=True)
+    if waits:
+        for request in requests:
+            await wait_for_state(store, replicas[request.chain_key], lambda _: True, request.key)
+        print("The space is free.")
+
+
+def _describe_rows(state: "ChainState", fingerprints: Set[str]) -> str:
+    """Describe the rows that only `fingerprints` match."""
+    from chainfill.metastore.manifest import ObjectBlob, RecordKind
+
+    event_count, size = 0, 0.0
+    for record in state.records.values():
+        if row_count := record.row_count - record.remove_sources(fingerprints).row_count:
+            event_count += row_count if record.kind is RecordKind.EVENTS else 0
+            object_size = sum(blob.size for blob in record.blobs if isinstance(blob, ObjectBlob))
+            size += object_size * row_count / record.row_count
+    definitions = [*state.previous_definitions.values(), *state.query_definitions]
+    names = {
+        part.name for item in definitions for part in item.parts.sources if part.fingerprint in fingerprints
+    }
+    origin = ", ".join(sorted(names)) or "sources"
+    return f"{event_count:,} events, about {size / 1e6:,.1f} MB, stored for {origin} under an earlier config."

@@ -1,0 +1,31 @@
+"""Requests of `chainfill prune`. The leader deletes one when its space is free."""
+
+import msgspec
+from msgspec import Struct
+
+from chainfill.metastore.store import MetadataStore
+
+_PREFIX = "prunes/"
+
+
+class PruneRequest(Struct, frozen=True):
+    chain_key: str
+    command_id: str
+    fingerprints: frozenset[str]
+    """The sources that the command has listed. Those that are in use again are kept."""
+
+    @property
+    def key(self) -> str:
+        return f"{_PREFIX}{self.chain_key}/{self.command_id}"
+
+
+async def submit_prune_request(store: MetadataStore, request: PruneRequest) -> None:
+    await store.transact({}, {request.key: msgspec.msgpack.encode(request)})
+
+
+async def list_prune_requests(store: MetadataStore) -> list[PruneRequest]:
+    return [msgspec.msgpack.decode(value, type=PruneRequest) for _, value in await store.get_prefix(_PREFIX)]
+
+
+async def delete_prune_request(store: MetadataStore, request: PruneRequest) -> None:
+    await store.transact({}, {}, [(request.key, request.key + "\0")])
