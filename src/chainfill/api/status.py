@@ -12,7 +12,7 @@ from chainfill.api.context import Chain, Context
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.coverage import BlockSet
 from chainfill.metastore.event_count import EventCount
-from chainfill.metastore.manifest import REORG_REASON, RecordKind
+from chainfill.metastore.manifest import PRUNE_REASON, RecordKind
 from chainfill.metastore.progress import ChainProgress
 from chainfill.metastore.store import MetadataUnavailableError
 from chainfill.model.abi import get_parameter
@@ -144,9 +144,7 @@ def _build_chain_status(
         estimated_seconds_left=progress.estimated_seconds_left if progress else None,
         config_version=active_version,
         pending_config_version=None if newest.version == active_version else newest.version,
-        last_error=next(
-            (entry.reason for entry in reversed(state.rollbacks) if entry.reason != REORG_REASON), None
-        ),
+        last_error=next((entry.reason for entry in reversed(state.rollbacks) if entry.is_error), None),
     )
 
 
@@ -154,6 +152,7 @@ def _describe_rollbacks(state: ChainState) -> list[models.RollbackSummary]:
     return [
         models.RollbackSummary(entry.epoch, entry.ancestor_block, entry.depth, entry.reason, entry.unix_time)
         for entry in reversed(state.rollbacks[-MAX_LISTED_ROLLBACKS:])
+        if entry.reason != PRUNE_REASON
     ]
 
 

@@ -29,6 +29,7 @@ from chainfill.metastore.operations import (
     Append,
     InvalidateSources,
     Operation,
+    Prune,
     Reorg,
 )
 from chainfill.metastore.progress import ChainProgress
@@ -214,7 +215,7 @@ class ChainLeader:
                 case InvalidateSources(reason=reason):
                     logger.error("Chain %s: %s", self.name, reason)
                     self.cancels_tasks = True
-                case ProposeDefinition() | ActivateConfig():
+                case ProposeDefinition() | ActivateConfig() | Prune():
                     self.cancels_tasks = True
                 case SetStallReason(reason):
                     self._log_stall(reason)

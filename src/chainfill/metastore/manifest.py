@@ -12,7 +12,8 @@ from chainfill.model.config.model import MAX_BLOCK, ChainDefinition
 FORMAT_VERSION = 2
 """Each version reads all earlier ones. See docs/storage-format.md."""
 REORG_REASON = "reorg"
-"""`Rollback.reason` for an ordinary reorg. Any other reason describes an error."""
+"""`Rollback.reason` for an ordinary reorg."""
+PRUNE_REASON = "prune"
 
 
 class InlineBlob(Struct, frozen=True, array_like=True, tag=0, gc=False):

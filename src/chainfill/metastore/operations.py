@@ -12,6 +12,7 @@ from msgspec import Struct
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.config_changes import find_config_changes
 from chainfill.metastore.manifest import (
+    PRUNE_REASON,
     ActivateDefinition,
     AddRecord,
     AppendBlocks,
@@ -195,8 +196,8 @@ def build_mutations(state: ChainState, operation: Operation) -> list[Mutation]:
             return _build_repair_mutations(state, operation)
         case InvalidateSources():
             return _build_invalidation_mutations(operation)
-        case Prune(fingerprints, first_block, last_block):
-            return [DiscardSources(tuple(sorted(fingerprints)), first_block, last_block)]
+        case Prune():
+            return _build_prune_mutations(state, operation)
         case ActivateConfig():
             changes = tuple(find_config_changes(*state.query_definitions))
             return [ActivateDefinition(), *([PublishChanges(changes)] if changes else [])]
@@ -218,6 +219,15 @@ def _build_repair_mutations(state: ChainState, repair: Repair) -> list[Mutation]
     if repair.difference.changes:
         mutations.append(PublishChanges(repair.difference.changes))
     return mutations
+
+
+def _build_prune_mutations(state: ChainState, prune: Prune) -> list[Mutation]:
+    discard = DiscardSources(tuple(sorted(prune.fingerprints)), prune.first_block, prune.last_block)
+    for record in state.get_records(RecordKind.CHILDREN, prune.first_block, prune.last_block):
+        if not prune.fingerprints.isdisjoint(record.sources):
+            # A process that has loaded these children would keep them if the source is added again.
+            return [discard, ResetChildren(record.first_block - 1, PRUNE_REASON, 0.0)]
+    return [discard]
 
 
 def _build_invalidation_mutations(invalidation: InvalidateSources) -> list[Mutation]:

@@ -11,6 +11,8 @@ from msgspec import Struct
 
 from chainfill.metastore.change_feed import FeedPosition
 from chainfill.metastore.manifest import (
+    PRUNE_REASON,
+    REORG_REASON,
     ManifestEntry,
     RecordKind,
 )
@@ -29,6 +31,10 @@ class RollbackEntry(Struct, frozen=True, array_like=True):
     reason: str
     unix_time: float
     depth: int
+
+    @property
+    def is_error(self) -> bool:
+        return self.reason not in (REORG_REASON, PRUNE_REASON)
 
 
 def slice_layer(layer: Sequence[ManifestEntry], first_block: int, last_block: int) -> Sequence[ManifestEntry]:

@@ -15,7 +15,6 @@ from chainfill.api.context import CONTEXT, Chain, Context
 from chainfill.api.request_metrics import LATENCY_BOUNDS_SECONDS, ProcessCounters
 from chainfill.api.routes.status import describe_cluster
 from chainfill.api.status import describe_chain
-from chainfill.metastore.manifest import REORG_REASON
 from chainfill.metastore.progress import Progress
 from chainfill.query.errors import UnavailableError
 from chainfill.query.snapshots import IndexingState
@@ -84,8 +83,7 @@ def _collect_chains(context: Context, statuses: list[models.ChainStatus]) -> Ite
     names = {status.chain for status in statuses}
     replicas = [([name], chain.reader.replica) for name, chain in context.chains.items() if name in names]
     errors = (
-        (labels, sum(entry.reason != REORG_REASON for entry in replica.state.rollbacks))
-        for labels, replica in replicas
+        (labels, sum(entry.is_error for entry in replica.state.rollbacks)) for labels, replica in replicas
     )
     yield _create_metric(
         "error_rollbacks", "Retained rollbacks of finalized or wrong data.", ["chain"], errors
