@@ -70,9 +70,10 @@ def convert_log(log):
     values = {key: value for key, value in log.items() if value is not None}
     topics, is_removed = values.get("topics", []), values.get("removed", False)
     require(isinstance(topics, list) and len(topics) <= 4 and isinstance(is_removed, bool))
+    timestamp = convert_quantity(values.get("blockTimestamp", 0), 63)
     converted = Log(
         block_number=convert_quantity(values.get("blockNumber", 0), 63),
-        block_timestamp=convert_quantity(values.get("blockTimestamp", 0), 63),
+        block_timestamp=timestamp if timestamp <= 2**33 else 0,
         transaction_index=convert_quantity(values.get("transactionIndex", 0), 32),
         log_index=convert_quantity(values.get("logIndex", 0), 32),
         address=convert_bytes(values.get("address", "0x" + "0" * 40), 20),

@@ -92,7 +92,7 @@ def test_batch_keeps_envelopes_and_separates_logs():
         ("blockTimestamp", 1.7e9, {}),
         *(
             ("blockTimestamp", value, {"block_timestamp": 0})
-            for value in ["", "0x", -1, "2023-11-14", {}, 2**64]
+            for value in ["", "0x", -1, "2023-11-14", hex(17 * 10**11), str(17 * 10**11), {}, 2**64]
         ),
         ("blockNumber", "17", {}),
         *(("logIndex", value, {"log_index": 2**32 - 9}) for value in [hex(2**64 - 9), -9, "-0x9", "0x-9"]),

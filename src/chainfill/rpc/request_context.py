@@ -153,6 +153,8 @@ class RequestContext:
             Outcome.UNKNOWN_BLOCK,
         ):
             return Failure(Outcome.TOO_MANY_RESULTS, failure.message)
+        if self.limits.requires_address and measure_shape(call, 1).is_topic_scan:
+            return Failure(Outcome.ADDRESS_REQUIRED, failure.message)
         if is_batch_suspect:
             # Callers retry this class, and draw no conclusion about the method from it.
             return replace(failure, outcome=Outcome.UNAVAILABLE)

@@ -14,7 +14,7 @@ import numpy as np
 
 from chainfill.model.logs import MAX_TOPIC_COUNT, LogBatch
 from chainfill.model.logs.batch import ROW_COLUMNS
-from chainfill.rpc.parser.values import parse_bytes, parse_integer, parse_quantity
+from chainfill.rpc.parser.values import MAX_LOG_TIMESTAMP, parse_bytes, parse_integer, parse_quantity
 
 _INDEX_RANGE = 1 << 32
 _RECEIPT_KEYS = {"logs", "status", "cumulativeGasUsed", "logsBloom"}
@@ -96,7 +96,8 @@ def _parse_topics(value: Any) -> list[bytes]:
 def _parse_timestamp(value: Any) -> int:
     """Return 0 for an unreadable value, since the block's header has it too."""
     with contextlib.suppress(ValueError):
-        return parse_quantity(value)
+        if (timestamp := parse_quantity(value)) <= MAX_LOG_TIMESTAMP:
+            return timestamp
     return 0
 
 

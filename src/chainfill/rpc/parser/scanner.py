@@ -20,6 +20,7 @@ from chainfill.rpc.parser.json_syntax import (
     skip_value,
     skip_whitespace,
 )
+from chainfill.rpc.parser.values import MAX_LOG_TIMESTAMP
 from chainfill.rpc.parser.vectors import (
     VECTOR_SIZE,
     Span,
@@ -154,7 +155,7 @@ def _read_log(text: Span, position: int, depth: int, required_keys: int, output:
             if key == json.BLOCK_NUMBER:
                 output.block_number[row] = value
             elif key == json.BLOCK_TIMESTAMP:
-                output.block_timestamp[row] = value
+                output.block_timestamp[row] = value if value <= MAX_LOG_TIMESTAMP else 0
             elif key == json.TRANSACTION_INDEX:
                 output.transaction_index[row] = value
             else:

@@ -3,6 +3,9 @@
 import re
 from typing import Any
 
+MAX_LOG_TIMESTAMP = 1 << 33
+"""The year 2242. A higher `blockTimestamp` is in another unit or base, so the header has to decide."""
+
 _HEX_QUANTITY = re.compile(r"(-?)0[xX](-?)([0-9a-fA-F]*)")
 _DECIMAL_QUANTITY = re.compile(r"-?(0|[1-9][0-9]{0,19})")
 _HEX_BYTES = re.compile(r"(?:0[xX])?([0-9a-fA-F]*)")
