@@ -57,6 +57,7 @@ class Task(Struct, frozen=True):
     """The merged record has unfinalized blocks, so a rollback must be able to clip it."""
     inputs: tuple[ManifestEntry, ...] | None = None
     """Stored records that hold all of the task's rows, which it copies instead of fetching them."""
+    fetch_epoch: int = 0
 
     @property
     def is_merge(self) -> bool:
@@ -130,6 +131,7 @@ class LateChild(Struct, frozen=True, tag=5):
     chain: str
     branch_epoch: int
     change: ChildSetChange
+    fetch_epoch: int = 0
 
 
 class ChainFailed(Struct, frozen=True, tag=30):

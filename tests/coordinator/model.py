@@ -9,14 +9,16 @@ from pathlib import Path
 import msgspec
 
 from chainfill.coordinator.commit_requests import add_commit_request
-from chainfill.coordinator.head.finality import FinalityCheck
-from chainfill.coordinator.head.follower import (
+from chainfill.coordinator.head.commands import (
     Commit,
+    FetchAncestors,
     FetchHeaders,
-    HeadFollower,
+    FetchHeadersByHash,
     IndexBlocks,
     Observation,
 )
+from chainfill.coordinator.head.finality import FinalityCheck
+from chainfill.coordinator.head.follower import HeadFollower
 from chainfill.coordinator.maintenance.compaction import plan_merge
 from chainfill.coordinator.scheduling.scheduler import ProviderLimits, Scheduler
 from chainfill.metastore.chain_state import ChainState
@@ -206,7 +208,7 @@ class World:
         for payload in self.entries[self.state.sequence :]:
             self.state.apply(self.state.sequence + 1, msgspec.msgpack.decode(payload, type=list[Mutation]))
         self.scheduler = Scheduler(self.state, self.ids.__next__)
-        self.follower = HeadFollower(self.state, 1)
+        self.follower = HeadFollower(self.state, ["endpoint"])
         self.poll = None
         self.commit([ProposeDefinition(self.definition)])
         for running in self.tasks.values():
@@ -404,7 +406,11 @@ class World:
 
     def execute(self, command):
         match command:
-            case FetchHeaders(numbers):
+            case FetchHeadersByHash(hashes):
+                return [
+                    self.chain.by_hash[key].header if key in self.chain.by_hash else None for key in hashes
+                ]
+            case FetchHeaders(numbers) | FetchAncestors(numbers):
                 return [self.chain.get_header(number) for number in numbers]
             case IndexBlocks(definition, gap, headers):
                 assert [header.number for header in headers] == list(

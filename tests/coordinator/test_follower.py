@@ -6,11 +6,13 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from chainfill.coordinator.head.finality import DEFAULT_FINALITY_DEPTH, FinalityCheck
-from chainfill.coordinator.head.follower import HeadFollower, Observation
+from chainfill.coordinator.head.commands import InconsistentEndpointError, Observation
+from chainfill.coordinator.head.finality import FinalityCheck
+from chainfill.coordinator.head.follower import HeadFollower
 from chainfill.metastore.manifest import ActivateDefinition, ProposeDefinition
 from chainfill.model.config import parse_config
-from tests.coordinator.model import CONFIG, DEFINITION, World
+from chainfill.model.config.model import DEFAULT_FINALITY_DEPTH
+from tests.coordinator.model import CONFIG, DEFINITION, Block, World
 
 
 class Poller:
@@ -20,9 +22,10 @@ class Poller:
         self.world = World(seed=1)
         self.world.run_until_live()
         self.state = self.world.state
-        self.follower = HeadFollower(self.state, 2)
+        self.follower = HeadFollower(self.state, ["first", "second"])
         self.time = 0.0
         self.finalized_header = None
+        self.is_tag_unsupported = True
         for endpoint_index in (0, 1):
             self.poll(endpoint_index, self.world.chain.blocks)
 
@@ -36,7 +39,7 @@ class Poller:
         """Return whether the poll confirmed blocks."""
         self.time += seconds
         self.world.chain.blocks, sequence = blocks, self.state.sequence
-        finality = FinalityCheck(self.finalized_header)
+        finality = FinalityCheck(self.finalized_header, self.is_tag_unsupported)
         observation = Observation(
             endpoint_index, blocks[-1].header, sequence, self.state.branch_epoch, self.time, 0, finality
         )
@@ -44,7 +47,7 @@ class Poller:
         try:
             while True:
                 result = self.world.execute(steps.send(result))
-        except StopIteration:
+        except (StopIteration, InconsistentEndpointError):
             return self.state.confirmation is not None and self.state.confirmation.after_sequence == sequence
 
     def is_on(self, blocks):
@@ -111,6 +114,7 @@ def test_lagging_backend_on_the_abandoned_branch_is_followed_only_if_the_conflic
 def test_reorg_below_finality_is_rolled_back_with_a_reason(poller):
     blocks = poller.fork(poller.world.chain.blocks, 30, 31)
     finalized_block = poller.state.finalized_block
+    poller.poll(1, blocks)
     for _ in range(7):
         poller.poll(0, blocks)
     assert poller.state.rollbacks[-1].ancestor_block <= len(blocks) - 32
@@ -122,14 +126,23 @@ def test_depth_replaces_a_finalized_tag_only_if_it_has_never_worked(poller):
         [ProposeDefinition(replace(DEFINITION, version="tag", finality_depth=None)), ActivateDefinition()]
     )
     blocks = poller.fork(poller.world.chain.blocks, 0, DEFAULT_FINALITY_DEPTH + 10)
-    for _ in range(20):
-        poller.poll(0, blocks, seconds=3)
+    finalized_block = poller.state.finalized_block
+    for endpoint_index in (0, 1) * 20:
+        poller.is_tag_unsupported = endpoint_index == 0
+        poller.poll(endpoint_index, blocks, seconds=60)
+    assert poller.state.finalized_block == finalized_block
+
+    poller.is_tag_unsupported = True
+    for _ in range(4):
+        poller.poll(1, blocks, seconds=3)
     assert poller.state.finalized_block == len(blocks) - 1 - DEFAULT_FINALITY_DEPTH
 
     poller.finalized_header = blocks[-DEFAULT_FINALITY_DEPTH].header
     poller.poll(0, blocks, seconds=3)
     poller.finalized_header = None
-    poller.poll(0, poller.fork(blocks, 0, 10), seconds=3)
+    blocks = poller.fork(blocks, 0, 10)
+    for endpoint_index in (0, 1) * 20:
+        poller.poll(endpoint_index, blocks, seconds=60)
     assert poller.state.finalized_block == len(blocks) - DEFAULT_FINALITY_DEPTH
 
 
@@ -191,3 +204,38 @@ def test_finalized_block_above_an_outdated_head_finalizes_nothing(poller):
     poller.finalized_header = poller.fork(old, 2, 4)[-1].header
     assert poller.poll(0, old)
     assert poller.state.finalized_block == finalized_block
+
+
+def test_reorg_below_finality_waits_until_the_disagreeing_endpoint_has_stopped(poller):
+    old = poller.world.chain.blocks
+    new = poller.fork(old, 30, 40)
+    for _ in range(20):
+        old, new = poller.fork(old, 0, 1), poller.fork(new, 0, 1)
+        assert not poller.poll(0, new, seconds=3)
+        assert poller.poll(1, old)
+    assert poller.state.branch_epoch == 0
+
+    for _ in range(20):
+        new = poller.fork(new, 0, 1)
+        poller.poll(0, new, seconds=3)
+        poller.poll(1, old)
+    assert poller.state.branch_epoch == 1
+
+
+def test_backend_that_serves_an_abandoned_parent_by_number_never_links_two_branches(poller):
+    old = poller.world.chain.blocks
+    new = poller.fork(old, 2, 3)
+    for _ in range(30):
+        assert not poller.poll(0, [*old, new[-1]], seconds=1)
+    assert poller.is_on(old)
+
+
+def test_block_below_an_accepted_broken_link_is_still_checked(poller):
+    old = poller.world.chain.blocks
+    new = poller.fork(old, 2, 3)
+    poller.world.chain.by_hash.pop(new[-2].header.hash)
+    unlinked = [*old, Block(new[-1].header, ())]
+    confirmations = [poller.poll(0, unlinked, seconds=1) for _ in range(10)]
+    assert confirmations[:8] == [False] * 8 and confirmations[-1]
+    assert not poller.poll(0, new)
+    assert poller.state.tip.hash == new[-4].header.hash

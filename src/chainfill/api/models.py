@@ -38,6 +38,7 @@ class ChainStatus(Struct):
     config_version: str | None
     pending_config_version: str | None
     last_error: str | None
+    finality_warning: str | None
 
 
 class ChainList(Struct):

@@ -145,6 +145,7 @@ def _build_chain_status(
         config_version=active_version,
         pending_config_version=None if newest.version == active_version else newest.version,
         last_error=next((entry.reason for entry in reversed(state.rollbacks) if entry.is_error), None),
+        finality_warning=state.get_finality_warning(),
     )
 
 

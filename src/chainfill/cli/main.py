@@ -6,7 +6,21 @@ from typing import Annotated
 
 import typer
 
-from chainfill.cli import apply, backup, demo, export, init, keys, prune, repair, run, sql, status, verify
+from chainfill.cli import (
+    accept_reorg,
+    apply,
+    backup,
+    demo,
+    export,
+    init,
+    keys,
+    prune,
+    repair,
+    run,
+    sql,
+    status,
+    verify,
+)
 from chainfill.runtime.errors import ChainfillError
 from chainfill.simulator.command import simulate
 
@@ -45,6 +59,7 @@ app.command("apply")(apply.apply_config_file)
 app.command("verify")(verify.verify_events)
 app.command("repair")(repair.repair_range)
 app.command("prune")(prune.prune_events)
+app.command("accept-reorg")(accept_reorg.accept_deep_reorg)
 app.add_typer(keys.app, name="keys")
 app.command("backup")(backup.back_up_metadata)
 app.command("restore")(backup.restore_metadata)

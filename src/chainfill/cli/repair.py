@@ -5,7 +5,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from chainfill.cli.run import DEFAULT_DATA_DIRECTORY, DataDirectoryOption
-from chainfill.cli.store_access import run_on_store, wait_for_state
+from chainfill.cli.store_access import open_replica, run_on_store, wait_for_state
 from chainfill.runtime.errors import ChainfillError
 
 if TYPE_CHECKING:
@@ -30,14 +30,8 @@ async def _repair_range(store: "MetadataStore", chain_name: str, first_block: in
     import secrets
 
     from chainfill.metastore.repair_requests import RepairRequest, submit_repair_request
-    from chainfill.metastore.replica import ChainReplica
-    from chainfill.metastore.stored_config import read_definitions
 
-    chains = await read_definitions(store)
-    if chain_name not in chains:
-        raise ChainfillError(f"Unknown chain {chain_name!r}. The chains are: {', '.join(chains)}")
-    replica = ChainReplica(store, chains[chain_name].key)
-    await replica.synchronize()
+    replica = await open_replica(store, chain_name)
     definition = replica.state.definition
     watermark = None if definition is None else replica.state.get_watermark(definition)
     if definition is None or watermark is None or last_block > watermark:

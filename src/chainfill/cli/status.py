@@ -73,5 +73,7 @@ def show_status(
         print(f"{status['chain']}: {format_state(status)}")
         if status["last_error"]:
             print(f"  last error: {status['last_error']}")
+        if status.get("finality_warning"):
+            print(f"  warning: {status['finality_warning']}")
         for label, field in fields.items():
             print(f"  {label:<10}{format_count(status[field]):>16}")

@@ -38,6 +38,19 @@ def run_on_store(
         ) from error
 
 
+async def open_replica(store: "MetadataStore", chain_name: str) -> "ChainReplica":
+    """Return the synchronized replica of a configured chain."""
+    from chainfill.metastore.replica import ChainReplica
+    from chainfill.metastore.stored_config import read_definitions
+
+    chains = await read_definitions(store)
+    if chain_name not in chains:
+        raise ChainfillError(f"Unknown chain {chain_name!r}. The chains are: {', '.join(chains)}")
+    replica = ChainReplica(store, chains[chain_name].key)
+    await replica.synchronize()
+    return replica
+
+
 async def wait_for_state(
     store: "MetadataStore",
     replica: "ChainReplica",

@@ -4,6 +4,7 @@ import asyncio
 import logging
 import time
 from collections.abc import Callable
+from functools import partial
 
 import msgspec
 
@@ -19,6 +20,7 @@ from chainfill.coordinator.scheduling.throughput import ThroughputMeter, estimat
 from chainfill.metastore.election import Leadership
 from chainfill.metastore.manifest import (
     REORG_REASON,
+    DiscardFetches,
     ProposeDefinition,
     RecordKind,
     ReportHead,
@@ -35,7 +37,7 @@ from chainfill.metastore.operations import (
 from chainfill.metastore.progress import ChainProgress
 from chainfill.metastore.replica import ChainReplica
 from chainfill.model.config.model import ChainConfig
-from chainfill.protocol import CommitRequest, Task
+from chainfill.protocol import CommitRequest, LateChild, Task
 from chainfill.rpc.client import ChainClient, RpcTransport
 from chainfill.rpc.endpoints.local_permits import LocalPermitSource
 from chainfill.storage import BlobStore, ObjectStore
@@ -148,7 +150,18 @@ class ChainLeader:
 
     def submit_commit_request(self, request: CommitRequest, callback: CommitCallback) -> None:
         receiver = self.committer if request.difference is None else self.repairs
-        receiver.submit_commit_request(request, callback)
+        submit = partial(receiver.submit_commit_request, request, callback)
+        if request.replaces and request.difference is None:
+            submit()  # A merge has fetched nothing.
+        else:
+            self._head.network_guard.call_when_verified(submit)
+
+    def report_late_child(self, late_child: LateChild) -> None:
+        def report_unless_discarded() -> None:
+            if late_child.fetch_epoch == self.state.fetch_epoch:
+                self.repairs.report_late_child(late_child)
+
+        self._head.network_guard.call_when_verified(report_unless_discarded)
 
     def record_task_failure(self, task_id: str, error: str) -> None:
         """The cause may be a reorg below the base, and an immediate retry would only spend calls."""
@@ -215,7 +228,7 @@ class ChainLeader:
                 case InvalidateSources(reason=reason):
                     logger.error("Chain %s: %s", self.name, reason)
                     self.cancels_tasks = True
-                case ProposeDefinition() | ActivateConfig() | Prune():
+                case ProposeDefinition() | ActivateConfig() | Prune() | DiscardFetches():
                     self.cancels_tasks = True
                 case SetStallReason(reason):
                     self._log_stall(reason)

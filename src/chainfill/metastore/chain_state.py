@@ -5,7 +5,7 @@ Rules:
 - Records of one kind never overlap for one source fingerprint.
 - The watermark is the end of the gap-free prefix of every source's events and children.
 - `blocks` is a hash-linked run that contains `backfill_end_block`. Workers cover blocks at or below the
-  base, which are finalized. The head follower covers those above it.
+  base, which are finalized unless finality is unknown or stuck. The head follower covers those above it.
 - A rollback cuts records and blocks back to the ancestor and raises the branch epoch.
 - Queries see the config's sources, in `query_definitions`. Records and tasks see their parts, in
   `definitions`.
@@ -31,8 +31,10 @@ from chainfill.metastore.event_count import (
     revise_tally,
 )
 from chainfill.metastore.feed_migration import convert_rollbacks
+from chainfill.metastore.header_chain import MAX_UNFINALIZED_BLOCKS, HeaderChain, get_lowest_ancestor
 from chainfill.metastore.manifest import (
     ActivateDefinition,
+    AddCheckpoint,
     AddRecord,
     AppendBlocks,
     BlockId,
@@ -40,7 +42,9 @@ from chainfill.metastore.manifest import (
     ChangeReason,
     CountEvents,
     DeactivateDefinitions,
+    DiscardFetches,
     DiscardSources,
+    FinalityMode,
     InlineBlob,
     ManifestEntry,
     MarkRestored,
@@ -63,8 +67,6 @@ from chainfill.model.config.fingerprints import MatchRule
 from chainfill.model.config.model import MAX_BLOCK, ChainDefinition
 from chainfill.model.config.parts import divide_sources
 
-RETAINED_FINALIZED_HASHES = 256
-"""Hashes kept below the base, which give a reorg slightly below finality its exact ancestor."""
 RETAINED_ROLLBACKS = 4096
 RETAINED_DEFINITIONS = 16
 
@@ -76,7 +78,8 @@ class _Checkpoint(Struct):
 
     query_definition: ChainDefinition | None = field(name="definition")
     pending_query_definition: ChainDefinition | None = field(name="pending_definition")
-    blocks: list[BlockId]
+    header_chain: HeaderChain | list[BlockId] = field(name="blocks")
+    """Format 1 has only the list."""
     backfill_end_block: int | None = field(name="base_block")
     finalized_block: int | None
     branch_epoch: int
@@ -87,6 +90,8 @@ class _Checkpoint(Struct):
     object_generation: int
     unverified_records: dict[str, int]
     end_block: BlockId | None = None
+    finality_mode: FinalityMode = FinalityMode.CONFIGURED_DEPTH
+    fetch_epoch: int = 0
     match_rules: dict[str, MatchRule] = field(default_factory=dict)
     event_tallies: dict[str, EventTally] = field(default_factory=dict)
     feed: ChangeFeed | None = None
@@ -108,10 +113,13 @@ class ChainState:
         """By fingerprint, for the parts in use and for earlier ones that still have records."""
         self.event_tallies: dict[str, EventTally] = {}
         """By the version of a query definition."""
-        self.blocks: list[BlockId] = []
+        self.header_chain = HeaderChain()
         self.backfill_end_block: int | None = None
         self.finalized_block: int | None = None
         """The provider's finalized block, which may be far above the watermark."""
+        self.finality_mode = FinalityMode.CONFIGURED_DEPTH
+        self.fetch_epoch = 0
+        """The rows of a task with a lower one are refused."""
         self.branch_epoch = 0
         self.rollbacks: tuple[RollbackEntry, ...] = ()
         self.head_report: ReportHead | None = None
@@ -151,6 +159,14 @@ class ChainState:
         return self.pending_query_definition and self.pending_query_definition.parts
 
     @property
+    def blocks(self) -> list[BlockId]:
+        return self.header_chain.blocks
+
+    @property
+    def lowest_ancestor(self) -> int:
+        return get_lowest_ancestor(self.finalized_block, self.backfill_end_block or 0)
+
+    @property
     def tip(self) -> BlockId | None:
         return self.blocks[-1] if self.blocks else None
 
@@ -161,8 +177,8 @@ class ChainState:
 
     def get_block_hash(self, number: int) -> bytes | None:
         """Return the hash from the hash-linked run, or from a record that ends at this block."""
-        if self.blocks and self.blocks[0].number <= number <= self.blocks[-1].number:
-            return self.blocks[number - self.blocks[0].number].hash
+        if block_hash := self.header_chain.get_hash(number):
+            return block_hash
         records = (record for kind in RecordKind for record in self.get_records(kind, number, number))
         return next((record.last_block_hash for record in records if record.last_block == number), None)
 
@@ -203,6 +219,20 @@ class ChainState:
         """Return the finalized part of `watermark`."""
         finalized = self.finalized_block
         return None if watermark is None or finalized is None else min(watermark, finalized)
+
+    def get_finality_warning(self) -> str | None:
+        """Explain why old blocks stay unfinalized, if they do."""
+        if self.head_report is None or self.definitions[-1].finality_depth is not None:
+            return None
+        if self.finalized_block is None:
+            cause = "no endpoint has reported a finalized block"
+        elif (lag := self.head_report.head_block - self.finalized_block) > MAX_UNFINALIZED_BLOCKS and (
+            self.finalized_block < (self.backfill_end_block or 0)
+        ):
+            cause = f"finality stays at block {self.finalized_block}, {lag} blocks below the head"
+        else:
+            return None
+        return f"{cause}, so events stay unfinalized. Set finality_depth if the `finalized` tag does not work"
 
     def get_snapshot(self, definition: ChainDefinition) -> Snapshot:
         """Return the view under `definition`. It is the same object until the records change."""
@@ -271,14 +301,18 @@ class ChainState:
             case ResetChildren():
                 self._raise_branch_epoch(mutation)
             case AppendBlocks(hashes):
-                first_block = self.blocks[-1].number + 1
-                self.blocks += [BlockId(first_block + index, value) for index, value in enumerate(hashes)]
-            case SetBase(block):
-                self._set_base(block)
+                self.header_chain.append_hashes(hashes)
+            case SetBase(block, is_skipped):
+                self.backfill_end_block = block.number
+                self.header_chain.move_base(block, is_skipped)
+            case AddCheckpoint(block):
+                self.header_chain.add_checkpoint(block, self.lowest_ancestor)
+            case DiscardFetches():
+                self.fetch_epoch += 1
             case SetEndBlock(block):
                 self.end_block = block
-            case SetFinalized(block_number):
-                self.finalized_block = block_number
+            case SetFinalized(block_number, mode):
+                self.finalized_block, self.finality_mode = block_number, max(mode, self.finality_mode)
             case PublishChanges(changes):
                 self.feed = self.feed.append_changes(changes, self.finalized_block)
             case MarkRestored(min_epoch):
@@ -374,13 +408,6 @@ class ChainState:
         for entry in record.row_counts:
             row_counts[entry.source_mask] += sign * entry.count
 
-    def _set_base(self, block: BlockId) -> None:
-        self.backfill_end_block = block.number
-        if self.blocks and self.blocks[0].number <= block.number <= self.blocks[-1].number:
-            del self.blocks[: max(0, block.number - RETAINED_FINALIZED_HASHES - self.blocks[0].number)]
-        else:
-            self.blocks = [block]
-
     def _discard_sources(self, discard: DiscardSources) -> None:
         fingerprints = set(discard.fingerprints)
         for kind in RecordKind:
@@ -399,11 +426,10 @@ class ChainState:
                 if record.has_block_counts and record.first_block <= ancestor and rollback.ancestor_hash:
                     self._add_record(record.clip_blocks(BlockId(ancestor, rollback.ancestor_hash)))
         if rollback.ancestor_hash is not None:
-            self.blocks = [block for block in self.blocks if block.number < ancestor]
-            self.blocks.append(BlockId(ancestor, rollback.ancestor_hash))
-            assert self.backfill_end_block is not None and self.finalized_block is not None
+            self.header_chain.roll_back(BlockId(ancestor, rollback.ancestor_hash))
+            assert self.backfill_end_block is not None
             self.backfill_end_block = min(self.backfill_end_block, ancestor)
-            self.finalized_block = min(self.finalized_block, ancestor)
+            self.finalized_block = self.finalized_block and min(self.finalized_block, ancestor)
             self.confirmation = None
         if self.end_block is not None and self.end_block.number > ancestor:
             self.end_block = None
@@ -429,6 +455,8 @@ class ChainState:
     @classmethod
     def decode_checkpoint(cls, sequence: int, payload: bytes) -> "ChainState":
         fields, records = msgspec.msgpack.decode(payload, type=tuple[_Checkpoint, list[ManifestEntry]])
+        if isinstance(fields.header_chain, list):
+            fields.header_chain = HeaderChain(fields.header_chain)
         state = cls()
         state.sequence = sequence
         vars(state).update(msgspec.structs.asdict(fields))

@@ -137,10 +137,31 @@ class SetBase(Struct, frozen=True, array_like=True, tag=3):
     """Move the boundary between the workers' blocks (at or below it) and the follower's."""
 
     block: BlockId
+    is_skipped: bool = False
+    """The chain may have no block with this number."""
+
+
+class AddCheckpoint(Struct, frozen=True, array_like=True, tag=16):
+    """Keep the hash of a block below the hash-linked run."""
+
+    block: BlockId
+
+
+class DiscardFetches(Struct, frozen=True, array_like=True, tag=17):
+    """Raise the fetch epoch: an endpoint may have served another network to the running tasks."""
+
+
+class FinalityMode(IntEnum):
+    """What finalizes blocks. The state keeps the highest mode that has been used."""
+
+    CONFIGURED_DEPTH = 0
+    DEFAULT_DEPTH = 1
+    TAG = 2
 
 
 class SetFinalized(Struct, frozen=True, array_like=True, tag=4):
     block_number: int
+    mode: FinalityMode = FinalityMode.CONFIGURED_DEPTH
 
 
 class Rollback(Struct, frozen=True, array_like=True, tag=5):
@@ -267,6 +288,8 @@ Mutation = (
     | RemoveRecords
     | AppendBlocks
     | SetBase
+    | AddCheckpoint
+    | DiscardFetches
     | SetFinalized
     | Rollback
     | ReportHead

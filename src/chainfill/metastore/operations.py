@@ -14,6 +14,7 @@ from chainfill.metastore.config_changes import find_config_changes
 from chainfill.metastore.manifest import (
     PRUNE_REASON,
     ActivateDefinition,
+    AddCheckpoint,
     AddRecord,
     AppendBlocks,
     BlockId,
@@ -21,7 +22,9 @@ from chainfill.metastore.manifest import (
     ChangeReason,
     CountEvents,
     DeactivateDefinitions,
+    DiscardFetches,
     DiscardSources,
+    FinalityMode,
     ManifestEntry,
     Mutation,
     ProposeDefinition,
@@ -63,6 +66,8 @@ class FetchContext:
     branch_epoch: int
     frontier: int
     """The child sets that filtered the rows were complete through this block."""
+    fetch_epoch: int | None = None
+    """None if the rows were checked against stored block hashes."""
 
 
 @dataclass(frozen=True)
@@ -140,18 +145,30 @@ class Reorg:
     unix_time: float
     prefixes: tuple[ManifestEntry, ...] = field(default=(), kw_only=True)
     """For `list_unclippable_records`, the parts through `ancestor`, which are kept."""
+    is_chain_id_checked: bool = False
+    """This field and those below are the evidence that only a reorg below finality needs."""
+    disagreeing_endpoints: tuple[str, ...] = ()
+    branch_hash: bytes = b""
+    """Of a block of the new branch, by which an operator can accept it."""
+    is_accepted: bool = False
 
 
 @dataclass(frozen=True)
 class Finalize:
-    """Raise the finalized block, the end of the workers' blocks, or both."""
+    """Raise the finalized block."""
 
-    finalized_block: int
-    backfill_end: BlockId | None = None
+    block_number: int
+    mode: FinalityMode
+    head_block: int
+    block_hash: bytes | None = None
+    """None if the block follows from a depth."""
 
 
 Bookkeeping = (
     AppendBlocks
+    | SetBase
+    | AddCheckpoint
+    | DiscardFetches
     | ReportHead
     | SetEndBlock
     | ProposeDefinition
@@ -206,8 +223,12 @@ def build_mutations(state: ChainState, operation: Operation) -> list[Mutation]:
                 Rollback(ancestor.number, ancestor.hash, reason, unix_time),
                 *map(AddRecord, operation.prefixes),
             ]
-        case Finalize(finalized_block, backfill_end):
-            return [*([SetBase(backfill_end)] if backfill_end else []), SetFinalized(finalized_block)]
+        case Finalize(number, mode, _, block_hash):
+            if block_hash and not (
+                state.blocks and state.blocks[0].number <= number < state.blocks[-1].number
+            ):
+                return [SetFinalized(number, mode), AddCheckpoint(BlockId(number, block_hash))]
+            return [SetFinalized(number, mode)]
         case _:
             return [operation]
 

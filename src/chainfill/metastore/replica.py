@@ -13,6 +13,7 @@ from collections import deque
 
 import msgspec
 
+from chainfill.metastore.accepted_reorgs import read_accepted_hash
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.commit_log import CommitLog
 from chainfill.metastore.manifest import Mutation, ReportHead
@@ -120,6 +121,10 @@ class ChainReplica:
             return False
         is_fresh = self.get_report_age(confirmation) < MAX_REPORT_AGE_SECONDS
         return is_fresh and block_number <= confirmation.confirmed_block
+
+    async def read_accepted_hash(self) -> bytes | None:
+        """Return the block hash by which an operator has last accepted a deep reorg."""
+        return await read_accepted_hash(self._store, self.chain_key)
 
     async def report_corrupt_object(self, object_key: str) -> None:
         """Ask the leader to fetch the blocks of a missing or corrupt object again."""

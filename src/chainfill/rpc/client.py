@@ -59,7 +59,7 @@ class ChainClient:
         ]
 
     async def check_chain_id(self, endpoint_index: int) -> None:
-        """After `ChainIdMismatchError` the pool never uses the endpoint for a backfill."""
+        """After `ChainIdMismatchError` the pool keeps the backfill off the endpoint until a check passes."""
         await self._head_clients[endpoint_index].check_chain_id()
 
     async def get_header(
@@ -70,6 +70,15 @@ class ChainClient:
         if isinstance(block, int):
             return (await client.get_headers([block]))[0]
         return await client.get_tagged_header(block)
+
+    async def get_finalized_tag(self, endpoint_index: int) -> BlockHeader | None:
+        """Return None if the endpoint has no finalized block. Raises `UnsupportedTagError`."""
+        return await self._head_clients[endpoint_index].fetch_tag("finalized")
+
+    async def get_headers_by_hash(
+        self, hashes: Sequence[bytes], endpoint_index: int
+    ) -> list[BlockHeader | None]:
+        return await self._head_clients[endpoint_index].get_headers_by_hash(hashes)
 
     def get_head_latency(self, endpoint_index: int) -> float:
         return self._head_clients[endpoint_index].latency

@@ -1,6 +1,7 @@
 """Calls to one given endpoint, with a few quick retries."""
 
 import asyncio
+import contextlib
 import math
 from collections import defaultdict
 from collections.abc import Callable, Sequence
@@ -18,13 +19,14 @@ from chainfill.rpc.endpoints.permits import (
     PermitRequest,
     PermitSource,
 )
-from chainfill.rpc.errors import ChainIdMismatchError, RpcError
+from chainfill.rpc.errors import ChainIdMismatchError, PrunedBlockError, RpcError, UnsupportedTagError
 from chainfill.rpc.failures import Failure
 from chainfill.rpc.headers import (
     BlockHeader,
     BlockReference,
     build_header_call,
     is_block_missing,
+    is_tag_rejection,
     parse_header,
 )
 from chainfill.rpc.parser.values import parse_quantity
@@ -178,14 +180,32 @@ class EndpointClient:
             cause = f"it serves chain id {chain_id}, but {expected}"
             self.report(outcome=Outcome.WRONG_CHAIN, error=cause)
             raise ChainIdMismatchError(f"{self.endpoint.label}: {cause}")
+        self.report(has_right_chain_id=True)
 
     async def get_tagged_header(self, tag: Literal["latest", "finalized"]) -> BlockHeader | None:
-        is_absent = _is_tag_unsupported if tag == "finalized" else is_block_missing
+        """Return None if the endpoint has no such block or does not know the tag."""
+        with contextlib.suppress(UnsupportedTagError):
+            return await self.fetch_tag(tag)
+        return None
+
+    async def fetch_tag(self, tag: Literal["latest", "finalized"]) -> BlockHeader | None:
+        """Return None if the endpoint has no such block. Raises `UnsupportedTagError`."""
+        is_absent = _is_tag_absent if tag == "finalized" else is_block_missing
         [result] = await self.call([build_header_call(tag)], is_absent)
+        if result.failure is not None and is_absent(result) and is_tag_rejection(result.failure):
+            raise UnsupportedTagError(f"{self.endpoint.label}: {result.failure.message}")
         header = None if is_absent(result) else self._parse_header(result, tag)
         if header is not None:
             self.report(**{"head_block" if tag == "latest" else "finalized_block": header.number})
         return header
+
+    async def get_headers_by_hash(self, hashes: Sequence[bytes]) -> list[BlockHeader | None]:
+        """Return None for a hash that the endpoint does not know."""
+        results = await self._request_headers(hashes)
+        return [
+            None if is_block_missing(result) else self._parse_header(result, block_hash)
+            for block_hash, result in zip(hashes, results, strict=True)
+        ]
 
     async def get_headers(self, numbers: Sequence[int]) -> list[BlockHeader | None]:
         """Return None for a block that the endpoint lacks, and `is_skipped` for one that the chain lacks."""
@@ -206,7 +226,8 @@ class EndpointClient:
         for number, header in zip(numbers, resolved, strict=True):
             if (failure := failures.get(number)) is not None:
                 if header is None:
-                    raise self.build_error(failure.message)
+                    error_type = PrunedBlockError if failure.outcome is Outcome.PRUNED else RpcError
+                    raise error_type(f"{self.endpoint.label}: {failure.message}")
                 if header.is_skipped:
                     self._skip_error_signature = failure.signature
         return resolved
@@ -237,8 +258,8 @@ class EndpointClient:
             raise self.build_error(str(error)) from None
 
 
-def _is_tag_unsupported(result: CallResult) -> bool:
-    """Nodes that predate the tag refuse it as an invalid parameter, with many different messages."""
+def _is_tag_absent(result: CallResult) -> bool:
+    """Nodes without the tag or without finality say so with many different messages."""
     if result.failure is None:
         return result.value is None
     return result.failure.outcome not in (

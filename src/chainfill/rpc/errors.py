@@ -11,6 +11,14 @@ class ChainIdMismatchError(RpcError):
     """An endpoint serves another chain than the configured one."""
 
 
+class UnsupportedTagError(RpcError):
+    """An endpoint rejects the `finalized` tag as an invalid parameter."""
+
+
+class PrunedBlockError(RpcError):
+    """An endpoint reports that it no longer has a block."""
+
+
 class InvalidResponseError(RpcError):
     """A response contradicts itself or an earlier one."""
 

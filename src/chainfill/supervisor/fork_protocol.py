@@ -16,6 +16,8 @@ class Initialize:
     is_json_log: bool
     requires_endpoint: bool
     """Whether to refuse to start if no RPC endpoint is reachable."""
+    is_resumed: bool = False
+    """The data directory has been in use, so a wrong chain id only stalls its chain."""
     pickled_config: bytes | None = None
     """Set for a replacement fork server, which must not see later edits of the file."""
 

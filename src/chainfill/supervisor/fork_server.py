@@ -127,8 +127,8 @@ def _configure_logging(options: Initialize, process_name: str, config: Config) -
     configure_logging(options.is_json_log, process_name, labels)
 
 
-async def _check_endpoints(config: Config, is_required: bool) -> None:
-    """Raise on a wrong chain id. An outage is an error only if `is_required`: stored data stays readable."""
+async def _check_endpoints(config: Config, is_required: bool, is_resumed: bool) -> None:
+    """Raise on an outage if `is_required`, and on a wrong chain id unless there is stored data to serve."""
     from chainfill.rpc.errors import ChainIdMismatchError
     from chainfill.rpc.preflight import check_endpoints
 
@@ -139,7 +139,7 @@ async def _check_endpoints(config: Config, is_required: bool) -> None:
     except TimeoutError:
         logger.warning("Starting before all RPC endpoints have answered")
     except ChainfillError as error:
-        if is_required or isinstance(error, ChainIdMismatchError):
+        if is_required or (isinstance(error, ChainIdMismatchError) and not is_resumed):
             raise
         logger.warning("%s", error)
 
@@ -170,7 +170,7 @@ def main(descriptor: int) -> None:
             config = load_config(options.config_path)
         _configure_logging(options, "supervisor", config)
         if options.pickled_config is None and not options.roles.isdisjoint({Role.COORDINATOR, Role.WORKER}):
-            asyncio.run(_check_endpoints(config, options.requires_endpoint))
+            asyncio.run(_check_endpoints(config, options.requires_endpoint, options.is_resumed))
     except ChainfillError as error:
         connection.send(ConfigRejected(str(error)))
         return

@@ -103,7 +103,9 @@ async def _run_deployment(options: SupervisorOptions, plan_deployment: Callable[
         await _check_ports(plan)
     roles = frozenset().union(*(plan.roles for plan in plans if not options.stores_only))
     requires_endpoint = deployment.is_self_contained and not is_resumed
-    forks = ForkClient(Initialize(options.config_path, roles, options.is_json_log, requires_endpoint))
+    forks = ForkClient(
+        Initialize(options.config_path, roles, options.is_json_log, requires_endpoint, is_resumed)
+    )
 
     # The stack unwinds in reverse: the indexer stops while its stores still run.
     async with contextlib.AsyncExitStack() as cleanup:

@@ -98,10 +98,9 @@ class _Batch:
         return 0 if block == "earliest" else int(block, 16)
 
     def _find_block(self, block_hash: str) -> int:
-        expected = bytes.fromhex(block_hash[2:])
-        for block in reversed(self._chain.reader.replica.state.blocks):
-            if block.hash == expected:
-                return block.number
+        header_chain = self._chain.reader.replica.state.header_chain
+        if (number := header_chain.find_number(bytes.fromhex(block_hash[2:]))) is not None:
+            return number
         raise UnavailableError(f"blockHash {block_hash} is not a recent block of the indexed branch.")
 
     async def _scan_logs(

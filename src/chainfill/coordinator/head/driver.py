@@ -9,28 +9,34 @@ from collections.abc import Callable
 from typing import Any
 
 from chainfill.coordinator.committer import Committer
-from chainfill.coordinator.head.finality import FinalityCheck
-from chainfill.coordinator.head.follower import (
+from chainfill.coordinator.head.commands import (
+    CheckChainId,
     Command,
     Commit,
+    FetchAncestors,
     FetchHeaders,
-    HeadFollower,
+    FetchHeadersByHash,
     IndexBlocks,
     Observation,
+    ReadAcceptedHash,
 )
+from chainfill.coordinator.head.finality import FinalityCheck
+from chainfill.coordinator.head.follower import HeadFollower
 from chainfill.coordinator.head.indexer import build_head_records
+from chainfill.coordinator.head.network_guard import NetworkGuard
 from chainfill.coordinator.head.poll_schedule import MAX_LIVE_POLL_SECONDS, ROUND_TRIPS_PER_POLL, PollSchedule
 from chainfill.coordinator.head.prefetcher import MAX_HEADER_COUNT, HeadPrefetcher
 from chainfill.coordinator.record_prefixes import add_reorg_prefixes
 from chainfill.metastore.chain_state import ChainState
-from chainfill.metastore.manifest import ManifestEntry, RecordKind, ReportHead
+from chainfill.metastore.manifest import DiscardFetches, ManifestEntry, RecordKind, ReportHead
 from chainfill.metastore.operations import Reorg
+from chainfill.metastore.preconditions.branch import WRONG_NETWORK_ADVICE
 from chainfill.metastore.replica import ChainReplica
 from chainfill.model.config.model import ChainConfig, ChainDefinition
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.client import BlockHeader, ChainClient, RpcTransport
 from chainfill.rpc.endpoints.local_permits import LocalPermitSource
-from chainfill.rpc.errors import RpcError
+from chainfill.rpc.errors import ChainIdMismatchError, RpcError, UnsupportedTagError
 from chainfill.rpc.log_filter import build_head_filter
 from chainfill.storage import BlobStore, CorruptObjectError, MissingObjectError, ObjectStoreError
 from chainfill.storage.child_index import ChildIndex
@@ -46,6 +52,8 @@ FAILING_POLL_SECONDS = 60.0
 Each of its steps holds up the other endpoints, and its head may outrank theirs in every poll.
 """
 STALL_SECONDS = 5.0
+CHAIN_ID_SECONDS = 1.0
+"""New blocks need a chain id this recent: a fork of the chain may continue the stored branch."""
 MAX_PREFETCH_SECONDS = 8.0
 """Under a rate limit, more headers at once would delay the head report until readers see a stall."""
 MAX_INLINE_BLOB_BYTES = 256 << 10
@@ -78,24 +86,30 @@ class HeadDriver:
         self._permits = permits
         self._has_scheduler_backlog = has_backlog
         self._client = ChainClient(chain, transport, permits)
-        self._follower = HeadFollower(self._state, len(chain.endpoints))
+        self._follower = HeadFollower(self._state, [endpoint.label for endpoint in chain.endpoints])
+        self.network_guard = NetworkGuard(
+            self._state, self._client, permits, lambda: committer.commit(lambda: [DiscardFetches()])
+        )
         self._lock = asyncio.Lock()
         self._last_error: str | None = None
         self._success_time = time.monotonic()
         self._poll_request_time = float("-inf")
         self._prefetcher = HeadPrefetcher(self._state, self._client)
         self._schedules = [PollSchedule() for _ in chain.endpoints]
-        self._checked_endpoints: set[int] = set()
+        self._chain_id_times: dict[int, float] = {}
+        """By endpoint, when it last reported the right chain id, unless it has reported another since."""
         self._finality_checks: dict[int, tuple[int, FinalityCheck]] = {}
         """By endpoint, the branch epoch and the result of a check that the follower has not seen."""
         self._was_following = True
+        self._has_finality_warning = False
 
     def request_poll(self) -> None:
         """A worker has seen something that the stored branch may explain."""
         self._poll_request_time = time.monotonic()
 
     def get_stall_reason(self) -> str | None:
-        return self._last_error if time.monotonic() - self._success_time > STALL_SECONDS else None
+        is_failing = time.monotonic() - self._success_time > STALL_SECONDS
+        return (self._last_error if is_failing else None) or self.network_guard.get_stall_reason()
 
     async def fetch_stored_logs(
         self, definition: ChainDefinition, first_block: int, last_block: int
@@ -122,6 +136,7 @@ class HeadDriver:
             async with asyncio.TaskGroup() as group:
                 for endpoint_index in range(len(self._chain.endpoints)):
                     group.create_task(self._start_polls(group, endpoint_index))
+                group.create_task(self.network_guard.run())
                 group.create_task(self._preload_children())
 
     def _has_backlog(self) -> bool:
@@ -143,17 +158,29 @@ class HeadDriver:
         definition = self._state.definition
         return definition is not None and self._follower.can_index(definition) and not self._has_backlog()
 
+    def _needs_confirmation(self) -> bool:
+        """Whether workers have saved readable blocks that are not finalized."""
+        state = self._state
+        finalized_block = state.finalized_block or 0
+        if state.definition is None or finalized_block >= (state.backfill_end_block or 0):
+            return False
+        return finalized_block < (state.get_watermark(state.definition) or 0)
+
     def _get_poll_interval(self, endpoint_index: int) -> float:
         schedule = self._schedules[endpoint_index]
         has_alternative = any(not other.failure_count for other in self._schedules)
         if schedule.failure_count >= MIN_FAILED_STEP_COUNT and has_alternative:
             return FAILING_POLL_SECONDS
+        view = self._follower.views[endpoint_index]
+        if view.rejection_reason and time.monotonic() - (view.conflict_time or 0) > STALL_SECONDS:
+            return IDLE_POLL_SECONDS
         if self._state.tip is None or self._is_following():
             return schedule.get_live_interval(len(self._schedules))
-        has_conflict = self._follower.views[endpoint_index].conflict_time is not None
+        has_conflict = view.conflict_time is not None
         if time.monotonic() < self._poll_request_time + IDLE_POLL_SECONDS:
             return MAX_LIVE_POLL_SECONDS
         is_urgent = schedule.failure_count or has_conflict or not self._has_backlog()
+        is_urgent = is_urgent or self._needs_confirmation()
         return IDLE_POLL_SECONDS if is_urgent else BACKFILL_POLL_SECONDS
 
     def _get_rate(self, endpoint_index: int) -> float:
@@ -183,7 +210,8 @@ class HeadDriver:
             finality_task = None
             # The first catch-up must know which blocks are finalized, since those need no headers.
             is_resuming = is_following and not self._was_following
-            if self._state.tip is None or is_resuming or schedule.is_finality_due(is_following, rate):
+            is_starting = self._state.tip is None or self._follower.finality.is_undecided(endpoint_index)
+            if is_starting or is_resuming or schedule.is_finality_due(is_following, rate):
                 schedule.finality_time = math.inf
                 finality_task = group.create_task(self._check_finality(endpoint_index, schedule.start_time))
             # A live poll does not wait for the check, since the next one can take the result.
@@ -192,18 +220,21 @@ class HeadDriver:
             group.create_task(poll).add_done_callback(finish_poll)
 
     async def _check_finality(self, endpoint_index: int, start_time: float) -> None:
-        epoch, header = self._state.branch_epoch, None
-        with contextlib.suppress(RpcError):
+        epoch, check = self._state.branch_epoch, FinalityCheck(None)
+        try:
             if self._state.definitions[-1].finality_depth is None:
-                header = await self._client.get_header("finalized", endpoint_index)
-        self._finality_checks[endpoint_index] = epoch, FinalityCheck(header)
+                check = FinalityCheck(await self._client.get_finalized_tag(endpoint_index))
+        except RpcError as error:
+            check = FinalityCheck(None, isinstance(error, UnsupportedTagError))
+        self._finality_checks[endpoint_index] = epoch, check
         self._schedules[endpoint_index].finality_time = start_time
 
     async def _poll_head(
         self, endpoint_index: int, start_time: float, finality_task: asyncio.Task[None] | None
     ) -> None:
         schedule = self._schedules[endpoint_index]
-        if schedule.pending_count > 1 and schedule.sequence == self._state.sequence:
+        is_overlapping = schedule.pending_count > 1 and schedule.sequence == self._state.sequence
+        if is_overlapping or (self._needs_confirmation() and not self._is_following()):
             await self._committer.commit(self._repeat_head_report)
         sequence, epoch = self._state.sequence, self._state.branch_epoch
         schedule.sequence = sequence
@@ -229,7 +260,13 @@ class HeadDriver:
     ) -> bool:
         """Return whether the step has rolled the chain back."""
         schedule = self._schedules[endpoint_index]
-        branch = [] if head is None else await self._prefetch_blocks(head, finality, endpoint_index)
+        branch: list[BlockHeader] = []
+        if head is not None:
+            branch, has_right_id = await asyncio.gather(
+                self._prefetch_blocks(head, finality, endpoint_index),
+                self._recheck_chain_id(head, endpoint_index),
+            )
+            head = head if has_right_id else None
         if epoch == self._state.branch_epoch:
             schedule.ready_time = max(schedule.ready_time, start_time)
         async with self._lock:
@@ -259,15 +296,37 @@ class HeadDriver:
         report = self._state.head_report
         return [] if report is None else [ReportHead(report.head_block, None, report.after_sequence)]
 
+    async def _check_chain_id(self, endpoint_index: int) -> None:
+        start_time = time.monotonic()
+        try:
+            await self._client.check_chain_id(endpoint_index)
+        except ChainIdMismatchError as error:
+            self._chain_id_times.pop(endpoint_index, None)
+            self._follower.views[endpoint_index].head = None
+            self.network_guard.request_check(endpoint_index)
+            raise ChainIdMismatchError(f"{error}. {WRONG_NETWORK_ADVICE}") from None
+        self._chain_id_times[endpoint_index] = start_time
+
+    async def _recheck_chain_id(self, head: BlockHeader, endpoint_index: int) -> bool:
+        """Return False if a new head comes from another chain. A failed call does not stop the head."""
+        age = time.monotonic() - self._chain_id_times.get(endpoint_index, -math.inf)
+        if age > CHAIN_ID_SECONDS and head.hash != self._state.header_chain.get_hash(head.number):
+            try:
+                await self._check_chain_id(endpoint_index)
+            except RpcError as error:
+                self._last_error = f"cannot follow the head: {error}"
+        return endpoint_index in self._chain_id_times
+
     async def _fetch_head(self, endpoint_index: int) -> BlockHeader | None:
         try:
-            if endpoint_index not in self._checked_endpoints:
-                await self._client.check_chain_id(endpoint_index)
-                self._checked_endpoints.add(endpoint_index)
+            if endpoint_index not in self._chain_id_times:
+                await self._check_chain_id(endpoint_index)
             head = await self._client.get_header("latest", endpoint_index)
         except RpcError as error:
             self._last_error = f"cannot follow the head: {error}"
             return None
+        if head is not None and head.number < (self._state.backfill_end_block or 0):
+            self.network_guard.request_check(endpoint_index)
         self._schedules[endpoint_index].latency = self._client.get_head_latency(endpoint_index)
         return head
 
@@ -277,6 +336,8 @@ class HeadDriver:
         """Return the hash-linked headers that end with `head`, once their logs are fetched too."""
         self._prefetcher.add_header(head)
         if not self._is_following() or not self._follower.list_current_definitions(head.number):
+            return [head]
+        if self._follower.views[endpoint_index].rejection_reason:
             return [head]
         if finality and finality.header and self._follower.is_far_behind(finality.header.number):
             return [head]
@@ -305,17 +366,36 @@ class HeadDriver:
         except RpcError as error:
             self._last_error = f"cannot follow the head: {error}"
             return False
-        has_conflict = self._follower.views[observation.endpoint_index].conflict_time is not None
-        reason = "it is on another branch" if has_conflict else None
-        self._permits.set_endpoint_excluded(self._chain.definition.name, observation.endpoint_index, reason)
-        if observation.head is not None and not has_conflict:
+        view = self._follower.views[observation.endpoint_index]
+        reason = view.rejection_reason or (None if view.conflict_time is None else "it is on another branch")
+        self.network_guard.set_head_conflict(observation.endpoint_index, reason)
+        if observation.head is not None and reason is None:
             self._last_error, self._success_time = None, time.monotonic()
+        elif observation.head is not None and view.rejection_reason:
+            self._last_error = f"cannot follow the head: {view.label}: {view.rejection_reason}"
+        self._log_finality_warning()
         return True
+
+    def _log_finality_warning(self) -> None:
+        warning = self._state.get_finality_warning()
+        if warning and not self._has_finality_warning:
+            logger.warning("Chain %s: %s", self._chain.definition.name, warning)
+        self._has_finality_warning = warning is not None
 
     async def _execute(self, command: Command, observation: Observation, branch: list[BlockHeader]) -> Any:
         endpoint_index = observation.endpoint_index
         match command:
-            case FetchHeaders(blocks):
+            case FetchHeaders(blocks, None):
+                return await self._prefetcher.fetch_headers(blocks, endpoint_index)
+            case FetchHeaders(blocks, int(other_index)):
+                return await self._client.get_headers(blocks, other_index)
+            case FetchHeadersByHash(hashes):
+                return await self._client.get_headers_by_hash(hashes, endpoint_index)
+            case CheckChainId():
+                return await self._check_chain_id(endpoint_index)
+            case ReadAcceptedHash():
+                return await self._replica.read_accepted_hash()
+            case FetchAncestors(blocks):
                 headers = {header.number: header for header in branch}
                 if all(number in headers for number in blocks):
                     return [headers[number] for number in blocks]

@@ -11,15 +11,25 @@ from chainfill.rpc.client import BlockHeader
 
 ADVANCE_TOLERANCE_SECONDS = 2.0
 """Healthy endpoints show a block at slightly different times."""
+STOPPED_SECONDS = 30.0
+"""An endpoint that shows no new block while another advances for this long has stopped."""
+AGREEMENT_SECONDS = 15.0
+"""Longer than any poll interval of a healthy endpoint."""
 
 
 @dataclass
 class EndpointView:
+    label: str
     head: BlockHeader | None = None
+    first_head_time: float = float("inf")
     has_been_polled: bool = False
     advance_time: float = float("-inf")
     conflict_time: float | None = None
     """Since when the endpoint has shown another hash at a stored height in every poll."""
+    agreement_time: float = float("-inf")
+    """When it last showed a stored hash at or above the finalized block."""
+    rejection_reason: str | None = None
+    """Why its history is not followed. It may be that of another network."""
     seen_hashes: deque[bytes] = field(default_factory=lambda: deque(maxlen=64))
 
     def observe(self, head: BlockHeader | None, is_outdated: bool, now: float) -> None:
@@ -27,6 +37,7 @@ class EndpointView:
         self.has_been_polled = True
         if head is None:
             return
+        self.first_head_time = min(self.first_head_time, now)
         # A load balancer that alternates between two stuck backends does not advance.
         if head.hash not in self.seen_hashes:
             self.seen_hashes.append(head.hash)
@@ -34,7 +45,19 @@ class EndpointView:
                 self.advance_time = now
         self.head = head
 
+    def has_stopped(self, other: "EndpointView") -> bool:
+        return other.advance_time > max(self.advance_time, self.first_head_time) + STOPPED_SECONDS
+
+    def contradicts(self, forked: "EndpointView", now: float) -> bool:
+        """Whether this endpoint is healthy and has stored blocks that `forked` has replaced."""
+        assert forked.conflict_time is not None
+        if self.conflict_time is not None or now - self.agreement_time > AGREEMENT_SECONDS:
+            return False
+        return now - forked.conflict_time < STOPPED_SECONDS or not self.has_stopped(forked)
+
     def is_stale_relative_to(self, other: "EndpointView") -> bool:
+        if other.rejection_reason is not None:
+            return False
         if self.head is None or other.head is None or other.head.hash == self.head.hash:
             return False
         if other.advance_time > self.advance_time + ADVANCE_TOLERANCE_SECONDS:

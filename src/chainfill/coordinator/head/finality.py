@@ -1,44 +1,77 @@
-"""Chooses between the `finalized` tag and a depth. No I/O and no clock."""
+"""Decides which block is finalized, and through which block workers fetch ranges. No I/O and no clock.
+
+Rules:
+
+- A configured `finality_depth` decides alone.
+- Once the `finalized` tag has worked, the log says so, and a depth never replaces it.
+- The default depth applies only if every endpoint keeps rejecting the tag as an invalid parameter. A failed
+  call, null and "block not found" are no evidence: a node that knows the tag sends those too.
+- Where finality is unknown or stuck, workers still fetch all but the newest blocks, which stay unfinalized.
+"""
 
 from typing import NamedTuple
 
-from chainfill.rpc.client import BlockHeader
+from chainfill.metastore.chain_state import ChainState
+from chainfill.metastore.header_chain import MAX_UNFINALIZED_BLOCKS
+from chainfill.metastore.manifest import FinalityMode
+from chainfill.model.config.model import DEFAULT_FINALITY_DEPTH
+from chainfill.rpc.headers import BlockHeader
 
-DEFAULT_FINALITY_DEPTH = 256
-FINALITY_TAG_GRACE_SECONDS = 600.0
-"""A tag that has worked may fail for this long before the depth, which may be too shallow, replaces it."""
-MIN_FINALITY_TAG_FAILURES = 4
-"""A transient error looks like an unsupported tag, and finality can't be taken back."""
+MIN_FAILED_CHECKS = 4
+"""One backend behind a URL may lack the tag, and finality can't be taken back."""
 
 
 class FinalityCheck(NamedTuple):
     header: BlockHeader | None
     """Of the `finalized` tag. None if the tag failed, or if `finality_depth` replaces it."""
+    is_unsupported: bool = False
 
 
 class FinalizedBlock(NamedTuple):
     number: int
     hash: bytes | None
     """None if the block follows from a depth."""
+    mode: FinalityMode
+
+
+class Finality(NamedTuple):
+    finalized: FinalizedBlock | None
+    backfill_end_block: int
 
 
 class FinalityResolver:
-    def __init__(self) -> None:
-        self._tag_time = float("-inf")
+    def __init__(self, state: ChainState, endpoint_count: int) -> None:
+        self._state = state
+        self._rejection_counts = [0] * endpoint_count
         self._failure_count = 0
 
-    def resolve_block(
-        self, check: FinalityCheck, head_block: int, depth: int | None, now: float
-    ) -> FinalizedBlock | None:
-        if depth is None:
-            if check.header is not None:
-                self._tag_time, self._failure_count = now, 0
-                return FinalizedBlock(check.header.number, check.header.hash)
-            self._failure_count += 1
-            if (
-                self._failure_count < MIN_FINALITY_TAG_FAILURES
-                or now - self._tag_time < FINALITY_TAG_GRACE_SECONDS
-            ):
-                return None
-            depth = DEFAULT_FINALITY_DEPTH
-        return FinalizedBlock(max(0, head_block - depth), None)
+    def is_undecided(self, endpoint_index: int) -> bool:
+        """Whether a few more checks of this endpoint may start finality by depth."""
+        return 0 < self._rejection_counts[endpoint_index] < MIN_FAILED_CHECKS
+
+    def record_check(self, endpoint_index: int, check: FinalityCheck) -> None:
+        counts = self._rejection_counts
+        counts[endpoint_index] = 0 if check.header else counts[endpoint_index] + check.is_unsupported
+        self._failure_count += check.header is None
+
+    def resolve_finality(self, check: FinalityCheck, head_block: int) -> Finality | None:
+        """Return None while the first checks fail, since the next one may place the backfill's end better."""
+        finalized = self._find_finalized_block(check, head_block)
+        number = max(finalized.number if finalized else -1, self._state.finalized_block or -1)
+        if number < 0 and self._failure_count < MIN_FAILED_CHECKS:
+            return None
+        if number < 0 or (head_block - number > MAX_UNFINALIZED_BLOCKS and self._get_depth() is None):
+            number = max(0, head_block - DEFAULT_FINALITY_DEPTH)
+        return Finality(finalized, number)
+
+    def _find_finalized_block(self, check: FinalityCheck, head_block: int) -> FinalizedBlock | None:
+        if (depth := self._get_depth()) is not None:
+            return FinalizedBlock(max(0, head_block - depth), None, FinalityMode.CONFIGURED_DEPTH)
+        if check.header is not None:
+            return FinalizedBlock(check.header.number, check.header.hash, FinalityMode.TAG)
+        if self._state.finality_mode is FinalityMode.TAG or min(self._rejection_counts) < MIN_FAILED_CHECKS:
+            return None
+        return FinalizedBlock(max(0, head_block - DEFAULT_FINALITY_DEPTH), None, FinalityMode.DEFAULT_DEPTH)
+
+    def _get_depth(self) -> int | None:
+        return self._state.definitions[-1].finality_depth

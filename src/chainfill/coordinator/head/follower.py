@@ -6,34 +6,46 @@ Rules:
 
 - Only a different hash at a known height proves a reorg. A lower head proves and confirms nothing.
 - A rollback is committed as soon as the ancestor is known, before any log of the new branch is fetched.
-- A block is appended only if its parent hash is the tip's hash, and its logs are requested by hash.
+- A block is appended only if `LinkVerifier` finds that it follows the tip, and its logs have its hash.
 - Finalized blocks that the follower has not reached go to the workers: it raises the base above them.
 - While the workers have a backlog nobody can read the head, so the follower only tracks finality.
 """
 
 import contextlib
-from collections import deque
-from collections.abc import Generator, Sequence
-from dataclasses import dataclass
-from typing import Any, TypeVar
+from collections.abc import Sequence
 
+from chainfill.coordinator.head.block_search import fetch_retained_header, find_first_header
+from chainfill.coordinator.head.commands import (
+    Commit,
+    FetchAncestors,
+    InconsistentEndpointError,
+    IndexBlocks,
+    Observation,
+    Steps,
+    fetch_headers,
+    require_headers,
+)
 from chainfill.coordinator.head.endpoint_views import EndpointView
-from chainfill.coordinator.head.finality import FinalityCheck, FinalityResolver, FinalizedBlock
+from chainfill.coordinator.head.finality import Finality, FinalityResolver
+from chainfill.coordinator.head.link_verifier import LinkVerifier
+from chainfill.coordinator.head.reorg_planner import ReorgPlanner
 from chainfill.coordinator.scheduling.gaps import Gap, find_gap, list_timelines
 from chainfill.metastore.chain_state import ChainState
+from chainfill.metastore.header_chain import RETAINED_HASH_COUNT
 from chainfill.metastore.manifest import (
-    REORG_REASON,
+    AddCheckpoint,
     AppendBlocks,
     BlockId,
     ManifestEntry,
     RecordKind,
     ReportHead,
+    SetBase,
     SetEndBlock,
 )
-from chainfill.metastore.operations import Append, FetchContext, Finalize, Operation, Reorg
+from chainfill.metastore.operations import Append, FetchContext, Finalize, Operation
 from chainfill.model.config.model import MAX_BLOCK, ChainDefinition
-from chainfill.rpc.client import BlockHeader
 from chainfill.rpc.errors import RpcError
+from chainfill.rpc.headers import BlockHeader
 
 INITIAL_BLOCKS_PER_STEP = 16
 """Only a failure makes a step smaller, since each step costs about five calls besides its headers."""
@@ -47,67 +59,18 @@ PENDING_BLOCKS_PER_STEP = 16
 MAX_FOLLOWER_LAG_BLOCKS = 32
 MAX_BACKFILL_LAG_BLOCKS = 512
 """The base rises in such steps during a backfill: each step costs tasks, and discovery has to reach it."""
-CONFLICT_SECONDS = 1.5
-"""How long an endpoint must insist on a branch that was abandoned, or on a change below finality."""
-SEARCH_FANOUT = 8
-
-Result = TypeVar("Result")
-
-
-@dataclass(frozen=True)
-class Observation:
-    endpoint_index: int
-    head: BlockHeader | None
-    """None when the poll failed."""
-    after_sequence: int
-    branch_epoch: int
-    """Both as committed when the poll started."""
-    monotonic_time: float
-    unix_time: float
-    finality: FinalityCheck | None
-    """None when no check was due."""
-
-
-@dataclass(frozen=True)
-class FetchHeaders:
-    """Result: a header or None for each block."""
-
-    blocks: Sequence[int]
-
-
-@dataclass(frozen=True)
-class IndexBlocks:
-    """Result: the records of the gap."""
-
-    definition: ChainDefinition
-    gap: Gap
-    headers: list[BlockHeader]
-
-
-@dataclass(frozen=True)
-class Commit:
-    """Refused if the branch epoch has changed since the observation."""
-
-    operations: list[Operation]
-
-
-Command = FetchHeaders | IndexBlocks | Commit
-Steps = Generator[Command, Any, Result]
-
-
-class InconsistentEndpointError(RpcError):
-    """The answers of one poll come from different branches or backends. The next poll starts over."""
 
 
 class HeadFollower:
-    def __init__(self, state: ChainState, endpoint_count: int) -> None:
-        self.views = [EndpointView() for _ in range(endpoint_count)]
+    def __init__(self, state: ChainState, endpoint_labels: Sequence[str]) -> None:
+        self.views = [EndpointView(label) for label in endpoint_labels]
         self.is_behind = False
         """More blocks can be fetched at once, with no wait for the next poll."""
+        self.finality = FinalityResolver(state, len(self.views))
         self._state = state
         self._step_size = INITIAL_BLOCKS_PER_STEP
-        self._finality = FinalityResolver()
-        self._abandoned_hashes: deque[bytes] = deque(maxlen=2048)
+        self._links = LinkVerifier(state)
+        self._reorgs = ReorgPlanner(state, self.views)
 
     def can_index(self, definition: ChainDefinition) -> bool:
         """Blocks above the base can be filtered only when all children through the base are known."""
@@ -154,48 +117,70 @@ class HeadFollower:
         if not all(other.has_been_polled for other in self.views):
             self.is_behind = state.tip is None
             return
-        is_outranked = any(view.is_stale_relative_to(other) for other in self.views)
-        finalized = None
-        if observation.finality is not None and not is_outranked:
-            depth, now = state.definitions[-1].finality_depth, observation.monotonic_time
-            finalized = self._finality.resolve_block(observation.finality, head.number, depth, now)
+        is_stale = any(view.is_stale_relative_to(other) for other in self.views)
+        finality = None
+        if observation.finality is not None:
+            self.finality.record_check(observation.endpoint_index, observation.finality)
+            finality = None if is_stale else self.finality.resolve_finality(observation.finality, head.number)
         report = ReportHead(head.number, None, observation.after_sequence)
-        tip = state.tip
-        if tip is None:
-            if finalized is not None:
-                yield Commit([*(yield from self._jump_to_finalized(finalized)), report])
+        if (tip := state.tip) is None:
+            if finality is not None and (yield from self._reorgs.check_first_endpoint(observation)):
+                yield Commit([*(yield from self._extend_backfill(head, finality)), report])
             return
 
-        if finalized is not None and finalized.number > head.number:
-            finalized = None  # The head is the older of the two, and may be on an abandoned branch.
-        height = min(head.number, tip.number)
-        stored_hash = state.get_block_hash(height)
-        if stored_hash is None:
-            return
-        is_far_behind = finalized is not None and self.is_far_behind(finalized.number, is_following)
+        if finality is not None and finality.backfill_end_block > head.number:
+            finality = None  # The head is the older of the two, and may be on an abandoned branch.
+        is_far_behind = finality is not None and self.is_far_behind(finality.backfill_end_block, is_following)
         headers: list[BlockHeader] = []
-        if is_following and not is_far_behind and not is_outranked:
+        if is_following and not (is_far_behind or is_stale or view.rejection_reason):
             headers = yield from self._fetch_new_headers(head)
-        current_hash = headers[0].parent_hash if headers else (yield from _fetch_hash(head, height))
-        if current_hash != stored_hash:
-            if view.conflict_time is None:
-                view.conflict_time = observation.monotonic_time
-            if not is_outranked:
-                yield from self._handle_conflict(observation, BlockId(height, current_hash))
+        if not (yield from self._check_branch(observation, headers, is_stale)):
             return
-        view.conflict_time = None
-        if is_outranked or head.number < tip.number:
+        if is_stale or head.number < tip.number:
             return
 
         yield from self._save_end_block_hash()
         if is_far_behind:
-            assert finalized is not None
-            jump = yield from self._jump_to_finalized(finalized)
-            yield Commit([*jump, report])
+            assert finality is not None
+            yield Commit([*(yield from self._extend_backfill(head, finality)), report])
         elif is_following:
-            yield from self._extend(observation, headers, finalized)
+            yield from self._links.verify_links(
+                headers, observation.endpoint_index, observation.monotonic_time
+            )
+            yield from self._extend(observation, headers, finality)
         else:
-            yield Commit([*self._advance_finality(finalized, []), report])
+            report = ReportHead(head.number, tip.number, observation.after_sequence)
+            yield Commit([*self._advance_finality(head, finality, []), report])
+
+    def _check_branch(
+        self, observation: Observation, headers: list[BlockHeader], is_stale: bool
+    ) -> Steps[bool]:
+        """Tell whether the endpoint is on the stored branch. If it is not, a reorg may be committed."""
+        state, head, view = self._state, observation.head, self.views[observation.endpoint_index]
+        assert head is not None
+        height = min(head.number, state.blocks[-1].number)
+        if (stored_hash := state.get_block_hash(height)) is None:
+            return False
+        child = headers[0] if headers else head
+        if head.number == height:
+            block_hash = head.hash
+        elif (child.number, child.parent_hash) == (height + 1, stored_hash):
+            block_hash = stored_hash
+        else:
+            block_hash = yield from _fetch_hash(height)
+        conflict: BlockId | None = BlockId(height, block_hash)
+        if block_hash == stored_hash:
+            conflict = yield from self._links.find_conflict(head.number)
+        if conflict is None:
+            view.conflict_time = view.rejection_reason = None
+            if height >= (state.finalized_block or 0):
+                view.agreement_time = observation.monotonic_time
+            return True
+        if view.conflict_time is None:
+            view.conflict_time = observation.monotonic_time
+        if not is_stale:
+            self.is_behind = yield from self._reorgs.resolve_conflict(observation, conflict)
+        return False
 
     def _save_end_block_hash(self) -> Steps[None]:
         """A lowered `end_block` may have no stored hash. After a failure the next poll retries."""
@@ -204,7 +189,7 @@ class HeadFollower:
         if end_block is None or end_block > state.blocks[-1].number or state.get_watermark_hash(end_block):
             return
         with contextlib.suppress(RpcError):
-            (header,) = yield from _fetch_headers([end_block])
+            (header,) = yield from fetch_headers([end_block])
             yield Commit([SetEndBlock(BlockId(end_block, header.hash))])
 
     def _is_outdated(self, head: BlockHeader) -> bool:
@@ -215,30 +200,38 @@ class HeadFollower:
             and self._state.get_block_hash(head.number) in (None, head.hash)
         ):
             return True
-        return head.hash in self._abandoned_hashes
+        return head.hash in self._reorgs.abandoned_hashes
 
-    def _jump_to_finalized(self, finalized: FinalizedBlock) -> Steps[list[Operation]]:
-        number, block_hash = finalized
-        if block_hash is None or number > self._get_end_block():
-            number = min(number, self._get_end_block())
-            block_hash = (yield from _fetch_headers([number]))[0].hash
-        return [Finalize(number, BlockId(number, block_hash))]
+    def _extend_backfill(self, head: BlockHeader, finality: Finality) -> Steps[list[Operation]]:
+        """Hand the blocks through `finality.backfill_end_block` to the workers, and start a new run there."""
+        tip, finalized = self._state.tip, finality.finalized
+        number = min(finality.backfill_end_block, self._get_end_block())
+        operations: list[Operation] = []
+        if header := (yield from fetch_retained_header(number)):
+            base = BlockId(number, header.hash)
+            if checkpoint := (yield from fetch_retained_header(max(0, number - RETAINED_HASH_COUNT))):
+                operations.append(AddCheckpoint(BlockId(checkpoint.number, checkpoint.hash)))
+        elif tip is None and not (finalized and finalized.hash and finalized.number == number):
+            first = yield from find_first_header(number, head)
+            base = BlockId(first.number - 1, first.parent_hash)
+        else:
+            raise InconsistentEndpointError(f"block {number} is not available")
+        # No parent hash links the new run to the old one, so the branch must be the same afterwards.
+        is_changed = finalized and finalized.number == base.number and finalized.hash not in (None, base.hash)
+        if is_changed or (tip is not None and (yield from _fetch_hash(tip.number)) != tip.hash):
+            raise InconsistentEndpointError(f"block {base.number} changed during the poll")
+        operations.append(SetBase(base, header is None or header.is_skipped))
+        return operations + self._finalize_blocks(head, finality, {base.number: base.hash})
 
     def _fetch_new_headers(self, head: BlockHeader) -> Steps[list[BlockHeader]]:
         first_block = self._state.blocks[-1].number + 1
         last_block = min(head.number, self._get_end_block(), first_block + self._step_size - 1)
-        if last_block < first_block:
-            return []
-        headers = yield from _fetch_headers(range(first_block, min(last_block + 1, head.number)))
-        if last_block == head.number:
-            headers.append(head)
-        for index in range(1, len(headers)):
-            if headers[index].parent_hash != headers[index - 1].hash:
-                raise InconsistentEndpointError(f"block {headers[index].number} does not follow its parent")
-        return headers
+        numbers = range(first_block, min(last_block + 1, head.number))
+        headers = require_headers(numbers, (yield FetchAncestors(numbers))) if numbers else []
+        return [*headers, head] if first_block <= last_block == head.number else headers
 
     def _extend(
-        self, observation: Observation, headers: list[BlockHeader], finalized: FinalizedBlock | None
+        self, observation: Observation, headers: list[BlockHeader], finality: Finality | None
     ) -> Steps[None]:
         assert observation.head is not None
         state = self._state
@@ -254,7 +247,7 @@ class HeadFollower:
                 operations += yield from self._index_gap(*work, headers)
             except RpcError as error:
                 failure = error
-        yield Commit(operations + self._advance_finality(finalized, headers))
+        yield Commit(operations + self._advance_finality(observation.head, finality, headers))
         if failure is not None:
             raise failure
         if work is not None and work[0] is state.definition:
@@ -291,7 +284,7 @@ class HeadFollower:
     ) -> Steps[list[Operation]]:
         state = self._state
         context = FetchContext(definition.version, state.branch_epoch, gap.last_block)
-        stored = yield from _fetch_headers(
+        stored = yield from fetch_headers(
             range(gap.first_block, min(gap.last_block, state.blocks[-1].number) + 1)
         )
         if any(header.hash != state.get_block_hash(header.number) for header in stored):
@@ -302,81 +295,46 @@ class HeadFollower:
         records: list[ManifestEntry] = yield IndexBlocks(definition, gap, headers)
         return [Append(record, context, is_head=True) for record in records]
 
+    def _finalize_blocks(
+        self, head: BlockHeader, finality: Finality, new_hashes: dict[int, bytes]
+    ) -> list[Operation]:
+        """`new_hashes` are those that the same log entry adds."""
+        state = self._state
+        if finality.finalized is None:
+            return []
+        number, block_hash, mode = finality.finalized
+        if block_hash and (new_hashes.get(number) or state.get_block_hash(number)) not in (None, block_hash):
+            return []
+        tip_number = max(new_hashes) if new_hashes else state.blocks[-1].number
+        finalized_block = max(min(number, tip_number), state.finalized_block or 0)
+        if finalized_block == state.finalized_block and mode <= state.finality_mode:
+            return []
+        return [
+            Finalize(finalized_block, mode, head.number, block_hash if number == finalized_block else None)
+        ]
+
     def _advance_finality(
-        self, finalized: FinalizedBlock | None, new_headers: list[BlockHeader]
+        self, head: BlockHeader, finality: Finality | None, new_headers: list[BlockHeader]
     ) -> list[Operation]:
         state = self._state
-        assert state.backfill_end_block is not None and state.finalized_block is not None
+        assert state.backfill_end_block is not None
         new_hashes = {header.number: header.hash for header in new_headers}
-
-        def get_hash(number: int) -> bytes | None:
-            return new_hashes.get(number) or state.get_block_hash(number)
-
-        finalized_block = state.finalized_block
-        if finalized is not None:
-            number, block_hash = finalized
-            if block_hash is None or get_hash(number) in (None, block_hash):
-                finalized_block = max(
-                    finalized_block, min(number, state.blocks[-1].number + len(new_headers))
-                )
+        operations: list[Operation] = []
+        last_block = state.finalized_block or 0
+        if finality is not None:
+            operations = self._finalize_blocks(head, finality, new_hashes)
+            is_stuck = finality.finalized is None or finality.finalized.number < finality.backfill_end_block
+            if operations or is_stuck:
+                last_block = min(finality.backfill_end_block, state.blocks[-1].number + len(new_headers))
         covered = min(self._find_first_missing(definition) for definition in state.definitions) - 1
         lag_limit = MAX_BACKFILL_LAG_BLOCKS if state.pending_definition else MAX_FOLLOWER_LAG_BLOCKS
-        if finalized_block - covered > lag_limit:
-            covered = finalized_block
-        backfill_end_block = min(finalized_block, covered)
-        base_hash = get_hash(backfill_end_block)
-        if backfill_end_block > state.backfill_end_block and base_hash is not None:
-            return [Finalize(finalized_block, BlockId(backfill_end_block, base_hash))]
-        return [Finalize(finalized_block)] if finalized_block > state.finalized_block else []
-
-    def _handle_conflict(self, observation: Observation, conflict: BlockId) -> Steps[None]:
-        assert observation.head is not None
-        state = self._state
-        assert state.finalized_block is not None
-        conflict_time = self.views[observation.endpoint_index].conflict_time
-        assert conflict_time is not None
-        is_persistent = observation.monotonic_time - conflict_time >= CONFLICT_SECONDS
-        tip_number = state.blocks[-1].number
-        # A lagging backend still shows the abandoned branch for a while, at a lower height.
-        if (
-            conflict.hash in self._abandoned_hashes
-            and observation.head.number < tip_number
-            and not is_persistent
-        ):
-            return
-        ancestor = yield from self._find_ancestor(observation.head, conflict.number)
-        reason = REORG_REASON
-        if ancestor.number < state.finalized_block:
-            if not is_persistent:
-                return
-            reason = (
-                f"a reorg replaced finalized block {state.finalized_block}; "
-                f"the blocks from {ancestor.number + 1} on are fetched again"
-            )
-        self._abandoned_hashes.extend(block.hash for block in state.blocks if block.number > ancestor.number)
-        yield Commit([Reorg(ancestor, reason, observation.unix_time)])
-        for view in self.views:
-            view.conflict_time = None
-        self.is_behind = True
-
-    def _find_ancestor(self, head: BlockHeader, conflict_block: int) -> Steps[BlockId]:
-        state = self._state
-        if head.number == conflict_block and state.get_block_hash(head.number - 1) == head.parent_hash:
-            return BlockId(head.number - 1, head.parent_hash)
-        ancestor = yield from _search_ancestor(
-            [block for block in state.blocks if block.number <= conflict_block]
-        )
-        if ancestor is not None and ancestor.number == conflict_block:
-            raise InconsistentEndpointError(f"block {conflict_block} changed during the poll")
-        if ancestor is None:
-            limit = min(conflict_block, state.blocks[0].number)
-            hashes = {
-                record.last_block: record.last_block_hash
-                for record in state.records.values()
-                if record.last_block < limit and record.id not in state.unverified_records
-            }
-            ancestor = yield from _search_ancestor([BlockId(*entry) for entry in sorted(hashes.items())])
-        return ancestor or BlockId(0, (yield from _fetch_headers([0]))[0].hash)
+        if last_block - covered <= lag_limit:
+            last_block = min(last_block, covered)
+        if last_block > state.backfill_end_block:
+            block_hash = new_hashes.get(last_block) or state.get_block_hash(last_block)
+            assert block_hash is not None
+            operations.append(SetBase(BlockId(last_block, block_hash)))
+        return operations
 
     def _get_end_block(self) -> int:
         return max(map(_get_end_block, self._state.definitions))
@@ -386,33 +344,7 @@ def _get_end_block(definition: ChainDefinition) -> int:
     return MAX_BLOCK if definition.end_block is None else definition.end_block
 
 
-def _fetch_headers(numbers: Sequence[int]) -> Steps[list[BlockHeader]]:
-    headers: list[BlockHeader | None] = (yield FetchHeaders(numbers)) if numbers else []
-    if None in headers:
-        raise InconsistentEndpointError(f"block {numbers[headers.index(None)]} is not available")
-    return [header for header in headers if header is not None]
-
-
-def _fetch_hash(head: BlockHeader, number: int) -> Steps[bytes]:
-    if number == head.number:
-        return head.hash
-    if number == head.number - 1:
-        return head.parent_hash
-    return (yield from _fetch_headers([number]))[0].hash
-
-
-def _search_ancestor(candidates: list[BlockId]) -> Steps[BlockId | None]:
-    """Return the highest of the ascending `candidates` that the endpoint still has by number."""
-    low, high = -1, len(candidates)
-    # Most reorgs are shallow, so the first round also yields all headers of the new branch.
-    depths = {*range(1, SEARCH_FANOUT), *(2**power for power in range(high.bit_length() + 1))}
-    probes = sorted({max(0, high - depth) for depth in depths}) if candidates else []
-    while probes:
-        headers = yield from _fetch_headers([candidates[index].number for index in probes])
-        for index, header in zip(probes, headers, strict=True):
-            if header.hash != candidates[index].hash:
-                high = index
-                break
-            low = index
-        probes = list(range(low + 1, high, max(1, (high - low) // SEARCH_FANOUT)))
-    return candidates[low] if low >= 0 else None
+def _fetch_hash(number: int) -> Steps[bytes]:
+    header = yield from fetch_retained_header(number)
+    # The parent of the first block that a node has is known only by this field.
+    return header.hash if header else (yield from fetch_headers([number + 1]))[0].parent_hash

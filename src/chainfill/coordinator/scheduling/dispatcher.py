@@ -265,7 +265,7 @@ class Dispatcher:
                 with self._guards[assigner.chain.key]:
                     assigner.release_task(task_id, is_finished=error is None)
             case LateChild() if message.chain in self._assigners:
-                self._assigners[message.chain].chain.repairs.report_late_child(message)
+                self._assigners[message.chain].chain.report_late_child(message)
 
     def _revoke_spares(self, chain_name: str, now: float) -> None:
         epoch = self._permits.get_limits_epoch(chain_name)

@@ -168,6 +168,7 @@ class Scheduler:
             definition is None
             or task.id in self.leases
             or task.is_repair  # It may have started before the request that it would count for.
+            or task.fetch_epoch != state.fetch_epoch
             or state.is_abandoned(task.branch_epoch, task.last_block)
         ):
             return False
@@ -224,6 +225,7 @@ class Scheduler:
             task.id
             for task in (lease.task for lease in self.leases.values())
             if task.definition_version not in versions
+            or task.fetch_epoch != self._state.fetch_epoch
             or self._state.is_abandoned(task.branch_epoch, task.last_block)
         ]
 
@@ -430,6 +432,7 @@ class Scheduler:
             chain=definition.key,
             definition_version=definition.version,
             branch_epoch=state.branch_epoch,
+            fetch_epoch=state.fetch_epoch,
             first_block=gap.first_block,
             last_block=gap.last_block,
             event_mask=gap.event_mask,

@@ -71,7 +71,7 @@ def _check_operation(entry: PendingEntry, operation: Operation) -> Rejection | N
         case ActivateConfig():
             return sources.check_activation(entry.state)
         case Reorg():
-            return branch.check_reorg(entry, operation) or sources.check_reorg_prefixes(
+            return branch.check_reorg(entry.state, operation) or sources.check_reorg_prefixes(
                 entry.state, operation
             )
         case Finalize():

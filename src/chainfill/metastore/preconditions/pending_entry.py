@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.coverage import Coverage
-from chainfill.metastore.manifest import AddRecord, AppendBlocks, Mutation, RemoveRecords
+from chainfill.metastore.manifest import AddRecord, AppendBlocks, Mutation, RemoveRecords, SetBase
 from chainfill.metastore.operations import Operation, build_mutations
 
 
@@ -44,6 +44,8 @@ class PendingEntry:
                     self.added_ids.add(record.id)
                 case RemoveRecords(ids):
                     self.removed_ids.update(ids)
+                case SetBase(block) if self.tip_block is None or block.number > self.tip_block:
+                    self._added_hashes[block.number] = block.hash
                 case AppendBlocks(hashes):
                     assert self.tip_block is not None
                     self._added_hashes.update(enumerate(hashes, self.tip_block + 1))

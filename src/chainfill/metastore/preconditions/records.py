@@ -44,6 +44,8 @@ def check_repair(entry: PendingEntry, repair: Repair) -> Rejection | None:
 
 
 def check_branch(entry: PendingEntry, record: ManifestEntry, context: FetchContext) -> Rejection | None:
+    if context.fetch_epoch not in (None, entry.state.fetch_epoch):
+        return Rejection("an endpoint may have served another network to the task")
     if entry.state.is_abandoned(context.branch_epoch, record.last_block):
         return Rejection(
             f"block {record.last_block} was rolled back after branch epoch {context.branch_epoch}"

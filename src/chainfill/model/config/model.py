@@ -8,6 +8,7 @@ from msgspec import UNSET, Meta, Struct, UnsetType
 from chainfill.model.abi.model import Event
 
 MAX_BLOCK = 2**63 - 2
+DEFAULT_FINALITY_DEPTH = 256
 MAX_SOURCES_PER_CHAIN = 64
 """Each stored row names its sources in a 64-bit mask."""
 
@@ -53,7 +54,7 @@ class ChainDefinition(Struct, frozen=True):
     end_block: int | None = None
     chunk_size: int = 50_000
     finality_depth: int | None = None
-    """None selects the `finalized` tag, and a default depth where the tag fails."""
+    """None selects the `finalized` tag, and `DEFAULT_FINALITY_DEPTH` where no endpoint knows the tag."""
     block_timestamps: bool = True
     divided: "ChainDefinition | None" = None
     """Has the parts as its sources. None if each source is its own only part."""

@@ -186,6 +186,7 @@ class CallReport(Struct, omit_defaults=True):
     lacks_receipts: bool = False
     probed_limit: ProbedLimit | None = None
     requires_address: bool = False
+    has_right_chain_id: bool = False
     head_block: int | None = None
     finalized_block: int | None = None
     missing_block: int | None = None

@@ -15,7 +15,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from chainfill.model.config.model import ChainConfig
+from chainfill.model.config.model import DEFAULT_FINALITY_DEPTH, ChainConfig
 from chainfill.rpc.endpoints.limits import CapValues
 from chainfill.rpc.endpoints.omission_stats import EndpointOmissionStats, SavedOmissionStats
 from chainfill.rpc.endpoints.permits import (
@@ -38,7 +38,6 @@ HISTORY_PROBE_INTERVAL = 15.0
 HEAD_PROBE_INTERVAL = 30.0
 URGENT_HEAD_PROBE_INTERVAL = 1.0
 STALL_MEMORY_SECONDS = 30.0
-DEFAULT_FINALITY_DEPTH = 256
 STALE_HEAD_BLOCKS = 64
 PACING_MEMORY_SECONDS = 0.4
 MIN_SPARE_SHARE = 0.12
@@ -303,7 +302,7 @@ class EndpointPool:
         return eligible
 
     def _get_ineligibility(self, chain: _Chain, state: EndpointState, request: PermitRequest) -> str | None:
-        if reason := state.wrong_chain_reason or state.exclusion_reason:
+        if reason := state.exclusion_reason or state.wrong_chain_reason:
             return reason
         if request.priority < state.history_start:
             return f"its log history starts at about block {state.history_start}"

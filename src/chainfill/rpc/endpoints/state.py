@@ -114,7 +114,7 @@ class EndpointState:
         return EndpointStatus(
             label=self.endpoint.label,
             is_healthy=self.is_healthy and self.exclusion_reason is None,
-            last_error=self.wrong_chain_reason or self.exclusion_reason or self.last_error,
+            last_error=self.exclusion_reason or self.wrong_chain_reason or self.last_error,
             requests_per_second=round(self.limiter.rate, 2),
             call_count=self._call_count,
             refused_count=self._refused_count,
@@ -140,6 +140,8 @@ class EndpointState:
             self.caps.disable_receipts(now)
         if report.outcome is Outcome.WRONG_CHAIN:
             self.wrong_chain_reason = report.error
+        elif report.has_right_chain_id:
+            self.wrong_chain_reason = None
 
     def record_exchange(self, report: CallReport, grant: Grant, now: float) -> None:
         outcome = report.outcome

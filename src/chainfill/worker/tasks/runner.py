@@ -247,7 +247,9 @@ class TaskRunner:
                 int(children.block_number[row]),
                 f"discovery missed child 0x{children.address[row].tobytes().hex()}",
             )
-            self._resources.link.send(LateChild(self.task.chain, self.task.branch_epoch, change))
+            self._resources.link.send(
+                LateChild(self.task.chain, self.task.branch_epoch, change, self.task.fetch_epoch)
+            )
             raise TaskError(f"{change.description} of block {change.block_number}")
 
     async def _merge_records(self, group: asyncio.TaskGroup) -> None:
@@ -320,7 +322,10 @@ class TaskRunner:
             if record.first_block <= block <= record.last_block and frontier < block
         ]
         context = FetchContext(
-            task.definition_version, task.branch_epoch, min(short, default=record.last_block)
+            task.definition_version,
+            task.branch_epoch,
+            min(short, default=record.last_block),
+            task.fetch_epoch,
         )
         replaces = tuple(replaced.id for replaced in task.replaces)
         difference = None

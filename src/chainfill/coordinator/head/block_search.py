@@ -1,0 +1,69 @@
+"""Searches through an endpoint's headers, as steps of the head follower."""
+
+from chainfill.coordinator.head.commands import FetchHeaders, InconsistentEndpointError, Steps, fetch_headers
+from chainfill.metastore.chain_state import ChainState
+from chainfill.metastore.manifest import BlockId
+from chainfill.rpc.errors import PrunedBlockError
+from chainfill.rpc.headers import BlockHeader
+
+SEARCH_FANOUT = 8
+
+
+def find_ancestor(state: ChainState, head: BlockHeader, conflict_block: int) -> Steps[BlockId | None]:
+    """Return the highest stored block that the endpoint has. It has another hash at `conflict_block`."""
+    if head.number == conflict_block and state.get_block_hash(head.number - 1) == head.parent_hash:
+        return BlockId(head.number - 1, head.parent_hash)
+    ancestor = yield from _search_blocks([block for block in state.blocks if block.number <= conflict_block])
+    if ancestor is not None and ancestor.number == conflict_block:
+        raise InconsistentEndpointError(f"block {conflict_block} changed during the poll")
+    if ancestor is not None:
+        return ancestor
+    hashes = {block.number: block.hash for block in state.header_chain.checkpoints} | {
+        record.last_block: record.last_block_hash
+        for record in state.records.values()
+        if record.id not in state.unverified_records
+    }
+    limit = min(conflict_block, state.blocks[0].number)
+    return (
+        yield from _search_blocks([BlockId(*entry) for entry in sorted(hashes.items()) if entry[0] < limit])
+    )
+
+
+def find_first_header(missing_block: int, head: BlockHeader) -> Steps[BlockHeader]:
+    """Return the lowest header of an endpoint whose blocks start above `missing_block`."""
+    first = head
+    while first.number > missing_block + 1:
+        middle = (missing_block + first.number) // 2
+        if header := (yield from fetch_retained_header(middle)):
+            first = header
+        else:
+            missing_block = middle
+    if (yield from fetch_retained_header(first.number - 1)):
+        raise InconsistentEndpointError(f"block {missing_block} is not available on every backend")
+    return first
+
+
+def fetch_retained_header(number: int) -> Steps[BlockHeader | None]:
+    """Return None for a block below the chain's first one, or one that the node has pruned."""
+    try:
+        headers: list[BlockHeader | None] = yield FetchHeaders([number])
+    except PrunedBlockError:
+        return None
+    return headers[0]
+
+
+def _search_blocks(candidates: list[BlockId]) -> Steps[BlockId | None]:
+    """Return the highest of the ascending `candidates` that the endpoint still has by number."""
+    low, high = -1, len(candidates)
+    # Most reorgs are shallow, so the first round also yields all headers of the new branch.
+    depths = {*range(1, SEARCH_FANOUT), *(2**power for power in range(high.bit_length() + 1))}
+    probes = sorted({max(0, high - depth) for depth in depths}) if candidates else []
+    while probes:
+        headers = yield from fetch_headers([candidates[index].number for index in probes])
+        for index, header in zip(probes, headers, strict=True):
+            if header.hash != candidates[index].hash:
+                high = index
+                break
+            low = index
+        probes = list(range(low + 1, high, max(1, (high - low) // SEARCH_FANOUT)))
+    return candidates[low] if low >= 0 else None

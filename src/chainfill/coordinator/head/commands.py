@@ -1,0 +1,103 @@
+"""What the head follower is told, and what it asks its driver to do."""
+
+from collections.abc import Generator, Sequence
+from dataclasses import dataclass
+from typing import Any, TypeVar
+
+from chainfill.coordinator.head.finality import FinalityCheck
+from chainfill.coordinator.scheduling.gaps import Gap
+from chainfill.metastore.operations import Operation
+from chainfill.model.config.model import ChainDefinition
+from chainfill.rpc.errors import RpcError
+from chainfill.rpc.headers import BlockHeader
+
+Result = TypeVar("Result")
+
+
+@dataclass(frozen=True)
+class Observation:
+    endpoint_index: int
+    head: BlockHeader | None
+    """None when the poll failed."""
+    after_sequence: int
+    branch_epoch: int
+    """Both as committed when the poll started."""
+    monotonic_time: float
+    unix_time: float
+    finality: FinalityCheck | None
+    """None when no check was due."""
+
+
+@dataclass(frozen=True)
+class FetchHeaders:
+    """Result: a header or None for each block, as the endpoint serves it now."""
+
+    blocks: Sequence[int]
+    endpoint_index: int | None = None
+    """None selects the endpoint of the observation."""
+
+
+@dataclass(frozen=True)
+class FetchAncestors:
+    """Like `FetchHeaders`, but headers that are known to be ancestors of the observed head may be reused."""
+
+    blocks: Sequence[int]
+
+
+@dataclass(frozen=True)
+class FetchHeadersByHash:
+    """Result: a header or None for each hash."""
+
+    hashes: Sequence[bytes]
+
+
+@dataclass(frozen=True)
+class CheckChainId:
+    """Raises `RpcError` unless the endpoint reports the configured chain id."""
+
+
+@dataclass(frozen=True)
+class ReadAcceptedHash:
+    """Result: the block hash of the last `chainfill accept-reorg`, or None."""
+
+
+@dataclass(frozen=True)
+class IndexBlocks:
+    """Result: the records of the gap."""
+
+    definition: ChainDefinition
+    gap: Gap
+    headers: list[BlockHeader]
+
+
+@dataclass(frozen=True)
+class Commit:
+    """Refused if the branch epoch has changed since the observation."""
+
+    operations: list[Operation]
+
+
+Command = (
+    FetchHeaders
+    | FetchAncestors
+    | FetchHeadersByHash
+    | CheckChainId
+    | ReadAcceptedHash
+    | IndexBlocks
+    | Commit
+)
+Steps = Generator[Command, Any, Result]
+
+
+class InconsistentEndpointError(RpcError):
+    """The answers of one poll come from different branches or backends. The next poll starts over."""
+
+
+def fetch_headers(numbers: Sequence[int], endpoint_index: int | None = None) -> Steps[list[BlockHeader]]:
+    return require_headers(numbers, (yield FetchHeaders(numbers, endpoint_index))) if numbers else []
+
+
+def require_headers(numbers: Sequence[int], headers: list[BlockHeader | None]) -> list[BlockHeader]:
+    if None in headers:
+        raise InconsistentEndpointError(f"block {numbers[headers.index(None)]} is not available")
+    return [header for header in headers if header is not None]

@@ -1,0 +1,172 @@
+"""Runs the checks that `NetworkState` asks for."""
+
+import asyncio
+import contextlib
+import logging
+import math
+import time
+from collections import deque
+from collections.abc import Awaitable, Callable
+
+from chainfill.coordinator.head.network_state import MIN_INTERVAL_SECONDS, NetworkState
+from chainfill.metastore.chain_state import ChainState
+from chainfill.metastore.manifest import BlockId
+from chainfill.metastore.preconditions.branch import WRONG_NETWORK_ADVICE
+from chainfill.model.config.model import DEFAULT_FINALITY_DEPTH
+from chainfill.rpc.client import ChainClient
+from chainfill.rpc.endpoints.local_permits import LocalPermitSource
+from chainfill.rpc.endpoints.permits import STALL_SECONDS
+from chainfill.rpc.errors import ChainIdMismatchError, RpcError
+
+logger = logging.getLogger(__name__)
+
+MISSING_BLOCK_ATTEMPTS = 8
+"""A load balancer may send several requests in a row to a backend that lags."""
+
+
+class NetworkGuard:
+    """Keeps the backfill off endpoints with another history, and their responses out of the store."""
+
+    def __init__(
+        self,
+        state: ChainState,
+        client: ChainClient,
+        permits: LocalPermitSource,
+        discard_fetches: Callable[[], Awaitable[object]],
+    ) -> None:
+        self._state = state
+        self._client = client
+        self._permits = permits
+        self._discard_fetches = discard_fetches
+        self._name = client.chain.definition.name
+        self._labels = [endpoint.label for endpoint in client.chain.endpoints]
+        self._network = NetworkState(len(self._labels))
+        self._head_conflicts: dict[int, str | None] = {}
+        self._shared_blocks: dict[int, BlockId] = {}
+        """By lagging endpoint, a block of the stored branch that it should have."""
+        self._callbacks: deque[tuple[float, Callable[[], None]]] = deque()
+        self._change = asyncio.Event()
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as group:
+            for endpoint_index in range(len(self._labels)):
+                group.create_task(self._run_checks(endpoint_index))
+            while True:
+                await asyncio.sleep(MIN_INTERVAL_SECONDS)
+                self._publish_change()
+
+    def call_when_verified(self, callback: Callable[[], None]) -> None:
+        """Call `callback` once all earlier responses are known to be from the stored branch, or discarded."""
+        self._callbacks.append((time.monotonic(), callback))
+        if len(self._callbacks) == 1:
+            self._publish_change()
+
+    def request_check(self, endpoint_index: int) -> None:
+        self._network.endpoints[endpoint_index].is_requested = True
+
+    def set_head_conflict(self, endpoint_index: int, reason: str | None) -> None:
+        """Exclude an endpoint whose head is on another branch, or with `reason` None stop doing so."""
+        if self._head_conflicts.get(endpoint_index) != reason:
+            self._head_conflicts[endpoint_index] = reason
+            self._publish_change()
+
+    def get_stall_reason(self) -> str | None:
+        is_overdue = self._callbacks and self._callbacks[0][0] < time.monotonic() - STALL_SECONDS
+        causes = [state.mismatch or (is_overdue and state.failure) for state in self._network.endpoints]
+        if not all(causes):
+            return None
+        details = "; ".join(f"{label}: {cause}" for label, cause in zip(self._labels, causes, strict=True))
+        return f"no endpoint shows the stored blocks ({details})"
+
+    def _publish_change(self) -> None:
+        network = self._network
+        network.suspend_unresponsive(time.monotonic())
+        while self._callbacks and self._callbacks[0][0] <= network.verified_time:
+            self._callbacks.popleft()[1]()
+        network.awaited_time = self._callbacks[0][0] if self._callbacks else -math.inf
+        for index, state in enumerate(self._network.endpoints):
+            reason = self._head_conflicts.get(index) or state.exclusion_reason
+            self._permits.set_endpoint_excluded(self._name, index, reason)
+        self._change.set()
+        self._change = asyncio.Event()
+
+    async def _run_checks(self, endpoint_index: int) -> None:
+        network = self._network
+        while True:
+            call_count = self._permits.describe_endpoints(self._name)[endpoint_index].call_count
+            has_spare_rate, now = not self._permits.get_waiting_count(self._name), time.monotonic()
+            if self._state.tip and network.is_check_due(endpoint_index, call_count, has_spare_rate, now):
+                network.record_start(endpoint_index, call_count, now)
+                await self._check_endpoint(endpoint_index)
+                self._publish_change()
+            else:
+                await self._change.wait()
+
+    async def _check_endpoint(self, endpoint_index: int) -> None:
+        network, label = self._network, self._labels[endpoint_index]
+        try:
+            mismatch = await self._find_mismatch(endpoint_index)
+        except RpcError as error:
+            network.record_failure(endpoint_index, str(error).removeprefix(f"{label}: "))
+            return
+        if mismatch is None:
+            network.record_pass(endpoint_index)
+            return
+        is_new = network.endpoints[endpoint_index].mismatch is None
+        network.record_mismatch(endpoint_index, mismatch)
+        if is_new:
+            logger.error("Chain %s stops fetching from %s: %s", self._name, label, mismatch)
+            network.pending_discard_count += 1
+            self._publish_change()
+            await self._discard_fetches()
+            network.pending_discard_count -= 1
+
+    async def _find_mismatch(self, endpoint_index: int) -> str | None:
+        """Compare the highest block that workers may fetch. Its hash stands for all below it."""
+        number = self._state.backfill_end_block
+        assert number is not None
+        expected = BlockId(number, self._state.get_block_hash(number) or b"")
+        block_hash = await self._fetch_hash(expected, endpoint_index)
+        if block_hash == expected.hash:
+            return None
+        if block_hash is None and await self._is_lagging(expected, endpoint_index):
+            return None
+        cause = (
+            f"it does not have block {number}, so it is syncing or serves another network"
+            if block_hash is None
+            else f"its block {number} is not the stored one"
+        )
+        try:
+            await self._client.check_chain_id(endpoint_index)
+        except ChainIdMismatchError as error:
+            cause = str(error).removeprefix(f"{self._labels[endpoint_index]}: ")
+        except RpcError:
+            pass
+        return f"{cause}. {WRONG_NETWORK_ADVICE}"
+
+    async def _fetch_hash(self, expected: BlockId, endpoint_index: int) -> bytes | None:
+        for _ in range(MISSING_BLOCK_ATTEMPTS):
+            if header := await self._client.get_header(expected.number, endpoint_index):
+                return header.hash
+            # The parent of the first block that a node has is known only by this field.
+            child = await self._client.get_header(expected.number + 1, endpoint_index)
+            if child is not None and child.parent_hash == expected.hash:
+                return expected.hash
+        return None
+
+    async def _is_lagging(self, expected: BlockId, endpoint_index: int) -> bool:
+        """Tell whether an endpoint that has `expected` shares the history that this one has so far."""
+        if (head := await self._client.get_header("latest", endpoint_index)) is None:
+            return False
+        number = max(0, head.number - DEFAULT_FINALITY_DEPTH)
+        for other_index, other in enumerate(self._network.endpoints):
+            if other_index != endpoint_index and not (other.mismatch or other.failure):
+                with contextlib.suppress(RpcError):
+                    shared, base = await self._client.get_headers([number, expected.number], other_index)
+                    if shared is not None and base is not None and base.hash == expected.hash:
+                        self._shared_blocks[endpoint_index] = BlockId(number, shared.hash)
+                        break
+        # While the others are down, the block that they confirmed last serves instead.
+        if (block := self._shared_blocks.get(endpoint_index)) is None:
+            return False
+        return await self._fetch_hash(block, endpoint_index) == block.hash

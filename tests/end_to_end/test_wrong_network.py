@@ -1,0 +1,149 @@
+"""A URL that starts to serve another network."""
+
+import re
+
+import pytest
+from typer.testing import CliRunner
+
+from chainfill.cli.main import app
+from tests.harness.irregular_chain import (
+    IrregularChain,
+    assert_follows_chain,
+    list_event_keys,
+    start_irregular_indexer,
+)
+
+# The last shared block, the head and the chain id.
+OTHER_NETWORKS = {
+    "other_id": (-1, 5_000, 999),
+    "same_id": (-1, 5_000, 424242),
+    "old_fork": (1_000, 5_000, 424242),
+    "shorter": (1_000, 2_000, 424242),
+    "recent_fork": (2_970, 3_020, 999),
+}
+
+
+def start_other_network(testbed, name):
+    ancestor_block, head_block, chain_id = OTHER_NETWORKS[name]
+    other = IrregularChain()
+    testbed.call_on_exit(other.close)
+    other.replace_branch(ancestor_block, head_block, chain_id=chain_id)
+    return other
+
+
+def reroute_at_block(chain, other, block_number):
+    """Switch `chain` to `other` once, when a range query starts near `block_number`."""
+    answer = chain.answer
+
+    def answer_and_reroute(request):
+        is_query = request["method"] == "eth_getLogs"
+        if is_query and 0 <= int(request["params"][0].get("fromBlock", "0x0"), 16) - block_number < 200:
+            chain.answer = answer
+            chain.route_to(other)
+            return other.answer(request)
+        return answer(request)
+
+    chain.answer = answer_and_reroute
+
+
+def wait_for_network_stall(indexer, name):
+    return indexer.wait_for_status(
+        lambda status: "right network" in (status["stall_reason"] or ""), "a stall with advice", 60, name
+    )
+
+
+@pytest.fixture(scope="module")
+def deployment(module_testbed):
+    others = {name: start_other_network(module_testbed, name) for name in OTHER_NETWORKS}
+    chains = {}
+    for name in OTHER_NETWORKS:
+        chains[f"live_{name}"] = IrregularChain()
+        chains[f"pair_{name}"] = [IrregularChain(), IrregularChain()]
+        chains[f"backfill_{name}"] = IrregularChain(chain_options="chunk_size = 100")
+        reroute_at_block(chains[f"backfill_{name}"], others[name], 1_200)
+    return start_irregular_indexer(module_testbed, chains), chains, others
+
+
+def test_live_chain_keeps_its_events_and_resumes(deployment):
+    indexer, chains, others = deployment
+    routes = [(f"live_{name}", chains[f"live_{name}"], other) for name, other in others.items()]
+    for name, chain, other in routes:
+        assert_follows_chain(indexer, name, chain)
+        chain.route_to(other)
+    for name, chain, _ in routes:
+        assert wait_for_network_stall(indexer, name)["branch_epoch"] == 0
+        assert list_event_keys(indexer, name, "finalized") == chain.list_event_keys()[: 2_980 // 7]
+        chain.mine_through(3_200)
+        chain.route_to(chain)
+    for name, chain, _ in routes:
+        assert assert_follows_chain(indexer, name, chain)["branch_epoch"] == 0
+
+
+@pytest.mark.parametrize("network", OTHER_NETWORKS)
+def test_backfill_saves_nothing_of_the_other_network(deployment, network):
+    indexer, name = deployment[0], f"backfill_{network}"
+    chain = deployment[1][name]
+    wait_for_network_stall(indexer, name)
+    chain.route_to(chain)
+    assert assert_follows_chain(indexer, name, chain)["branch_epoch"] == 0
+
+
+@pytest.mark.parametrize("network", OTHER_NETWORKS)
+def test_other_endpoint_takes_over(deployment, network):
+    indexer, name, other = deployment[0], f"pair_{network}", deployment[2][network]
+    rerouted, healthy = deployment[1][name]
+    assert_follows_chain(indexer, name, healthy)
+    rerouted.route_to(other)
+    for head_block in (3_007, 4_500, 4_508):
+        other.mine_through(other.head_block + 1)
+        healthy.mine_through(head_block)
+        assert assert_follows_chain(indexer, name, healthy)["branch_epoch"] == 0
+
+
+def test_restart_on_another_network_serves_the_stored_events(testbed):
+    chains = {name: IrregularChain() for name in OTHER_NETWORKS}
+    indexer = start_irregular_indexer(testbed, chains)
+    for name, chain in chains.items():
+        assert_follows_chain(indexer, name, chain)
+    indexer.stop()
+    for name, chain in chains.items():
+        chain.route_to(start_other_network(testbed, name))
+    indexer.start()
+    for name, chain in chains.items():
+        wait_for_network_stall(indexer, name)
+        assert list_event_keys(indexer, name, "finalized") == chain.list_event_keys()[: 2_980 // 7]
+        chain.mine_through(3_200)
+        chain.route_to(chain)
+    for name, chain in chains.items():
+        assert assert_follows_chain(indexer, name, chain)["branch_epoch"] == 0
+
+
+def test_empty_store_follows_the_majority_of_the_endpoints_and_stalls_without_one(testbed):
+    chains = {
+        "majority": [start_other_network(testbed, "same_id"), IrregularChain(), IrregularChain()],
+        "tie": [IrregularChain(), start_other_network(testbed, "old_fork")],
+    }
+    indexer = start_irregular_indexer(testbed, chains)
+    assert_follows_chain(indexer, "majority", chains["majority"][1])
+    assert wait_for_network_stall(indexer, "tie")["watermark"] is None
+    chain, other = chains["tie"]
+    other.route_to(chain)
+    assert_follows_chain(indexer, "tie", chain)
+
+
+def test_reorg_below_finality_is_followed_up_to_the_bound_and_beyond_it_once_accepted(testbed):
+    chain = IrregularChain()
+    indexer = start_irregular_indexer(testbed, {"main": chain})
+    assert_follows_chain(indexer, "main", chain)
+    chain.replace_branch(2_980 - 512, 3_001)
+    assert "finalized block 2980" in assert_follows_chain(indexer, "main", chain)["last_error"]
+
+    chain.replace_branch(500, 3_002)
+    status = indexer.wait_for_status(
+        lambda status: "accept-reorg" in (status["stall_reason"] or ""), "a stall that names the command"
+    )
+    assert status["branch_epoch"] == 1
+    arguments = re.search(r"`chainfill (accept-reorg .*?)`", status["stall_reason"])[1].split()
+    result = CliRunner().invoke(app, [*arguments, "--data-dir", str(indexer.data_directory)])
+    assert result.exit_code == 0
+    assert assert_follows_chain(indexer, "main", chain)["branch_epoch"] == 2
