@@ -32,12 +32,13 @@ def start_other_network(testbed, name):
 
 
 def reroute_at_block(chain, other, block_number):
-    """Switch `chain` to `other` once, when a range query starts near `block_number`."""
+    """Switch `chain` to `other` once, when a range query includes `block_number`."""
     answer = chain.answer
 
     def answer_and_reroute(request):
-        is_query = request["method"] == "eth_getLogs"
-        if is_query and 0 <= int(request["params"][0].get("fromBlock", "0x0"), 16) - block_number < 200:
+        query = request["params"][0] if request["method"] == "eth_getLogs" else {}
+        first_block, last_block = (int(query.get(key, "0x0"), 16) for key in ("fromBlock", "toBlock"))
+        if "address" in query and first_block <= block_number <= last_block:
             chain.answer = answer
             chain.route_to(other)
             return other.answer(request)

@@ -117,7 +117,7 @@ def assert_follows_chain(indexer, name, chain):
     """Wait for the chain's head, compare all events, and return the status."""
     head_hash = chain.get_block_hash(chain.head_block)
     status = indexer.wait_for_status(
-        lambda status: status["watermark_hash"] == head_hash, f"the head of {name}", 60, name
+        lambda status: status["watermark_hash"] == head_hash, f"the head of {name}", 40, name
     )
     assert list_event_keys(indexer, name, chain.head_block) == chain.list_event_keys()
     return status

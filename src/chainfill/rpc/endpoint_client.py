@@ -1,7 +1,6 @@
 """Calls to one given endpoint, with a few quick retries."""
 
 import asyncio
-import contextlib
 import math
 from collections import defaultdict
 from collections.abc import Callable, Sequence
@@ -183,9 +182,12 @@ class EndpointClient:
         self.report(has_right_chain_id=True)
 
     async def get_tagged_header(self, tag: Literal["latest", "finalized"]) -> BlockHeader | None:
-        """Return None if the endpoint has no such block or does not know the tag."""
-        with contextlib.suppress(UnsupportedTagError):
+        """Return None if the endpoint has no such block, and for any failure of the optional `finalized`."""
+        try:
             return await self.fetch_tag(tag)
+        except RpcError:
+            if tag == "latest":
+                raise
         return None
 
     async def fetch_tag(self, tag: Literal["latest", "finalized"]) -> BlockHeader | None:
