@@ -140,9 +140,9 @@ def test_depth_replaces_a_finalized_tag_only_if_it_has_never_worked(poller):
     poller.finalized_header = blocks[-DEFAULT_FINALITY_DEPTH].header
     poller.poll(0, blocks, seconds=3)
     poller.finalized_header = None
-    blocks = poller.fork(blocks, 0, 10)
+    extended = poller.fork(blocks, 0, 10)
     for endpoint_index in (0, 1) * 20:
-        poller.poll(endpoint_index, blocks, seconds=60)
+        poller.poll(endpoint_index, extended, seconds=60)
     assert poller.state.finalized_block == len(blocks) - DEFAULT_FINALITY_DEPTH
 
 

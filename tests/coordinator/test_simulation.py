@@ -1,5 +1,6 @@
 """Seeded interleavings of late and duplicate commits, failovers, reorgs and operator commands."""
 
+import contextlib
 from collections import Counter
 
 import pytest
@@ -75,4 +76,5 @@ def test_simulation_detects_a_removed_precondition(monkeypatch, module, rule):
     monkeypatch.setattr(module, rule, lambda *_: None)
     with pytest.raises(AssertionError):
         for seed in range(500):
-            run_seed(seed, crosses_finality=rule == "check_branch")
+            with contextlib.suppress(KeyError):  # A crash in a later rule does not count as a detection.
+                run_seed(seed, crosses_finality=rule == "check_branch")

@@ -75,8 +75,8 @@ class EndpointClient:
         """Logs that trail a new header say nothing about finalized ranges, so the pool is not told."""
         self.has_served_receipts = False
         self.peak_counts = PeakCounts()
-        self._skip_error_signature: int | None = None
-        """Of the error that a skipped block number has drawn, which is not worth retrying."""
+        self._header_failure_signatures: set[int] = set()
+        """Of the errors that were not about a skipped block number."""
         self.sources = chain.definition.sources
         self._definition = chain.definition
         self._transport = transport
@@ -216,7 +216,7 @@ class EndpointClient:
         async def fetch_headers(blocks: Sequence[BlockReference]) -> list[BlockHeader]:
             headers = []
             for block, result in zip(blocks, await self._request_headers(blocks), strict=True):
-                if self._is_header_absent(result):
+                if is_block_missing(result):
                     failures.pop(block, None)
                 elif result.failure is not None and result.failure.outcome not in BLOCK_INDEPENDENT_OUTCOMES:
                     failures[block] = result.failure
@@ -227,16 +227,23 @@ class EndpointClient:
         resolved = await resolve_headers(numbers, fetch_headers)
         for number, header in zip(numbers, resolved, strict=True):
             if (failure := failures.get(number)) is not None:
+                if header is not None and header.is_skipped:
+                    self._header_failure_signatures.discard(failure.signature)
+                    continue
+                self._header_failure_signatures.add(failure.signature)
                 if header is None:
                     error_type = PrunedBlockError if failure.outcome is Outcome.PRUNED else RpcError
                     raise error_type(f"{self.endpoint.label}: {failure.message}")
-                if header.is_skipped:
-                    self._skip_error_signature = failure.signature
         return resolved
 
-    def _is_header_absent(self, result: CallResult) -> bool:
-        is_skip_error = result.failure is not None and result.failure.signature == self._skip_error_signature
-        return is_skip_error or is_block_missing(result)
+    def _may_be_skipped(self, result: CallResult) -> bool:
+        """Nodes word a skipped number in many ways. That must not count as a failure of the endpoint."""
+        failure = result.failure
+        return is_block_missing(result) or (
+            failure is not None
+            and failure.outcome is Outcome.UNKNOWN_ERROR
+            and failure.signature not in self._header_failure_signatures
+        )
 
     async def _request_headers(self, blocks: Sequence[BlockReference]) -> list[CallResult]:
         # A permit may allow only a few calls, and serial batches would multiply the latency.
@@ -245,7 +252,7 @@ class EndpointClient:
         size = max(min_size, math.ceil(len(calls) / MAX_CONCURRENT_HEADER_BATCHES))
         batches = await asyncio.gather(
             *(
-                self.call(calls[start : start + size], self._is_header_absent)
+                self.call(calls[start : start + size], self._may_be_skipped)
                 for start in range(0, len(calls), size)
             )
         )
