@@ -66,10 +66,9 @@ class ChainClient:
         self, block: int | Literal["latest", "finalized"], endpoint_index: int
     ) -> BlockHeader | None:
         """Return None if the endpoint has no such block or does not support the tag."""
-        client = self._head_clients[endpoint_index]
         if isinstance(block, int):
-            return (await client.get_headers([block]))[0]
-        return await client.get_tagged_header(block)
+            return (await self.get_headers([block], endpoint_index))[0]
+        return await self._head_clients[endpoint_index].get_tagged_header(block)
 
     async def get_finalized_tag(self, endpoint_index: int) -> BlockHeader | None:
         """Return None if the endpoint has no finalized block. Raises `UnsupportedTagError`."""
@@ -84,7 +83,7 @@ class ChainClient:
         return self._head_clients[endpoint_index].latency
 
     async def get_headers(self, numbers: Sequence[int], endpoint_index: int) -> list[BlockHeader | None]:
-        return await self._head_clients[endpoint_index].get_headers(numbers)
+        return await self._head_clients[endpoint_index].get_headers(numbers, raises_if_pruned=False)
 
     async def get_block_logs(
         self, headers: Sequence[BlockHeader], log_filter: LogFilter, endpoint_index: int

@@ -18,7 +18,7 @@ from chainfill.rpc.endpoints.permits import (
     PermitRequest,
     PermitSource,
 )
-from chainfill.rpc.errors import ChainIdMismatchError, PrunedBlockError, RpcError, UnsupportedTagError
+from chainfill.rpc.errors import ChainIdMismatchError, RpcError, UnsupportedTagError
 from chainfill.rpc.failures import Failure
 from chainfill.rpc.headers import (
     BlockHeader,
@@ -209,7 +209,9 @@ class EndpointClient:
             for block_hash, result in zip(hashes, results, strict=True)
         ]
 
-    async def get_headers(self, numbers: Sequence[int]) -> list[BlockHeader | None]:
+    async def get_headers(
+        self, numbers: Sequence[int], raises_if_pruned: bool = True
+    ) -> list[BlockHeader | None]:
         """Return None for a block that the endpoint lacks, and `is_skipped` for one that the chain lacks."""
         failures: dict[BlockReference, Failure] = {}
 
@@ -231,9 +233,8 @@ class EndpointClient:
                     self._header_failure_signatures.discard(failure.signature)
                     continue
                 self._header_failure_signatures.add(failure.signature)
-                if header is None:
-                    error_type = PrunedBlockError if failure.outcome is Outcome.PRUNED else RpcError
-                    raise error_type(f"{self.endpoint.label}: {failure.message}")
+                if header is None and (raises_if_pruned or failure.outcome is not Outcome.PRUNED):
+                    raise self.build_error(failure.message)
         return resolved
 
     def _may_be_skipped(self, result: CallResult) -> bool:

@@ -15,10 +15,6 @@ class UnsupportedTagError(RpcError):
     """An endpoint rejects the `finalized` tag as an invalid parameter."""
 
 
-class PrunedBlockError(RpcError):
-    """An endpoint reports that it no longer has a block."""
-
-
 class InvalidResponseError(RpcError):
     """A response contradicts itself or an earlier one."""
 

@@ -1,9 +1,8 @@
 """Searches through an endpoint's headers, as steps of the head follower."""
 
-from chainfill.coordinator.head.commands import FetchHeaders, InconsistentEndpointError, Steps, fetch_headers
+from chainfill.coordinator.head.commands import FetchHeaders, InconsistentEndpointError, Steps
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.manifest import BlockId
-from chainfill.rpc.errors import PrunedBlockError
 from chainfill.rpc.headers import BlockHeader
 
 SEARCH_FANOUT = 8
@@ -45,11 +44,16 @@ def find_first_header(missing_block: int, head: BlockHeader) -> Steps[BlockHeade
 
 def fetch_retained_header(number: int) -> Steps[BlockHeader | None]:
     """Return None for a block below the chain's first one, or one that the node has pruned."""
-    try:
-        headers: list[BlockHeader | None] = yield FetchHeaders([number])
-    except PrunedBlockError:
-        return None
+    headers: list[BlockHeader | None] = yield FetchHeaders([number])
     return headers[0]
+
+
+def fetch_block_hash(number: int) -> Steps[bytes | None]:
+    if header := (yield from fetch_retained_header(number)):
+        return header.hash
+    # The parent of the first block that a node has is known only by this field.
+    child = yield from fetch_retained_header(number + 1)
+    return None if child is None else child.parent_hash
 
 
 def _search_blocks(candidates: list[BlockId]) -> Steps[BlockId | None]:
@@ -58,12 +62,21 @@ def _search_blocks(candidates: list[BlockId]) -> Steps[BlockId | None]:
     # Most reorgs are shallow, so the first round also yields all headers of the new branch.
     depths = {*range(1, SEARCH_FANOUT), *(2**power for power in range(high.bit_length() + 1))}
     probes = sorted({max(0, high - depth) for depth in depths}) if candidates else []
+    is_low_missing = True
     while probes:
-        headers = yield from fetch_headers([candidates[index].number for index in probes])
+        headers: list[BlockHeader | None] = yield FetchHeaders([candidates[index].number for index in probes])
         for index, header in zip(probes, headers, strict=True):
-            if header.hash != candidates[index].hash:
+            if header is None and not is_low_missing:
+                raise InconsistentEndpointError(f"block {candidates[index].number} is not available")
+            if header is not None and header.hash != candidates[index].hash:
                 high = index
                 break
-            low = index
+            low, is_low_missing = index, header is None
         probes = list(range(low + 1, high, max(1, (high - low) // SEARCH_FANOUT)))
-    return candidates[low] if low >= 0 else None
+    if low < 0:
+        return None
+    if is_low_missing and (yield from fetch_block_hash(candidates[low].number)) != candidates[low].hash:
+        if high == len(candidates):
+            raise InconsistentEndpointError(f"block {candidates[low].number} is not available")
+        return None
+    return candidates[low]

@@ -14,7 +14,7 @@ Rules:
 import contextlib
 from collections.abc import Sequence
 
-from chainfill.coordinator.head.block_search import fetch_retained_header, find_first_header
+from chainfill.coordinator.head.block_search import fetch_block_hash, fetch_retained_header, find_first_header
 from chainfill.coordinator.head.commands import (
     Commit,
     FetchAncestors,
@@ -166,8 +166,12 @@ class HeadFollower:
             block_hash = head.hash
         elif (child.number, child.parent_hash) == (height + 1, stored_hash):
             block_hash = stored_hash
+        elif header := (yield from fetch_retained_header(height)):
+            block_hash = header.hash
+        elif (yield from fetch_block_hash(height)) == stored_hash:
+            block_hash = stored_hash
         else:
-            block_hash = yield from _fetch_hash(height)
+            raise InconsistentEndpointError(f"block {height} is not available")
         conflict: BlockId | None = BlockId(height, block_hash)
         if block_hash == stored_hash:
             conflict = yield from self._links.find_conflict(head.number)
@@ -218,7 +222,7 @@ class HeadFollower:
             raise InconsistentEndpointError(f"block {number} is not available")
         # No parent hash links the new run to the old one, so the branch must be the same afterwards.
         is_changed = finalized and finalized.number == base.number and finalized.hash not in (None, base.hash)
-        if is_changed or (tip is not None and (yield from _fetch_hash(tip.number)) != tip.hash):
+        if is_changed or (tip is not None and (yield from fetch_block_hash(tip.number)) != tip.hash):
             raise InconsistentEndpointError(f"block {base.number} changed during the poll")
         operations.append(SetBase(base, header is None or header.is_skipped))
         return operations + self._finalize_blocks(head, finality, {base.number: base.hash})
@@ -342,9 +346,3 @@ class HeadFollower:
 
 def _get_end_block(definition: ChainDefinition) -> int:
     return MAX_BLOCK if definition.end_block is None else definition.end_block
-
-
-def _fetch_hash(number: int) -> Steps[bytes]:
-    header = yield from fetch_retained_header(number)
-    # The parent of the first block that a node has is known only by this field.
-    return header.hash if header else (yield from fetch_headers([number + 1]))[0].parent_hash

@@ -7,6 +7,7 @@ and until it has that, the endpoint has a `rejection_reason` and no influence on
 import contextlib
 from collections import deque
 from dataclasses import replace
+from typing import NamedTuple
 
 from chainfill.coordinator.head.block_search import find_ancestor
 from chainfill.coordinator.head.commands import (
@@ -27,6 +28,14 @@ from chainfill.rpc.errors import RpcError
 
 CONFLICT_SECONDS = 1.5
 """How long an endpoint must show a branch that was abandoned, or a change below finality."""
+SEARCH_INTERVAL_SECONDS = 15.0
+"""How long the ancestor of a rejected reorg is reused."""
+
+
+class _Search(NamedTuple):
+    conflict: BlockId
+    ancestor: BlockId | None
+    time: float
 
 
 class ReorgPlanner:
@@ -34,8 +43,8 @@ class ReorgPlanner:
         self.abandoned_hashes: deque[bytes] = deque(maxlen=2048)
         self._state = state
         self._views = views
-        self._rejected_ancestors: dict[int, tuple[BlockId, BlockId | None]] = {}
-        """By endpoint, the conflict of its rejected reorg and the ancestor that the search found."""
+        self._rejected_searches: dict[int, _Search] = {}
+        """By endpoint."""
 
     def resolve_conflict(self, observation: Observation, conflict: BlockId) -> Steps[bool]:
         """Return whether a reorg was committed. `conflict` is the endpoint's block at a stored height."""
@@ -48,11 +57,17 @@ class ReorgPlanner:
         )
         if is_lagging and not is_persistent:
             return False
-        rejected_conflict, ancestor = self._rejected_ancestors.pop(observation.endpoint_index, (None, None))
-        if conflict != rejected_conflict:
-            ancestor = yield from find_ancestor(state, observation.head, conflict.number)
+        search, now = (
+            self._rejected_searches.pop(observation.endpoint_index, None),
+            observation.monotonic_time,
+        )
+        if search is None or search.conflict != conflict or now - search.time > SEARCH_INTERVAL_SECONDS:
+            search = _Search(
+                conflict, (yield from find_ancestor(state, observation.head, conflict.number)), now
+            )
+        ancestor = search.ancestor
         if ancestor is None or is_deep_reorg(state, ancestor.number):
-            self._rejected_ancestors[observation.endpoint_index] = conflict, ancestor
+            self._rejected_searches[observation.endpoint_index] = search
             view.rejection_reason = view.rejection_reason or "it is on another branch"
             reorg = (yield from self._plan_deep_reorg(observation, ancestor)) if is_persistent else None
             if reorg is None:
@@ -65,7 +80,7 @@ class ReorgPlanner:
             if block.number > reorg.ancestor.number and block.hash != reorg.ancestor.hash
         )
         yield Commit([reorg])
-        self._rejected_ancestors.clear()
+        self._rejected_searches.clear()
         view.rejection_reason = None
         for other in self._views:
             other.conflict_time = None
@@ -111,7 +126,7 @@ class ReorgPlanner:
         if rejection := check_reorg(state, reorg):
             view.rejection_reason = rejection.reason
             if not rejection.stalls_chain:
-                del self._rejected_ancestors[observation.endpoint_index]
+                del self._rejected_searches[observation.endpoint_index]
             return None
         if ancestor.number >= (state.finalized_block or 0):
             return reorg
