@@ -39,7 +39,7 @@ def wait_for_finalized_block(indexer, name, expected_block):
 def test_failing_tag_finalizes_nothing_and_delays_nothing(deployment, name):
     indexer, chain = deployment[0], deployment[1][name]
     status = assert_follows_chain(indexer, name, chain)
-    assert status["finalized_block"] is None
+    assert status["finalized_block"] == 0
     assert "finality_depth" in status["finality_warning"]
 
     chain.finalized_answer = None

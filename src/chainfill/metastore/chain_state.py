@@ -224,12 +224,12 @@ class ChainState:
         """Explain why old blocks stay unfinalized, if they do."""
         if self.head_report is None or self.definitions[-1].finality_depth is not None:
             return None
-        if self.finalized_block is None:
+        number = self.finalized_block or 0
+        lag = self.head_report.head_block - number
+        if number == 0 and self.finality_mode is FinalityMode.CONFIGURED_DEPTH:
             cause = "no endpoint has reported a finalized block"
-        elif (lag := self.head_report.head_block - self.finalized_block) > MAX_UNFINALIZED_BLOCKS and (
-            self.finalized_block < (self.backfill_end_block or 0)
-        ):
-            cause = f"finality stays at block {self.finalized_block}, {lag} blocks below the head"
+        elif lag > MAX_UNFINALIZED_BLOCKS and number < (self.backfill_end_block or 0):
+            cause = f"finality stays at block {number}, {lag} blocks below the head"
         else:
             return None
         return f"{cause}, so events stay unfinalized. Set finality_depth if the `finalized` tag does not work"
@@ -304,6 +304,7 @@ class ChainState:
                 self.header_chain.append_hashes(hashes)
             case SetBase(block, is_skipped):
                 self.backfill_end_block = block.number
+                self.finalized_block = self.finalized_block or 0  # No reorg replaces the genesis block.
                 self.header_chain.move_base(block, is_skipped)
             case AddCheckpoint(block):
                 self.header_chain.add_checkpoint(block, self.lowest_ancestor)
@@ -427,9 +428,9 @@ class ChainState:
                     self._add_record(record.clip_blocks(BlockId(ancestor, rollback.ancestor_hash)))
         if rollback.ancestor_hash is not None:
             self.header_chain.roll_back(BlockId(ancestor, rollback.ancestor_hash))
-            assert self.backfill_end_block is not None
+            assert self.backfill_end_block is not None and self.finalized_block is not None
             self.backfill_end_block = min(self.backfill_end_block, ancestor)
-            self.finalized_block = self.finalized_block and min(self.finalized_block, ancestor)
+            self.finalized_block = min(self.finalized_block, ancestor)
             self.confirmation = None
         if self.end_block is not None and self.end_block.number > ancestor:
             self.end_block = None
