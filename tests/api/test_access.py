@@ -1,5 +1,6 @@
 import asyncio
 import dataclasses
+import logging
 
 import aiohttp
 import pytest
@@ -44,6 +45,26 @@ async def test_first_key_makes_keys_mandatory_and_revoking_ends_streams(deployme
     with pytest.raises(aiohttp.ClientError):
         await subscriber.response.read()
     await server.get_error("events", 401)
+
+
+async def test_stream_takes_a_key_in_its_url_and_never_logs_it(deployment, server, leader, caplog):
+    caplog.set_level(logging.DEBUG)
+    token, other_token = [await keys.create_key(deployment.store, name, 1000, max_streams=9) for name in "ab"]
+    await wait_for_response(server, 200, other_token)
+
+    message = await (await server.subscribe(access_token=token, from_block=110)).read_until("events")
+    await leader.mine_blocks(1)
+    headers = {"Last-Event-ID": message.id}
+    resumed = await server.subscribe(access_token=other_token, from_block=110, headers=headers)
+    assert (await resumed.read_until("events")).data["events"] == leader.list_events(111)
+
+    await server.get_error("stream", 401, access_token=token + "x")
+    await server.get_error("events", 401, access_token=token)
+    reader, writer = await asyncio.open_connection("127.0.0.1", int(server.url.rpartition(":")[2]))
+    writer.write(f"GET /v1/chains/test/stream?access_token={token} HTTP/bad\r\n\r\n".encode())
+    assert b" 400 " in await reader.readline()
+    writer.close()
+    assert token not in caplog.text
 
 
 async def test_key_names_are_unique_also_under_concurrency(deployment):

@@ -315,12 +315,8 @@ async def test_old_config_answers_until_the_switch(deployment, server, leader):
         assert await api.list_items("events") == leader.list_events(sources=["Factory", "Pool", "Token"])
         rest = await api.list_items("events", source="Pool", cursor=pool_page["next_cursor"])
         assert pool_page["events"] + rest == leader.list_events(sources=["Pool"])
-    rest = await server.list_items("events", cursor=old_page["next_cursor"])
-    assert old_page["events"] + rest == leader.list_events()
-    assert (
-        "config version"
-        in (await new_server.get_error("events", 400, cursor=old_page["next_cursor"]))["message"]
-    )
+        rest = await api.list_items("events", cursor=old_page["next_cursor"])
+        assert old_page["events"] + rest == leader.list_events()
 
 
 async def test_applied_config_takes_effect_without_interrupting_the_other_chain(deployment, server, leader):
@@ -342,10 +338,10 @@ async def test_applied_config_takes_effect_without_interrupting_the_other_chain(
     await leader.propose_config(config)
     await leader.save_blocks(0, 110, TOKEN_BIT)
     await leader.commit(records.ActivateDefinition())
-    await subscriber.read_until("config", config_version=leader.definition.version, to_block=110)
+    await subscriber.read_until("config", config_version=leader.definition.version, to_block=109)
     await leader.mine_blocks(1)
     await subscriber.read_until("events", to_block=111)
-    assert subscriber.events[-1]["source"] == "Token"
+    assert subscriber.events == leader.list_events(110, sources=["Factory", "Pool", "Token"])
 
 
 async def test_page_that_a_reorg_overtakes_is_read_again(server, leader, monkeypatch):

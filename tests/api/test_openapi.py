@@ -7,9 +7,11 @@ import jsonschema
 from openapi_spec_validator import validate
 
 from chainfill.api.server import create_application
+from tests.api.deployment import LOCAL_API_KEY
 
 UNDESCRIBED_PATHS = {"/", "/dashboard/{name}"}
 EXAMPLES = {
+    "access_token": LOCAL_API_KEY,
     "from_block": 1,
     "from_time": 1,
     "to_time": "2030-01-01",

@@ -175,6 +175,26 @@ async def test_too_much_data_suggests_a_range_that_fits(server, monkeypatch):
     assert (len(first["result"]), second["error"]["code"]) == (4, -32005)
 
 
+async def test_filter_object_is_read_like_a_node_reads_it(server):
+    async def get_logs(**fields):
+        call = {"jsonrpc": "2.0", "id": 1, "method": "eth_getLogs", "params": [{**SWAP_FILTER, **fields}]}
+        return (await server.get("rpc", method="POST", body=call))["result"]
+
+    expected = await get_logs(toBlock=hex(100))
+    assert int(expected[-1]["blockNumber"], 16) == 100
+    assert await get_logs(toBlock="safe") == expected
+    assert await get_logs(toblock=hex(100), limit=5) == expected
+    assert await get_logs(fromBlock="safe", toBlock="safe") == expected[-1:]
+
+
+@pytest.mark.parametrize("path", ["/v1/chains/test/rpc", "/v1/sql"])
+async def test_invalid_gzip_body_gets_400(server, path, caplog):
+    headers = {"Content-Encoding": "gzip"}
+    async with server.session.post(server.url + path, data=b"not gzip data", headers=headers) as response:
+        assert (response.status, (await response.json())["error"]["code"]) == (400, "invalid_request")
+    assert not [record for record in caplog.records if record.levelname == "ERROR"]
+
+
 async def test_malformed_calls(server):
     call = {"jsonrpc": "2.0", "id": 1, "method": "eth_getLogs"}
     batch = [
@@ -182,7 +202,7 @@ async def test_malformed_calls(server):
         {**call, "method": "eth_call"},
         {**call, "params": []},
         {**call, "params": [{**SWAP_FILTER, "fromBlock": 10}]},
-        {**call, "params": [{**SWAP_FILTER, "adress": "0x"}]},
+        {**call, "params": [{**SWAP_FILTER, "address": "0x"}]},
         {**call, "params": [{**SWAP_FILTER, "toBlock": "0x1"}]},
         {"jsonrpc": "2.0", "method": "eth_chainId"},
     ]

@@ -1,13 +1,10 @@
 import shutil
 
-from chainfill.coordinator.maintenance.event_counter import EventCounter
 from chainfill.metastore.commit_log import CommitLog
 from chainfill.metastore.manifest import ActivateDefinition
 from chainfill.metastore.store import MetadataUnavailableError
 from chainfill.metastore.stored_config import apply_config
 from chainfill.model.config import parse_config
-from chainfill.storage import BlobStore, ObjectStore
-from chainfill.storage.child_index import ChildIndex
 from tests.api.deployment import CONFIG_KEY
 from tests.api.scripted_leader import CONFIG_TEXT, TOKEN
 
@@ -39,13 +36,11 @@ async def test_cut_off_process_never_reports_a_lower_watermark_than_its_node_has
     assert (await other_process.get(""))["watermark"] == 115
 
 
-async def test_new_server_has_the_event_count_without_the_object_store(deployment, server, leader, tmp_path):
+async def test_new_process_has_the_event_count_without_the_object_store(deployment, server, leader, tmp_path):
     config = parse_config(CONFIG_TEXT.replace("chain_id = 77", "chain_id = 77\nend_block = 33"), tmp_path)
     await leader.propose_config(config)
-    blobs = BlobStore(ObjectStore.open(deployment.objects), tmp_path / "counter-cache", 1 << 26)
-    snapshot = leader.state.get_snapshot(leader.state.pending_query_definition)
-    counted = await EventCounter(blobs, ChildIndex(blobs), snapshot).count_events(0)
-    await leader.commit(counted, ActivateDefinition())
+    await leader.commit(ActivateDefinition())
+    await server.wait_for_status(watermark=33)
     shutil.rmtree(deployment.objects.path)
 
     status = await (await deployment.start_server(config)).get("")

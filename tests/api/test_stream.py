@@ -48,7 +48,10 @@ async def test_resuming_on_another_server_across_a_reorg_begins_with_the_rollbac
     resumed = await other_server.subscribe(from_block=90, headers={"Last-Event-ID": last_message.id})
     resumed.events = subscriber.events
     await resumed.read_until("events", to_block=112)
-    assert (resumed.messages[0].name, resumed.messages[0].data) == ("rollback", {"ancestor_block": 103})
+    assert (resumed.messages[0].name, resumed.messages[0].data) == (
+        "rollback",
+        {"ancestor_block": 103, "reason": "reorg"},
+    )
     assert resumed.events == leader.list_events(90)
 
 

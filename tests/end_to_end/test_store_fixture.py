@@ -63,7 +63,7 @@ def test_fixture_has_each_stored_structure(tmp_path, format_version):
 
     assert tail.checkpoint and tail.entries and state.rollbacks
     assert state.query_definition.divided and state.match_rules
-    assert any(tally.duplicates for tally in state.event_tallies.values())
+    assert state.feed.epoch >= state.branch_epoch > 0
     records = state.get_records(RecordKind.EVENTS, 0, state.finalized_block)
     assert any(isinstance(record.logs, ObjectBlob) for record in records)
     assert any(isinstance(record.logs, InlineBlob) and record.has_block_counts for record in records)

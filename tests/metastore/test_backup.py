@@ -1,9 +1,11 @@
+import msgspec
 import pytest
 
 from chainfill.metastore.backup import Backup, BackupError, create_backup, restore_backup
 from chainfill.metastore.commit_log import RETAINED_ENTRY_COUNT, CommitLog, LogTail
 from chainfill.metastore.connect import FormatVersionError, create_metadata_store, open_metadata_store
 from chainfill.metastore.election import acquire_leadership, get_leader
+from chainfill.metastore.manifest import MarkRestored
 from chainfill.metastore.store import MetadataUnavailableError
 from chainfill.settings import SqliteLocation
 
@@ -28,11 +30,12 @@ async def assert_restored(location):
     async with await open_metadata_store(location) as store:
         assert await get_leader(store) is None
         assert (await store.get("api_keys/1"), await store.get("repairs/1")) == (b"key", b"repair")
-        assert await CommitLog(store, "short").read(0) == LogTail(None, 0, [(1, b"only")])
+        first_entry, (_, marker) = (await CommitLog(store, "short").read(0)).entries
+        assert first_entry == (1, b"only") and msgspec.msgpack.decode(marker, type=list[MarkRestored])
         log = CommitLog(store, "truncated")
-        assert await log.read(0) == LogTail(CHECKPOINT, LAST_SEQUENCE, [])
-        await log.append(await acquire_leadership(store, "b", "url"), LAST_SEQUENCE + 1, b"next")
-        assert (await log.read(0)).entries == [(LAST_SEQUENCE + 1, b"next")]
+        assert await log.read(0) == LogTail(CHECKPOINT, LAST_SEQUENCE, [(LAST_SEQUENCE + 1, marker)])
+        await log.append(await acquire_leadership(store, "b", "url"), LAST_SEQUENCE + 2, b"next")
+        assert (await log.read(0)).entries[1:] == [(LAST_SEQUENCE + 2, b"next")]
 
 
 async def test_restore_into_the_same_and_another_kind_of_store(backup, create_location, tmp_path):

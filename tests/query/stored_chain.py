@@ -4,7 +4,6 @@ import secrets
 from dataclasses import replace
 from pathlib import Path
 
-from chainfill.coordinator.maintenance.event_counter import EventCounter
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.manifest import (
     AddRecord,
@@ -18,6 +17,7 @@ from chainfill.metastore.manifest import (
 )
 from chainfill.model.config import parse_config
 from chainfill.model.logs import LogBatch
+from chainfill.query.event_counter import EventCounter
 from chainfill.query.scan.scanner import Scanner
 from chainfill.settings import DirectoryLocation
 from chainfill.storage import BlobStore, ObjectStore
@@ -68,12 +68,8 @@ class StoredChain:
         self.state.apply(self.state.sequence + 1, mutations)
 
     async def count_events(self):
-        """Commit the counts that a leader would, and return the number of events through the watermark."""
-        watermark = self.snapshot.watermark or -1
-        while (count := self.state.get_event_count(self.definition)).last_block != watermark:
-            counter = EventCounter(self.blobs, ChildIndex(self.blobs), self.snapshot)
-            self.commit(await counter.count_events(count.last_block + 1))
-        return count.event_count
+        counter = EventCounter(self.blobs, ChildIndex(self.blobs), self.snapshot.definition, self.directory)
+        return (await counter.count_events(self.snapshot)).event_count
 
     async def add_record(self, logs, first_block, last_block, source_indexes=None, form="segment", **fields):
         """Bit i of the stored rows is the source `source_indexes[i]`, or a void bit if that is None."""

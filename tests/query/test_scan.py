@@ -228,6 +228,8 @@ async def test_scans_equal_a_filter_over_all_logs(
             [entry for entry in entries if all(test(entry) for test in tests)], first_block, last_block
         )
         expected = build_batch(logs[:: -1 if scan_range.descending else 1])
+        for name in options.get("sources", ()):
+            expected.source_mask[:] = 1 << [source.name for source in DEFINITION.sources].index(name)
         event_filter = build_event_filter(DEFINITION, **options)
         limit = len(logs) // random.choice([1, 2, 13]) + random.choice([0, 1]) or 1
         assert await chain.read_logs(event_filter, scan_range, limit) == expected, (

@@ -17,6 +17,7 @@ from chainfill.api.replica_probe import ReplicaProbe
 from chainfill.api.reported_sequences import ReportedSequences
 from chainfill.api.request_metrics import RequestMetrics
 from chainfill.metastore.replica import ChainReplica
+from chainfill.metastore.snapshot import Snapshot
 from chainfill.metastore.store import MetadataStore
 from chainfill.model.abi import EventRenderer
 from chainfill.model.config.model import ApiConfig, ChainDefinition
@@ -25,6 +26,7 @@ from chainfill.query.bulk.parallel_scan import ReaderClient
 from chainfill.query.cache_filler import maintain_cache
 from chainfill.query.children import ChildLister
 from chainfill.query.errors import UnavailableError, UnknownChainError
+from chainfill.query.event_counter import EventCount, EventCounter
 from chainfill.query.scan.scanner import Scanner
 from chainfill.query.snapshots import ChainReader
 from chainfill.runtime.fault_isolation import FaultBoundary
@@ -47,9 +49,10 @@ class Chain:
         blobs: BlobStore,
         scanner: Scanner,
         reported: ReportedSequences,
+        shared_directory: Path,
     ) -> None:
         self.name = definition.name
-        self.reader = ChainReader(ChainReplica(store, definition.key), definition)
+        self.reader = ChainReader(ChainReplica(store, definition.key), definition, scanner)
         self.children = ChildIndex(blobs)
         self.feed = LiveFeed(self.reader, scanner)
         self.reported = reported
@@ -57,6 +60,8 @@ class Chain:
         self._blobs = blobs
         self._scanner = scanner
         self._renderers: dict[str, EventRenderer] = {}
+        self._shared_directory = shared_directory
+        self._counters: dict[tuple[str, str], EventCounter] = {}
         self._child_load: asyncio.Task[int | None] | None = None
 
     async def run(self, process_count: int) -> None:
@@ -89,6 +94,14 @@ class Chain:
             sources = [(source.name, source.events) for source in definition.sources]
             self._renderers[definition.version] = EventRenderer(sources)
         return self._renderers[definition.version]
+
+    async def count_events(self, snapshot: Snapshot) -> EventCount:
+        definition = snapshot.definition
+        if definition.cache_key not in self._counters:
+            counter = EventCounter(self._blobs, self.children, definition, self._shared_directory)
+            self._counters[definition.cache_key] = counter
+        async with self.reader.guard_reads():
+            return await self._counters[definition.cache_key].count_events(snapshot)
 
     async def _load_child_count(self) -> int | None:
         with contextlib.suppress(UnavailableError):
@@ -161,7 +174,7 @@ class Context:
 
     def create_chain(self, definition: ChainDefinition) -> Chain:
         reported = ReportedSequences(self.shared_directory / f"{definition.key}.reported", self.settings.name)
-        return Chain(definition, self.store, self.blobs, self.scanner, reported)
+        return Chain(definition, self.store, self.blobs, self.scanner, reported, self.shared_directory)
 
     def get_chain(self, request: web.Request) -> Chain:
         name = request.match_info["chain"]

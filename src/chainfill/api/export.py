@@ -14,6 +14,7 @@ from aiohttp import HttpVersion11, web
 from chainfill.api.context import CLIENT, CONTEXT, Chain, Context
 from chainfill.api.parameters import Query
 from chainfill.api.responses import WRITE_TIMEOUT_SECONDS, abort_connection
+from chainfill.metastore.manifest import ObjectBlob
 from chainfill.metastore.object_keys import MAX_SNAPSHOT_AGE_SECONDS
 from chainfill.query.bulk.frames import Buffer
 from chainfill.query.bulk.launcher import is_large_chain
@@ -25,6 +26,7 @@ from chainfill.query.filters import EventFilter
 from chainfill.query.positions import Position, get_position
 from chainfill.query.selection import Selection
 from chainfill.query.snapshots import PinnedRange, RangeRequest
+from chainfill.storage import MissingObjectError
 
 logger = logging.getLogger(__name__)
 
@@ -90,7 +92,7 @@ class _Export:
             range_request = dataclasses.replace(self._range_request, start_time=time.monotonic())
             if self._last_sent is not None:
                 sent_range, position = self._last_sent
-                cursor = sent_range.create_cursor(0, self._selection, position)
+                cursor = sent_range.create_cursor(0, position)
                 range_request = dataclasses.replace(range_request, cursor=cursor)
             if self.response.prepared:
                 range_request = dataclasses.replace(range_request, to_block=pinned.last_block)
@@ -104,10 +106,16 @@ class _Export:
         task = ScanTask(pinned.snapshot, event_filter, pinned.scan_range, self._format.encoder)
         partitions = _read_partitions(self._request.app[CONTEXT], task, self._format.needs_readers)
         async with self._chain.reader.guard_reads(), contextlib.aclosing(partitions):
-            async for partition in partitions:
-                await self._send_partition(pinned, partition)
-                if partition.positions is not None and time.monotonic() > expiry_time:
-                    return False
+            try:
+                async for partition in partitions:
+                    await self._send_partition(pinned, partition)
+                    if partition.positions is not None and time.monotonic() > expiry_time:
+                        return False
+            except MissingObjectError as error:
+                blobs = (record.logs for record in self._chain.reader.replica.state.records.values())
+                if any(isinstance(blob, ObjectBlob) and blob.key == error.key for blob in blobs):
+                    raise
+                return False
         # A complete response also states that the rest of the range has no events.
         await self._confirm_block(pinned, pinned.last_block)
         await self._write(pinned, self._format.build_suffix())
@@ -128,7 +136,7 @@ class _Export:
 
     async def _confirm_block(self, pinned: PinnedRange, block_number: int) -> None:
         deadline = time.monotonic() + self._range_request.timeout
-        await self._chain.reader.confirm(pinned.snapshot, block_number, deadline)
+        await self._chain.reader.confirm(pinned, block_number, deadline)
 
     async def _write(self, pinned: PinnedRange, data: Buffer) -> None:
         # The headers wait for the first batch, so that an early failure is a refusal with a message.

@@ -99,7 +99,7 @@ class LiveFeed:
             summary = (
                 watermarks,
                 state.confirmation and state.confirmation.confirmed_block,
-                state.branch_epoch,
+                state.feed.epoch,
                 state.finalized_block,
                 self.is_stale,
                 self.heartbeat_count,
@@ -116,7 +116,7 @@ class LiveFeed:
             )
 
     async def read_shared(self, snapshot: Snapshot, scan_range: ScanRange) -> SharedRead:
-        key = (snapshot.definition.version, snapshot.branch_epoch, scan_range)
+        key = (snapshot.definition.version, snapshot.feed_position.epoch, scan_range)
         task = self._reads.get(key)
         if task is None or (task.done() and task.exception()):
             task = self._reads[key] = asyncio.create_task(self._read_range(snapshot, scan_range))

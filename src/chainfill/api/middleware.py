@@ -4,6 +4,7 @@ import logging
 import time
 
 from aiohttp import hdrs, web
+from aiohttp.http import HttpProcessingError
 from aiohttp.typedefs import Handler
 
 from chainfill.api.context import CLIENT, CONTEXT
@@ -17,12 +18,20 @@ logger = logging.getLogger(__name__)
 OPEN_ROUTES = frozenset({"/", "/dashboard/{name}", "/openapi.json", "/healthz", "/readyz"})
 """They reveal nothing about the data, so they need no key."""
 LOOKUP_ROUTES = frozenset(f"/v1/chains/{{chain}}/{name}" for name in ("events", "children", "rpc"))
+STREAM_ROUTE = "/v1/chains/{chain}/stream"
 EXPOSED_HEADERS = "Retry-After, Chainfill-To-Block, Chainfill-Watermark, Chainfill-Config-Version"
 PREFLIGHT_HEADERS = {
     "Access-Control-Allow-Methods": "GET, POST",
     "Access-Control-Allow-Headers": "Authorization, Content-Type, Last-Event-ID, Cache-Control",
     "Access-Control-Max-Age": "7200",
 }
+
+
+def is_server_error(record: logging.LogRecord) -> bool:
+    """A log filter. aiohttp logs a malformed request with an excerpt, which can contain an API key."""
+    return not (
+        record.exc_info and isinstance(record.exc_info[1], HttpProcessingError | web.RequestPayloadError)
+    )
 
 
 async def _run_handler(request: web.Request, handler: Handler, route: str) -> tuple[web.StreamResponse, str]:
@@ -33,7 +42,8 @@ async def _run_handler(request: web.Request, handler: Handler, route: str) -> tu
             return web.Response(status=web.HTTPNoContent.status_code, headers=PREFLIGHT_HEADERS), "ok"
         if route in OPEN_ROUTES:
             return await handler(request), "ok"
-        request[CLIENT] = client = access.authenticate(request)
+        query_token = request.query.get("access_token", "") if route == STREAM_ROUTE else ""
+        request[CLIENT] = client = access.authenticate(request, query_token)
         access.charge(client)
         if route in LOOKUP_ROUTES:
             request.app[CONTEXT].lookup_queue.check_backlog(client.name)
@@ -41,6 +51,11 @@ async def _run_handler(request: web.Request, handler: Handler, route: str) -> tu
             return await handler(request), "ok"
     except (InvalidFilterError, ArgumentError) as error:
         return create_refusal_response(InvalidRequestError(str(error))), InvalidRequestError.code
+    except web.RequestPayloadError:
+        message = "The request body does not match its Content-Encoding or Transfer-Encoding."
+        response = create_refusal_response(InvalidRequestError(message))
+        response.force_close()
+        return response, InvalidRequestError.code
     except RefusalError as error:
         return create_refusal_response(error), error.code
     except web.HTTPClientError as error:

@@ -4,6 +4,7 @@ from typing import Any
 
 from msgspec import UNSET, Struct, UnsetType
 
+from chainfill.metastore.manifest import ChangeReason
 from chainfill.query.snapshots import IndexingState
 
 
@@ -26,7 +27,7 @@ class ChainStatus(Struct):
     watermark_hash: str | None
     finalized_block: int | None
     branch_epoch: int
-    event_count: int
+    event_count: int | None
     child_count: int | None
     replication_factor: int
     start_block: int
@@ -158,6 +159,7 @@ class ErrorFields(Struct):
     watermark: int | UnsetType | None = UNSET
     finalized_block: int | UnsetType | None = UNSET
     ancestor_block: int | UnsetType = UNSET
+    reason: ChangeReason | UnsetType = UNSET
     resume_cursor: str | UnsetType | None = UNSET
 
 

@@ -32,7 +32,7 @@ REFUSALS = {
     "400": "`invalid_request`: a bad or unknown parameter, source or event.",
     "401": "`unauthorized`: the API key is missing, unknown or revoked.",
     "404": "`unknown_chain`.",
-    "409": "`reorg`: the cursor's branch was abandoned. Carries `ancestor_block`.",
+    "409": "`reorg`: events that the cursor has covered have changed. Carries `ancestor_block` and `reason`.",
     "429": "`rate_limited`: the key is over its quota.",
     "503": "`incomplete_range`, `stale_head` or `unavailable`. Retry after `Retry-After` seconds.",
 }

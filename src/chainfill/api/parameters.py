@@ -9,6 +9,7 @@ from typing import Any, get_args
 import xxhash
 from aiohttp import web
 
+from chainfill.metastore.manifest import RecordKind
 from chainfill.model.config.model import MAX_BLOCK, ChainDefinition
 from chainfill.query.children import ChildFilter, build_child_filter
 from chainfill.query.cursors import Cursor, decode_cursor
@@ -70,11 +71,14 @@ PARAMETERS = {
         {"type": "number", "minimum": 0, "maximum": MAX_TIMEOUT_SECONDS, "default": DEFAULT_TIMEOUT_SECONDS},
     ),
     "anchor_block": Parameter(
-        "Refuse with 409 if this block has been abandoned since `branch_epoch`.",
+        "Refuse with 409 if events through this finalized block have changed since `branch_epoch`.",
         {"type": "integer", "minimum": 0},
     ),
     "branch_epoch": Parameter(
         "From the chain's status. Goes with `anchor_block`.", {"type": "integer", "minimum": 0}
+    ),
+    "access_token": Parameter(
+        "An API key, for a browser's `EventSource`, which cannot send `Authorization`.", {"type": "string"}
     ),
     "format": _describe_choice("`json` is one page. The others stream the range.", "json", *CONTENT_TYPES),
     "decode": _describe_choice("With `format=arrow`, `false` leaves `args` null.", "true", "false"),
@@ -82,8 +86,9 @@ PARAMETERS = {
 
 _COMMON = ("from_block", "to_block", "from_time", "to_time", "source", "address", "timeout")
 _ANCHOR = ("branch_epoch", "anchor_block")
-STREAM_PARAMETERS = (*_COMMON, "event", "transaction_hash")
-EVENT_PARAMETERS = (*STREAM_PARAMETERS, "order", "limit", "cursor", "format", "decode", *_ANCHOR)
+_EVENT_FILTERS = (*_COMMON, "event", "transaction_hash")
+STREAM_PARAMETERS = (*_EVENT_FILTERS, "access_token")
+EVENT_PARAMETERS = (*_EVENT_FILTERS, "order", "limit", "cursor", "format", "decode", *_ANCHOR)
 CHILD_PARAMETERS = (*_COMMON, "parent", "order", "limit", "cursor")
 
 
@@ -213,6 +218,7 @@ class Query:
             lambda definition: build_child_filter(definition, parents=parents, **filters),
             filters["sources"],
             parents,
+            RecordKind.CHILDREN,
         )
 
     def _get_cursor(self) -> Cursor | None:

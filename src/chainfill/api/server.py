@@ -6,12 +6,13 @@ import gc
 import socket
 
 from aiohttp import web
+from aiohttp.log import server_logger
 
 from chainfill.api import openapi
 from chainfill.api.bulk_service import run_bulk_service
 from chainfill.api.context import CONTEXT, Chain, Context
 from chainfill.api.jsonrpc import routes as rpc_routes
-from chainfill.api.middleware import add_common_headers, handle_request
+from chainfill.api.middleware import add_common_headers, handle_request, is_server_error
 from chainfill.api.request_metrics import PUBLISH_INTERVAL_SECONDS
 from chainfill.api.routes import dashboard as dashboard_routes
 from chainfill.api.routes import events as event_routes
@@ -116,6 +117,7 @@ async def run_api(settings: ProcessSettings, config: Config) -> None:
         stack.push_async_callback(context.replica_probe.close)
         active = await ActiveConfig.open(store, settings, config)
         await context.access.refresh_keys(store)
+        server_logger.addFilter(is_server_error)
         runner = web.AppRunner(
             create_application(context),
             access_log=None,

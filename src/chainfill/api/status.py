@@ -11,7 +11,6 @@ from chainfill.api import models
 from chainfill.api.context import Chain, Context
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.coverage import BlockSet
-from chainfill.metastore.event_count import EventCount
 from chainfill.metastore.manifest import PRUNE_REASON, RecordKind
 from chainfill.metastore.progress import ChainProgress
 from chainfill.metastore.store import MetadataUnavailableError
@@ -19,9 +18,11 @@ from chainfill.model.abi import get_parameter
 from chainfill.model.abi.model import Parameter
 from chainfill.model.config.model import MAX_BLOCK, ChainDefinition, FactoryRule, Source
 from chainfill.query.errors import UnavailableError
+from chainfill.query.event_counter import OutdatedSnapshotError
 from chainfill.query.sql.tables import EventTable, list_tables
 
 SYNCHRONIZE_TIMEOUT_SECONDS = 0.5
+EVENT_COUNT_TIMEOUT_SECONDS = 2.0
 MAX_LISTED_ROLLBACKS = 20
 
 BlockRanges = list[tuple[int, int]]
@@ -100,11 +101,28 @@ async def describe_chain(context: Context, chain: Chain) -> models.ChainStatus:
     progress = await context.progress.get_progress()
     chain_progress = progress.chains.get(chain.name) if progress else None
     async with report_current_state(chain):
-        status = _build_chain_status(context, chain, chain_progress, await chain.count_children())
+        child_count = await chain.count_children()
+        deadline = asyncio.get_running_loop().time() + EVENT_COUNT_TIMEOUT_SECONDS
+        while True:
+            status = _build_chain_status(context, chain, chain_progress, child_count)
+            with contextlib.suppress(OutdatedSnapshotError):
+                await _add_event_counts(chain, status, deadline)
+                break
     leader_reason = progress.failure_reasons.get(chain.reader.replica.chain_key) if progress else None
     if reason := chain.boundary.failure_reason or leader_reason:
         return msgspec.structs.replace(status, state="stalled", stall_reason=reason)
     return status
+
+
+async def _add_event_counts(chain: Chain, status: models.ChainStatus, deadline: float) -> None:
+    """Complete `status`, which describes the current state. A count that takes too long stays None."""
+    state = chain.reader.replica.state
+    snapshots = list(map(state.get_snapshot, state.query_definitions))
+    with contextlib.suppress(TimeoutError, UnavailableError):
+        async with asyncio.timeout_at(deadline):
+            status.event_count = (await chain.count_events(snapshots[0])).event_count if snapshots else 0
+            for snapshot in snapshots[-1:]:
+                status.saved_event_count -= (await chain.count_events(snapshot)).duplicate_count
 
 
 def _build_chain_status(
@@ -115,13 +133,9 @@ def _build_chain_status(
     newest = _get_newest_definition(chain)
     stored = _get_stored_definition(chain)
     active_version = snapshot.definition.version if snapshot else None
-    count = state.get_event_count(snapshot.definition) if snapshot else EventCount()
-    stored_count = count if stored.version == active_version else state.get_event_count(stored)
-    watermark = count.last_block if count.last_block >= 0 else None
+    watermark = snapshot.watermark if snapshot else None
     watermark_hash = None if watermark is None else state.get_watermark_hash(watermark)
     indexing_state, stall_reason = reader.get_indexing_state()
-    if snapshot and watermark != snapshot.watermark and indexing_state != "stalled":
-        indexing_state = "backfilling"
     return models.ChainStatus(
         chain=chain.name,
         chain_id=newest.chain_id,
@@ -132,13 +146,13 @@ def _build_chain_status(
         watermark=watermark,
         watermark_hash=f"0x{watermark_hash.hex()}" if watermark_hash else None,
         finalized_block=state.get_finalized_block(watermark),
-        branch_epoch=state.branch_epoch,
-        event_count=count.event_count,
+        branch_epoch=state.feed.epoch,
+        event_count=None,
         child_count=child_count,
         replication_factor=context.settings.replication_factor,
         start_block=min(source.start_block for source in newest.sources),
         end_block=newest.end_block,
-        saved_event_count=state.get_snapshot(stored).saved_event_count - stored_count.duplicate_count,
+        saved_event_count=state.get_snapshot(stored).saved_event_count,
         saved_fraction=_get_saved_fraction(state, stored),
         events_per_second=progress.events_per_second if progress else None,
         estimated_seconds_left=progress.estimated_seconds_left if progress else None,
@@ -151,7 +165,9 @@ def _build_chain_status(
 
 def _describe_rollbacks(state: ChainState) -> list[models.RollbackSummary]:
     return [
-        models.RollbackSummary(entry.epoch, entry.ancestor_block, entry.depth, entry.reason, entry.unix_time)
+        models.RollbackSummary(
+            entry.feed_epoch or entry.epoch, entry.ancestor_block, entry.depth, entry.reason, entry.unix_time
+        )
         for entry in reversed(state.rollbacks[-MAX_LISTED_ROLLBACKS:])
         if entry.reason != PRUNE_REASON
     ]

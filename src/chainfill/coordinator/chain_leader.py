@@ -11,7 +11,6 @@ import msgspec
 from chainfill.coordinator.committer import CommitCallback, Committer
 from chainfill.coordinator.head.driver import HeadDriver
 from chainfill.coordinator.maintenance.compaction import plan_merge
-from chainfill.coordinator.maintenance.count_driver import CountDriver
 from chainfill.coordinator.maintenance.garbage_collection import GarbageCollector
 from chainfill.coordinator.maintenance.repair.driver import RepairDriver
 from chainfill.coordinator.maintenance.repair.unfinalized import UnfinalizedFetcher
@@ -88,7 +87,6 @@ class ChainLeader:
         self._head = HeadDriver(
             chain, replica, self.committer, children, blobs, transport, permits, self._has_backlog
         )
-        self._count_driver = CountDriver(replica, self.committer, children, blobs)
         self.collector = GarbageCollector(chain.definition.key, self.state, self.committer, objects)
         self._client = ChainClient(chain, transport, permits)
         fetcher = UnfinalizedFetcher(self.state, blobs, children, self._head.fetch_stored_logs)
@@ -109,10 +107,11 @@ class ChainLeader:
             group.create_task(self.committer.run())
             group.create_task(self._head.run())
             group.create_task(self.repairs.run())
-            group.create_task(self._count_driver.run())
             group.create_task(self.collector.run())
             while True:
                 await self.committer.commit(self._decide_maintenance)
+                if self.state.pending_definition is not None:
+                    await self.committer.commit_operation(ActivateConfig(time.time()))
                 await asyncio.sleep(MAINTENANCE_SECONDS)
 
     def lease_task(self, max_waiting_bytes: int) -> Task | None:

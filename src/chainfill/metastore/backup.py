@@ -1,6 +1,7 @@
 """Backups of the metadata. One file format serves SQLite and etcd."""
 
 import gzip
+import time
 import zlib
 
 import msgspec
@@ -8,7 +9,7 @@ import msgspec
 from chainfill.metastore.commit_log import LOG_PREFIX, CommitLog, list_log_names
 from chainfill.metastore.connect import FORMAT_VERSION_KEY, RESTORING
 from chainfill.metastore.election import ELECTION_PREFIX
-from chainfill.metastore.manifest import FORMAT_VERSION
+from chainfill.metastore.manifest import FORMAT_VERSION, MarkRestored
 from chainfill.metastore.store import MetadataStore, get_prefix_range
 from chainfill.runtime.errors import ChainfillError
 
@@ -52,6 +53,16 @@ async def create_backup(store: MetadataStore) -> Backup:
     return Backup(int(await store.get(FORMAT_VERSION_KEY) or FORMAT_VERSION), items)
 
 
+def _mark_restored(store: MetadataStore, backup: Backup) -> dict[str, bytes]:
+    """Return the items of `backup`, with an entry in each log that tells its consumers of the restore."""
+    # No change feed gains an epoch per millisecond, so the time exceeds every epoch after the backup.
+    payload = msgspec.msgpack.encode([MarkRestored(time.time_ns() // 1_000_000)])
+    items = dict(backup.items)
+    for name in {key.split("/")[1] for key in backup.items if key.startswith(LOG_PREFIX)}:
+        CommitLog(store, name).append_to_items(items, payload)
+    return items
+
+
 async def restore_backup(store: MetadataStore, backup: Backup) -> None:
     """Load `backup` into a store that no indexer has used, or finish an interrupted restore.
 
@@ -67,7 +78,7 @@ async def restore_backup(store: MetadataStore, backup: Backup) -> None:
         )
     batches: list[dict[str, bytes]] = [{}]
     batch_bytes = 0
-    for key, value in backup.items.items():
+    for key, value in _mark_restored(store, backup).items():
         if batch_bytes + len(value) > BATCH_BYTES or len(batches[-1]) == BATCH_ITEM_COUNT:
             batches.append({})
             batch_bytes = 0

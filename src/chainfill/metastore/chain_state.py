@@ -23,13 +23,6 @@ from msgspec import Struct, field
 
 from chainfill.metastore.change_feed import ChangeFeed, FeedPosition
 from chainfill.metastore.coverage import Coverage
-from chainfill.metastore.event_count import (
-    EventCount,
-    EventTally,
-    derive_event_count,
-    find_counted_block,
-    revise_tally,
-)
 from chainfill.metastore.feed_migration import convert_rollbacks
 from chainfill.metastore.header_chain import MAX_UNFINALIZED_BLOCKS, HeaderChain, get_lowest_ancestor
 from chainfill.metastore.manifest import (
@@ -40,7 +33,6 @@ from chainfill.metastore.manifest import (
     BlockId,
     Change,
     ChangeReason,
-    CountEvents,
     DeactivateDefinitions,
     DiscardFetches,
     DiscardSources,
@@ -93,7 +85,6 @@ class _Checkpoint(Struct):
     finality_mode: FinalityMode = FinalityMode.CONFIGURED_DEPTH
     fetch_epoch: int = 0
     match_rules: dict[str, MatchRule] = field(default_factory=dict)
-    event_tallies: dict[str, EventTally] = field(default_factory=dict)
     feed: ChangeFeed | None = None
     """None in format 1."""
     previous_definitions: dict[str, ChainDefinition] = field(default_factory=dict)
@@ -111,8 +102,6 @@ class ChainState:
         self.feed = ChangeFeed()
         self.match_rules: dict[str, MatchRule] = {}
         """By fingerprint, for the parts in use and for earlier ones that still have records."""
-        self.event_tallies: dict[str, EventTally] = {}
-        """By the version of a query definition."""
         self.header_chain = HeaderChain()
         self.backfill_end_block: int | None = None
         self.finalized_block: int | None = None
@@ -261,29 +250,14 @@ class ChainState:
             row_counts={key: dict(self._row_counts[key]) for key in keys},
         )
 
-    def get_counted_block(self, definition: ChainDefinition) -> int:
-        return find_counted_block(self.get_snapshot(definition), self._get_tally(definition.version))
-
-    def get_event_count(self, definition: ChainDefinition) -> EventCount:
-        return derive_event_count(self.get_snapshot(definition), self._get_tally(definition.version))
-
-    def _get_tally(self, version: str) -> EventTally:
-        return self.event_tallies.get(version, EventTally())
-
     def apply(self, sequence: int, mutations: Sequence[Mutation]) -> None:
         if sequence != self.sequence + 1:
             raise ValueError(f"expected log entry {self.sequence + 1}, found {sequence}")
         self.sequence = sequence
-        removes_records = any(isinstance(mutation, RemoveRecords | Rollback) for mutation in mutations)
-        previous_snapshots = list(map(self.get_snapshot, self.query_definitions)) if removes_records else []
         for mutation in mutations:
             self._apply_mutation(mutation)
             if not isinstance(mutation, ReportHead):
                 self._snapshots.clear()
-        for before in previous_snapshots:
-            version, after = before.definition.version, self.get_snapshot(before.definition)
-            self.event_tallies[version] = revise_tally(self._get_tally(version), before, after, mutations)
-        self.event_tallies = {item.version: self._get_tally(item.version) for item in self.query_definitions}
 
     def _apply_mutation(self, mutation: Mutation) -> None:
         match mutation:
@@ -339,8 +313,6 @@ class ChainState:
             case ActivateDefinition():
                 self._retain_definition(self.query_definition)
                 self.query_definition, self.pending_query_definition = self.pending_query_definition, None
-            case CountEvents(version):
-                self.event_tallies[version] = self._get_tally(version).extend(mutation)
             case SetStallReason(reason):
                 self.stall_reason = reason
             case RaiseObjectGeneration():
@@ -439,7 +411,9 @@ class ChainState:
         ancestor = rollback.ancestor_block
         depth = self.blocks[-1].number - ancestor
         self.branch_epoch += 1
-        entry = RollbackEntry(self.branch_epoch, ancestor, rollback.reason, rollback.unix_time, depth)
+        entry = RollbackEntry(
+            self.branch_epoch, ancestor, rollback.reason, rollback.unix_time, depth, self.feed.epoch
+        )
         entries = [*self.rollbacks, entry]
         if len(entries) > RETAINED_ROLLBACKS:
             # The merged entry keeps the lower ancestor, so a very old cursor is refused, never accepted.

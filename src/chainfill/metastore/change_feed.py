@@ -10,9 +10,9 @@ was finalized when it was read. The oldest changes of finalized blocks are merge
 from bisect import bisect_right
 from collections.abc import Iterable, Iterator, Sequence
 from operator import attrgetter
-from typing import NamedTuple, TypeVar
+from typing import Annotated, NamedTuple, TypeVar
 
-from msgspec import Struct
+from msgspec import Meta, Struct
 from msgspec.structs import replace
 
 from chainfill.metastore.manifest import Change, ChangeReason, RecordKind
@@ -38,7 +38,7 @@ class Rewrite(Struct, frozen=True, array_like=True):
     """The lowest ancestor of the changes below finality since the previous `Rewrite`, through `epoch`."""
 
     epoch: int
-    ancestor_block: int
+    ancestor_block: Annotated[int, Meta(ge=-1)]
 
 
 class LostEpochs(Struct, frozen=True, array_like=True):
@@ -145,10 +145,15 @@ class ChangeFeed(Struct, frozen=True):
 
 def find_deepest_change(changes: Iterable[Change], scope: Scope) -> Change | None:
     """Return the change that a consumer of `scope` has to go back to, or None if it can continue."""
-    change = min(filter(scope.is_affected_by, changes), key=attrgetter("ancestor_block"), default=None)
-    if change is None or change.reason is ChangeReason.REORG:
-        return change
-    return replace(change, ancestor_block=max(change.ancestor_block, scope.first_block - 1))
+    # A reorg keeps its true ancestor. Any other change is of no concern below the scope.
+    lowest_block = scope.first_block - 1
+    clipped = (
+        change
+        if change.reason is ChangeReason.REORG or change.ancestor_block >= lowest_block
+        else replace(change, ancestor_block=lowest_block)
+        for change in changes
+    )
+    return min(filter(scope.is_affected_by, clipped), key=attrgetter("ancestor_block"), default=None)
 
 
 def unite_values(left: frozenset[ValueT] | None, right: frozenset[ValueT] | None) -> frozenset[ValueT] | None:

@@ -136,6 +136,11 @@ class CommitLog:
         items[self._head_key] = b"%d" % (tail.entries[-1][0] if tail.entries else tail.checkpoint_sequence)
         return items
 
+    def append_to_items(self, items: dict[str, bytes], payload: bytes) -> None:
+        """Add an entry to `items`, which contain the result of `export_items`."""
+        sequence = int(items[self._head_key]) + 1
+        items |= {self._head_key: b"%d" % sequence, self._get_entry_key(sequence): payload}
+
     def _get_entry_key(self, sequence: int) -> str:
         return f"{self._prefix}entry/{sequence:020d}"
 

@@ -206,22 +206,8 @@ class SetEndBlock(Struct, frozen=True, array_like=True, tag=11):
     block: BlockId
 
 
-class DuplicateRange(Struct, frozen=True, array_like=True, gc=False):
-    first_block: int
-    last_block: int
-    count: int
-    """Rows in these blocks that repeat a log of another record."""
-
-
 class CountEvents(Struct, frozen=True, array_like=True, tag=12):
-    """What the rows of a block range show under one definition, and `ManifestEntry.row_counts` don't."""
-
-    definition_version: str
-    first_block: int
-    last_block: int
-    row_count: int
-    """All rows through `last_block`, also those below `first_block`."""
-    duplicates: tuple[DuplicateRange, ...]
+    """Found in logs of format 1, and ignored with its fields."""
 
 
 class DiscardSources(Struct, frozen=True, array_like=True, tag=30):

@@ -20,7 +20,6 @@ from chainfill.metastore.manifest import (
     BlockId,
     Change,
     ChangeReason,
-    CountEvents,
     DeactivateDefinitions,
     DiscardFetches,
     DiscardSources,
@@ -173,7 +172,6 @@ Bookkeeping = (
     | SetEndBlock
     | ProposeDefinition
     | DeactivateDefinitions
-    | CountEvents
     | SetStallReason
     | RaiseObjectGeneration
 )
@@ -256,6 +254,6 @@ def _build_invalidation_mutations(invalidation: InvalidateSources) -> list[Mutat
     return [
         DiscardSources(fingerprints, first_block, MAX_BLOCK),
         *map(AddRecord, invalidation.prefixes),
-        ResetChildren(first_block - 1, invalidation.reason, invalidation.unix_time),
         PublishChanges((Change(ChangeReason.REPAIR, first_block - 1, sources=invalidation.fingerprints),)),
+        ResetChildren(first_block - 1, invalidation.reason, invalidation.unix_time),
     ]

@@ -31,6 +31,8 @@ class RollbackEntry(Struct, frozen=True, array_like=True):
     reason: str
     unix_time: float
     depth: int
+    feed_epoch: int = 0
+    """0 in format 1, where it equals `epoch`."""
 
     @property
     def is_error(self) -> bool:

@@ -124,7 +124,7 @@ def _find_creations(logs: LogBatch, child_filter: ChildFilter, matcher: Matcher)
     definition = matcher.definition
     rules = _list_rules(definition, child_filter.log_filter.source_mask)
     parent_masks = matcher.match(logs, sum({1 << rule.parent_index for _, rule in rules}))
-    is_match = match_logs(logs, child_filter.log_filter)
+    is_match = match_logs(logs, child_filter.log_filter) != 0
     parts = []
     for source_index, rule in rules:
         is_creation = (

@@ -6,9 +6,12 @@ from typing import Annotated
 import msgspec
 from msgspec import Meta, Struct
 
+from chainfill.metastore.change_feed import FeedPosition, Rewrite
+from chainfill.metastore.snapshot import Snapshot
 from chainfill.model.config.model import MAX_BLOCK
 from chainfill.query.errors import InvalidRequestError
 from chainfill.query.positions import AFTER_LAST, Position
+from chainfill.query.selection import FilterT, Selection
 
 _Block = Annotated[int, Meta(ge=-1, le=MAX_BLOCK + 1)]
 _Index = Annotated[int, Meta(ge=-1, le=AFTER_LAST)]
@@ -27,15 +30,36 @@ class Cursor(Struct, frozen=True, array_like=True):
     last_block: _Block | None
     """The `to_block` of the earlier pages, or None for a cursor that follows the chain."""
     after: tuple[_Block, _Index, _Index, _Index]
+    # The cursors of format 1 end here.
+    first_covered_block: _Block = 0
+    """Above `first_block` in descending order, and in a stream that started at the head."""
+    finalized_block: _Block | None = None
+    rewrites: tuple[Rewrite, ...] | None = None
+
+    @property
+    def feed_position(self) -> FeedPosition:
+        return FeedPosition(self.branch_epoch, self.finalized_block, self.rewrites)
 
     @property
     def position(self) -> Position:
         return Position(*self.after)
 
-    def move(self, after: Position, branch_epoch: int) -> "Cursor":
-        """Return an ascending cursor at `after` that follows the chain."""
+    def move(self, after: Position, snapshot: Snapshot, selection: Selection[FilterT]) -> "Cursor":
+        """Return a cursor that has the rows of `snapshot` through `after`, and follows the chain."""
+        definition = snapshot.definition
+        is_same_config = definition.version == self.config_version
+        epoch, finalized_block, rewrites = snapshot.feed_position
         return msgspec.structs.replace(
-            self, branch_epoch=branch_epoch, covered_block=after.block_number, last_block=None, after=after
+            self,
+            config_version=definition.version,
+            source_digest=self.source_digest if is_same_config else selection.get_source_digest(definition),
+            branch_epoch=epoch,
+            covered_block=after.block_number,
+            last_block=None,
+            after=after,
+            first_covered_block=min(self.first_covered_block, after.block_number + 1),
+            finalized_block=finalized_block,
+            rewrites=rewrites,
         )
 
 

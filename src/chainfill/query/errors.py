@@ -2,6 +2,7 @@
 
 from typing import ClassVar
 
+from chainfill.metastore.manifest import Change
 from chainfill.runtime.errors import ChainfillError
 
 
@@ -29,16 +30,17 @@ class UnknownChainError(RefusalError):
 
 
 class ReorgError(RefusalError):
-    """A block that the reader has been given was abandoned."""
+    """A reorg, a repair, a config change or a restore has changed events that the client has read."""
 
     code = "reorg"
     http_status = 409
 
-    def __init__(self, ancestor_block: int, resume_cursor: str | None = None) -> None:
-        message = f"The blocks above {ancestor_block} were rolled back. Discard their events " + (
+    def __init__(self, change: Change, resume_cursor: str | None = None) -> None:
+        ancestor_block, reason = change.ancestor_block, change.reason.value
+        message = f"The blocks above {ancestor_block} were rolled back ({reason}). Discard their events " + (
             "and continue with cursor=resume_cursor." if resume_cursor else "and read again without cursor."
         )
-        super().__init__(message, ancestor_block=ancestor_block, resume_cursor=resume_cursor)
+        super().__init__(message, ancestor_block=ancestor_block, reason=reason, resume_cursor=resume_cursor)
 
 
 class IncompleteRangeError(RefusalError):

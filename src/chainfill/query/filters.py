@@ -193,7 +193,7 @@ def build_argument_clauses(tests: Sequence[EventTest]) -> list[Clause]:
     ]
 
 
-def _build_value_clauses(column: int, values: ValueSet | None) -> list[Clause]:
+def build_value_clauses(column: int, values: ValueSet | None) -> list[Clause]:
     return [Clause.from_values((column, value) for value in values.values)] if values else []
 
 
@@ -238,10 +238,10 @@ def build_event_filter(
     hash_set = parse_hex_values("transaction_hash", transaction_hashes, 32)
     address_set = parse_hex_values("address", addresses, 20)
     topic_sets = tuple(ValueSet(values, 32) if values else None for values in topics)
-    clauses = _build_value_clauses(layout.TRANSACTION_HASH, hash_set)
-    clauses += _build_value_clauses(layout.ADDRESS, address_set)
+    clauses = build_value_clauses(layout.TRANSACTION_HASH, hash_set)
+    clauses += build_value_clauses(layout.ADDRESS, address_set)
     for position in reversed(range(len(topic_sets))):
-        clauses += _build_value_clauses(layout.TOPIC0 + position, topic_sets[position])
+        clauses += build_value_clauses(layout.TOPIC0 + position, topic_sets[position])
 
     source_indexes = find_sources(definition, sources)
     event_tests: dict[int, dict[int, EventTest]] | None = None

@@ -1,13 +1,22 @@
 """What a query names, and the definition that can answer it."""
 
-import contextlib
 from collections.abc import Callable, Collection, Sequence
 from typing import Generic, TypeVar
 
 import xxhash
 
+from chainfill.metastore.change_feed import Scope
+from chainfill.metastore.coverage import select_sources
+from chainfill.metastore.manifest import Change, RecordKind
 from chainfill.model.config.model import ChainDefinition
-from chainfill.query.filters import InvalidFilterError, parse_hex_values
+from chainfill.query.children import ChildFilter
+from chainfill.query.filters import (
+    ALL_SOURCES,
+    EventFilter,
+    InvalidFilterError,
+    build_event_filter,
+    parse_hex_values,
+)
 
 FilterT = TypeVar("FilterT")
 
@@ -20,9 +29,13 @@ class Selection(Generic[FilterT]):
         build_filter: Callable[[ChainDefinition], FilterT],
         source_names: Collection[str] = (),
         addresses: Sequence[str] = (),
+        kind: RecordKind = RecordKind.EVENTS,
     ) -> None:
         """`build_filter` raises `InvalidFilterError` if the definition lacks something that is named."""
         self.source_names = source_names
+        self.kind = kind
+        self.config_changes: dict[tuple[str, str], list[Change]] = {}
+        """By old and new config version, the changes that were narrowed to the rows of a cursor."""
         self._addresses = addresses
         self._build_filter = build_filter
         self._filters: dict[str, FilterT] = {}
@@ -31,6 +44,47 @@ class Selection(Generic[FilterT]):
         if definition.version not in self._filters:
             self._filters[definition.version] = self._build_filter(definition)
         return self._filters[definition.version]
+
+    def is_valid_for(self, definition: ChainDefinition) -> bool:
+        """Tell whether `definition` has all that the query names."""
+        try:
+            self.get_filter(definition)
+        except InvalidFilterError:
+            return False
+        return True
+
+    def get_log_filter(self, definition: ChainDefinition) -> EventFilter:
+        """Return a filter for a superset of the stored rows that the query reads."""
+        match self.get_filter(definition):
+            case (EventFilter() as log_filter) | ChildFilter(log_filter=log_filter):
+                return log_filter
+            case _:
+                names = [source.name for source in definition.sources if source.name in self.source_names]
+                return build_event_filter(definition, sources=names)
+
+    def get_scope(self, *definitions: ChainDefinition) -> Scope:
+        """Return a superset of the rows that the query reads under any of `definitions`."""
+        filters = list(map(self.get_log_filter, definitions))
+        sources = frozenset(
+            part.fingerprint
+            for item in filters
+            for source in select_sources(item.definition, item.source_mask)
+            for part in (source, *item.definition.list_parts(source))
+        )
+        events = [
+            test.event
+            for item in filters
+            for tests in (item.event_tests or {}).values()
+            for test in tests.values()
+        ]
+        has_topics = events and not any(event.anonymous for event in events)
+        addresses = filters[0].addresses
+        return Scope(
+            sources=None if any(item.source_mask == ALL_SOURCES for item in filters) else sources,
+            addresses=frozenset(addresses.values) if addresses else None,
+            topics=frozenset(event.topic0 for event in events) if has_topics else None,
+            kind=self.kind,
+        )
 
     def get_source_digest(self, definition: ChainDefinition) -> int:
         """Return a digest that is equal for definitions under which the query matches the same logs."""
@@ -47,11 +101,12 @@ class Selection(Generic[FilterT]):
             changed = {
                 item.name for item in pending.sources if (item.name, item.fingerprint) not in unchanged
             }
-            if changed.isdisjoint(self.source_names):
-                with contextlib.suppress(InvalidFilterError):
-                    self.get_filter(active)
-                    if self._find_declared_addresses(pending) <= self._find_declared_addresses(active):
-                        return active
+            if (
+                changed.isdisjoint(self.source_names)
+                and self.is_valid_for(active)
+                and self._find_declared_addresses(pending) <= self._find_declared_addresses(active)
+            ):
+                return active
         definition = pending or active
         self.get_filter(definition)
         return definition

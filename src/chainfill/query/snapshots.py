@@ -3,10 +3,10 @@
 Rules:
 
 - A range is pinned to one snapshot, and only when it lies at or below that snapshot's watermark.
-- A block is sent only if no rollback has cut it off since it was pinned, and it is finalized or a
+- A block is sent only if the change feed has no entry for it since it was pinned, and it is finalized or a
   provider confirmed it within the freshness bound. `confirm` checks both, and is the last await
   before the bytes are written.
-- A cursor whose earlier pages covered an abandoned block is refused.
+- A cursor whose earlier pages covered events that have changed since is refused.
 """
 
 import asyncio
@@ -15,16 +15,25 @@ import time
 from collections import deque
 from collections.abc import AsyncIterator, Awaitable, Callable
 from dataclasses import dataclass, field, replace
-from typing import Literal, NamedTuple, TypeVar
+from typing import Any, Literal, NamedTuple, TypeVar
 
+from chainfill.metastore.change_feed import FeedPosition, find_deepest_change
+from chainfill.metastore.config_changes import find_config_changes
 from chainfill.metastore.manifest import ReportHead
 from chainfill.metastore.replica import MAX_REPORT_AGE_SECONDS, ChainReplica
 from chainfill.metastore.snapshot import Snapshot
-from chainfill.model.config.model import ChainDefinition
+from chainfill.metastore.store import MetadataUnavailableError
+from chainfill.model.config.model import MAX_BLOCK, ChainDefinition
+from chainfill.query.changed_rows import narrow_change
+from chainfill.query.cursor_checks import (
+    choose_cursor_definition,
+    find_cursor_change,
+    get_covered_scope,
+    list_data_changes,
+)
 from chainfill.query.cursors import Cursor, encode_cursor
 from chainfill.query.errors import (
     IncompleteRangeError,
-    InvalidRequestError,
     RefusalError,
     ReorgError,
     StaleHeadError,
@@ -32,6 +41,7 @@ from chainfill.query.errors import (
 )
 from chainfill.query.filters import InvalidFilterError
 from chainfill.query.positions import Position, ScanRange, get_block_end
+from chainfill.query.scan.scanner import Scanner
 from chainfill.query.selection import FilterT, Selection
 from chainfill.storage import CorruptObjectError, MissingObjectError, ObjectStoreError
 
@@ -50,7 +60,7 @@ ResultT = TypeVar("ResultT")
 
 
 class Anchor(NamedTuple):
-    """Requests with the same anchor read the same branch through `block_number`, or are refused."""
+    """Requests with the same anchor read the same events through `block_number`, or are refused."""
 
     branch_epoch: int
     block_number: int
@@ -75,6 +85,7 @@ class RangeRequest:
 class PinnedRange:
     snapshot: Snapshot
     scan_range: ScanRange
+    selection: Selection[Any]
 
     @property
     def last_block(self) -> int:
@@ -85,35 +96,34 @@ class PinnedRange:
         """The highest block whose events are labeled finalized, or -1."""
         return -1 if self.snapshot.finalized_block is None else self.snapshot.finalized_block
 
-    def create_cursor(
-        self,
-        query_digest: int,
-        selection: Selection[FilterT],
-        after: Position,
-        *,
-        follows_chain: bool = False,
-    ) -> Cursor:
+    def create_cursor(self, query_digest: int, after: Position, *, follows_chain: bool = False) -> Cursor:
         definition = self.snapshot.definition
+        epoch, finalized_block, rewrites = self.snapshot.feed_position
         return Cursor(
             query_digest=query_digest,
             config_version=definition.version,
-            source_digest=selection.get_source_digest(definition),
-            branch_epoch=self.snapshot.branch_epoch,
+            source_digest=self.selection.get_source_digest(definition),
+            branch_epoch=epoch,
             covered_block=self.last_block if self.scan_range.descending else after.block_number,
             first_block=self.scan_range.first_block,
             last_block=None if follows_chain else self.last_block,
             after=after,
+            first_covered_block=after.block_number if self.scan_range.descending else 0,
+            finalized_block=finalized_block,
+            rewrites=rewrites,
         )
 
 
 class ChainReader:
     """Pins ranges of one chain to snapshots, and waits or refuses when it cannot."""
 
-    def __init__(self, replica: ChainReplica, configured_definition: ChainDefinition) -> None:
+    def __init__(
+        self, replica: ChainReplica, configured_definition: ChainDefinition, scanner: Scanner
+    ) -> None:
         self.replica = replica
         self.configured_definition = configured_definition
         """From the cluster's config. The leader commits it to the chain's log a moment later."""
-        self._definitions: dict[str, ChainDefinition] = {}
+        self._scanner = scanner
         self._head_reports: deque[ReportHead] = deque(maxlen=32)
         self._report_time = time.monotonic()
         self._live_time = float("-inf")
@@ -142,7 +152,6 @@ class ChainReader:
 
     def _observe_state(self) -> None:
         state = self.replica.state
-        self._definitions.update((definition.version, definition) for definition in state.query_definitions)
         if state.head_report is not None and state.head_report not in self._head_reports:
             self._head_reports.append(state.head_report)
             self._report_time = time.monotonic()
@@ -229,13 +238,19 @@ class ChainReader:
             watermark=watermark,
         )
 
+    def _find_last_kept_block(self, cursor: Cursor, definition: ChainDefinition) -> int:
+        """Return the lowest block to which the chain was cut back since `cursor` was created."""
+        changes = list_data_changes(self.replica.state, cursor.feed_position)
+        ancestors = (change.ancestor_block for change in changes if change.last_block == MAX_BLOCK)
+        return min([definition.end_block or MAX_BLOCK, *ancestors])
+
     def resolve_to_block(self, snapshot: Snapshot, request: RangeRequest) -> int:
         to_block, watermark = request.to_block, snapshot.watermark
         cursor = request.cursor
         if cursor is not None and cursor.last_block is not None:
             if isinstance(to_block, int):
                 to_block = min(to_block, cursor.last_block) if request.descending else to_block
-            elif not self.replica.state.is_abandoned(cursor.branch_epoch, cursor.last_block):
+            elif cursor.last_block <= self._find_last_kept_block(cursor, snapshot.definition):
                 to_block = cursor.last_block
         if to_block == "latest":
             return self._resolve_latest(snapshot)
@@ -264,59 +279,79 @@ class ChainReader:
         )
 
     def check_epoch(self, branch_epoch: int) -> None:
-        if branch_epoch > self.replica.state.branch_epoch:
+        if branch_epoch > self.replica.state.feed.epoch:
             raise UnavailableError(f"This server has not reached branch epoch {branch_epoch}.")
 
-    def _check_cursor(self, cursor: Cursor, is_resumable: bool) -> None:
-        """The refusal's cursor names the current epoch, so a second, deeper reorg is refused too."""
-        self.check_epoch(cursor.branch_epoch)
-        state = self.replica.state
-        ancestor_block = state.get_ancestor(cursor.branch_epoch)
-        if ancestor_block is not None and ancestor_block < cursor.covered_block:
-            resumed = cursor.move(get_block_end(ancestor_block), state.branch_epoch)
-            raise ReorgError(ancestor_block, encode_cursor(resumed) if is_resumable else None)
+    def _check_anchor(
+        self, anchor: Anchor, selection: Selection[FilterT], definition: ChainDefinition
+    ) -> None:
+        self.check_epoch(anchor.branch_epoch)
+        changes = self.replica.state.feed.list_changes(FeedPosition(anchor.branch_epoch, anchor.block_number))
+        # An anchor names no definition, so its requests may have been answered under any.
+        previous = filter(selection.is_valid_for, self.replica.state.previous_definitions.values())
+        scope = selection.get_scope(definition, *previous)._replace(last_block=anchor.block_number)
+        if change := find_deepest_change(changes, scope):
+            raise ReorgError(change)
 
-    def _check_branch(self, branch_epoch: int, block_number: int) -> None:
-        ancestor_block = self.replica.state.get_ancestor(branch_epoch)
-        if ancestor_block is not None and ancestor_block < block_number:
-            raise ReorgError(ancestor_block)
-
-    def check_block(self, snapshot: Snapshot, block_number: int) -> None:
-        """Raise unless this block of `snapshot` may be sent now."""
-        self._check_branch(snapshot.branch_epoch, block_number)
+    def check_block(self, pinned: PinnedRange, block_number: int) -> None:
+        """Raise unless the rows of `pinned` through `block_number` may be sent now."""
+        state, snapshot = self.replica.state, pinned.snapshot
+        if snapshot.feed_position.epoch != state.feed.epoch:
+            scope = pinned.selection.get_scope(snapshot.definition)
+            scope = scope._replace(first_block=pinned.scan_range.first_block, last_block=block_number)
+            if change := find_deepest_change(list_data_changes(state, snapshot.feed_position), scope):
+                raise ReorgError(change)
         if not self.replica.is_confirmed(block_number):
             raise self._create_stale_error(f"Block {block_number} is not finalized. It needs a branch")
 
-    def _select_cursor_definition(self, cursor: Cursor, selection: Selection[FilterT]) -> ChainDefinition:
-        """Keep the pages of one range under the sources of its first page, also after a config switch."""
-        definition = self.select_definition(selection)
-        if cursor.last_block is None or cursor.source_digest == selection.get_source_digest(definition):
-            return definition
-        if cursor.config_version not in self._definitions:
-            raise InvalidRequestError(
-                f"cursor belongs to config version {cursor.config_version}, whose sources have changed. "
-                "Read again without it."
-            )
-        return self._definitions[cursor.config_version]
+    def select_snapshot(self, selection: Selection[FilterT], cursor: Cursor | None) -> Snapshot:
+        """Return the snapshot from which `selection` is read now, after `cursor`."""
+        state, definition = self.replica.state, self.select_definition(selection)
+        if cursor is not None:
+            self.check_epoch(cursor.branch_epoch)
+            definition = choose_cursor_definition(state, cursor, selection, definition)
+        return state.get_snapshot(definition)
+
+    async def load_config_changes(self, cursor: Cursor, selection: Selection[FilterT]) -> None:
+        """Fill `selection.config_changes` if `cursor` is about to change its definition."""
+        if self.replica.state.find_definition(cursor.config_version) is None:
+            try:
+                # The cursor may come from a server that is further ahead in the log.
+                await asyncio.wait_for(self.replica.synchronize(), DEFAULT_TIMEOUT_SECONDS)
+            except (MetadataUnavailableError, TimeoutError):
+                raise UnavailableError("The metadata store cannot be reached.") from None
+        state = self.replica.state
+        previous = state.find_definition(cursor.config_version)
+        if previous is None or previous is state.query_definition or not self.is_ready:
+            return
+        definition = choose_cursor_definition(state, cursor, selection, self.select_definition(selection))
+        scope = get_covered_scope(state, cursor, selection, definition)
+        snapshots = [state.get_snapshot(previous), state.get_snapshot(definition)]
+        async with self.guard_reads():
+            changes = [
+                await narrow_change(self._scanner, snapshots, selection, scope, change)
+                for change in filter(scope.is_affected_by, find_config_changes(previous, definition))
+            ]
+        selection.config_changes = {(previous.version, definition.version): changes}
 
     def _try_pin(self, request: RangeRequest, selection: Selection[FilterT]) -> PinnedRange:
-        if request.anchor is not None:
-            self.check_epoch(request.anchor.branch_epoch)
-            self._check_branch(*request.anchor)
         cursor = request.cursor
-        if cursor is None:
-            definition = self.select_definition(selection)
-        else:
-            definition = self._select_cursor_definition(cursor, selection)
-            self._check_cursor(
-                cursor, not request.descending and definition in self.replica.state.query_definitions
-            )
-        snapshot = self.replica.state.get_snapshot(definition)
+        snapshot = self.select_snapshot(selection, cursor)
+        if request.anchor is not None:
+            self._check_anchor(request.anchor, selection, snapshot.definition)
+        if cursor and (
+            change := find_cursor_change(self.replica.state, cursor, selection, snapshot.definition)
+        ):
+            resumed = cursor.move(get_block_end(change.ancestor_block), snapshot, selection)
+            raise ReorgError(change, None if request.descending else encode_cursor(resumed))
         last_block = self.resolve_to_block(snapshot, request)
-        self.check_block(snapshot, last_block)
         first_block = request.first_block if cursor is None else max(request.first_block, cursor.first_block)
         after = None if cursor is None else cursor.position
-        return PinnedRange(snapshot, ScanRange(first_block, last_block, request.descending, after))
+        pinned = PinnedRange(
+            snapshot, ScanRange(first_block, last_block, request.descending, after), selection
+        )
+        self.check_block(pinned, last_block)
+        return pinned
 
     async def wait_until_accepted(self, attempt: Callable[[], ResultT], deadline: float) -> ResultT:
         """Call `attempt` after each commit until it raises no temporary refusal, or `deadline` passes."""
@@ -331,11 +366,13 @@ class ChainReader:
 
     async def pin(self, request: RangeRequest, selection: Selection[FilterT]) -> PinnedRange:
         """Wait until the range is complete and confirmed, and return it with its snapshot."""
+        if request.cursor is not None:
+            await self.load_config_changes(request.cursor, selection)
         return await self.wait_until_accepted(lambda: self._try_pin(request, selection), request.deadline)
 
-    async def confirm(self, snapshot: Snapshot, block_number: int, deadline: float) -> None:
-        """Wait until this block of `snapshot` may be sent. The caller must send it without awaiting."""
-        await self.wait_until_accepted(lambda: self.check_block(snapshot, block_number), deadline)
+    async def confirm(self, pinned: PinnedRange, block_number: int, deadline: float) -> None:
+        """Wait until `pinned` may be sent through `block_number`. The caller then sends without awaiting."""
+        await self.wait_until_accepted(lambda: self.check_block(pinned, block_number), deadline)
 
     @contextlib.asynccontextmanager
     async def guard_reads(self) -> AsyncIterator[None]:
@@ -362,7 +399,7 @@ class ChainReader:
             async with self.guard_reads():
                 result = await read_range(pinned)
             with contextlib.suppress(ReorgError):
-                await self.confirm(pinned.snapshot, pinned.last_block, request.deadline)
+                await self.confirm(pinned, pinned.last_block, request.deadline)
                 return result
             # A slow read may have used up the timeout, and the new branch needs a moment.
             request = replace(request, start_time=time.monotonic())

@@ -106,8 +106,9 @@ class AccessControl:
             with contextlib.suppress(MetadataUnavailableError):
                 await self.refresh_keys(store)
 
-    def authenticate(self, request: web.Request) -> Client:
-        scheme, _, token = request.headers.get("Authorization", "").partition(" ")
+    def authenticate(self, request: web.Request, query_token: str = "") -> Client:
+        """`query_token` is the key of a request that has no `Authorization` header."""
+        scheme, _, token = request.headers.get("Authorization", f"Bearer {query_token}").partition(" ")
         digest = hash_token(token.strip()) if scheme.lower() == "bearer" and token.strip() else None
         if digest is not None:
             if digest == self._local_digest:

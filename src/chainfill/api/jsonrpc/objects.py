@@ -4,6 +4,7 @@ from collections.abc import Iterable
 from itertools import pairwise
 from typing import Annotated, Any
 
+import msgspec
 import numpy as np
 from msgspec import UNSET, Meta, Struct, UnsetType
 
@@ -11,10 +12,10 @@ from chainfill.model.logs import LogBatch
 
 _Address = Annotated[str, Meta(pattern=r"^0x[0-9a-fA-F]{40}\Z")]
 _Hash = Annotated[str, Meta(pattern=r"^0x[0-9a-fA-F]{64}\Z")]
-_Block = Annotated[str, Meta(pattern=r"^(0x[0-9a-fA-F]{1,15}|earliest|latest|finalized)\Z")]
+_Block = Annotated[str, Meta(pattern=r"^(0x[0-9a-fA-F]{1,15}|earliest|latest|safe|finalized)\Z")]
 
 
-class FilterObject(Struct, rename="camel", forbid_unknown_fields=True):
+class FilterObject(Struct, rename="camel"):
     from_block: _Block | None = None
     to_block: _Block | None = None
     block_hash: _Hash | None = None
@@ -38,6 +39,20 @@ class _Log(Struct, rename="camel", gc=False):
     log_index: str
     block_timestamp: str | UnsetType
     removed: bool = False
+
+
+def decode_filter_object(params: object) -> FilterObject:
+    """Like geth, ignore unknown fields and the letter case of field names. Raises `ValidationError`."""
+    (values,) = msgspec.convert(params, tuple[dict[str, Any]])
+    names = {name.lower(): name for name in FilterObject.__struct_encode_fields__}
+    fields = msgspec.convert(
+        {names.get(key.lower(), key): value for key, value in values.items()}, FilterObject
+    )
+    # The finalized block is the highest one that is known to be safe.
+    fields.from_block, fields.to_block = (
+        "finalized" if block == "safe" else block for block in (fields.from_block, fields.to_block)
+    )
+    return fields
 
 
 def decode_alternatives(value: str | list[str] | list[str | None] | None) -> list[bytes]:

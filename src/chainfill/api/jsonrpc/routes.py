@@ -10,7 +10,7 @@ from msgspec import UNSET, Struct, UnsetType
 from chainfill.api.auth.access import Client
 from chainfill.api.context import CLIENT, CONTEXT, Chain, Context
 from chainfill.api.jsonrpc.coverage import RpcFilter, check_coverage
-from chainfill.api.jsonrpc.objects import FilterObject, decode_alternatives, format_logs
+from chainfill.api.jsonrpc.objects import decode_alternatives, decode_filter_object, format_logs
 from chainfill.api.responses import RateLimitedError, create_json_response, encode_in_slices
 from chainfill.metastore.snapshot import Snapshot
 from chainfill.model.logs import LogBatch
@@ -128,7 +128,7 @@ class _Batch:
 
     async def _get_logs(self, index: int, params: object) -> msgspec.Raw:
         try:
-            (fields,) = msgspec.convert(params, tuple[FilterObject])
+            fields = decode_filter_object(params)
         except msgspec.ValidationError as error:
             raise InvalidRequestError(f"Invalid filter: {error}") from None
         if self._log_count > MAX_BATCH_RESULTS:
@@ -218,7 +218,7 @@ class _Batch:
         # The later calls took time, so the earlier results are checked again.
         for index, pinned in self._pinned_ranges.items():
             try:
-                self._chain.reader.check_block(pinned.snapshot, pinned.last_block)
+                self._chain.reader.check_block(pinned, pinned.last_block)
             except RefusalError as error:
                 replies[index] = _create_refusal_reply(replies[index]["id"], error)
         return list(replies.values())

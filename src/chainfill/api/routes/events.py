@@ -2,7 +2,6 @@
 
 import asyncio
 from functools import partial
-from typing import Any
 
 import msgspec
 from aiohttp import web
@@ -17,7 +16,6 @@ from chainfill.query.children import ChildPage
 from chainfill.query.cursors import encode_cursor
 from chainfill.query.errors import InvalidRequestError
 from chainfill.query.positions import Position, get_block_end
-from chainfill.query.selection import Selection
 from chainfill.query.snapshots import PinnedRange
 
 MAX_INLINE_ROWS = 1000
@@ -33,16 +31,14 @@ async def _render_events(renderer: EventRenderer, logs: LogBatch, finalized_bloc
     return join_json_array(renderer.render_json(logs, finalized_block, b",") if len(logs) else b"")
 
 
-def _describe_page(
-    query: Query, selection: Selection[Any], pinned: PinnedRange, resume: Position | None
-) -> dict[str, object]:
+def _describe_page(query: Query, pinned: PinnedRange, resume: Position | None) -> dict[str, object]:
     next_cursor = poll_cursor = None
     if resume is not None:
-        next_cursor = encode_cursor(pinned.create_cursor(query.digest, selection, resume))
+        next_cursor = encode_cursor(pinned.create_cursor(query.digest, resume))
     elif not query.descending:
         # The previous page may have come from a server that was further ahead.
         end = max(get_block_end(pinned.last_block), pinned.scan_range.after or get_block_end(-1))
-        poll_cursor = encode_cursor(pinned.create_cursor(query.digest, selection, end, follows_chain=True))
+        poll_cursor = encode_cursor(pinned.create_cursor(query.digest, end, follows_chain=True))
     snapshot = pinned.snapshot
     return {
         "next_cursor": next_cursor,
@@ -75,7 +71,7 @@ async def get_events(request: web.Request) -> web.StreamResponse:
                 pinned.snapshot, selection.get_filter(definition), pinned.scan_range, limit
             )
             events = await _render_events(renderer, logs, pinned.finalized_block)
-        fields = _describe_page(query, selection, pinned, resume)
+        fields = _describe_page(query, pinned, resume)
         return create_json_response({"events": events, **fields})
 
     return await chain.reader.read(range_request, selection, read_page)
@@ -118,8 +114,6 @@ async def get_children(request: web.Request) -> web.Response:
             children = await encode_in_slices(
                 len(page.logs), partial(_describe_children, renderer, pinned, page)
             )
-        return create_json_response(
-            {"children": children, **_describe_page(query, selection, pinned, page.resume)}
-        )
+        return create_json_response({"children": children, **_describe_page(query, pinned, page.resume)})
 
     return await chain.reader.read(range_request, selection, read_page)

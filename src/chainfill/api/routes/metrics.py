@@ -78,10 +78,10 @@ def _collect_chains(context: Context, statuses: list[models.ChainStatus]) -> Ite
         yield _create_metric(name, description, ["chain"], (([s.chain], getattr(s, field)) for s in statuses))
     states = (([s.chain, state], s.state == state) for s in statuses for state in get_args(IndexingState))
     yield _create_metric("chain_state", "1 for the chain's current state.", ["chain", "state"], states)
-    epochs = (([status.chain], status.branch_epoch) for status in statuses)
-    yield _create_metric("rollbacks_total", "Reorgs and repairs.", ["chain"], epochs)
     names = {status.chain for status in statuses}
     replicas = [([name], chain.reader.replica) for name, chain in context.chains.items() if name in names]
+    change_counts = ((labels, replica.state.feed.change_count) for labels, replica in replicas)
+    yield _create_metric("rollbacks_total", "Changes of events that were readable.", ["chain"], change_counts)
     errors = (
         (labels, sum(entry.is_error for entry in replica.state.rollbacks)) for labels, replica in replicas
     )

@@ -163,10 +163,10 @@ class SqlService:
         assert isinstance(reply, messages.Result)
         deadline = time.monotonic() + body.timeout
         for chain, pinned in pins.items():
-            await chain.reader.confirm(pinned.snapshot, pinned.last_block, deadline)
+            await chain.reader.confirm(pinned, pinned.last_block, deadline)
         # Waiting for one chain may have outlasted the confirmation of another.
         for chain, pinned in pins.items():
-            chain.reader.check_block(pinned.snapshot, pinned.last_block)
+            chain.reader.check_block(pinned, pinned.last_block)
         return SqlResponse(
             reply.columns,
             cast("list[list[Any]]", msgspec.Raw(reply.rows)),

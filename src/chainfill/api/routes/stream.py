@@ -1,7 +1,7 @@
 """Server-sent events, from any past block into the live head.
 
-A subscription is a cursor. Each step takes a new snapshot, rolls the cursor back if its block was
-abandoned, and otherwise sends what follows it. History and the live head are the same loop, so there
+A subscription is a cursor. Each step takes a new snapshot, rolls the cursor back if its events have
+changed, and otherwise sends what follows it. History and the live head are the same loop, so there
 is no handover at which an event could be lost or repeated.
 """
 
@@ -15,7 +15,7 @@ from chainfill.api.live_feed import MAX_SHARED_BLOCKS
 from chainfill.api.parameters import STREAM_PARAMETERS, Query
 from chainfill.api.responses import abort_connection, join_json_array, write_with_timeout
 from chainfill.metastore.snapshot import Snapshot
-from chainfill.model.config.model import ChainDefinition
+from chainfill.query.cursor_checks import find_cursor_change
 from chainfill.query.cursors import Cursor, decode_cursor, encode_cursor
 from chainfill.query.errors import InvalidRequestError, RefusalError
 from chainfill.query.filters import EventFilter, InvalidFilterError
@@ -31,23 +31,16 @@ routes = web.RouteTableDef()
 
 
 def _create_first_cursor(
-    reader: ChainReader, definition: ChainDefinition, query: Query, range_request: RangeRequest
+    reader: ChainReader, selection: Selection[EventFilter], query: Query, range_request: RangeRequest
 ) -> Cursor:
-    snapshot = reader.replica.state.get_snapshot(definition)
+    snapshot = reader.select_snapshot(selection, None)
     if "from_block" in query or "from_time" in query:
         start_block = range_request.first_block
     else:
         start_block = reader.resolve_to_block(snapshot, range_request) + 1
-    return Cursor(
-        query_digest=query.digest,
-        config_version=definition.version,
-        source_digest=0,
-        branch_epoch=snapshot.branch_epoch,
-        covered_block=start_block - 1,
-        first_block=range_request.first_block,
-        last_block=None,
-        after=get_block_end(start_block - 1),
-    )
+    pinned = PinnedRange(snapshot, ScanRange(range_request.first_block, start_block - 1), selection)
+    cursor = pinned.create_cursor(query.digest, get_block_end(start_block - 1), follows_chain=True)
+    return msgspec.structs.replace(cursor, first_covered_block=start_block)
 
 
 class _Subscription:
@@ -83,18 +76,16 @@ class _Subscription:
         event_id, data = encode_cursor(self._cursor).encode(), msgspec.json.encode(fields)
         self._messages.append(b"event: %b\nid: %b\ndata: %b\n\n" % (name, event_id, data))
 
-    def _follow_branch(self, snapshot: Snapshot) -> None:
-        cursor = self._cursor
-        if cursor.branch_epoch != snapshot.branch_epoch:
-            ancestor_block = snapshot.get_ancestor(cursor.branch_epoch)
-            if ancestor_block is None or ancestor_block >= cursor.covered_block:
-                self._cursor = self._cursor.move(cursor.position, snapshot.branch_epoch)
-            else:
-                self._cursor = self._cursor.move(get_block_end(ancestor_block), snapshot.branch_epoch)
-                self._finalized_block = min(self._finalized_block, ancestor_block)
-                self._add_message(b"rollback", ancestor_block=ancestor_block)
+    def _follow_changes(self, snapshot: Snapshot) -> None:
+        cursor, state = self._cursor, self._chain.reader.replica.state
+        change = find_cursor_change(state, cursor, self._selection, snapshot.definition)
+        self._selection.config_changes.clear()
+        position = cursor.position if change is None else get_block_end(change.ancestor_block)
+        self._cursor = cursor.move(position, snapshot, self._selection)
+        if change is not None:
+            self._finalized_block = min(self._finalized_block, change.ancestor_block)
+            self._add_message(b"rollback", ancestor_block=change.ancestor_block, reason=change.reason)
         if cursor.config_version != snapshot.definition.version:
-            self._cursor = msgspec.structs.replace(self._cursor, config_version=snapshot.definition.version)
             self._add_message(
                 b"config", config_version=snapshot.definition.version, to_block=self._complete_block
             )
@@ -126,11 +117,11 @@ class _Subscription:
         if last_block is None or last_block < first_block:
             return False
         after = self._cursor.position if self._cursor.covered_block == first_block else None
-        pinned = PinnedRange(snapshot, ScanRange(first_block, last_block, after=after))
+        pinned = PinnedRange(snapshot, ScanRange(first_block, last_block, after=after), self._selection)
         events, resume = await self._read_events(pinned)
         position = resume or get_block_end(last_block)
-        reader.check_block(snapshot, position.block_number)
-        self._cursor = self._cursor.move(position, snapshot.branch_epoch)
+        reader.check_block(pinned, position.block_number)
+        self._cursor = self._cursor.move(position, snapshot, self._selection)
         if events:
             self._add_message(
                 b"events",
@@ -164,15 +155,15 @@ class _Subscription:
             data, self._messages = b"".join(self._messages), []
             await write_with_timeout(self.response, data)
 
-    def _get_snapshot(self) -> Snapshot:
-        reader = self._chain.reader
-        return reader.replica.state.get_snapshot(reader.select_definition(self._selection))
-
     async def run(self) -> None:
+        reader = self._chain.reader
         while not (self._chain.feed.is_closed or self._context.access.is_revoked(self._client)):
             version = self._chain.feed.version
-            snapshot = self._get_snapshot()
-            self._follow_branch(snapshot)
+            # Without it, a rollback after a config change is only deeper than needed.
+            with contextlib.suppress(RefusalError):
+                await reader.load_config_changes(self._cursor, self._selection)
+            snapshot = reader.select_snapshot(self._selection, self._cursor)
+            self._follow_changes(snapshot)
             if self._messages:
                 await self._flush_messages()
                 continue
@@ -180,7 +171,7 @@ class _Subscription:
             # The cursor stays where it is, and the next update tries again.
             with contextlib.suppress(RefusalError):
                 has_advanced = await self._advance(snapshot)
-            if snapshot.branch_epoch == self._chain.reader.replica.state.branch_epoch:
+            if snapshot.feed_position.epoch == reader.replica.state.feed.epoch:
                 self._add_status_messages(snapshot)
             await self._flush_messages()
             if not has_advanced:
@@ -200,13 +191,14 @@ async def stream_events(request: web.Request) -> web.StreamResponse:
     last_cursor = decode_cursor(last_event_id, query.digest, "Last-Event-ID") if last_event_id else None
 
     def find_cursor() -> Cursor:
-        definition = chain.reader.select_definition(selection)
         if last_cursor is None:
-            return _create_first_cursor(chain.reader, definition, query, range_request)
-        chain.reader.check_epoch(last_cursor.branch_epoch)
+            return _create_first_cursor(chain.reader, selection, query, range_request)
+        chain.reader.select_snapshot(selection, last_cursor)
         return last_cursor
 
     with context.access.open_stream(request[CLIENT]):
+        if last_cursor is not None:
+            await chain.reader.load_config_changes(last_cursor, selection)
         cursor = await chain.reader.wait_until_accepted(find_cursor, range_request.deadline)
         finalized_only = range_request.to_block == "finalized"
         subscription = _Subscription(request, chain, query, selection, cursor, finalized_only)

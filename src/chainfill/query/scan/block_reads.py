@@ -1,7 +1,6 @@
 """Reads given blocks from a layer, without an index."""
 
 import asyncio
-from collections.abc import Sequence
 
 import numpy as np
 from numpy.typing import NDArray
@@ -17,7 +16,6 @@ from chainfill.query.scan.layer_scan import (
 from chainfill.query.scan.source_map import SourceMap
 from chainfill.storage.format.decoder import RowDecoder
 from chainfill.storage.format.layout import MAX_ROW_GROUP_ROWS
-from chainfill.storage.index.keys import Clause
 from chainfill.storage.reader import Segment, SegmentReader
 from chainfill.storage.row_reader import read_rows
 
@@ -63,10 +61,9 @@ async def read_blocks(
     catalog: LayerCatalog,
     sources: SourceMap,
     blocks: NDArray[np.int64],
-    clauses: Sequence[Clause] = (),
 ) -> LogBatch:
-    """Return the layer's rows that are in the sorted, non-empty `blocks` and satisfy `clauses`."""
-    decoder = RowDecoder(clauses, sources.layer_mask)
+    """Return the layer's rows that are in the sorted, non-empty `blocks`."""
+    decoder = RowDecoder((), sources.layer_mask)
     batches = []
     records = catalog.records
     position = 0

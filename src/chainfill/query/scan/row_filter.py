@@ -1,5 +1,7 @@
 """The exact test of decoded rows against an event filter."""
 
+from dataclasses import replace
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -10,9 +12,9 @@ from chainfill.query.filters import EventFilter, InvalidFilterError
 
 def _test_events(
     logs: LogBatch, event_filter: EventFilter, is_candidate: NDArray[np.bool_]
-) -> NDArray[np.bool_]:
+) -> NDArray[np.uint64]:
     assert event_filter.event_tests is not None
-    is_match = np.zeros(len(logs), np.bool_)
+    masks = np.zeros(len(logs), np.uint64)
     present_mask = int(np.bitwise_or.reduce(logs.source_mask))
     for source_index, tests in event_filter.event_tests.items():
         if present_mask >> source_index & 1:
@@ -20,13 +22,16 @@ def _test_events(
             events = event_filter.definition.sources[source_index].events
             event_indexes = abi.identify_events(logs, rows, events)
             for event_index, test in tests.items():
-                is_match[test.filter_rows(logs, rows[event_indexes == event_index])] = True
-    return is_match
+                masks[test.filter_rows(logs, rows[event_indexes == event_index])] |= np.uint64(
+                    1 << source_index
+                )
+    return masks
 
 
-def match_logs(logs: LogBatch, event_filter: EventFilter) -> NDArray[np.bool_]:
-    """Test rows whose `source_mask` has the bit order of the filter's definition."""
-    is_match: NDArray[np.bool_] = logs.source_mask & np.uint64(event_filter.source_mask) != 0
+def match_logs(logs: LogBatch, event_filter: EventFilter) -> NDArray[np.uint64]:
+    """Return the sources under which each row passes. Masks have the bit order of the filter's definition."""
+    masks: NDArray[np.uint64] = logs.source_mask & np.uint64(event_filter.source_mask)
+    is_match = masks != 0
     if event_filter.addresses:
         is_match &= event_filter.addresses.contains(logs.address)
     if event_filter.transaction_hashes:
@@ -44,12 +49,15 @@ def match_logs(logs: LogBatch, event_filter: EventFilter) -> NDArray[np.bool_]:
         is_match &= logs.block_timestamp <= event_filter.to_time
     if event_filter.event_tests is not None and is_match.any():
         return _test_events(logs, event_filter, is_match)
-    return is_match
+    masks *= is_match
+    return masks
 
 
 def filter_logs(logs: LogBatch, event_filter: EventFilter) -> LogBatch:
-    is_match = match_logs(logs, event_filter)
-    return logs if is_match.all() else logs.take(is_match)
+    """Keep the rows and source bits that pass, so that a row is decoded with the names that were tested."""
+    masks = match_logs(logs, event_filter)
+    logs = replace(logs, source_mask=masks)
+    return logs if masks.all() else logs.take(masks != 0)
 
 
 def build_timestamp_error(block_number: int) -> InvalidFilterError:

@@ -7,7 +7,6 @@ that all of them have passed, which joins the copies of a log that several layer
 import asyncio
 import logging
 from collections.abc import AsyncGenerator, Callable, Sequence
-from dataclasses import replace
 from typing import NamedTuple
 
 import numpy as np
@@ -15,10 +14,9 @@ from numpy.typing import NDArray
 
 from chainfill.metastore.manifest import RecordKind
 from chainfill.metastore.snapshot import LayerKey, Snapshot
-from chainfill.model.config.model import ChainDefinition
 from chainfill.model.logs import LogBatch
-from chainfill.query.filters import ALL_SOURCES, EventFilter
-from chainfill.query.planning.catalog import LayerCatalog, find_overlap
+from chainfill.query.filters import EventFilter
+from chainfill.query.planning.catalog import LayerCatalog
 from chainfill.query.planning.merged_index import POLL_INTERVAL_SECONDS, MergedIndex
 from chainfill.query.planning.spans import InlineSpan
 from chainfill.query.positions import Position, ScanRange, get_position, reverse_logs
@@ -26,8 +24,6 @@ from chainfill.query.scan.block_reads import read_blocks
 from chainfill.query.scan.layer_scan import NO_LOGS, READ_COST, LayerScan
 from chainfill.query.scan.source_map import SourceMap
 from chainfill.storage import BlobStore
-from chainfill.storage.format import layout
-from chainfill.storage.index.keys import Clause
 from chainfill.storage.reader import SegmentReader
 
 logger = logging.getLogger(__name__)
@@ -58,20 +54,6 @@ def build_sort_keys(logs: LogBatch) -> NDArray[np.bytes_]:
     return keys.view("S16")[:, 0]
 
 
-def _find_related_sources(definition: ChainDefinition, source_mask: int) -> int:
-    """Return the sources that can match a log that a source of `source_mask` matches."""
-    topics = [
-        {None if event.anonymous else event.topic0 for event in source.events}
-        for source in definition.sources
-    ]
-    masked_topics = set().union(*(values for index, values in enumerate(topics) if source_mask >> index & 1))
-    return sum(
-        1 << index
-        for index, values in enumerate(topics)
-        if None in values | masked_topics or values & masked_topics
-    )
-
-
 class _MergedScan:
     def __init__(
         self,
@@ -81,9 +63,6 @@ class _MergedScan:
         event_filter: EventFilter,
         scan_range: ScanRange,
     ) -> None:
-        self._reader = reader
-        self._layers = layers
-        self._filter = event_filter
         self._range = scan_range
         self._scans = [
             LayerScan(reader, index, *layer, event_filter, scan_range)
@@ -120,31 +99,6 @@ class _MergedScan:
         merged = LogBatch.concatenate(parts).sort_unique()
         return reverse_logs(merged) if self._range.descending else merged
 
-    async def complete_masks(self, logs: LogBatch) -> LogBatch:
-        """Add the sources from layers that hold copies of these logs, but that the filter rejected."""
-        if len(self._layers) == 1 or self._filter.source_mask == ALL_SOURCES or not len(logs):
-            return logs
-        masks = logs.source_mask.copy()
-        for layer in self._layers:
-            open_masks = [
-                mask
-                for mask in np.unique(masks).tolist()
-                if not mask & layer.sources.undivided_mask
-                and _find_related_sources(self._filter.definition, mask) & layer.sources.source_mask & ~mask
-            ]
-            is_open = np.isin(masks, np.array(open_masks, np.uint64))
-            blocks = np.unique(logs.block_number[is_open])
-            if len(blocks) == 0 or not find_overlap(layer.catalog.spans, int(blocks[0]), int(blocks[-1])):
-                continue
-            addresses = np.unique(logs.address[is_open].view("V20")).tolist()
-            clause = Clause.from_values((layout.ADDRESS, address) for address in addresses)
-            copies = await read_blocks(self._reader, *layer, blocks, [clause])
-            if len(copies):
-                copy_keys, keys = build_sort_keys(copies), build_sort_keys(logs)
-                rows = copy_keys.searchsorted(keys).clip(max=len(copies) - 1)
-                masks |= copies.source_mask[rows] * (copy_keys[rows] == keys)
-        return replace(logs, source_mask=masks)
-
 
 class Scanner:
     """Reads snapshots of any chain. Raises `ObjectStoreError` rather than skip rows that it cannot read."""
@@ -163,7 +117,7 @@ class Scanner:
         limit: int,
         kind: RecordKind = RecordKind.EVENTS,
     ) -> Page:
-        """Return up to `limit` rows. An event's mask has all sources that it matches, filtered or not."""
+        """Return up to `limit` rows. A row's mask has the sources under which it passes the filter."""
         scan = self._open_scan(snapshot, event_filter, scan_range, kind)
         budget = PAGE_BUDGET + limit * (READ_COST + 1)
         batches: list[LogBatch] = []
@@ -187,7 +141,7 @@ class Scanner:
         logs = LogBatch.concatenate(batches) if row_count else NO_LOGS
         if row_count > limit:
             resume = get_position(logs, limit - 1)
-        return Page(await scan.complete_masks(logs) if kind is RecordKind.EVENTS else logs, resume)
+        return Page(logs, resume)
 
     async def scan(
         self, snapshot: Snapshot, event_filter: EventFilter, scan_range: ScanRange
@@ -197,7 +151,7 @@ class Scanner:
         while scan.progress is not None:
             # The limit makes a sparse result flow before a whole batch has been found.
             if len(logs := await scan.read_batch(BATCH_ROWS, scan.cost + PAGE_BUDGET)):
-                yield await scan.complete_masks(logs)
+                yield logs
             await asyncio.sleep(0)
 
     async def read_blocks(self, snapshot: Snapshot, kind: RecordKind, blocks: NDArray[np.int64]) -> LogBatch:

@@ -20,10 +20,6 @@ class SourceMap:
         self.source_mask = sum({1 << index for _, index in self._pairs})
         """The sources of the definition that the layer covers."""
         self.layer_mask = sum({1 << bit for bit, _ in self._pairs})
-        self.undivided_mask = sum(
-            1 << index for _, index in self._pairs if len(definition.sources[index].part_indexes) <= 1
-        )
-        """Those of `source_mask` that no other layer has rows of in this layer's blocks."""
 
     def get_layer_mask(self, source_mask: int) -> int:
         if source_mask & self.source_mask == self.source_mask:

@@ -1,13 +1,11 @@
-"""The metadata alone give an exact event count, through any series of commits."""
+"""The event count is exact at the watermark, through any series of commits."""
 
 from itertools import pairwise
 from random import Random
 
 import pytest
 
-from chainfill.coordinator.maintenance import event_counter
 from chainfill.coordinator.scheduling.gaps import find_gap, find_lowest_unclaimed, list_timelines
-from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.manifest import (
     AddRecord,
     AppendBlocks,
@@ -18,6 +16,8 @@ from chainfill.metastore.manifest import (
 )
 from chainfill.model.abi import parse_signature
 from chainfill.model.matching import Matcher
+from chainfill.query.event_counter import EventCounter
+from chainfill.storage.child_index import ChildIndex
 from chainfill.storage.record_builder import RecordBuilder, list_fingerprints
 from tests.model.logs.builders import Log, build_batch, format_hex
 from tests.query.stored_chain import StoredChain, parse_definition
@@ -40,10 +40,6 @@ class OverlappingChain(StoredChain):
         self.commit(SetFinalized(30))
         self.random, self.logs = Random(seed), []
         self.replace_logs(0)
-
-    @property
-    def count(self):
-        return self.state.get_event_count(self.definition)
 
     def replace_logs(self, first_block):
         self.logs = [log for log in self.logs if log.block_number < first_block] + [
@@ -107,31 +103,16 @@ class OverlappingChain(StoredChain):
 
 
 @pytest.mark.parametrize("seed", range(20))
-async def test_count_is_exact_and_its_block_falls_only_in_a_rollback(tmp_path, monkeypatch, seed):
-    monkeypatch.setattr(event_counter, "RECORDS_PER_STEP", 2)
+async def test_count_is_exact_after_every_commit(tmp_path, seed):
     chain = OverlappingChain(tmp_path, seed)
-    actions = [chain.fill_gap, chain.merge_or_repair, chain.count_events, chain.roll_back]
-    for action in chain.random.choices(actions, [20, 6, 3, 1], k=300):
-        previous = chain.state.branch_epoch, chain.count.last_block
-
+    counter = EventCounter(chain.blobs, ChildIndex(chain.blobs), chain.definition, tmp_path)
+    for action in chain.random.choices(
+        [chain.fill_gap, chain.merge_or_repair, chain.roll_back], [20, 6, 1], k=300
+    ):
         await action()
 
-        chain.state = ChainState.decode_checkpoint(chain.state.sequence, chain.state.encode_checkpoint())
-        count = chain.count
-        assert count.event_count == chain.count_true_events(count.last_block)
-        assert count.last_block <= (chain.snapshot.watermark or -1)
-        assert (chain.state.branch_epoch, count.last_block) >= previous
-
-
-async def test_reorg_of_unfinalized_duplicates_needs_no_new_count(tmp_path):
-    chain = OverlappingChain(tmp_path)
-    for mask in 0b001, 0b110:
-        await chain.commit_record(mask, 0, LAST_BLOCK, has_block_counts=True)
-    await chain.count_events()
-
-    chain.commit(Rollback(45, bytes(32), "reorg", 0.0))
-
-    assert (chain.count.last_block, chain.count.event_count) == (45, chain.count_true_events(45))
+        count = await counter.count_events(chain.snapshot)
+        assert count.event_count == chain.count_true_events(chain.snapshot.watermark or -1)
 
 
 async def test_repair_that_adds_rows_is_counted_again(tmp_path):

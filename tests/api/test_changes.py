@@ -1,0 +1,94 @@
+"""What cursors, anchors and streams learn from the change feed."""
+
+import base64
+
+import msgspec
+
+from chainfill.metastore.manifest import (
+    Change,
+    ChangeReason,
+    PublishChanges,
+    RecordKind,
+    Rollback,
+    SetFinalized,
+)
+from tests.api.scripted_leader import POOL_A, POOL_B, SWAP_TOPIC, get_block_hash
+from tests.model.logs.builders import format_hex
+
+
+async def publish_repair(server, leader):
+    """Report that swaps of pool A have changed in blocks 41 to 45."""
+    values = leader.definition.sources[1].fingerprint, POOL_A, SWAP_TOPIC
+    change = Change(ChangeReason.REPAIR, 40, 45, *(frozenset([value]) for value in values), RecordKind.EVENTS)
+    await leader.commit(PublishChanges((change,)))
+    await server.wait_for_status(branch_epoch=leader.state.feed.epoch)
+
+
+async def test_repair_rolls_back_only_the_cursors_that_covered_it(server, leader):
+    affected = [({}, 40), ({"source": "Pool"}, 40), ({"event": "Swap", "from_block": 44}, 43)]
+    unaffected = [
+        ("events", {"source": "Factory"}),
+        ("events", {"event": "PoolCreated"}),
+        ("events", {"address": format_hex(POOL_B)}),
+        ("events", {"from_block": 46}),
+        ("events", {"to_block": 40}),
+        ("children", {}),
+    ]
+    affected_pages = [await server.get("events", limit=1000, **filters) for filters, _ in affected]
+    unaffected_pages = [await server.get(path, limit=1000, **filters) for path, filters in unaffected]
+    shallow_page, deep_page = [await server.get("events", order="desc", limit=limit) for limit in (5, 150)]
+
+    await publish_repair(server, leader)
+
+    assert leader.state.branch_epoch == 0
+    for (filters, ancestor), page in zip(affected, affected_pages, strict=True):
+        error = await server.get_error("events", 409, cursor=page["poll_cursor"], **filters)
+        assert (error["code"], error["reason"], error["ancestor_block"]) == ("reorg", "repair", ancestor)
+        rest = await server.list_items("events", cursor=error["resume_cursor"], **filters)
+        assert rest == await server.list_items("events", **filters | {"from_block": ancestor + 1})
+    for (path, filters), page in zip(unaffected, unaffected_pages, strict=True):
+        assert (await server.get(path, cursor=page["poll_cursor"], **filters))[path] == []
+    await server.get("events", order="desc", cursor=shallow_page["next_cursor"])
+    error = await server.get_error("events", 409, order="desc", cursor=deep_page["next_cursor"])
+    assert (error["ancestor_block"], error["resume_cursor"]) == (40, None)
+
+
+async def test_stream_is_rolled_back_only_if_it_has_sent_the_repaired_blocks(server, leader):
+    history, live = await server.subscribe(from_block=0), await server.subscribe()
+    await history.read_until("finalized", finalized_block=100)
+
+    await publish_repair(server, leader)
+    await leader.mine_blocks(1)
+
+    await history.read_until("rollback", ancestor_block=40, reason="repair")
+    for subscriber in (history, live):
+        await subscriber.read_until("events", to_block=111)
+    assert (history.events, live.events) == (leader.list_events(), leader.list_events(111))
+    assert "rollback" not in [message.name for message in live.messages]
+
+
+async def test_finalized_anchor_outlasts_thousands_of_reorgs_but_not_a_repair(server, leader):
+    await leader.reorganize(101, length=9)
+    await leader.commit(SetFinalized(105))
+    anchor = {"branch_epoch": 1, "anchor_block": 105, "to_block": 105}
+    await leader.commit(*[Rollback(109, get_block_hash(109, 1), "reorg", 0.0)] * 4200)
+    await server.wait_for_status(branch_epoch=4201)
+
+    assert await server.list_items("events", **anchor) == leader.list_events(last_block=105)
+    assert (await server.get_error("events", 409, **anchor | {"anchor_block": 110}))["ancestor_block"] == 109
+
+    await publish_repair(server, leader)
+    assert (await server.get_error("events", 409, format="ndjson", **anchor))["reason"] == "repair"
+    await server.get("events", source="Factory", **anchor)
+
+
+async def test_cursor_of_format_1_continues_and_learns_of_changes(server, leader):
+    page = await server.get("events", limit=1000)
+    fields = msgspec.msgpack.decode(base64.urlsafe_b64decode(page["poll_cursor"] + "=="))
+    cursor = base64.urlsafe_b64encode(msgspec.msgpack.encode(fields[:8])).decode().rstrip("=")
+    await leader.mine_blocks(1)
+    assert await server.list_items("events", cursor=cursor, to_block=111) == leader.list_events(111)
+
+    await publish_repair(server, leader)
+
+    assert (await server.get_error("events", 409, cursor=cursor))["ancestor_block"] == 40
