@@ -41,3 +41,13 @@ is not even needed: a rollback below finality can leave the watermark inside a r
 Duplicates by block range survive merges, and those of unfinalized blocks are kept by block, so an ordinary reorg reads nothing.
 A pending config is activated only once it is counted. Rows are read once for the cluster instead of once for each node, and a chain
 whose layers don't overlap commits nothing. Queries don't wait for a count.
+
+## Out of the commit log again
+
+That choice tied the status's watermark to a decoration. Duplicates were kept for wide block ranges, so a repair of 3,000 blocks
+after a config change voided a range that began at block 0, and the watermark fell to null until the leader had counted again.
+
+The API counts on demand again, but caches a result for each record, keyed by the records that it overlaps, in the node's cache
+directory. A repair or a merge costs only a read of the records that it touches, and no rule has to say what a commit
+invalidates. The price: `event_count` is null while a node that has never counted those records needs over 2 s, or has no
+object store.
