@@ -38,6 +38,7 @@ from chainfill.protocol import (
     TaskFinished,
     TaskStatus,
 )
+from chainfill.rpc.endpoints.audit_findings import AuditReport, HistoryReport
 from chainfill.rpc.endpoints.permits import CallReport, PermitRequest, QueryShape
 from chainfill.runtime.tls import ClusterTls
 from chainfill.storage import BlobStore, ObjectStore
@@ -127,7 +128,11 @@ class SimulatedWorker:
         query = QueryShape(block_number, block_number + BLOCKS_PER_CALL, 0)
         request = PermitRequest("sim", block_number, last_block=query.last_block)
         while (permit := await self.link.acquire(request)).probe_from_block is not None:
-            self.link.report(CallReport("sim", 0, permit.permit_id, is_probe=True, history_start=0))
+            self.link.report(
+                CallReport(
+                    "sim", 0, permit.permit_id, is_probe=True, audit=AuditReport(history=HistoryReport())
+                )
+            )
         await asyncio.sleep(self.call_seconds * np.random.uniform(0.5, 1.5))
         self.link.report(
             CallReport("sim", 0, permit.permit_id, call_count=1, latency=0.1, query=query, log_count=9500)

@@ -39,6 +39,7 @@ from chainfill.protocol import (
     TaskStatus,
 )
 from chainfill.rpc.endpoints import rate_limiter
+from chainfill.rpc.endpoints.audit_findings import AuditReport, HistoryReport
 from chainfill.rpc.endpoints.local_permits import LocalPermitSource
 from chainfill.rpc.endpoints.permits import CallReport, Outcome, PermitRequest
 from chainfill.storage.record_builder import list_fingerprints
@@ -81,7 +82,7 @@ class Leader:
             ],
         )
         self.permits = LocalPermitSource(chains)
-        self.permits.report(CallReport("test", 0, is_probe=True, history_start=0))
+        self.permits.report(CallReport("test", 0, is_probe=True, audit=AuditReport(history=HistoryReport())))
         replica = Mock(state=self.state, log=AsyncMock())
         chain = ChainLeader(chains["test"], replica, *(Mock() for _ in range(5)), self.permits)
         self._dispatcher = Dispatcher(["test"], self.permits)

@@ -85,11 +85,11 @@ def test_adding_a_factory_keeps_other_sources_through_a_crash_and_a_reorg(testbe
     assert counts["LendingPool"] <= served_count < min(counts["V2Pair"], counts["V3Pool"])
     # The simulator counts by block, so no log may be served from a block without an event of the new sources.
     new_events = chain.list_events(source=["LendingProvider", "LendingPool"], to_block=finalized_block)
-    # A new leader probes the first blocks for pruned history, so the gaps start at the first event.
     bounds = [*sorted({event["block_number"] for event in new_events}), finalized_block + 1]
     gaps = [{"from_block": low + 1, "to_block": high - 1} for low, high in pairwise(bounds) if high > low + 1]
-    assert any(chain.get("truth", **gap)["event_count"] for gap in gaps)
-    assert [gap for gap in gaps if chain.get("served", **gap)["events_served"]] == []
+    stored_count = sum(chain.get("truth", **gap)["event_count"] for gap in gaps)
+    # The audit reads all logs of a few sampled blocks.
+    assert sum(chain.get("served", **gap)["events_served"] for gap in gaps) < stored_count / 20
 
 
 def test_renaming_removing_and_restoring_sources_fetch_nothing(testbed):

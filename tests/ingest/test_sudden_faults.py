@@ -42,7 +42,7 @@ def start_fault(provider, fault, share):
 
 
 async def report_clean_answers(client, permits):
-    await client.get_finalized_header(1)
+    await fetch_keys(client, 0, 1)
     for _ in range(1_000):
         client.report(log_count=1)
     assert permits.describe_endpoints("test")[0].limits.required_answers == MIN_ANSWERS

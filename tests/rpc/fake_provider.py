@@ -30,6 +30,8 @@ class FakeProvider:
         self.blocks = sorted(blocks)
         self.other_blocks = sorted(other_blocks)
         """Of the logs of undeclared contracts, whose shares are 1/2, 1/4, 1/8 and so on."""
+        self.other_topic = None
+        """By default each of those contracts has an event of its own."""
         self.head_block = head_block
         self.random = random.Random(seed)
         self.corrupt = lambda logs, first_block, last_block: logs
@@ -121,7 +123,12 @@ class FakeProvider:
         for row in find_rows(self.other_blocks, first_block, last_block):
             contract = 1 + (row & -row).bit_length()
             logs.append(
-                (self.other_blocks[row], len(self.blocks) + row, f"0x{contract:040x}", format_hash(contract))
+                (
+                    self.other_blocks[row],
+                    len(self.blocks) + row,
+                    f"0x{contract:040x}",
+                    self.other_topic or format_hash(contract),
+                )
             )
         return [
             {

@@ -4,6 +4,7 @@ import msgspec
 import pytest
 
 from chainfill.model.config.model import ChainConfig, Endpoint
+from chainfill.rpc.endpoints.audit_findings import AuditReport, HistoryReport
 from chainfill.rpc.endpoints.limits import INFERRED_LIMIT_LIFETIME
 from chainfill.rpc.endpoints.permits import (
     HEAD_PRIORITY,
@@ -35,7 +36,7 @@ class Driver:
                     chain=chain.definition.name,
                     endpoint_index=index,
                     is_probe=True,
-                    history_start=0,
+                    audit=AuditReport(history=HistoryReport()),
                     head_block=10**6,
                 )
 
@@ -156,14 +157,14 @@ def test_a_failure_beside_successes_leaves_the_endpoint_healthy():
 
 def test_a_pruned_endpoint_serves_only_its_history():
     driver = Driver(build_chain(endpoint_count=2))
-    driver.report(is_probe=True, history_start=500)
+    driver.report(is_probe=True, audit=AuditReport(history=HistoryReport(history_start=500)))
     assert {driver.acquire(499).endpoint_index for _ in range(6)} == {1}
     assert driver.acquire(500).endpoint_index == 0
 
 
 def test_stall_reason_names_range_endpoints_and_causes():
     driver = Driver(build_chain(endpoint_count=2))
-    driver.report(is_probe=True, history_start=500)
+    driver.report(is_probe=True, audit=AuditReport(history=HistoryReport(history_start=500)))
     driver.finish(driver.acquire(), Outcome.QUOTA_EXCEEDED, error="Payment Required")
     driver.enqueue(10, last_block=99)
     assert driver.pool.get_stall_reason("test", driver.now + 6) == (
@@ -231,7 +232,7 @@ def test_spares_are_granted_only_at_a_high_rate_with_no_known_limit():
 def test_endpoint_with_pruned_history_grants_no_spares():
     driver = Driver(build_chain())
     raise_rate(driver)
-    driver.report(is_probe=True, history_start=5000)
+    driver.report(is_probe=True, audit=AuditReport(history=HistoryReport(history_start=5000)))
     assert driver.acquire(6000, prefetch_count=5).prefetched_ids == []
 
 

@@ -81,10 +81,17 @@ async def _fetch_witnessed_blocks(
     None means that the query has too many results.
     """
     block_count = min(len(headers), client.limits.max_range or len(headers))
-    if block_count < MIN_RANGE_QUERY_BLOCKS or not _is_filter_allowed(client, log_filter):
+    workaround = client.limits.audit.workaround
+    if (
+        block_count < MIN_RANGE_QUERY_BLOCKS
+        or workaround.reads_blocks
+        or not _is_filter_allowed(client, log_filter)
+    ):
         return LogBatch.empty()
     first_block, last_block = headers[0].number, headers[block_count - 1].number
-    [result] = await client.call([log_filter.build_range_call(first_block, last_block)])
+    [result] = await client.call(
+        [log_filter.apply_workaround(workaround).build_range_call(first_block, last_block)]
+    )
     if result.failure is not None and result.failure.outcome is Outcome.TOO_MANY_RESULTS:
         return None
     received = result.logs or LogBatch.empty()

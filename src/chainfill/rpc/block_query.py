@@ -9,13 +9,12 @@ import contextlib
 import msgspec
 
 from chainfill.model.logs import LogBatch
-from chainfill.rpc.endpoint_client import EndpointClient
+from chainfill.rpc.endpoint_client import BLOCK_INDEPENDENT_OUTCOMES, EndpointClient
 from chainfill.rpc.endpoints.permits import Outcome
 from chainfill.rpc.errors import RpcError
 from chainfill.rpc.headers import BlockHeader, build_header_call
 from chainfill.rpc.invalid_logs import check_invalid_logs
-from chainfill.rpc.log_filter import LogFilter, pack_addresses
-from chainfill.rpc.log_scan import ENDPOINT_FAILURES, UNFILTERED
+from chainfill.rpc.log_filter import UNFILTERED, LogFilter, pack_addresses
 from chainfill.rpc.parser.responses import MalformedResponseError, parse_response
 from chainfill.rpc.request_context import Call, CallResult
 from chainfill.rpc.validation import drop_unrequested_logs, is_possibly_truncated, sort_logs
@@ -25,7 +24,7 @@ ATTEMPTS_PER_ANSWER = 4
 
 _UNKNOWN_HASH = bytes(range(32))
 _PARAMETER_REFUSALS = (Outcome.UNKNOWN_ERROR, Outcome.UNSUPPORTED_METHOD, Outcome.RANGE_TOO_WIDE)
-_BLOCK_FAILURES = (*ENDPOINT_FAILURES, Outcome.UNKNOWN_BLOCK, Outcome.PRUNED)
+_BLOCK_FAILURES = (*BLOCK_INDEPENDENT_OUTCOMES, Outcome.UNAVAILABLE, Outcome.UNKNOWN_BLOCK, Outcome.PRUNED)
 """Failures that another way of asking would not avoid."""
 
 
@@ -107,7 +106,7 @@ async def _request_logs(client: EndpointClient, header: BlockHeader, log_filter:
         [result] = await client.call([log_filter.build_block_call(header.hash)])
         is_by_number = _has_other_blocks(result, header) or _has_outcome(result, *_PARAMETER_REFUSALS)
     if is_by_number:
-        [result] = await client.call([log_filter.build_range_call(header.number, header.number)])
+        [result] = await client.call([_build_number_call(client, header, log_filter)])
         if result.logs is not None:
             client.supports_block_hash = False
     _check_logs_result(client, result, header)
@@ -168,7 +167,7 @@ async def _repeat_query(
             if client.supports_block_hash
             else build_header_call(header.number)
         )
-        result, other = await client.call([log_filter.build_range_call(header.number, header.number), call])
+        result, other = await client.call([_build_number_call(client, header, log_filter), call])
         _check_logs_result(client, result, header)
         if result.logs is None or len(_select_logs(result.logs, header, log_filter)):
             return result
@@ -192,6 +191,12 @@ async def _call_until_found(client: EndpointClient, calls: list[Call]) -> list[C
             zip(indexes, await client.call([calls[index] for index in indexes], _is_unsupported), strict=True)
         )
     return list(results.values())
+
+
+def _build_number_call(client: EndpointClient, header: BlockHeader, log_filter: LogFilter) -> Call:
+    return log_filter.apply_workaround(client.limits.audit.workaround).build_range_call(
+        header.number, header.number
+    )
 
 
 def _check_logs_result(client: EndpointClient, result: CallResult, header: BlockHeader) -> None:

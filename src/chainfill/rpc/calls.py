@@ -19,3 +19,4 @@ class CallResult:
     logs: LogBatch | None = None
     """Set instead of `value` when the result is an array of logs or of receipts."""
     failure: Failure | None = None
+    is_empty_array: bool = False

@@ -2,14 +2,14 @@
 
 import asyncio
 import contextlib
-import logging
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from typing import Any, Literal
 
-from chainfill.model.config.model import ChainConfig, Source
+from chainfill.model.config.model import DEFAULT_FINALITY_DEPTH, ChainConfig
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.block_logs import fetch_block_logs
 from chainfill.rpc.endpoint_client import BLOCK_INDEPENDENT_OUTCOMES, EndpointClient
+from chainfill.rpc.endpoints.audit_findings import AuditReport
 from chainfill.rpc.endpoints.permits import (
     HEAD_PRIORITY,
     CallReport,
@@ -23,18 +23,16 @@ from chainfill.rpc.endpoints.permits import (
 from chainfill.rpc.errors import InvalidResponseError, RpcError
 from chainfill.rpc.failures import Failure
 from chainfill.rpc.headers import BlockHeader, build_header_call, parse_header
-from chainfill.rpc.history_probe import find_history_start
 from chainfill.rpc.log_filter import LogFilter
-from chainfill.rpc.recent_log_probe import find_recent_log
 from chainfill.rpc.request_context import RequestContext, wait_before_retry
 from chainfill.rpc.stall_tracker import StallTracker
 from chainfill.rpc.transport.http import RpcTransport
 
 __all__ = ["BlockHeader", "ChainClient", "RpcTransport"]
 
-logger = logging.getLogger(__name__)
-
 MAX_HEADER_TIMEOUT = 60.0
+
+HistoryAuditor = Callable[[EndpointClient, range, Sequence[bytes]], Awaitable[AuditReport]]
 
 
 class ChainClient:
@@ -45,14 +43,11 @@ class ChainClient:
         chain: ChainConfig,
         transport: RpcTransport,
         permits: PermitSource,
-        probed_sources: Sequence[Source] = (),
     ) -> None:
-        """A history probe checks `probed_sources`, or else those of `chain`, for all tasks of the chain."""
         self.chain = chain
         self.transport = transport
         self.limits: dict[int, EndpointLimits] = {}
         """By endpoint index, as of its last backfill permit."""
-        self._probed_sources = probed_sources or chain.definition.sources
         self._permits = permits
         self._head_clients = [
             self.select_endpoint(index, HEAD_PRIORITY) for index in range(len(chain.endpoints))
@@ -137,7 +132,9 @@ class ChainClient:
         return headers
 
     def select_endpoint(self, endpoint_index: int, priority: int) -> EndpointClient:
-        return EndpointClient(self.chain, self.transport, self._permits, endpoint_index, priority)
+        client = EndpointClient(self.chain, self.transport, self._permits, endpoint_index, priority)
+        client.limits = self.limits.get(endpoint_index, client.limits)
+        return client
 
     def build_request(
         self, first_block: int, last_block: int, call_count: int = 1, avoided_endpoints: int = 0
@@ -145,10 +142,18 @@ class ChainClient:
         name = self.chain.definition.name
         return PermitRequest(name, first_block, call_count, None, avoided_endpoints, last_block)
 
-    async def open_exchange(self, request: PermitRequest) -> RequestContext:
-        """Wait for a backfill permit, and run any probe that the pool hands out meanwhile."""
+    async def open_exchange(
+        self, request: PermitRequest, audit_history: HistoryAuditor | None = None
+    ) -> RequestContext:
+        """Wait for a backfill permit, and run any probe that the pool hands out meanwhile.
+
+        With `audit_history` the permit is for logs, so its endpoint has passed that audit.
+        """
+        request.is_log_query = audit_history is not None
         while (permit := await self._permits.acquire(request)).probe_from_block is not None:
-            self.transport.start_background_task(self._probe_endpoint(permit, permit.probe_from_block))
+            self.transport.start_background_task(
+                self._probe_endpoint(permit, permit.probe_from_block, audit_history)
+            )
         self.limits[permit.endpoint_index] = permit.limits
         endpoint = self.chain.endpoints[permit.endpoint_index]
         return RequestContext(self.chain.definition, endpoint, permit, self.transport, self._permits)
@@ -156,7 +161,9 @@ class ChainClient:
     def report(self, endpoint_index: int = 0, **findings: Any) -> None:
         self._permits.report(CallReport(self.chain.definition.name, endpoint_index, **findings))
 
-    async def _probe_endpoint(self, permit: Permit, start_block: int) -> None:
+    async def _probe_endpoint(
+        self, permit: Permit, start_block: int, audit_history: HistoryAuditor | None
+    ) -> None:
         client = self.select_endpoint(permit.endpoint_index, 0)
         report = build_release_report(self.chain.definition.name, permit)
         try:
@@ -167,14 +174,14 @@ class ChainClient:
             )
             if head is None:
                 raise client.build_error("it has no latest block")
-            if not permit.checks_head_only:
-                report.recent_canary = await find_recent_log(client, head.number, finalized)
-                sources = self._probed_sources
-                report.history_start = await find_history_start(client, sources, start_block, head.number)
-                if report.history_start != permit.limits.history_start:
-                    logger.warning(
-                        "%s serves logs from about block %d", client.endpoint.label, report.history_start
-                    )
+            if audit_history is not None and not permit.checks_head_only:
+                # A `finalized` tag may be stuck far below the blocks that the backfill fetches.
+                last_block = max(head.number - DEFAULT_FINALITY_DEPTH, finalized.number if finalized else 0)
+                probe_call_count = client.call_count
+                report.audit = await audit_history(
+                    client, range(start_block, last_block + 1), permit.probe_addresses
+                )
+                report.audit.call_count = client.call_count - probe_call_count
             report.outcome = Outcome.SUCCESS
         except RpcError as error:
             report.outcome = Outcome.UNAVAILABLE

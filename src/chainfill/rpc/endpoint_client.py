@@ -67,6 +67,7 @@ class EndpointClient:
         self.endpoint = chain.endpoints[endpoint_index]
         self.limits = EndpointLimits()
         """As of the last permit."""
+        self.call_count = 0
         self.latency = 0.0
         """Of the last response, without the wait for its permit."""
         self.supports_block_hash: bool | None = None
@@ -144,6 +145,7 @@ class EndpointClient:
             self._definition, self.endpoint, permit, self._transport, self._permits
         ) as exchange:
             results = await exchange.send(calls, timeout)
+            self.call_count += len(calls)
             self.latency = exchange.report.latency
             if all(result.failure is None or is_final(result) for result in results):
                 exchange.report.outcome = Outcome.SUCCESS
@@ -278,3 +280,9 @@ def _is_tag_absent(result: CallResult) -> bool:
         Outcome.UNAVAILABLE,
         Outcome.TIMEOUT,
     )
+
+
+def is_conclusive(result: CallResult) -> bool:
+    """For calls that are expected to fail: the failure is neither retried nor held against the endpoint."""
+    retried_outcomes = (Outcome.RATE_LIMITED, Outcome.QUOTA_EXCEEDED, Outcome.BATCH_TOO_LARGE)
+    return result.failure is None or result.failure.outcome not in retried_outcomes

@@ -18,6 +18,7 @@ from chainfill.model.logs import LogBatch
 from chainfill.model.matching import ChildSet
 from chainfill.model.matching.event_table import match_topic_prefixes
 from chainfill.rpc.calls import Call
+from chainfill.rpc.endpoints.audit_findings import Workaround
 from chainfill.rpc.endpoints.permits import EndpointLimits
 
 MAX_BLOOM_CHECKED_ADDRESSES = 64
@@ -61,6 +62,12 @@ class LogFilter:
             return True
         return any(_is_in_bloom(address.tobytes(), bloom) for address in self.addresses)
 
+    def apply_workaround(self, workaround: Workaround) -> "LogFilter":
+        """Return the filter to send in a range query. The response may then have logs that don't match."""
+        topics = None if workaround.drops_topics else self.topics
+        addresses = None if workaround.drops_addresses else self.addresses
+        return self if topics is self.topics and addresses is self.addresses else LogFilter(topics, addresses)
+
     def exceeds(self, limits: EndpointLimits) -> bool:
         return self.address_count > limits.max_addresses or len(self.topics or ()) > limits.max_topics
 
@@ -103,6 +110,9 @@ class LogFilter:
         return address_set
 
 
+UNFILTERED = LogFilter(None, None)
+
+
 def build_head_filter(sources: Sequence[Source]) -> LogFilter:
     """Build a filter for a superset of what `sources` can match, whatever their children are."""
     topics = collect_topics(event for source in sources for event in source.events)
@@ -137,7 +147,11 @@ def match_topics(logs: LogBatch, topics: Sequence[bytes]) -> NDArray[np.bool_]:
     return is_match
 
 
-def _is_in_bloom(value: bytes, bloom: bytes) -> bool:
+def compute_bloom_bits(value: bytes) -> int:
+    """Return the bloom of one address or topic, as a big-endian integer."""
     digest = keccak(value)
-    bits = (int.from_bytes(digest[offset : offset + 2]) & 2047 for offset in (0, 2, 4))
-    return all(bloom[255 - bit // 8] >> bit % 8 & 1 for bit in bits)
+    return sum({1 << (int.from_bytes(digest[offset : offset + 2]) & 2047) for offset in (0, 2, 4)})
+
+
+def _is_in_bloom(value: bytes, bloom: bytes) -> bool:
+    return not compute_bloom_bits(value) & ~int.from_bytes(bloom)

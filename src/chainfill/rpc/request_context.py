@@ -244,4 +244,4 @@ def _interpret_reply(reply: Reply, response: Response, call: Call, sources: Sequ
         return CallResult(failure=invalid_log_failure)
     if call.method == "eth_getLogs" and envelope["result"] is None and reply.logs is None:
         return CallResult(logs=LogBatch.empty())  # Go encodes an empty slice as null.
-    return CallResult(envelope["result"], reply.logs)
+    return CallResult(envelope["result"], reply.logs, is_empty_array=reply.is_empty_array)

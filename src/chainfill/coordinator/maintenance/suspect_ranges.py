@@ -14,8 +14,10 @@ async def repair_suspect_ranges(
     """Raises `MetadataUnavailableError`."""
     for trust in trust_states:
         for blocks in trust.list_suspect_ranges():
-            # A repair replaces only the records that exist, and a running task may hold some of the blocks.
-            missing = (state.coverage.find_missing_blocks(definition) for definition in state.definitions)
-            if state.definition is not None and not any(entry.overlaps(*blocks) for entry in missing):
-                await submit_repair_request(store, RepairRequest(state.definition.key, None, *blocks))
-                trust.unconfirmed_ranges.discard_range(blocks)
+            if state.definitions:
+                # A query may reach beyond the finalized blocks, but its task saves none of those.
+                last_block = min(blocks[1], state.finalized_block or 0)
+                await submit_repair_request(
+                    store, RepairRequest(state.definitions[0].key, None, blocks[0], last_block)
+                )
+                trust.discard_suspect_range(blocks)

@@ -2,9 +2,11 @@
 
 import math
 
-from msgspec import Struct
+from msgspec import Struct, field
 
-from chainfill.rpc.endpoints.permits import CallReport, ReferenceLog
+from chainfill.rpc.endpoints.audit_findings import ReferenceLog
+from chainfill.rpc.endpoints.audit_ledger import AuditLedger
+from chainfill.rpc.endpoints.permits import CallReport
 from chainfill.rpc.endpoints.unconfirmed_ranges import BlockRange, UnconfirmedRanges
 
 ACCEPTED_RISK = 1e-9
@@ -28,9 +30,10 @@ class SavedOmissionStats(Struct):
 
     has_omitted_logs: bool = False
     truncation_count: int | None = None
-    canary: ReferenceLog | None = None
-    history_checksum: int | None = None
+    lowest_reference_log: ReferenceLog | None = field(default=None, name="canary")
     unconfirmed_ranges: list[BlockRange] = []
+    has_mixed_numbering: bool = False
+    audit: AuditLedger = field(default_factory=AuditLedger)
 
 
 class EndpointOmissionStats:
@@ -44,9 +47,10 @@ class EndpointOmissionStats:
         """The highest head seen."""
         self.finalized_block: int | None = None
         self.head_time = -math.inf
-        self.canary: ReferenceLog | None = None
-        self.recent_canary: ReferenceLog | None = None
-        self.history_checksum: int | None = None
+        self.lowest_reference_log: ReferenceLog | None = None
+        self.highest_reference_log: ReferenceLog | None = None
+        self.has_mixed_numbering = False
+        self.audit = AuditLedger()
         self.unconfirmed_ranges = UnconfirmedRanges()
         self._nonempty_count = 0
         self._empty_count = 0
@@ -62,28 +66,36 @@ class EndpointOmissionStats:
         return SavedOmissionStats(
             self.omission_count > 0,
             self.truncation_count,
-            self.canary,
-            self.history_checksum,
+            self.lowest_reference_log,
             self.unconfirmed_ranges.list_ranges(),
+            self.has_mixed_numbering,
+            self.audit,
         )
 
     def import_state(self, saved: SavedOmissionStats) -> None:
         # The share of omissions is measured anew, from a cautious start.
         self.omission_count = int(saved.has_omitted_logs)
         self.truncation_count = saved.truncation_count
-        self.canary, self.history_checksum = saved.canary, saved.history_checksum
+        self.lowest_reference_log = saved.lowest_reference_log
+        self.has_mixed_numbering, self.audit = saved.has_mixed_numbering, saved.audit
         self.unconfirmed_ranges = UnconfirmedRanges(saved.unconfirmed_ranges)
 
     def list_suspect_ranges(self) -> list[BlockRange]:
-        """Return the unconfirmed ranges, once the endpoint has omitted a log."""
-        return self.unconfirmed_ranges.list_ranges() if self.omission_count else []
+        """Return the blocks to fetch again because the endpoint has omitted a log."""
+        unconfirmed = self.unconfirmed_ranges.list_ranges() if self.omission_count else []
+        return [*filter(None, [self.audit.suspect_blocks]), *unconfirmed]
+
+    def discard_suspect_range(self, blocks: BlockRange) -> None:
+        self.unconfirmed_ranges.discard_range(blocks)
+        if blocks == self.audit.suspect_blocks:
+            self.audit.suspect_blocks = None
 
     def get_required_answers(self) -> int:
         if not self.omission_count:
             # Only an answer that should have logs can expose an omission. Empty ones count only where
             # the endpoint has shown no log that could be asked for.
             evidence = self._nonempty_count
-            if self.canary is None:
+            if self.lowest_reference_log is None:
                 evidence += self._empty_count // EMPTY_ANSWERS_PER_EVIDENCE
             return next((answers for limit, answers in ANSWERS_BY_EVIDENCE if evidence < limit), MIN_ANSWERS)
         overall_share = (self.omission_count + 2) / (self.omission_count + self._nonempty_count + 4)
@@ -92,22 +104,25 @@ class EndpointOmissionStats:
         return min(max(answers, MIN_ANSWERS_AFTER_OMISSION), MAX_ANSWERS)
 
     def record_report(self, report: CallReport, now: float) -> None:
-        nonempty_count = (report.log_count > 0) + report.canary_count
+        nonempty_count = (report.log_count > 0) + report.reference_log_count
         self._nonempty_count += nonempty_count
         self._recent_omission_share *= (1 - RECENT_WEIGHT) ** nonempty_count
         if not self.omission_count:
             self.unconfirmed_ranges.record_clean_answers(nonempty_count)
         self.has_sent_unrequested_logs |= report.has_unrequested_logs
         self._empty_count += report.is_empty
-        # A probe's finding has no permit. It replaces even a lower canary, which may have been pruned.
-        if report.canary is not None and not (
-            report.permit_id and self.canary and self.canary.block_number <= report.canary.block_number
+        # An audit's finding has no permit. It replaces even a lower log, which may have been pruned.
+        if report.lowest_reference_log is not None and not (
+            report.permit_id
+            and self.lowest_reference_log
+            and self.lowest_reference_log.block_number <= report.lowest_reference_log.block_number
         ):
-            self.canary = report.canary
-        if report.history_start is not None:
-            self.recent_canary = report.recent_canary
-        if report.history_checksum is not None:
-            self.history_checksum = report.history_checksum
+            self.lowest_reference_log = report.lowest_reference_log
+        self.highest_reference_log = report.highest_reference_log or self.highest_reference_log
+        if report.audit is not None:
+            self.audit.record_audit(report.audit)
+            if report.audit.history is not None:
+                self.highest_reference_log = report.audit.history.highest_reference_log
         if report.unconfirmed_blocks is not None:
             self.unconfirmed_ranges.add_range(report.unconfirmed_blocks)
         if report.is_anchored:

@@ -5,6 +5,8 @@ from typing import Protocol
 
 from msgspec import Struct
 
+from chainfill.rpc.endpoints.audit_findings import AuditFindings, AuditReport, ReferenceLog
+
 HEAD_PRIORITY = -1
 STALL_SECONDS = 5.0
 """A range that makes no progress for this long is named in the chain's stall reason."""
@@ -65,18 +67,10 @@ class PermitRequest(Struct, omit_defaults=True):
     avoided_endpoints: int = 0
     """Bit mask of endpoints to use only when no other is healthy."""
     last_block: int = 0
+    is_log_query: bool = False
     is_topic_scan: bool = False
     prefetch_count: int = 0
     """How many more such requests the caller expects to make soon."""
-
-
-class ReferenceLog(Struct, frozen=True, array_like=True):
-    """A log that the endpoint has served. Asking for it again tests whether the endpoint omits logs."""
-
-    block_number: int
-    address: bytes
-    topic: bytes | None
-    block_hash: bytes = b""
 
 
 class EndpointLimits(Struct, frozen=True, omit_defaults=True):
@@ -103,9 +97,9 @@ class EndpointLimits(Struct, frozen=True, omit_defaults=True):
     """Agreeing answers that prove a range empty when no log witnesses it."""
     has_omitted_logs: bool = False
     has_sent_unrequested_logs: bool = False
-    canary: ReferenceLog | None = None
+    lowest_reference_log: ReferenceLog | None = None
     """The lowest known log."""
-    recent_canary: ReferenceLog | None = None
+    highest_reference_log: ReferenceLog | None = None
     """A log near the block that was finalized during the last probe."""
     max_log_count: int = 0
     """The most logs seen in one response. No hidden cap lies far below it."""
@@ -118,8 +112,11 @@ class EndpointLimits(Struct, frozen=True, omit_defaults=True):
     lowest_log_block: int | None = None
     lowest_head: int = 0
     """The head of the slowest backend recently seen behind the URL."""
-    history_checksum: int | None = None
-    """Of the sources and the canary for which a probe has found no pruned history."""
+    has_mixed_numbering: bool = False
+    """Responses about this chain have given one log different indexes."""
+    audit: AuditFindings = AuditFindings()
+    audit_credit: int = 0
+    """The calls that audits may still make."""
 
 
 class Permit(Struct, omit_defaults=True):
@@ -131,6 +128,9 @@ class Permit(Struct, omit_defaults=True):
     probe_from_block: int | None = None
     """Set when the holder must first examine the endpoint: chain id, head, and history from this block."""
     checks_head_only: bool = False
+    probe_addresses: tuple[bytes, ...] = ()
+    is_sampled: bool = False
+    """The holder audits the blocks of its query."""
     prefetched_ids: list[int] = []
     """Further permits for one call each, on any blocks. See `PrefetchedPermits`."""
 
@@ -172,8 +172,8 @@ class CallReport(Struct, omit_defaults=True):
 
     log_count: int = 0
     lowest_log_block: int | None = None
-    canary: ReferenceLog | None = None
-    canary_count: int = 0
+    lowest_reference_log: ReferenceLog | None = None
+    reference_log_count: int = 0
     """Known logs that the endpoint has returned again."""
     is_anchored: bool = False
     is_empty: bool = False
@@ -194,11 +194,11 @@ class CallReport(Struct, omit_defaults=True):
     needs_probe: bool = False
     unconfirmed_blocks: tuple[int, int] | None = None
     """The first and last block of a range to fetch again if the endpoint proves to omit logs."""
-    history_checksum: int | None = None
+    has_mixed_numbering: bool = False
 
     is_probe: bool = False
-    history_start: int | None = None
-    recent_canary: ReferenceLog | None = None
+    highest_reference_log: ReferenceLog | None = None
+    audit: AuditReport | None = None
 
 
 def lowers_trust(report: CallReport) -> bool:
@@ -208,6 +208,8 @@ def lowers_trust(report: CallReport) -> bool:
         or report.omission_count > 0
         or report.truncation_count is not None
         or report.missing_block is not None
+        or report.has_mixed_numbering
+        or (report.audit is not None and report.audit.omission is not None)
     )
 
 
@@ -235,5 +237,6 @@ class EndpointStatus(Struct):
     refused_count: int
     error_count: int
     omission_count: int
+    audit_call_count: int
     head_block: int | None
     limits: EndpointLimits

@@ -9,13 +9,14 @@ import heapq
 import itertools
 import math
 import secrets
+import zlib
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
 import msgspec
 
-from chainfill.model.config.model import DEFAULT_FINALITY_DEPTH, ChainConfig
+from chainfill.model.config.model import DEFAULT_FINALITY_DEPTH, MAX_BLOCK, ChainConfig
 from chainfill.rpc.endpoints.limits import CapValues
 from chainfill.rpc.endpoints.omission_stats import EndpointOmissionStats, SavedOmissionStats
 from chainfill.rpc.endpoints.permits import (
@@ -34,6 +35,7 @@ from chainfill.rpc.endpoints.state import EndpointState
 REQUEUE_INTERVAL = 0.5
 PERMIT_LIFETIME = 150.0
 PROBE_TIMEOUT = 5.0
+MAX_PROBE_ADDRESSES = 3
 HISTORY_PROBE_INTERVAL = 15.0
 HEAD_PROBE_INTERVAL = 30.0
 URGENT_HEAD_PROBE_INTERVAL = 1.0
@@ -55,6 +57,7 @@ class _QueueKey(NamedTuple):
     endpoint_mask: int
     is_head: bool
     is_pinned: bool
+    is_log_query: bool
 
 
 class _SavedEndpoint(msgspec.Struct):
@@ -80,6 +83,9 @@ class _Chain:
     """The end of the last backfill grant that the rate held back."""
     stalls: dict[int, tuple[str, float]] = field(default_factory=dict)
     """By first block: the reason and when it was reported."""
+
+    def list_addresses(self) -> list[bytes]:
+        return [address for source in self.config.definition.sources for address in source.addresses]
 
     def get_best_head(self) -> int:
         states = (
@@ -157,6 +163,8 @@ class EndpointPool:
         state = chain.endpoints[report.endpoint_index]
         was_healthy, history_start = state.is_healthy, state.history_start
         state.record_findings(report, now)
+        for other in chain.endpoints if report.has_mixed_numbering else ():
+            other.trust.has_mixed_numbering = True
         if report.is_probe:
             self._finish_probe(chain, state, report, now)
         elif (lease := self._leases.get(report.permit_id)) is not None and lease.state is state:
@@ -203,7 +211,7 @@ class EndpointPool:
         return None if None in caps else max(cap or 0 for cap in caps)
 
     def allows_topic_scans(self, chain_name: str) -> bool:
-        return not all(state.caps.values.requires_address for state in self._get_usable_endpoints(chain_name))
+        return not all(state.requires_address for state in self._get_usable_endpoints(chain_name))
 
     def list_trust_states(self, chain_name: str) -> list[EndpointOmissionStats]:
         return [state.trust for state in self._chains[chain_name].endpoints]
@@ -273,7 +281,9 @@ class EndpointPool:
             mask = self._select_endpoints(chain, request)
         else:
             mask = 1 << request.endpoint_index
-        key = _QueueKey(mask, request.priority == HEAD_PRIORITY, request.endpoint_index is not None)
+        key = _QueueKey(
+            mask, request.priority == HEAD_PRIORITY, request.endpoint_index is not None, request.is_log_query
+        )
         heapq.heappush(chain.queues.setdefault(key, []), (request.priority, ticket))
 
     def _requeue(self, now: float) -> None:
@@ -295,7 +305,8 @@ class EndpointPool:
             if self._get_ineligibility(chain, state, request) is None:
                 eligible |= 1 << index
                 healthy |= state.is_healthy << index
-                unsuitable |= (request.is_topic_scan and state.caps.values.requires_address) << index
+                unsuitable |= (request.is_topic_scan and state.requires_address) << index
+                unsuitable |= state.trust.audit.findings.workaround.reads_blocks << index
         for avoided in (unsuitable, request.avoided_endpoints):
             if eligible & healthy & ~avoided:
                 eligible &= ~avoided
@@ -305,7 +316,11 @@ class EndpointPool:
         if reason := state.exclusion_reason or state.wrong_chain_reason:
             return reason
         if request.priority < state.history_start:
-            return f"its log history starts at about block {state.history_start}"
+            omission = state.trust.audit.findings.omission
+            if omission is not None and state.history_start >= MAX_BLOCK:
+                return omission.reason
+            cause = "" if omission is None else f": {omission.reason}"
+            return f"its log history starts at about block {state.history_start}{cause}"
         head = state.trust.head_block
         if head is None or not state.has_alternative:
             return None
@@ -332,7 +347,8 @@ class EndpointPool:
         """Return the earliest time at which an endpoint is ready, and the least busy one at that time."""
         best = (math.inf, 0, 0)
         for index, state in enumerate(chain.endpoints):
-            if key.endpoint_mask >> index & 1 and (key.is_pinned or self._is_probed(chain, state)):
+            is_probed = state.is_audited if key.is_log_query else state.probe_time > -math.inf
+            if key.endpoint_mask >> index & 1 and (key.is_pinned or is_probed):
                 ready_time = max(now, state.get_ready_time(key.is_head, key.is_pinned))
                 best = min(best, (ready_time, state.in_flight_count, index))
         return best[0], best[2]
@@ -358,7 +374,12 @@ class EndpointPool:
                 state.next_probe_time = now + PROBE_TIMEOUT
         query_caps = None if key.is_pinned else state.caps.draw_query_caps()
         return Permit(
-            ticket, endpoint_index, call_count, state.get_limits(query_caps), prefetched_ids=prefetched_ids
+            ticket,
+            endpoint_index,
+            call_count,
+            state.get_limits(query_caps),
+            is_sampled=key.is_log_query and state.trust.audit.grant_sample(),
+            prefetched_ids=prefetched_ids,
         )
 
     def _count_spares(self, chain: _Chain, state: EndpointState, request: PermitRequest) -> int:
@@ -370,10 +391,6 @@ class EndpointPool:
             return 0
         return min(request.prefetch_count, int(state.limiter.rate * SPARE_PERMIT_SECONDS))
 
-    @staticmethod
-    def _is_probed(chain: _Chain, state: EndpointState) -> bool:
-        return state.history_checked_from is not None and state.history_checked_from <= chain.start_block
-
     def _start_probes(self, chain: _Chain, now: float) -> list[Permit]:
         """Answer waiting backfill requests with the probes that are due. Their callers then ask again."""
         permits = []
@@ -384,22 +401,36 @@ class EndpointPool:
             is_blocked = state.history_start > 0 and any(
                 queue and not key.endpoint_mask for key, queue in chain.queues.items()
             )
-            checks_history = not self._is_probed(chain, state) or (
-                age > HISTORY_PROBE_INTERVAL and (state.needs_history_probe or is_blocked)
+            is_degraded = is_blocked or state.trust.audit.findings.workaround.reads_blocks
+            checks_history = not state.is_audited or (
+                age > HISTORY_PROBE_INTERVAL and (state.needs_history_probe or is_degraded)
             )
             head_age = min(age, now - state.trust.head_time)
             checks_head = state.has_alternative and head_age > self._get_head_probe_interval(chain, state)
             if not (checks_history or checks_head):
                 continue
+            # Only a caller that asks for logs can audit the history.
             waiting = (
-                ticket for ticket, (request, _) in chain.requests.items() if request.endpoint_index is None
+                ticket
+                for ticket, (request, _) in chain.requests.items()
+                if request.is_log_query
+                or (request.endpoint_index is None and (checks_head or age == math.inf))
             )
             if (ticket := next(waiting, None)) is None:
-                break
+                continue
             self._remove(chain, ticket)
+            state.trust.audit.set_sources_checksum(zlib.crc32(b"".join(sorted(set(chain.list_addresses())))))
             state.probe_id, state.next_probe_time = ticket, now + PROBE_TIMEOUT
             permits.append(
-                Permit(ticket, index, 0, state.get_limits(), chain.start_block, not checks_history)
+                Permit(
+                    ticket,
+                    index,
+                    0,
+                    state.get_limits(),
+                    chain.start_block,
+                    not checks_history,
+                    tuple(chain.list_addresses()[-MAX_PROBE_ADDRESSES:]),
+                )
             )
         return permits
 
@@ -425,8 +456,4 @@ class EndpointPool:
             state.probe_time = now
         elif report.error:
             state.record_probe_failure(report.error)
-        if report.history_start is not None:
-            state.history_start = report.history_start
-            state.history_checked_from = chain.start_block
-            state.needs_history_probe = False
         self._requeue_time = now

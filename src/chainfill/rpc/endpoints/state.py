@@ -3,6 +3,7 @@
 import math
 
 from chainfill.model.config.model import Endpoint
+from chainfill.rpc.endpoints.audit_findings import get_lowest_limit
 from chainfill.rpc.endpoints.limits import EndpointCaps
 from chainfill.rpc.endpoints.omission_stats import EndpointOmissionStats
 from chainfill.rpc.endpoints.permits import CallReport, EndpointLimits, EndpointStatus, Outcome
@@ -39,8 +40,8 @@ class EndpointState:
         self.has_alternative = False
         self.exclusion_reason: str | None = None
         self.wrong_chain_reason: str | None = None
-        self.history_start = 0
-        self.history_checked_from: int | None = None
+        self.is_audited = False
+        """Its history has passed in this term, and since its last persistent fault."""
         self.probe_id = 0
         self.probe_time = -math.inf
         """When the last probe started or ended."""
@@ -49,6 +50,7 @@ class EndpointState:
         self.in_flight_count = 0
         self.last_error: str | None = None
         self.last_success_time = -math.inf
+        self._omission_time = -math.inf
         self._failure_count = 0
         self._has_failed_query = False
         self._retry_time = -math.inf
@@ -62,6 +64,14 @@ class EndpointState:
     @property
     def is_healthy(self) -> bool:
         return self._failure_count < UNHEALTHY_FAILURE_COUNT and self.wrong_chain_reason is None
+
+    @property
+    def history_start(self) -> int:
+        return self.trust.audit.history_start
+
+    @property
+    def requires_address(self) -> bool:
+        return self.caps.values.requires_address or self.trust.audit.findings.workaround.requires_address
 
     def get_ready_time(self, is_head: bool, is_pinned: bool) -> float:
         ready_time = min(
@@ -83,14 +93,15 @@ class EndpointState:
     def get_limits(self, query_caps: tuple[int | None, int] | None = None) -> EndpointLimits:
         values, trust = self.caps.values, self.trust
         max_range, max_results = query_caps or (self.caps.get_range_cap(), self.caps.get_result_cap())
+        workaround = trust.audit.findings.workaround
         return EndpointLimits(
-            max_range=max_range,
+            max_range=get_lowest_limit(max_range, workaround.max_range),
             max_results=max_results,
             uncapped_range=values.uncapped_range,
-            max_addresses=values.max_addresses,
-            max_topics=values.max_topics,
+            max_addresses=min(values.max_addresses, workaround.max_addresses or values.max_addresses),
+            max_topics=min(values.max_topics, workaround.max_topics or values.max_topics),
             max_batch_size=values.max_batch_size,
-            requires_address=values.requires_address,
+            requires_address=self.requires_address,
             supports_receipts=values.supports_receipts,
             range_errors=self.caps.list_range_errors(),
             accepted_batch_size=values.accepted_batch_size,
@@ -99,15 +110,17 @@ class EndpointState:
             required_answers=trust.get_required_answers(),
             has_omitted_logs=trust.omission_count > 0,
             has_sent_unrequested_logs=trust.has_sent_unrequested_logs,
-            canary=trust.canary,
-            recent_canary=trust.recent_canary,
+            lowest_reference_log=trust.lowest_reference_log,
+            highest_reference_log=trust.highest_reference_log,
             max_log_count=values.max_log_count,
             max_anchored_log_count=trust.max_anchored_log_count,
             truncation_count=trust.truncation_count,
             history_start=self.history_start,
             lowest_log_block=trust.lowest_log_block,
             lowest_head=trust.lowest_head,
-            history_checksum=trust.history_checksum,
+            has_mixed_numbering=trust.has_mixed_numbering,
+            audit=trust.audit.findings,
+            audit_credit=max(0, int(trust.audit.credit)),
         )
 
     def describe(self) -> EndpointStatus:
@@ -120,6 +133,7 @@ class EndpointState:
             refused_count=self._refused_count,
             error_count=self._error_count,
             omission_count=self.trust.omission_count,
+            audit_call_count=self.trust.audit.call_count,
             head_block=self.trust.head_block,
             limits=self.get_limits(),
         )
@@ -127,6 +141,11 @@ class EndpointState:
     def record_findings(self, report: CallReport, now: float) -> None:
         self.trust.record_report(report, now)
         self.needs_history_probe |= report.needs_probe
+        if (audit := report.audit) is not None:
+            if audit.omission is not None:
+                self.is_audited, self._omission_time, self.last_error = False, now, audit.omission.reason
+            elif audit.history is not None:
+                self.is_audited, self.needs_history_probe = True, False
         if report.is_truncation_disruptive:
             self.caps.limit_results(report.truncation_count)
         if report.requires_address:
@@ -160,6 +179,9 @@ class EndpointState:
 
         if outcome is Outcome.SUCCESS:
             self.caps.record_success(report)
+            if (query := report.query) is not None:
+                blocks = query.first_block, query.last_block
+                self.trust.audit.record_query(blocks, report.call_count, grant.time < self._omission_time)
             self._record_success(report, now)
         else:
             self._error_count += 1

@@ -6,7 +6,7 @@ any other form take the slow path of `irregular`.
 """
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any
 
 import msgspec
@@ -60,6 +60,8 @@ class Reply:
     """Set when the result is an array of logs or of receipts, or is empty. In response order."""
     invalid_logs: tuple[InvalidLog, ...] = ()
     """Left out of `logs`. Pass them to `check_invalid_logs` before relying on those."""
+    is_empty_array: bool = field(default=False, compare=False)
+    """Unlike an array of receipts without logs."""
 
 
 class ResponseParser:
@@ -115,13 +117,15 @@ class ResponseParser:
         self._collect_irregular(text, self._output.counts.item(IRREGULAR_COUNT))
         replies = []
         first_row = first_element = 0
-        for envelope, (_, end, end_row, irregular_count) in zip(
+        for envelope, (start, end, end_row, irregular_count) in zip(
             _decode_envelopes(text, results), results, strict=True
         ):
             elements = self._irregular[first_element : cut_count + irregular_count]
             logs = self._get_rows(first_row, end_row) if end else None
             replies.append(
-                _build_reply(envelope, logs, [(row - first_row, element) for row, element in elements])
+                Reply(envelope, logs, is_empty_array=True)
+                if 0 < end - start <= len("[ ]") and not (logs or elements)
+                else _build_reply(envelope, logs, [(row - first_row, element) for row, element in elements])
             )
             first_row, first_element = end_row, cut_count + irregular_count
         return replies

@@ -59,9 +59,8 @@ class TaskRunner:
         self._definition = view.definitions[task.definition_version]
         self._matcher = view.children.create_matcher(self._definition)
         self._log_scope = InvalidLogScope(self._definition.sources, self._matcher.child_sets)
-        sources = [source for definition in view.definitions.values() for source in definition.sources]
         self._client = ChainClient(
-            ChainConfig(self._definition, endpoints), resources.transport, resources.link, sources
+            ChainConfig(self._definition, endpoints), resources.transport, resources.link
         )
         self._fetcher: RangeFetcher | None = None
         self._next_block = task.first_block

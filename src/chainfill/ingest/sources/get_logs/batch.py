@@ -4,10 +4,12 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from chainfill.ingest.sources.get_logs.gap_checks import Check
-from chainfill.rpc.canary import build_reference_call, has_canary
-from chainfill.rpc.endpoints.permits import Outcome, QueryShape, ReferenceLog
-from chainfill.rpc.headers import build_header_call, is_block_missing
+from chainfill.rpc.endpoints.audit_findings import ReferenceLog, Workaround
+from chainfill.rpc.endpoints.permits import Outcome, QueryShape
+from chainfill.rpc.errors import InvalidResponseError
+from chainfill.rpc.headers import build_header_call, is_block_missing, parse_header
 from chainfill.rpc.log_filter import LogFilter
+from chainfill.rpc.reference_logs import build_reference_filter, has_reference_log
 from chainfill.rpc.request_context import Call, CallResult
 
 CheckTarget = ReferenceLog | int
@@ -30,15 +32,18 @@ class Batch(NamedTuple):
     log_filter: LogFilter
     queries: list[QueryShape]
     checks: list[tuple[Check, CheckTarget]]
+    workaround: Workaround
 
     def build_calls(self) -> list[Call]:
         calls = [
             self.log_filter.build_range_call(query.first_block, query.last_block) for query in self.queries
         ]
         for _, target in self.checks:
-            calls.append(
-                build_header_call(target) if isinstance(target, int) else build_reference_call(target)
-            )
+            if isinstance(target, int):
+                calls.append(build_header_call(target))
+            else:
+                log_filter = build_reference_filter(target).apply_workaround(self.workaround)
+                calls.append(log_filter.build_range_call(target.block_number, target.block_number))
         return calls
 
     def evaluate_checks(self, results: Sequence[CallResult]) -> list[CheckResult]:
@@ -51,9 +56,19 @@ class Batch(NamedTuple):
                 elif is_block_missing(result):
                     evaluated.append(CheckResult(check, False, target, has_log_array=False))
             elif isinstance(target, int):
-                evaluated.append(CheckResult(check, result.value is not None, target, has_log_array=False))
+                evaluated.append(
+                    CheckResult(check, _shows_block(result, target), target, has_log_array=False)
+                )
             elif result.logs is not None:
                 evaluated.append(
-                    CheckResult(check, has_canary(result.logs, target), target, has_log_array=True)
+                    CheckResult(check, has_reference_log(result.logs, target), target, has_log_array=True)
                 )
         return evaluated
+
+
+def _shows_block(result: CallResult, block_number: int) -> bool:
+    """A node may send the block before one that it lacks."""
+    try:
+        return parse_header(result.value, block_number).number >= block_number
+    except InvalidResponseError:
+        return False

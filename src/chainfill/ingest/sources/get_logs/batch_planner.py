@@ -15,8 +15,9 @@ from chainfill.ingest.sources.get_logs.range_proof import RangeProof
 from chainfill.ingest.sources.get_logs.range_sizer import RangeSizer
 from chainfill.ingest.sources.get_logs.sentinel_events import is_sparse
 from chainfill.model.logs import LogBatch
+from chainfill.rpc.endpoints.audit_findings import ReferenceLog, Workaround
 from chainfill.rpc.endpoints.omission_stats import MIN_ANSWERS
-from chainfill.rpc.endpoints.permits import EndpointLimits, QueryShape, ReferenceLog
+from chainfill.rpc.endpoints.permits import EndpointLimits, QueryShape
 from chainfill.rpc.log_filter import LogFilter
 from chainfill.rpc.validation import MIN_HIDDEN_CAP
 
@@ -24,6 +25,8 @@ MAX_OVERLAP_SHARE = 1 / 16
 MAX_CAPPED_OVERLAP_SHARE = 1 / 2
 """Of a task's first range under a range cap. A gap without a log before it would cost about ten calls."""
 MIN_PADDED_BLOCKS = 4
+PADDING_INTERVAL_BLOCKS = 128
+"""Narrower ranges of an endpoint without known faults get their padding only once in this many blocks."""
 MIN_MARGIN_LIMIT = 64
 MARGIN_GROWTH = 4
 MAX_MARGIN_ANSWERS = 2
@@ -57,6 +60,9 @@ class BatchPlanner:
         """Its logs alone fill a response, so they prove nothing about the blocks before it."""
         self.has_missed_block = False
         """A backend lacked a block of the last batch."""
+        self.skipped_block = -1
+        """The highest number for which a header check has found that the chain has no block."""
+        self._padded_block = -PADDING_INTERVAL_BLOCKS
         self._error_counts: Counter[CheckTarget] = Counter()
         self._answer_count = 0
         """Since the proof last completed a block."""
@@ -90,9 +96,11 @@ class BatchPlanner:
             return len(ranges) + len(Check)
         return 1 + sum(self._count_checks(limits).values())
 
-    def plan_batch(self, limits: EndpointLimits, call_count: int, canary: ReferenceLog | None) -> Batch:
+    def plan_batch(
+        self, limits: EndpointLimits, call_count: int, canary: ReferenceLog | None, workaround: Workaround
+    ) -> Batch:
         """`canary` is the filter's last log below the frontier, which outlasts a rolling pruning window."""
-        if self._window.step > (limits.max_range or self._window.step):
+        if self._window.step > (limits.max_range or self._window.step) or limits.audit.workaround.boundaries:
             self.close_window()
         if ranges := self._list_unvoted_ranges()[: max(1, call_count - len(Check))]:
             counts = dict.fromkeys(Check, 1)
@@ -102,11 +110,12 @@ class BatchPlanner:
             counts = self._count_checks(limits)
             counts = {check: min(count, max_count) for check, count in counts.items()}
         targets = self._choose_targets(ranges[-1][1], canary, limits)
-        log_filter = self.log_filter
+        log_filter = self.log_filter.apply_workaround(workaround)
         return Batch(
             log_filter,
             [QueryShape(*blocks, log_filter.address_count, log_filter.checksum) for blocks in ranges],
             [(check, target) for check, target in targets.items() for _ in range(counts[check])],
+            limits.audit.workaround,
         )
 
     def record_answers(self, batch: Batch, responses: Sequence[LogBatch]) -> None:
@@ -179,7 +188,11 @@ class BatchPlanner:
         else:  # Any vote may show a log that makes further checks unnecessary.
             batch_count = max(1, vote_count - self._proof.vote_count)
             counts = {check: math.ceil(count / batch_count) for check, count in counts.items()}
-        if limits.canary and limits.required_answers > MIN_ANSWERS and not limits.has_omitted_logs:
+        if (
+            limits.lowest_reference_log
+            and limits.required_answers > MIN_ANSWERS
+            and not limits.has_omitted_logs
+        ):
             # Canaries add evidence about a new endpoint, which then needs fewer votes.
             counts[Check.LOWER] = max(counts[Check.LOWER], 1, range_count // 8)
         return counts
@@ -188,7 +201,7 @@ class BatchPlanner:
         self, last_block: int, own_canary: ReferenceLog | None, limits: EndpointLimits
     ) -> dict[Check, CheckTarget]:
         # Some backends answer `[]` for the whole range if they lack `last_block`.
-        header_block = max(last_block, self._proof.last_claimed_block)
+        header_block = max(last_block, self._proof.last_claimed_block, self.skipped_block + 1)
 
         def choose_target(lowest_block: int, *canaries: ReferenceLog | None) -> CheckTarget:
             for canary in filter(None, canaries):
@@ -197,11 +210,11 @@ class BatchPlanner:
             return header_block
 
         # A backend that lags by a known distance still serves the blocks below its head.
-        recent = limits.recent_canary
+        recent = limits.highest_reference_log
         recent = recent if recent and recent.block_number <= limits.lowest_head else None
         return {
             Check.UPPER: choose_target(header_block, recent),
-            Check.LOWER: choose_target(limits.history_start, own_canary, limits.canary, recent),
+            Check.LOWER: choose_target(limits.history_start, own_canary, limits.lowest_reference_log, recent),
         }
 
     def _choose_range(self, limits: EndpointLimits) -> tuple[int, int]:
@@ -210,14 +223,28 @@ class BatchPlanner:
         block_count = self._sizer.get_block_count(first_block, limits)
         margin = self._get_margin() * (MARGIN_GROWTH if self._answer_count else 1)
         # Stray logs come from a range's first and last block, so the logs that join spans must lie inside.
-        padding = int(limits.has_sent_unrequested_logs and block_count >= MIN_PADDED_BLOCKS)
+        is_suspect = (
+            limits.has_sent_unrequested_logs
+            or limits.truncation_count
+            or limits.required_answers > MIN_ANSWERS
+        )
+        is_due = (
+            self._answer_count or first_block + block_count - self._padded_block >= PADDING_INTERVAL_BLOCKS
+        )
+        if padding := int(bool(is_suspect or is_due) and block_count >= MIN_PADDED_BLOCKS):
+            self._padded_block = first_block + block_count
         next_log_block = None
         if self._has_large_answer or not self.is_in_window:
             next_log_block = self._proof.next_log_block
             prefetch_count = first_block + block_count - 1 - (next_log_block or task_end + margin)
             overlap = self._choose_overlap(block_count, prefetch_count - 1 - padding, limits) + padding
             first_block = min(
-                first_block, max(first_block - overlap, limits.history_start, self.lowest_block)
+                first_block,
+                max(
+                    first_block - overlap,
+                    limits.history_start,
+                    self.lowest_block,
+                ),
             )
 
         last_block = first_block + block_count - 1
@@ -231,7 +258,10 @@ class BatchPlanner:
             if task_end < limits.lowest_head:
                 ceiling = min(ceiling, limits.lowest_head)
             last_block = max(task_end, min(last_block, task_end + margin, ceiling))
-        return first_block, last_block
+        blocks = limits.audit.workaround.clip_range(
+            range(first_block, last_block + 1), self._proof.next_block
+        )
+        return blocks[0], blocks[-1]
 
     def _choose_overlap(self, block_count: int, prefetch_count: int, limits: EndpointLimits) -> int:
         """Return the blocks to repeat below the frontier. `prefetch_count` of `block_count` cost nothing."""

@@ -5,10 +5,15 @@ import contextlib
 import math
 from collections.abc import Callable
 from enum import Enum
+from functools import partial
 from itertools import takewhile
 
+from chainfill.ingest.audit.history import audit_history
+from chainfill.ingest.audit.ranges import ServedQuery, ServedRange, audit_range
+from chainfill.ingest.audit.sampling import Query
 from chainfill.ingest.sources.get_logs.batch import Batch, CheckResult
 from chainfill.ingest.sources.get_logs.batch_planner import BatchPlanner
+from chainfill.ingest.sources.get_logs.numbering import Numbering, adopt_numbering
 from chainfill.ingest.sources.get_logs.range_proof import RangeProof
 from chainfill.ingest.sources.get_logs.range_response import (
     RangeResponse,
@@ -26,13 +31,15 @@ from chainfill.ingest.sources.get_logs.sentinel_events import (
 )
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.block_logs import fetch_whole_block
-from chainfill.rpc.canary import build_reference_log
 from chainfill.rpc.client import ChainClient
 from chainfill.rpc.endpoint_client import EndpointClient
-from chainfill.rpc.endpoints.permits import EndpointLimits, Outcome, QueryShape, ReferenceLog
+from chainfill.rpc.endpoints.audit_findings import ReferenceLog, Workaround
+from chainfill.rpc.endpoints.permits import EndpointLimits, Outcome, QueryShape
 from chainfill.rpc.errors import InvalidResponseError, OversizedBlockError, RpcError
 from chainfill.rpc.failures import Failure
+from chainfill.rpc.log_comparison import merge_responses
 from chainfill.rpc.log_filter import LogFilter
+from chainfill.rpc.reference_logs import build_reference_log
 from chainfill.rpc.request_context import CallResult, RequestContext, wait_before_retry
 from chainfill.rpc.stall_tracker import StallTracker
 from chainfill.rpc.validation import (
@@ -45,6 +52,7 @@ from chainfill.rpc.validation import (
 
 REQUEST_TIMEOUT = 120.0
 MAX_CONCURRENT_ATTEMPTS = 3
+CONCURRENT_BLOCK_COUNT = 32
 MAX_HEDGE_GROWTH = 8
 MAX_PROMPT_RETRIES = 16
 """An endpoint that keeps lacking a block or omitting logs is then asked only slowly."""
@@ -69,8 +77,9 @@ class FilterRefusedError(Exception):
 
 
 class FilterStream:
+    _queries: list[ServedQuery]
     _pending: LogBatch
-    """The received logs from `next_block` on."""
+    """The received logs, sentinels included, from the block of the last returned one on."""
 
     def __init__(
         self,
@@ -81,6 +90,7 @@ class FilterStream:
         get_last_block: Callable[[], int],
         head_block: int,
         is_scan_avoidable: bool,
+        numbering: Numbering,
     ) -> None:
         self.log_filter = log_filter
         self.sizer = sizer
@@ -91,6 +101,8 @@ class FilterStream:
         self._get_last_block: Callable[[], int] = lambda: max(get_last_block(), self.next_block)
         self._head_block = head_block
         self._is_scan_avoidable = is_scan_avoidable
+        self._numbering = numbering
+        self._has_mixed_numbering = False
         self._stall = StallTracker(client.report)
         self._failed_endpoints = 0
         self._hedge_time = math.inf
@@ -108,16 +120,28 @@ class FilterStream:
     async def fetch_next(self) -> LogBatch:
         """Return the logs of the next blocks, and advance `next_block`. Raises `FilterRefusedError`."""
         with self._stall:
-            await self._run_attempts()
+            while True:
+                await self._run_attempts()
+                last_block = min(self._proof.next_block - 1, self._get_last_block())
+                logs = self._select_own_logs(self._pending.slice_blocks(self.next_block, last_block))
+                blocks, has_earlier_logs = range(self.next_block, last_block + 1), self._canary is not None
+                queries, self._queries = self._queries, []
+                if await audit_range(
+                    self._client, ServedRange(self.log_filter, blocks, logs, queries, has_earlier_logs)
+                ):
+                    break
+                self._restart()
         self._failed_endpoints = self._hedge_count = self._rejected_count = 0
         self._planner.record_progress()
-        last_block = min(self._proof.next_block - 1, self._get_last_block())
-        logs = self._pending.slice_blocks(self.next_block, last_block)
         # A copy, so that these few rows don't keep the whole response in memory.
-        self._pending = self._pending.take(self._pending.block_number > last_block)
+        kept_block = min(self._proof.anchor_block or last_block + 1, last_block + 1)
+        self._pending = self._pending.take(self._pending.block_number >= kept_block)
         self.next_block = last_block + 1
         self._canary = build_reference_log(logs, len(logs) - 1) if len(logs) else self._canary
         return logs
+
+    def _select_own_logs(self, logs: LogBatch) -> LogBatch:
+        return logs.take(self.log_filter.match(logs)) if self._has_other_logs else logs
 
     async def _update_witnesses(self) -> None:
         if self._witnesses.needs_sample() and not self._planner.is_in_window:
@@ -145,6 +169,17 @@ class FilterStream:
             self._head_block,
         )
         self._pending = LogBatch.empty()
+        self._has_other_logs = False
+        self._queries = []
+        self._workaround = self._combine_workarounds()
+
+    def _combine_workarounds(self) -> Workaround:
+        """The responses of one proof must have the same conditions, whichever endpoint sends them."""
+        workarounds = [limits.audit.workaround for limits in self._client.limits.values()]
+        return Workaround(
+            drops_addresses=any(workaround.drops_addresses for workaround in workarounds),
+            drops_topics=any(workaround.drops_topics for workaround in workarounds),
+        )
 
     async def _run_attempts(self) -> None:
         """Start an attempt whenever one ends without progress, or the newest is overdue."""
@@ -192,6 +227,8 @@ class FilterStream:
     async def _make_attempt(self) -> None:
         if self._proof.needs_other_endpoint:
             avoided_endpoints = self._proof.voter_mask
+        elif self._has_mixed_numbering and self._numbering.endpoint_index is not None:
+            avoided_endpoints = self._failed_endpoints or ~(1 << self._numbering.endpoint_index)
         else:
             avoided_endpoints = self._failed_endpoints or self._proof.voter_mask
         limits = self._client.limits.get(self._endpoint_index) or EndpointLimits()
@@ -199,15 +236,23 @@ class FilterStream:
         request = self._client.build_request(
             self._proof.next_block, self._get_last_block(), call_count, avoided_endpoints
         )
-        request.is_topic_scan = self.log_filter.addresses is None
-        with await self._client.open_exchange(request) as exchange:
+        request.is_topic_scan = self.log_filter.addresses is None or self._workaround.drops_addresses
+        with await self._client.open_exchange(
+            request, partial(audit_history, log_filter=self.log_filter)
+        ) as exchange:
+            self._has_mixed_numbering |= exchange.limits.has_mixed_numbering
+            if self._workaround != self._combine_workarounds():
+                self._restart()
             is_avoided = avoided_endpoints >> exchange.permit.endpoint_index & 1
             is_fallback = bool(is_avoided) and self._proof.needs_other_endpoint
-            if self._needs_receipts(exchange.limits):
+            if self._proof.next_block < (first_block := exchange.limits.audit.workaround.first_block):
+                self._proof.accept_blocks(self._proof.next_block, first_block - 1)
+                step = _Step.CONTINUE
+            elif self._needs_receipts(exchange.limits):
                 step = _Step.FETCH_SINGLE_BLOCK
             else:
                 call_count = exchange.permit.call_count
-                batch = self._planner.plan_batch(exchange.limits, call_count, self._canary)
+                batch = self._planner.plan_batch(exchange.limits, call_count, self._canary, self._workaround)
                 step = await self._send_batch(exchange, batch, is_fallback)
         if self._in_flight is not None and self._in_flight[0] is exchange:
             self._in_flight, self._hedge_time = None, math.inf
@@ -222,7 +267,7 @@ class FilterStream:
         is_scan_refused = self.log_filter.addresses is None and limits.requires_address
         if self.log_filter.exceeds(limits) or (is_scan_refused and self._is_scan_avoidable):
             raise FilterRefusedError(is_scan_refused)
-        return is_scan_refused
+        return is_scan_refused or limits.audit.workaround.reads_blocks
 
     async def _send_batch(self, exchange: RequestContext, batch: Batch, is_fallback: bool) -> _Step:
         planner = self._planner
@@ -234,6 +279,7 @@ class FilterStream:
         self._wakeup.set()
         results = await exchange.send(batch.build_calls(), REQUEST_TIMEOUT)
         checks = await self._drop_orphaned_checks(exchange, batch.evaluate_checks(results))
+        batch, checks = await self._drop_skipped_checks(exchange, batch, checks)
 
         if planner is not self._planner:
             return _Step.CONTINUE
@@ -247,13 +293,21 @@ class FilterStream:
             exchange.report.query = None  # Another call drew the error, so no cap may be inferred.
         try:
             steps = [
-                self._record_answer(exchange, entry, result, is_fallback)
+                self._record_answer(exchange, batch.log_filter, entry, result, is_fallback)
                 for entry, result in zip(queries, answered, strict=True)
             ]
         except InvalidResponseError as error:
             failure = Failure(Outcome.UNAVAILABLE, str(error))
             exchange.record_failure(failure)
             return self._handle_failure(exchange, query, failure)
+        self._queries += [
+            ServedQuery(
+                exchange.permit.endpoint_index,
+                Query(batch.log_filter, range(entry.first_block, entry.last_block + 1)),
+                exchange.permit.is_sampled and entry is query,
+            )
+            for entry in queries
+        ]
         planner.record_answers(batch, [result.logs or LogBatch.empty() for result in answered])
         if planner.is_in_window and not exchange.limits.has_omitted_logs:
             exchange.report.unconfirmed_blocks = query.first_block, queries[-1].last_block
@@ -263,7 +317,7 @@ class FilterStream:
         self, exchange: RequestContext, checks: list[CheckResult]
     ) -> list[CheckResult]:
         """A reorg below finality may have removed the recent canary. A new probe then finds another."""
-        canary = exchange.limits.recent_canary
+        canary = exchange.limits.highest_reference_log
         if canary is not None and any(check.target == canary and not check.has_passed for check in checks):
             with contextlib.suppress(RpcError):
                 client = self._select_endpoint(exchange.permit.endpoint_index)
@@ -272,6 +326,25 @@ class FilterStream:
                     exchange.report.needs_probe = True
                     return [check for check in checks if check.target != canary]
         return checks
+
+    async def _drop_skipped_checks(
+        self, exchange: RequestContext, batch: Batch, checks: list[CheckResult]
+    ) -> tuple[Batch, list[CheckResult]]:
+        """A header check can't pass for a number that the chain has skipped."""
+        passed = {check.target for check in checks if check.has_passed}
+        numbers = list({target for _, target in batch.checks if isinstance(target, int)} - passed)
+        if numbers and not exchange.report.refused_count:
+            with contextlib.suppress(RpcError):
+                [header] = await self._select_endpoint(exchange.permit.endpoint_index).get_headers(numbers)
+                if header is not None and header.is_skipped:
+                    self._planner.skipped_block = header.number
+                    kept = [entry for entry in batch.checks if entry[1] != header.number]
+                    if exchange.report.failed_count == len(batch.checks) - len(kept):
+                        exchange.report.outcome = Outcome.SUCCESS
+                    return batch._replace(checks=kept), [
+                        check for check in checks if check.target != header.number
+                    ]
+        return batch, checks
 
     def _record_checks(self, exchange: RequestContext, batch: Batch, checks: list[CheckResult]) -> None:
         query = batch.queries[0]
@@ -292,22 +365,31 @@ class FilterStream:
         if is_omission:
             self._planner.close_window()
         if checks:
-            canary_count = sum(check.has_passed and check.has_log_array for check in checks)
+            reference_log_count = sum(check.has_passed and check.has_log_array for check in checks)
             self._client.report(
-                exchange.permit.endpoint_index, canary_count=canary_count, omission_count=int(is_omission)
+                exchange.permit.endpoint_index,
+                reference_log_count=reference_log_count,
+                omission_count=int(is_omission),
             )
 
     def _record_answer(
-        self, exchange: RequestContext, query: QueryShape, result: CallResult, is_fallback: bool
+        self,
+        exchange: RequestContext,
+        query_filter: LogFilter,
+        query: QueryShape,
+        result: CallResult,
+        is_fallback: bool,
     ) -> _Step:
         if result.logs is None:
             raise InvalidResponseError("eth_getLogs returned no array")
-        query_filter = self._planner.log_filter
         requested = drop_unrequested_logs(result.logs, query_filter, query.first_block, query.last_block)
-        logs = sort_logs(requested)
-        own_logs = logs if query_filter is self.log_filter else logs.take(self.log_filter.match(logs))
-        self._witnesses.record_response(logs, len(own_logs), exchange.limits)
-        self._merge_pending(own_logs)
+        logs = self._merge_pending(sort_logs(requested), exchange.permit.endpoint_index)
+        self._has_other_logs |= query_filter is not self.log_filter
+        own_logs = self._select_own_logs(logs)
+        if query_filter is self._planner.log_filter:
+            self._witnesses.record_response(logs, len(own_logs), exchange.limits)
+        else:
+            own_logs = logs  # They can't be dropped as sentinels can, so they determine the range.
         endpoint_index = self._endpoint_index = exchange.permit.endpoint_index
         exchange.report.has_unrequested_logs |= len(requested) < len(result.logs)
         answer = RangeResponse(
@@ -320,6 +402,7 @@ class FilterStream:
             is_sequential(result.logs, requested, exchange.limits),
             exchange.report.has_unrequested_logs or exchange.limits.has_sent_unrequested_logs,
             is_fallback,
+            self._proof.anchor_block,
         )
         if not answer.is_sequential:
             answer = drop_sparse_last_block(answer)
@@ -354,10 +437,10 @@ class FilterStream:
         report.log_count, report.is_empty = len(logs), len(logs) == 0
         if len(logs):
             report.lowest_log_block = int(logs.block_number[0])
-            report.is_anchored = report.lowest_log_block == self._proof.anchor_block == query.first_block
-            canary = exchange.limits.canary
+            report.is_anchored = report.lowest_log_block == self._proof.anchor_block == query.first_block + 1
+            canary = exchange.limits.lowest_reference_log
             if report.lowest_log_block < (canary.block_number if canary else answer.last_block + 1):
-                report.canary = build_reference_log(logs, 0)
+                report.lowest_reference_log = build_reference_log(logs, 0)
         for refutation in self._proof.add_answer(answer):
             is_truncation = refutation.truncation_count is not None
             self._client.report(
@@ -386,20 +469,33 @@ class FilterStream:
             self.sizer.forecast.record_logs(logs.block_number, first_block, last_block)
         self.sizer.record_answer(query.block_count, has_progressed)
 
-    def _merge_pending(self, logs: LogBatch) -> None:
-        """Add `logs` to those received earlier. The usual overlap costs no copy of the response."""
-        logs = logs.slice_blocks(self.next_block, self._get_last_block())
-        pending = self._pending
-        if len(pending):
+    def _merge_pending(self, logs: LogBatch, endpoint_index: int) -> LogBatch:
+        """Add `logs` to those received earlier, and return them in the numbering of those."""
+        renumbered = adopt_numbering(logs, self._pending)
+        if renumbered is not logs and not self._has_mixed_numbering:
+            self._has_mixed_numbering = True
+            self._client.report(endpoint_index, has_mixed_numbering=True)
+        if renumbered is None:
+            self._restart()
+        logs, pending = renumbered or logs, self._pending
+        merged = logs
+        if pending:
             overlap = logs.slice_blocks(0, int(pending.block_number[-1]))
             try:
-                merged = sort_logs(pending, overlap)
+                merged = merge_responses(overlap, pending)
             except InvalidResponseError:
                 self._restart()  # Either response may be the wrong one.
                 raise
-            if len(merged) > len(overlap):
-                logs = LogBatch.concatenate([merged, logs.slice(len(overlap), len(logs))])
-        self._pending = logs
+            # The usual overlap costs no copy of the response.
+            merged = (
+                logs
+                if merged is overlap
+                else LogBatch.concatenate([merged, logs.slice(len(overlap), len(logs))])
+            )
+        if len(merged) > len(pending):
+            self._numbering.record_logs(endpoint_index, self._has_mixed_numbering)
+        self._pending = merged
+        return logs
 
     def _handle_failure(self, exchange: RequestContext, query: QueryShape, failure: Failure) -> _Step:
         if failure.outcome is not Outcome.RATE_LIMITED:
@@ -427,21 +523,26 @@ class FilterStream:
         self._stall.record_failure(exchange.endpoint, query.first_block, query.last_block, cause)
 
     def _select_endpoint(self, endpoint_index: int) -> EndpointClient:
-        client = self._client.select_endpoint(endpoint_index, self._proof.next_block)
-        client.limits = self._client.limits[endpoint_index]
-        return client
+        return self._client.select_endpoint(endpoint_index, self._proof.next_block)
 
     async def _fetch_single_block(self, exchange: RequestContext) -> None:
         block_number = self._proof.next_block
         client = self._select_endpoint(exchange.permit.endpoint_index)
+        reads_blocks = exchange.limits.audit.workaround.reads_blocks
+        numbers = range(block_number, self._get_last_block() + 1)[
+            : CONCURRENT_BLOCK_COUNT if reads_blocks else 1
+        ]
         try:
-            [header] = await client.get_headers([block_number])
-            if header is None:
-                raise client.build_error(f"it does not have block {block_number}")
-            logs = await fetch_whole_block(client, header, self.log_filter, suspect_count=MIN_HIDDEN_CAP)
-            if len(logs) < len(self._pending.slice_blocks(block_number, block_number)):
+            logs = await _read_blocks(client, numbers, self.log_filter, 0 if reads_blocks else MIN_HIDDEN_CAP)
+            known = self._select_own_logs(self._pending.slice_blocks(block_number, numbers.stop - 1))
+            if len(logs) < len(known):
                 raise client.build_error("its responses omit logs")
-            self._merge_pending(logs)
+            if block_number != self._proof.next_block or not numbers:
+                return
+            self._numbering.record_logs(exchange.permit.endpoint_index, self._has_mixed_numbering)
+            later = self._pending.take(self._pending.block_number >= numbers.stop)
+            earlier = self._pending.slice_blocks(0, block_number - 1)
+            self._pending = LogBatch.concatenate([earlier, merge_responses(known, logs), later])
         except RpcError as error:
             if (
                 isinstance(error, OversizedBlockError)
@@ -455,9 +556,22 @@ class FilterStream:
             self._record_failure(exchange, QueryShape(block_number, block_number), cause)
             await wait_before_retry(self._stall.failure_count)
         else:
-            self._proof.accept_block(block_number)
-            self._planner.lowest_block = block_number + 1
+            self._proof.accept_blocks(block_number, numbers[-1])
+            self._planner.lowest_block = numbers.stop
             if self.sizer.failure_count:
                 # A count that stays high would send every later block here before the refusal is understood.
                 self.sizer.failure_count = 0
                 self.sizer.limit_block_count(2)
+
+
+async def _read_blocks(
+    client: EndpointClient, numbers: range, log_filter: LogFilter, suspect_count: int
+) -> LogBatch:
+    headers = list(filter(None, await client.get_headers(numbers)))
+    if len(headers) < len(numbers):
+        raise client.build_error(f"it does not have block {numbers[-1]}")
+    return LogBatch.concatenate(
+        await asyncio.gather(
+            *(fetch_whole_block(client, header, log_filter, suspect_count) for header in headers)
+        )
+    )

@@ -195,7 +195,8 @@ class Planner:
         optional.sort(
             key=lambda demand: self.statistics.decoy_ratios.get(demand.key, 0.0) / (demand.address_count or 1)
         )
-        for scan_count in range(1 if limits.requires_address else len(optional) + 1):
+        scan_counts = range(1 if limits.requires_address else len(optional) + 1)
+        for scan_count in scan_counts[-1:] if limits.audit.workaround.drops_addresses else scan_counts:
             yield build_plan(required + optional[:scan_count], optional[scan_count:], limits)
 
     def _estimate_call_ratio(self, filter_count: float) -> float:

@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 from chainfill.ingest.sources.get_logs.filter_stream import FilterRefusedError, FilterStream
 from chainfill.ingest.sources.get_logs.merge_buffer import SpillError
 from chainfill.ingest.sources.get_logs.merge_memory import MergeBudget, MergeReservation
+from chainfill.ingest.sources.get_logs.numbering import Numbering, NumberingChangedError
 from chainfill.ingest.sources.get_logs.plan_runner import MemoryContentionError, PlanRunner
 from chainfill.ingest.sources.get_logs.planner import FetchHint, Planner
 from chainfill.ingest.sources.get_logs.plans import Group, Plan
@@ -102,6 +103,7 @@ class RangeFetcher:
             self._reservation,
         )
         self._runner: PlanRunner | None = None
+        self._numbering = Numbering(1)
         self._needs_addresses = False
         self._range_count = 0
         self._stall_timeout = STALL_TIMEOUT
@@ -164,6 +166,8 @@ class RangeFetcher:
                             "and their children are not known yet"
                         ) from None
                     self._needs_addresses |= error.needs_addresses
+                except NumberingChangedError:
+                    continue
                 except MemoryContentionError:
                     self._stall_timeout *= 2  # The provider may only be slow.
                 except SpillError as error:
@@ -181,6 +185,7 @@ class RangeFetcher:
     async def _run_plan(self) -> AsyncGenerator[FetchedRange, None]:
         """Yield ranges until the task ends or needs another plan."""
         plan = self._plan
+        self._numbering = Numbering(plan.filter_count, self._numbering.endpoint_index)
         runner = self._runner = PlanRunner(
             plan,
             self._planner,
@@ -228,6 +233,7 @@ class RangeFetcher:
             lambda: self.last_block,
             self._head_block,
             is_scan_avoidable=self._pending_discovery_mask != 0 or group.address_count > 0,
+            numbering=self._numbering,
         )
 
     async def _finish_range(self, logs: LogBatch, last_block: int) -> FetchedRange:

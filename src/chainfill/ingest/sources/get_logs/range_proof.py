@@ -165,10 +165,10 @@ class RangeProof:
             claim for claim in self._claims if not (claim.is_vote and start < claim.end and claim.start < end)
         ]
 
-    def accept_block(self, block_number: int) -> None:
-        """Record that the block at the frontier was fetched whole in another way."""
-        if block_number == self.next_block:
-            self._frontier = _get_block_start(block_number + 1)
+    def accept_blocks(self, first_block: int, last_block: int) -> None:
+        """Record that blocks at the frontier were fetched whole in another way."""
+        if first_block == self.next_block:
+            self._frontier = _get_block_start(last_block + 1)
             self._advance()
 
     def _build_claims(
@@ -212,7 +212,7 @@ class RangeProof:
         """Whether the logs of the claim's own response show what `check` would."""
         if check is Check.UPPER:
             return not claim.is_tail
-        canary = self._limits[claim.answer.endpoint_index].canary
+        canary = self._limits[claim.answer.endpoint_index].lowest_reference_log
         retained_block = max(self.next_block, canary.block_number if canary else 0)
         return claim.lowest_log_block is not None and claim.lowest_log_block <= retained_block
 
@@ -222,7 +222,7 @@ class RangeProof:
         limits = [self._limits[index] for index in {vote.answer.endpoint_index for vote in votes}]
         if any(self._replaces_check(vote, check) for vote in votes):
             return 0
-        if check is Check.LOWER and not any(entry.canary for entry in limits):
+        if check is Check.LOWER and not any(entry.lowest_reference_log for entry in limits):
             return 0
         intervals = [vote.checks[check] for vote in votes]
         intervals += [self._checks[check].build_next()] * future_vote_count

@@ -7,6 +7,7 @@ from chainfill.rpc.endpoints.permits import EndpointLimits
 from chainfill.rpc.validation import (
     MAX_STRAY_LOG_COUNT,
     MIN_HIDDEN_CAP,
+    SURPRISING_GAP_LOG_COUNT,
     has_outlying_tail,
     is_possibly_truncated,
     is_suspicious_count,
@@ -27,6 +28,8 @@ class RangeResponse(NamedTuple):
     """This response or an earlier one of the endpoint had logs that were not requested."""
     is_fallback: bool
     """No other healthy endpoint was left to ask."""
+    anchor_block: int | None
+    """The block of the last log that was proven when the response arrived."""
 
 
 def drop_sparse_last_block(answer: RangeResponse) -> RangeResponse:
@@ -44,10 +47,24 @@ def find_inner_rows(answer: RangeResponse) -> range:
     # An endpoint's first stray logs may all match the filter, and be all that it sends for a range.
     has_only_ends = 0 < start == stop < len(blocks) and answer.last_queried_block > answer.first_block + 1
     if not (answer.has_unrequested_logs or has_only_ends):
-        return range(len(blocks))
-    start = start if start <= MAX_STRAY_LOG_COUNT else 0
+        stop = len(blocks)
+        if not _may_have_gap_after_first_block(answer, start):
+            return range(stop)
+    is_padding = answer.anchor_block is not None and answer.first_block < answer.anchor_block
+    start = start if is_padding or start <= MAX_STRAY_LOG_COUNT else 0
     stop = stop if len(blocks) - stop <= MAX_STRAY_LOG_COUNT else len(blocks)
     return range(start, max(start, stop))
+
+
+def _may_have_gap_after_first_block(answer: RangeResponse, first_count: int) -> bool:
+    """An endpoint may cut the start of a response, and add logs of the range's first block."""
+    blocks = answer.logs.block_number[first_count:]
+    if len(blocks) < MIN_HIDDEN_CAP or not first_count:
+        return False
+    if answer.anchor_block != answer.first_block:
+        return True
+    expected_count = (blocks[0] - answer.first_block - 1) * len(blocks) / (blocks[-1] - blocks[0] + 1)
+    return expected_count >= SURPRISING_GAP_LOG_COUNT or is_suspicious_count(len(blocks), EndpointLimits())
 
 
 def may_be_truncated(answer: RangeResponse, limits: EndpointLimits) -> bool:

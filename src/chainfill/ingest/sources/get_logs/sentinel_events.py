@@ -10,10 +10,9 @@ from typing import NamedTuple
 import numpy as np
 
 from chainfill.model.logs import LogBatch
-from chainfill.rpc.endpoint_client import EndpointClient
+from chainfill.rpc.endpoint_client import EndpointClient, is_conclusive
 from chainfill.rpc.endpoints.permits import EndpointLimits
-from chainfill.rpc.log_filter import LogFilter, pack_addresses
-from chainfill.rpc.log_scan import UNFILTERED, is_conclusive
+from chainfill.rpc.log_filter import UNFILTERED, LogFilter, pack_addresses
 from chainfill.rpc.request_context import Call
 
 MAX_WITNESS_COUNT = 8

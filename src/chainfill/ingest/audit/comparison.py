@@ -1,0 +1,81 @@
+"""One sample: logs from the second routes, and their comparison with a query."""
+
+import random
+from dataclasses import dataclass
+
+from chainfill.ingest.audit.diagnosis import diagnose_omission
+from chainfill.ingest.audit.reader import AuditReader, SampledHeader, unite_logs
+from chainfill.ingest.audit.sampling import (
+    SURPRISING_GAP_SPACINGS,
+    Query,
+    build_filter_for_logs,
+    choose_reference_logs,
+    draw_window,
+    find_widest_gap,
+)
+from chainfill.ingest.audit.verdicts import BlockReading, find_missing_logs
+from chainfill.model.logs import LogBatch
+from chainfill.rpc.endpoints.audit_findings import FilterShape, Omission
+from chainfill.rpc.log_filter import UNFILTERED, LogFilter
+from chainfill.rpc.validation import drop_unrequested_logs
+
+NARROW_WINDOW_LOG_COUNT = 3
+REFERENCE_EVENT_COUNT = 8
+
+
+@dataclass
+class Sample:
+    blocks: range
+    logs: LogBatch
+    """Logs that exist in `blocks`. There may be more."""
+    readings: list[tuple[SampledHeader, BlockReading]]
+
+    async def add_block(self, reader: AuditReader, sampled: SampledHeader) -> None:
+        reading = await reader.read_block(sampled, self.logs)
+        self.readings.append((sampled, reading))
+        self.logs = unite_logs(self.logs, reading.logs)
+
+    async def add_random_block(self, reader: AuditReader) -> None:
+        """Prefer a block with a log, since most blocks of a quiet chain have no transaction."""
+        number = random.choice(sorted(set(self.logs.block_number.tolist())) or self.blocks)
+        for sampled in await reader.read_headers([number]):
+            if sampled.header.has_transactions:
+                await self.add_block(reader, sampled)
+
+
+async def read_sample(
+    reader: AuditReader, log_filter: LogFilter, blocks: range, log_density: float
+) -> Sample:
+    """`log_density` is the logs per block that `log_filter` is expected to have."""
+    blocks, logs = await reader.read_window(log_filter, blocks)
+    if logs is None:
+        return Sample(blocks, LogBatch.empty(), [])
+    gap = find_widest_gap(logs.block_number, blocks)
+    log_density = max(log_density, len(logs) / (len(blocks) - len(gap) + 1) if len(logs) > 2 else 0)
+    if 2 * len(gap) > len(blocks) and len(gap) * log_density > SURPRISING_GAP_SPACINGS:
+        # The start or the width of the window may be the very cause of the gap.
+        narrow = draw_window(gap[1:] or gap, NARROW_WINDOW_LOG_COUNT / log_density)
+        logs = unite_logs(logs, (await reader.read_window(log_filter, narrow)).logs or LogBatch.empty())
+    return Sample(blocks, logs, [])
+
+
+async def check_query_shape(
+    reader: AuditReader, query: Query, shape: FilterShape, reference: LogBatch, prefers_own: bool = False
+) -> Omission | bool:
+    """Send `query` with the counts of `shape`, changed so that it must return logs of `reference`.
+
+    Return whether it has done so, or why it never does.
+    """
+    reference = drop_unrequested_logs(reference, UNFILTERED, query.blocks[0], query.blocks[-1])
+    if not reference:
+        return False
+    logs = choose_reference_logs(reference, query, REFERENCE_EVENT_COUNT, prefers_own)
+    log_filter = build_filter_for_logs(query.log_filter, logs, shape.address_count, shape.topic_count)
+    query = Query(log_filter, query.blocks)
+    reference = query.select_logs(reference)
+    if (served := (await reader.send_query(query)).logs) is None:
+        return False
+    if not (missing := find_missing_logs(reference, served)):
+        reader.client.report(reference_log_count=1)
+        return True
+    return await diagnose_omission(reader, query, reference, missing, is_proven=False) or False

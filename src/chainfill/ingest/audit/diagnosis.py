@@ -1,0 +1,198 @@
+"""Finds out which feature of a query makes an endpoint omit a log, by changing one feature at a time."""
+
+import logging
+from collections.abc import Awaitable, Callable
+
+from chainfill.ingest.audit.reader import CONFIRMATION_COUNT, AuditReader
+from chainfill.ingest.audit.sampling import Query, build_filter_for_logs
+from chainfill.ingest.audit.verdicts import find_missing_logs
+from chainfill.model.config.model import MAX_BLOCK
+from chainfill.model.logs import LogBatch
+from chainfill.rpc.endpoints.audit_findings import Omission, Workaround
+from chainfill.rpc.log_filter import LogFilter
+from chainfill.rpc.reference_logs import build_reference_filter, build_reference_log
+from chainfill.rpc.validation import MIN_HIDDEN_CAP
+
+logger = logging.getLogger(__name__)
+
+TRIAL_ATTEMPT_COUNT = 4
+
+
+async def bisect_boundary(good: int, bad: int, is_good: Callable[[int], Awaitable[bool]]) -> int:
+    """Return the good value that is nearest to `bad`."""
+    while abs(good - bad) > 1:
+        middle = (good + bad) // 2
+        good, bad = (middle, bad) if await is_good(middle) else (good, middle)
+    return good
+
+
+async def diagnose_omission(
+    reader: AuditReader, query: Query, reference: LogBatch, missing: LogBatch, is_proven: bool
+) -> Omission | None:
+    """Explain why `query` lacks the `missing` logs of `reference`. Return None if that does not repeat.
+
+    `is_proven` tells that a completeness proof has accepted the response, so no hidden cap explains it.
+    """
+    row = len(missing) // 2
+    log = missing.slice(row, row + 1)
+    block = int(log.block_number[0])
+    expected = Query(
+        build_reference_filter(build_reference_log(log, 0)), range(block, block + 1)
+    ).select_logs(reference)
+    async with reader.diagnosis_lock:
+        if reader.has_found_omission:
+            return None
+        omission = await _Diagnosis(reader, query, log, expected).find_omission(is_proven)
+        reader.has_found_omission = omission is not None
+    if omission is not None:
+        label = reader.client.endpoint.label
+        logger.warning("%s: %s. Workaround: %s", label, omission.reason, omission.workaround or "none")
+    return omission
+
+
+class _Diagnosis:
+    def __init__(self, reader: AuditReader, query: Query, log: LogBatch, expected: LogBatch) -> None:
+        self._reader = reader
+        self._query = query
+        self._log = log
+        self._expected = expected
+        self._block = int(log.block_number[0])
+        self._is_intermittent = False
+        """Only some backends have the fault, so a query works only if it does so every time."""
+        self._log_count = 0
+        """Of the last response."""
+
+    async def find_omission(self, is_proven: bool) -> Omission | None:
+        query, block = self._query, self._block
+        samples = await self._reader.read_headers([block])
+        is_same_branch = samples and samples[0].header.hash == bytes(self._log.block_hash[0])
+        if not (is_same_branch and await self._is_reproducible(is_proven)):
+            return None
+        may_be_capped = not is_proven and self._log_count >= MIN_HIDDEN_CAP
+        narrow = range(max(query.blocks.start, block - 1), min(query.blocks.stop, block + 2))
+        workaround: Workaround | None
+        if await self._is_served(Query(query.log_filter, narrow)):
+            if may_be_capped:
+                return None
+            workaround = await self._restrict_range()
+        elif not is_proven and self._log_count >= MIN_HIDDEN_CAP:
+            return None
+        elif (workaround := await self._change_filter(narrow)) is None:
+            reading = await self._reader.read_block(samples[0], LogBatch.empty())
+            if not find_missing_logs(self._expected, reading.logs):
+                workaround = Workaround(reads_blocks=True)
+        # An outage that has ended during the search would pass for a fault of the original query.
+        if not await self._is_reproducible(is_proven):
+            return None
+        reason = (
+            f"eth_getLogs with {query.log_filter.address_count} addresses and"
+            f" {len(query.log_filter.topics or ())} topics for blocks {query.blocks[0]}-{query.blocks[-1]}"
+            f" omits a log of 0x{bytes(self._log.address[0]).hex()} in block {block}"
+        )
+        if workaround is not None and workaround.first_block > 1:
+            return Omission(workaround.first_block - 1, reason)  # Those blocks exist, so they are pruned.
+        lowest = self._reader.client.limits.lowest_reference_log
+        if workaround is None and lowest is not None and lowest.block_number < block:
+            block = MAX_BLOCK - 1  # It is not pruned there, so it may lack logs of any block.
+        return Omission(block, reason, build_reference_log(self._log, 0, len(self._expected)), workaround)
+
+    async def _is_reproducible(self, is_proven: bool) -> bool:
+        """A response with logs on both sides of the omitted one is neither empty by chance nor cut."""
+        pass_count = omission_count = inner_omission_count = 0
+        for _ in range(CONFIRMATION_COUNT):
+            if self._reader.client.limits.audit.workaround != self._reader.workaround:
+                return False  # Another audit has found the cause meanwhile.
+            if (logs := await self._fetch_logs(self._query)) is None:
+                continue
+            if not find_missing_logs(self._expected, logs):
+                if not is_proven:
+                    return False
+                pass_count += 1
+                continue
+            omission_count += 1
+            blocks = logs.block_number
+            inner_omission_count += bool((blocks < self._block).any() and (blocks > self._block).any())
+        self._is_intermittent |= pass_count > 0
+        return bool(inner_omission_count) or (omission_count > CONFIRMATION_COUNT // 2 and not pass_count)
+
+    async def _fetch_logs(self, query: Query) -> LogBatch | None:
+        logs = (await self._reader.send_query(query)).logs
+        self._log_count = len(logs) if logs else self._log_count
+        return logs
+
+    async def _is_served(self, query: Query) -> bool:
+        has_passed = False
+        self._log_count = 0
+        for _ in range(CONFIRMATION_COUNT if self._is_intermittent else TRIAL_ATTEMPT_COUNT):
+            if (logs := await self._fetch_logs(query)) is not None:
+                has_passed = not find_missing_logs(self._expected, logs)
+                if has_passed != self._is_intermittent:
+                    break
+        return has_passed
+
+    async def _change_filter(self, blocks: range) -> Workaround | None:
+        log_filter = self._query.log_filter
+        address_count, topic_count = log_filter.address_count, len(log_filter.topics or ())
+
+        async def accepts_counts(addresses: int, topics: int) -> bool:
+            # A node may read only the first or only the last values of a list.
+            for is_last in (True, False):
+                smaller = build_filter_for_logs(log_filter, self._log, addresses, topics, is_last)
+                if not await self._is_served(Query(smaller, blocks)):
+                    return False
+            return True
+
+        if max(address_count, topic_count) > 1 and await accepts_counts(1, 1):
+            if await accepts_counts(1, topic_count):
+                count = await bisect_boundary(
+                    1, address_count, lambda count: accepts_counts(count, topic_count)
+                )
+                return Workaround(max_addresses=count)
+            return Workaround(
+                max_topics=await bisect_boundary(1, topic_count, lambda count: accepts_counts(1, count))
+            )
+        for workaround in (
+            Workaround(drops_topics=True),
+            Workaround(drops_addresses=True),
+            Workaround(drops_topics=True, drops_addresses=True),
+        ):
+            wider = log_filter.apply_workaround(workaround)
+            if wider is not log_filter and await self._is_served(Query(wider, blocks)):
+                return workaround
+        if not address_count and await self._is_served(
+            Query(LogFilter(log_filter.topics, self._log.address), blocks)
+        ):
+            return Workaround(requires_address=True)
+        return None
+
+    async def _restrict_range(self) -> Workaround:
+        log_filter, blocks, block = self._query.log_filter, self._query.blocks, self._block
+
+        async def accepts_start(first_block: int) -> bool:
+            return await self._is_served(Query(log_filter, range(first_block, block + 1)))
+
+        async def accepts_end(last_block: int) -> bool:
+            return await self._is_served(Query(log_filter, range(blocks.start, last_block + 1)))
+
+        if await accepts_start(blocks.start):
+            last_block = await bisect_boundary(block, blocks[-1], accepts_end)
+            # A node that searches only the last blocks of a range fails wherever the range starts.
+            counts_from_start = await self._is_served(Query(log_filter, range(block, last_block + 2)))
+            return Workaround(max_range=last_block + 1 - (blocks.start if counts_from_start else block))
+        first_block = await bisect_boundary(block, blocks.start, accepts_start)
+        block_count = block + 1 - first_block
+        if first_block == 1 or await self._serves_wider_range(first_block, block_count):
+            lower = await self._reader.read_window(log_filter, range(blocks.start, first_block))
+            return (
+                Workaround(boundaries=(first_block,)) if lower.logs else Workaround(first_block=first_block)
+            )
+        return Workaround(max_range=block_count)
+
+    async def _serves_wider_range(self, first_block: int, block_count: int) -> bool:
+        """Tell a limit on the start of a range from one on its width, with a log of a later block."""
+        known = self._reader.client.limits.highest_reference_log
+        if known is None or known.block_number - block_count < first_block:
+            return False
+        blocks = range(known.block_number - block_count, known.block_number + 1)
+        logs = await self._fetch_logs(Query(build_reference_filter(known), blocks))
+        return logs is not None and known.block_number in logs.block_number

@@ -1,0 +1,344 @@
+"""Audits the whole history of an endpoint before the pool lets it serve logs."""
+
+import asyncio
+import contextlib
+import logging
+import math
+import random
+from collections.abc import Sequence
+
+from msgspec.structs import replace
+
+from chainfill.ingest.audit.comparison import Sample, check_query_shape, read_sample
+from chainfill.ingest.audit.diagnosis import bisect_boundary
+from chainfill.ingest.audit.reader import CONFIRMATION_COUNT, REGION_BLOCK_COUNT, AuditReader, SampledHeader
+from chainfill.ingest.audit.sampling import EDGE_SPACINGS, Query, divide_blocks, draw_window
+from chainfill.ingest.audit.verdicts import Verdict
+from chainfill.model.logs import LogBatch
+from chainfill.rpc.calls import Call
+from chainfill.rpc.endpoint_client import EndpointClient, is_conclusive
+from chainfill.rpc.endpoints.audit_findings import (
+    AuditReport,
+    HistoryReport,
+    Omission,
+    ReferenceLog,
+    Workaround,
+)
+from chainfill.rpc.errors import RpcError
+from chainfill.rpc.headers import ZERO_HASH
+from chainfill.rpc.log_filter import UNFILTERED, LogFilter
+from chainfill.rpc.reference_logs import build_reference_filter, build_reference_log, has_reference_log
+
+logger = logging.getLogger(__name__)
+
+STRATUM_COUNT = 4
+RECENT_WINDOW_WIDTHS = (8, 256, 8_192)
+MIN_RECENT_LOG_COUNT = 4
+PREFIX_HEADER_COUNT = 10
+SEARCHED_SPACINGS = 30
+MAX_SEARCHED_HEADER_COUNT = 10_000
+BISECTION_STEPS = 12
+
+
+async def audit_history(
+    client: EndpointClient, blocks: range, addresses: Sequence[bytes], log_filter: LogFilter
+) -> AuditReport:
+    """`blocks` are the finalized ones that the sources need, and `addresses` some of their contracts.
+
+    Raises `RpcError`.
+    """
+    audit = _HistoryAudit(client, blocks, addresses, log_filter)
+    if blocks:
+        await audit.run()
+    audit.report.has_exact_blooms = audit.reader.has_exact_blooms
+    return audit.report
+
+
+class _HistoryAudit:
+    def __init__(
+        self, client: EndpointClient, blocks: range, addresses: Sequence[bytes], log_filter: LogFilter
+    ) -> None:
+        self._addresses = addresses
+        self.reader = AuditReader(client, log_filter)
+        self._client = client
+        self._previous = client.limits
+        self._history = HistoryReport()
+        self.report = AuditReport(history=self._history)
+        self._blocks = blocks
+        self._log_filter = log_filter.apply_workaround(client.limits.audit.workaround).partition(
+            client.limits
+        )[0]
+        self._log_density = 0.0
+        self._lost_block: int | None = None
+        self._recent_state_root: str | None = None
+
+    async def run(self) -> None:
+        previous, history, start_block = self._previous, self._history, self._blocks.start
+        recent = await self._read_recent_logs()
+        if (omission := previous.audit.omission) is not None:
+            history.is_cured = await self._is_cured(omission)
+        if not history.is_cured:
+            history.history_start = previous.history_start
+        first_block = max(start_block, history.history_start, previous.audit.workaround.first_block)
+        self._blocks = range(first_block, self._blocks.stop)
+        if self._blocks and (history.is_cured or not await self._is_audited(start_block)):
+            omission = self.report.omission = await self._check_first_header() or await self._check_samples(
+                recent
+            )
+            if omission is not None and omission.workaround is None:
+                history.history_start = await self._find_history_start(omission)
+                logger.warning(
+                    "%s serves logs from about block %d: %s",
+                    self._client.endpoint.label,
+                    history.history_start,
+                    omission.reason,
+                )
+        history.audited_from = start_block
+
+    async def _read_recent_logs(self) -> Sample:
+        """Measure the density, and find a log for the checks above a gap."""
+        for width in RECENT_WINDOW_WIDTHS:
+            window = await self.reader.read_window(UNFILTERED, self._blocks[-width:], keeps_end=True)
+            if window.logs or width == RECENT_WINDOW_WIDTHS[0]:
+                sample = Sample(window.blocks, window.logs or LogBatch.empty(), [])
+            if window.logs is None or len(window.logs) >= MIN_RECENT_LOG_COUNT or len(window.blocks) < width:
+                break
+        self._log_density = (len(sample.logs) or 0.5) / len(sample.blocks if sample.logs else window.blocks)
+        self.report.log_density = self._log_density
+        headers = await self.reader.read_headers(
+            self._blocks[-1:] if window.logs is not None else sample.blocks
+        )
+        self._recent_state_root = headers[-1].header.state_root if headers else None
+        for sampled in [sampled for sampled in headers if sampled.header.has_transactions][-1:]:
+            await sample.add_block(self.reader, sampled)
+            if self.reader.judge_block(sample.readings.pop()[1]) is Verdict.PRUNED:
+                # A node that is syncing has headers before it has their logs.
+                raise self._client.build_error(f"it lacks logs and receipts of block {sampled.header.number}")
+        highest = (
+            build_reference_log(sample.logs, int(sample.logs.block_number.argmax())) if sample.logs else None
+        )
+        known = self._previous.highest_reference_log
+        if known is not None and (highest is None or highest.block_number < known.block_number):
+            # Unless a reorg has removed it, the endpoint now omits that log.
+            headers = await self.reader.read_headers([known.block_number])
+            highest = (
+                known if all(sampled.header.hash == known.block_hash for sampled in headers) else highest
+            )
+        self._history.highest_reference_log = highest
+        self._client.report(highest_reference_log=highest)
+        return sample
+
+    async def _is_audited(self, start_block: int) -> bool:
+        """Whether an earlier audit still holds. Pruning would have removed the lowest known log first."""
+        audited_from, lowest = self._previous.audit.audited_from, self._previous.lowest_reference_log
+        if audited_from is None or audited_from > start_block or lowest is None:
+            return False
+        self._lost_block = None if await self._has_log(lowest) else lowest.block_number
+        return self._lost_block is None
+
+    async def _is_cured(self, omission: Omission) -> bool:
+        if omission.block_number not in self._blocks and omission.log is None:
+            return True
+        if omission.log is not None:
+            return await self._has_log(omission.log)
+        headers = await self.reader.read_headers([omission.block_number])
+        verdicts = [await self.reader.judge_repeatedly(sampled, LogBatch.empty()) for sampled in headers]
+        return Verdict.COMPLETE in verdicts or Verdict.UNKNOWN in verdicts
+
+    async def _has_log(self, log: ReferenceLog) -> bool:
+        query = Query(build_reference_filter(log), range(log.block_number, log.block_number + 1))
+        query = query._replace(log_filter=query.log_filter.apply_workaround(self._previous.audit.workaround))
+        omission_count = 0
+        for _ in range(CONFIRMATION_COUNT):
+            logs = (await self.reader.send_query(query)).logs
+            if logs is not None and has_reference_log(logs, log):
+                self._client.report(omission_count=omission_count, reference_log_count=1)
+                return True
+            omission_count += logs is not None
+        return False
+
+    async def _check_first_header(self) -> Omission | None:
+        """Skip the numbers below the chain's first block, and report blocks that only the endpoint lacks."""
+        first_block = max(1, self._blocks.start)
+        numbers = [sampled.header.number for sampled in await self.reader.read_headers(self._blocks[:1])]
+        if numbers and (self._blocks.start or first_block not in self._blocks):
+            return None
+        header = None
+        with contextlib.suppress(RpcError):
+            [header] = await self._client.get_headers([first_block])
+        if header is None or header.hash == ZERO_HASH:
+
+            async def has_header(number: int) -> bool:
+                return bool(await self.reader.read_headers([number]))
+
+            if not await self.reader.read_headers(self._blocks[-2:]):
+                raise self._client.build_error(f"it does not serve the header of block {self._blocks[-1]}")
+            first_block = await bisect_boundary(self._blocks[-1], first_block, has_header)
+            if header is None:
+                self._history.history_start = first_block
+                return Omission(first_block - 1, f"it has no header for block {first_block - 1}")
+        elif numbers or self._blocks.start:
+            return None
+        self._history.first_block = first_block
+        self._blocks = range(first_block, self._blocks.stop)
+        return None
+
+    async def _check_samples(self, recent: Sample) -> Omission | None:
+        reader, width = self.reader, self.reader.get_window_width(self._log_density)
+        strata = divide_blocks(self._blocks, STRATUM_COUNT)
+        windows = [strata[0][: max(1, int(min(width, len(strata[0]))))]]
+        windows += [draw_window(stratum, width) for stratum in strata[1:]]
+        samples = await asyncio.gather(*map(self._read_sample, windows))
+        lowest_block = min(
+            (int(sample.logs.block_number.min()) for sample in (*samples, recent) if sample.logs),
+            default=self._blocks.stop,
+        )
+        prefix, *omissions = await asyncio.gather(
+            self._read_prefix(range(max(1, self._blocks.start), lowest_block), samples),
+            *map(self._check_filter, samples),
+        )
+        assert isinstance(prefix, Sample)
+        samples = [prefix, *samples, recent]
+        if omission := await self._find_pruning(samples, lowest_block):
+            return omission
+        for omission in (*omissions, await self._check_filter(prefix)):  # type: ignore[assignment]
+            if omission is not None:
+                return omission
+        if logs := LogBatch.concatenate([sample.logs for sample in samples]):
+            lowest = build_reference_log(logs, int(logs.block_number.argmin()))
+            reader.client.report(lowest_reference_log=lowest, lowest_log_block=lowest.block_number)
+        return None
+
+    async def _read_sample(self, blocks: range) -> Sample:
+        sample = await read_sample(self.reader, UNFILTERED, blocks, self._log_density)
+        await sample.add_random_block(self.reader)
+        return sample
+
+    async def _check_filter(self, sample: Sample) -> Omission | None:
+        workaround = self._previous.audit.workaround
+        if not sample.logs or workaround.reads_blocks:
+            return None
+        query = Query(self._log_filter, sample.blocks)
+        result = await check_query_shape(self.reader, query, query.shape, sample.logs, prefers_own=True)
+        if not isinstance(result, Omission):
+            return None
+        is_futile = result.workaround is not None and workaround.combine(result.workaround) == workaround
+        return replace(result, workaround=Workaround(reads_blocks=True)) if is_futile else result
+
+    async def _read_prefix(self, blocks: range, samples: list[Sample]) -> Sample:
+        """Read the first of `blocks`, in which no log has shown, and one with a transaction."""
+        sample = Sample(blocks, LogBatch.empty(), [])
+        headers = await self.reader.read_headers(sorted({*blocks[:1], *blocks[-1:]}))
+        if not headers:
+            return sample
+        candidates = [sampled for sampled in headers[:1] if sampled.header.logs_bloom is not None]
+        if not candidates and self._lost_block is not None and self._lost_block in blocks:
+            candidates = await self.reader.read_headers([self._lost_block])
+        if not candidates and headers[0].header.state_root != headers[-1].header.state_root:
+            candidates = await self._find_state_change(headers[0], headers[-1])
+        is_idle = headers[0].header.state_root == headers[-1].header.state_root != self._recent_state_root
+        if not (candidates or is_idle):
+            candidates = await self._search_below_logs(blocks)
+        if not (candidates or is_idle):
+            # Near the start block, the blocks below it may be all that is missing.
+            stops = [
+                min(other.blocks.stop, blocks.stop)
+                for other in samples
+                if other is samples[0] or not other.logs
+            ]
+            inner = range(blocks.start + 1, max(stops))
+            is_surprising = len(inner) > max(PREFIX_HEADER_COUNT, EDGE_SPACINGS / self._log_density)
+            numbers = (
+                random.sample(inner, PREFIX_HEADER_COUNT) if is_surprising else inner[:PREFIX_HEADER_COUNT]
+            )
+            drawn = await self.reader.read_headers(numbers)
+            candidates = [sampled for sampled in (headers[0], *drawn) if sampled.header.has_transactions]
+            candidates.sort(key=lambda sampled: sampled.header.logs_bloom is None)
+        for sampled in {entry.header.number: entry for entry in (headers[0], *candidates[:1])}.values():
+            await sample.add_block(self.reader, sampled)
+        if sample.logs:
+            last_block = int(sample.logs.block_number.max())
+            sample.blocks = range(blocks.start, last_block + 1)[
+                -int(self.reader.get_window_width(self._log_density)) :
+            ]
+        return sample
+
+    async def _search_below_logs(self, blocks: range) -> list[SampledHeader]:
+        """Read many headers, but only if a contract was deployed long before the chain's lowest log."""
+        spacing = math.ceil(1 / self._log_density)
+        for number in blocks[: -EDGE_SPACINGS * spacing][-1:]:
+            deployed = await self._select_by_code(self._addresses, number, has_code=True)
+            if await self._select_by_code(deployed[:1], blocks.start, has_code=False):
+                numbers = blocks[::-1][: min(SEARCHED_SPACINGS * spacing, MAX_SEARCHED_HEADER_COUNT)]
+                for start in range(0, len(numbers), REGION_BLOCK_COUNT):
+                    headers = await self.reader.read_headers(numbers[start : start + REGION_BLOCK_COUNT])
+                    if candidates := [sampled for sampled in headers if sampled.header.logs_bloom]:
+                        return candidates
+        return []
+
+    async def _select_by_code(
+        self, addresses: Sequence[bytes], block_number: int, has_code: bool
+    ) -> list[bytes]:
+        calls = [Call("eth_getCode", (f"0x{address.hex()}", hex(block_number))) for address in addresses]
+        results = zip(addresses, await self._client.call(calls, is_conclusive), strict=True)
+        return [address for address, result in results if result.value and (result.value != "0x") == has_code]
+
+    async def _find_state_change(self, lower: SampledHeader, upper: SampledHeader) -> list[SampledHeader]:
+        """Bisect for the first block with a transaction, if idle blocks keep their state root."""
+        number = lower.header.number + 1
+        while (
+            number < upper.header.number and not upper.header.has_transactions | lower.header.has_transactions
+        ):
+            if not (headers := await self.reader.read_headers([number])):
+                return []
+            if headers[0].header.state_root == lower.header.state_root:
+                lower = headers[0]
+            else:
+                upper = headers[0]
+            number = (lower.header.number + upper.header.number + 1) // 2
+        return [sampled for sampled in (lower, upper) if sampled.header.has_transactions]
+
+    async def _find_pruning(self, samples: list[Sample], lowest_log_block: int) -> Omission | None:
+        """Look closer at the lowest block that is not in order."""
+        for sampled, reading in (entry for sample in samples for entry in sample.readings):
+            number, verdict = sampled.header.number, self.reader.judge_block(reading)
+            if verdict is Verdict.LACKS_RECEIPTS and not self._client.has_served_receipts:
+                continue
+            if verdict not in (Verdict.COMPLETE, Verdict.UNKNOWN):
+                verdict = await self.reader.judge_repeatedly(sampled, reading.logs)
+            if verdict is Verdict.LACKS_RECEIPTS and number < lowest_log_block and not reading.logs:
+                return Omission(number, f"it has neither logs nor receipts for block {number}")
+            if verdict not in (Verdict.COMPLETE, Verdict.UNKNOWN) and (
+                omission := await self.reader.search_region(number, self._blocks)
+            ):
+                return omission
+        return None
+
+    async def _find_history_start(self, omission: Omission) -> int:
+        """Return a block from which the endpoint has shown its logs. The next audit starts there."""
+        if self._history.history_start > omission.block_number:
+            return self._history.history_start
+        lower = omission.block_number
+        history_start = upper = self._blocks.stop
+        for _ in range(BISECTION_STEPS):
+            if (middle := (lower + upper) // 2) == lower:
+                break
+            sample = await self._read_sample(
+                range(middle, history_start)[
+                    : max(
+                        1,
+                        int(
+                            min(
+                                self.reader.get_window_width(self._log_density),
+                                2 * EDGE_SPACINGS / self._log_density,
+                            )
+                        ),
+                    )
+                ]
+            )
+            verdicts = {self.reader.judge_block(reading) for _, reading in sample.readings}
+            if sample.logs and verdicts <= {Verdict.COMPLETE}:
+                upper, history_start = middle, int(sample.logs.block_number.min())
+            else:
+                lower = middle
+        return history_start

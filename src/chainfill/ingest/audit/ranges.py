@@ -1,0 +1,200 @@
+"""Audits the logs that a task has fetched for one filter, before they are saved."""
+
+import asyncio
+import math
+import random
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from chainfill.ingest.audit.comparison import Sample, check_query_shape, read_sample
+from chainfill.ingest.audit.diagnosis import diagnose_omission
+from chainfill.ingest.audit.reader import AuditReader, unite_logs
+from chainfill.ingest.audit.sampling import (
+    SURPRISING_GAP_SPACINGS,
+    Query,
+    choose_edge_blocks,
+    draw_window,
+    enlarge_shape,
+    find_widest_gap,
+)
+from chainfill.ingest.audit.verdicts import Verdict, find_missing_logs
+from chainfill.model.logs import LogBatch
+from chainfill.rpc.client import ChainClient
+from chainfill.rpc.endpoints.audit_findings import AuditReport, FilterShape, Omission
+from chainfill.rpc.log_filter import UNFILTERED, LogFilter, pack_addresses
+from chainfill.rpc.reference_logs import build_reference_filter
+
+SAMPLE_ADDRESS_COUNT = 100
+END_WINDOW_LOG_COUNT = 32
+
+
+class ServedQuery(NamedTuple):
+    endpoint_index: int
+    query: Query
+    is_sampled: bool
+    """Its permit has paid for an audit."""
+
+
+class ServedRange(NamedTuple):
+    log_filter: LogFilter
+    blocks: range
+    logs: LogBatch
+    """The sorted logs of `log_filter` in `blocks`, which a proof has accepted as complete."""
+    queries: Sequence[ServedQuery]
+    has_earlier_logs: bool
+    """The task has had logs of this filter below `blocks`."""
+
+
+async def audit_range(client: ChainClient, served: ServedRange) -> bool:
+    """Audit `served` if that is due. Return False if it lacks logs, after telling the pool why."""
+    if not served.queries:
+        return True
+    sample_count = sum(entry.is_sampled for entry in served.queries)
+    new_shapes = [
+        entry
+        for entry in served.queries
+        if not client.limits[entry.endpoint_index].audit.covers(entry.query.shape)
+    ]
+    target = max(new_shapes or served.queries, key=lambda entry: (entry.is_sampled, len(entry.query.blocks)))
+    edge_blocks = range(0)
+    if sample_count or new_shapes or not served.has_earlier_logs:
+        credit = client.limits[target.endpoint_index].audit_credit
+        edge_blocks = choose_edge_blocks(served.logs.block_number, served.blocks.start, credit)
+    if not (sample_count or new_shapes or edge_blocks):
+        return True
+
+    audit = _RangeAudit(client, served, target)
+    report = AuditReport(sample_count=sample_count)
+    try:
+        report.omission = await audit.run(edge_blocks, sample_count > 0, bool(new_shapes))
+        report.shape = audit.audited_shape
+    finally:
+        report.has_exact_blooms = audit.reader.has_exact_blooms
+        report.call_count = sum(reader.client.call_count for reader in {audit.reader, audit.reference_reader})
+        client.report(target.endpoint_index, audit=report)
+    return report.omission is None and not audit.has_missing_logs
+
+
+class _RangeAudit:
+    def __init__(self, client: ChainClient, served: ServedRange, target: ServedQuery) -> None:
+        self._served = served
+        self._query = target.query
+        self.has_missing_logs = False
+        self.audited_shape: FilterShape | None = None
+        self._start_block = min(source.start_block for source in client.chain.definition.sources)
+        overlap = range(
+            max(served.blocks.start, target.query.blocks.start),
+            min(served.blocks.stop, target.query.blocks.stop),
+        )
+        self._blocks = overlap or served.blocks
+        # Only endpoints that have served this task are known to be usable.
+        indexes = [
+            index for index, limits in client.limits.items() if limits.history_start <= self._blocks.start
+        ]
+        readers = {
+            index: AuditReader(client.select_endpoint(index, self._blocks.start), served.log_filter)
+            for index in {target.endpoint_index, *indexes}
+        }
+        self.reader = readers[target.endpoint_index]
+        self.reference_reader = random.choice(list(readers.values()))
+
+    async def run(self, edge_blocks: range, is_sampled: bool, is_new_shape: bool) -> Omission | None:
+        served, reader = self._served, self.reader
+        sample = Sample(self._blocks, LogBatch.empty(), [])
+        if is_sampled or is_new_shape:
+            sample = await self._read_window(is_new_shape)
+        if is_sampled:
+            await sample.add_random_block(reader)
+        limits = reader.client.limits
+        for known in filter(None, (limits.highest_reference_log, limits.lowest_reference_log)):
+            if is_new_shape and not sample.logs and known.block_number in self._query.blocks:
+                blocks = range(known.block_number, known.block_number + 1)
+                sample.logs = (
+                    await reader.read_window(build_reference_filter(known), blocks)
+                ).logs or sample.logs
+        matching_headers = [
+            sampled
+            for sampled in await reader.read_headers(edge_blocks)
+            if (bloom := sampled.header.logs_bloom) is not None and served.log_filter.may_match_bloom(bloom)
+        ]
+        for sampled in matching_headers[-1:]:
+            await sample.add_block(reader, sampled)
+
+        reference = Query(served.log_filter, served.blocks).select_logs(sample.logs)
+        if reference:
+            compared = served.logs.slice_blocks(reference.block_number.min(), reference.block_number.max())
+            if missing := find_missing_logs(reference, compared):
+                self.has_missing_logs = True
+                omission = await diagnose_omission(reader, self._query, reference, missing, is_proven=True)
+                is_explained = (
+                    omission is not None or reader.client.limits.audit.workaround != reader.workaround
+                )
+                reader.client.report(omission_count=int(not is_explained))
+                return omission
+        for sampled, reading in sample.readings:
+            if reader.judge_block(reading) in (Verdict.INCOMPLETE, Verdict.PRUNED):
+                return await reader.search_region(sampled.header.number, served.blocks)
+        result = await self._check_new_shape(sample.logs) if is_new_shape else True
+        if is_sampled and not (is_new_shape or reference):
+            result = await check_query_shape(reader, self._query, self._query.shape, sample.logs)
+        return result if isinstance(result, Omission) else None
+
+    async def _check_new_shape(self, reference: LogBatch) -> Omission | bool:
+        query, limits = self._query, self.reader.client.limits
+        shape = enlarge_shape(query.shape, len(self._served.logs), limits)
+        stop = max(query.blocks.stop, min(query.blocks.start + shape.block_count, limits.lowest_head + 1))
+        start = min(
+            query.blocks.start, max(stop - shape.block_count, self._start_block, limits.history_start)
+        )
+        blocks = limits.audit.workaround.clip_range(range(start, stop), query.blocks.start)
+        upper_half = blocks[len(blocks) // 2 :]
+        if not (reference.block_number >= upper_half.start).any():
+            density = limits.audit.log_density or 1.0
+            window = upper_half[-math.ceil(END_WINDOW_LOG_COUNT / density) :]
+            reference = unite_logs(
+                reference, (await read_sample(self.reader, UNFILTERED, window, density)).logs
+            )
+        if result := await check_query_shape(self.reader, Query(query.log_filter, blocks), shape, reference):
+            # A dense filter gets no wider range than its result cap allows, so none can be tested.
+            self.audited_shape = enlarge_shape(query.shape, 0, limits)
+        else:
+            result = await check_query_shape(self.reader, query, query.shape, reference)
+            # Blocks without any log show nothing, so the next range is audited too while there is credit.
+            self.audited_shape = query.shape if reference or not limits.audit_credit else None
+        return result
+
+    async def _read_window(self, is_new_shape: bool) -> Sample:
+        """Drop both conditions of the filter or, to cover more blocks with one response, one of them."""
+        reader, blocks, sent = self.reference_reader, self._blocks, self._query.log_filter
+        log_blocks = self._served.logs.slice_blocks(blocks[0], blocks[-1]).block_number
+        own_density = (len(log_blocks) + 1) / len(blocks)
+        routes = []
+        if not reader.client.limits.requires_address:
+            routes.append((UNFILTERED, max(reader.client.limits.audit.log_density, own_density)))
+        if sent.topics is not None and sent.addresses is not None:
+            if not routes:
+                routes.append((LogFilter(None, sent.addresses), own_density))
+            elif not is_new_shape and reader.get_window_width(routes[0][1]) < len(blocks):
+                routes += [
+                    (LogFilter(None, sent.addresses), own_density),
+                    (LogFilter(sent.topics, None), own_density),
+                ]
+        if sent.addresses is None and len(log_blocks):
+            # The other routes have no address condition either, so they would share a fault of scans.
+            addresses = pack_addresses(set(map(bytes, self._served.logs.address[:SAMPLE_ADDRESS_COUNT])))
+            routes.append((LogFilter(sent.topics, addresses).partition(reader.client.limits)[0], own_density))
+        if not routes:
+            return Sample(blocks, LogBatch.empty(), [])
+        gap = find_widest_gap(log_blocks, blocks)
+        chosen = routes if is_new_shape else [random.choice(routes)]
+        samples = await asyncio.gather(*(self._read_route(*route, gap) for route in chosen))
+        for other in samples[1:]:
+            samples[0].logs = unite_logs(samples[0].logs, other.logs)
+        return samples[0]
+
+    async def _read_route(self, log_filter: LogFilter, density: float, gap: range) -> Sample:
+        reader, blocks = self.reference_reader, self._blocks
+        if len(gap) > len(blocks) // 4 and len(gap) * density > SURPRISING_GAP_SPACINGS:
+            blocks = gap[1:] if gap.start == blocks.start and len(gap) > 1 else gap
+        window = draw_window(blocks, reader.get_window_width(density))
+        return await read_sample(reader, log_filter, window, density)

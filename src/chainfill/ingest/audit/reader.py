@@ -1,0 +1,249 @@
+"""The second routes: wider filters, receipts, logs by block hash, and the header's bloom."""
+
+import asyncio
+import contextlib
+from collections.abc import Callable, Sequence
+from dataclasses import replace
+from typing import NamedTuple
+
+import msgspec
+
+from chainfill.ingest.audit.sampling import Query
+from chainfill.ingest.audit.verdicts import BlockReading, Verdict, find_pruned_block, judge_block
+from chainfill.model.logs import LogBatch
+from chainfill.rpc.endpoint_client import EndpointClient, is_conclusive
+from chainfill.rpc.endpoints.audit_findings import Omission
+from chainfill.rpc.endpoints.permits import Outcome
+from chainfill.rpc.errors import InvalidResponseError, RpcError
+from chainfill.rpc.headers import BlockHeader, build_header_call, parse_header
+from chainfill.rpc.log_comparison import subtract_logs
+from chainfill.rpc.log_filter import UNFILTERED, LogFilter
+from chainfill.rpc.parser.responses import MalformedResponseError, parse_response
+from chainfill.rpc.request_context import Call, CallResult
+from chainfill.rpc.validation import drop_unrequested_logs, is_possibly_truncated, sort_logs
+
+WINDOW_LOG_COUNT = 500
+WINDOW_SHRINKAGE = 16
+MAX_WINDOW_CALLS = 3
+MAX_TRANSACTION_RECEIPTS = 4
+REGION_BLOCK_COUNT = 128
+"""Around a block that looks pruned. An honest endpoint has none, so it never pays for these headers."""
+REGION_BATCH_SIZE = 16
+CONFIRMATION_COUNT = 12
+"""Responses that must agree before a fault counts as persistent, since backends may differ."""
+
+
+class SampledHeader(NamedTuple):
+    header: BlockHeader
+    transaction_hashes: list[str]
+
+
+class Window(NamedTuple):
+    blocks: range
+    logs: LogBatch | None
+    """None if the endpoint has refused the query."""
+
+
+class AuditReader:
+    """Reads from one endpoint for one audit. A failed call only leaves the audit less informed."""
+
+    def __init__(self, client: EndpointClient, log_filter: LogFilter) -> None:
+        self.client = client
+        self.has_exact_blooms = client.limits.audit.has_exact_blooms
+        self.workaround = client.limits.audit.workaround
+        """As of the start of the audit."""
+        self.diagnosis_lock = asyncio.Lock()
+        self.has_found_omission = False
+        self._log_filter = log_filter
+        self._max_range = client.limits.max_range
+
+    def get_window_width(self, log_density: float) -> float:
+        log_count = min(WINDOW_LOG_COUNT, self.client.limits.max_results / 2)
+        return min(log_count / max(log_density, 1e-9), self._max_range or float("inf"))
+
+    async def send_query(self, query: Query) -> CallResult:
+        blocks = query.blocks[0], query.blocks[-1]
+        [result] = await self.client.call([query.log_filter.build_range_call(*blocks)], is_conclusive)
+        if result.logs is None:
+            return result
+        return replace(
+            result, logs=_merge_copies(drop_unrequested_logs(result.logs, query.log_filter, *blocks))
+        )
+
+    async def read_window(self, log_filter: LogFilter, blocks: range, keeps_end: bool = False) -> Window:
+        """Read as many of the first or, with `keeps_end`, the last of `blocks` as the endpoint allows."""
+        blocks = self.client.limits.audit.workaround.clip_range(blocks, blocks[-keeps_end])
+        width = len(blocks)
+        for _ in range(MAX_WINDOW_CALLS):
+            width = min(width, self._max_range or width)
+            blocks = blocks[-width:] if keeps_end else blocks[:width]
+            if log_filter.addresses is None and self.client.limits.requires_address:
+                break
+            result = await self.send_query(Query(log_filter, blocks))
+            if (failure := result.failure) is None:
+                return Window(blocks, result.logs)
+            if failure.outcome is Outcome.ADDRESS_REQUIRED:
+                self.client.report(requires_address=True)
+            if failure.outcome in (Outcome.ADDRESS_REQUIRED, Outcome.PRUNED, Outcome.TIMEOUT):
+                break
+            if failure.outcome is Outcome.RANGE_TOO_WIDE and (failure.stated_limit or width) < width:
+                self._max_range = failure.stated_limit
+            else:
+                width = max(1, width // WINDOW_SHRINKAGE)
+        return Window(blocks, None)
+
+    async def read_headers(self, numbers: Sequence[int]) -> list[SampledHeader]:
+        """Return those that the endpoint serves."""
+        headers = []
+        results = await self.client.call([build_header_call(number) for number in numbers], _is_final)
+        for number, result in zip(numbers, results, strict=True):
+            with contextlib.suppress(RpcError):
+                if (
+                    result.value is not None
+                    and (header := parse_header(result.value, number)).number == number
+                ):
+                    hashes = result.value.get("transactions")
+                    hashes = [str(value).lower() for value in hashes] if isinstance(hashes, list) else []
+                    headers.append(SampledHeader(header, hashes))
+        return headers
+
+    async def read_block(self, sample: SampledHeader, known_logs: LogBatch) -> BlockReading:
+        """Read the block by the routes that need no log index. `known_logs` may be of any blocks."""
+        header = sample.header
+        reading = BlockReading(header, _select_block(known_logs, header), is_whole=False)
+        if self.client.limits.supports_receipts:
+            reading = await self._add_block_receipts(reading)
+        if not reading.is_whole or self._has_unexplained_bloom(reading):
+            reading = await self._add_unfiltered_logs(reading)
+        if not reading.is_whole or self._has_unexplained_bloom(reading):
+            reading = await self._add_transaction_receipts(reading, sample.transaction_hashes)
+        self.has_exact_blooms |= reading.has_exact_bloom
+        return reading
+
+    def judge_block(self, reading: BlockReading) -> Verdict:
+        return judge_block(reading, self._log_filter, self.has_exact_blooms)
+
+    async def judge_repeatedly(self, sample: SampledHeader, known_logs: LogBatch) -> Verdict:
+        """Return a verdict against the endpoint only if every reading gives one."""
+        for _ in range(CONFIRMATION_COUNT):
+            verdict = self.judge_block(await self.read_block(sample, known_logs))
+            if verdict in (Verdict.COMPLETE, Verdict.UNKNOWN):
+                break
+        return verdict
+
+    async def search_region(self, block_number: int, bounds: range) -> Omission | None:
+        """Return a block whose logs are proven to be pruned, among those of `bounds` near `block_number`."""
+        start = max(
+            bounds.start, min(block_number - REGION_BLOCK_COUNT // 2, bounds.stop - REGION_BLOCK_COUNT)
+        )
+        blocks = range(start, min(start + REGION_BLOCK_COUNT, bounds.stop))
+        logs = (await self.read_window(UNFILTERED, blocks)).logs or LogBatch.empty()
+        numbers = sorted(blocks, key=lambda number: abs(number - block_number))
+        verdicts: list[tuple[int, Verdict]] = []
+        for offset in range(0, len(numbers), REGION_BATCH_SIZE):
+            for sample in await self.read_headers(numbers[offset : offset + REGION_BATCH_SIZE]):
+                reading = BlockReading(sample.header, _select_block(logs, sample.header), is_whole=False)
+                self.has_exact_blooms |= reading.has_exact_bloom
+                verdict = self.judge_block(reading)
+                if self._has_unexplained_bloom(reading):
+                    verdict = await self.judge_repeatedly(sample, logs)
+                verdicts.append((sample.header.number, verdict))
+                if sample.header.logs_bloom is None and reading.logs:
+                    return None  # The chain has no blooms.
+            if any(verdict is Verdict.PRUNED for _, verdict in verdicts):
+                break
+        if (number := find_pruned_block(verdicts)) is None:
+            return None
+        return Omission(number, f"the bloom of block {number} shows logs that it does not serve")
+
+    def _has_unexplained_bloom(self, reading: BlockReading) -> bool:
+        return reading.has_unexplained_bloom(self.has_exact_blooms)
+
+    async def _add_block_receipts(self, reading: BlockReading) -> BlockReading:
+        header = reading.header
+        [result] = await self.client.call(
+            [Call("eth_getBlockReceipts", (f"0x{header.hash.hex()}",))], _is_final
+        )
+        if (failure := result.failure) is None:
+            # A gateway may send null for a method that it lacks, so the other routes are read as well.
+            is_empty = header.has_transactions and result.is_empty_array
+            is_absent = (is_empty and bool(reading.logs)) or (header.has_transactions and result.logs is None)
+            reading = replace(
+                reading,
+                is_whole=result.logs is not None,
+                lacks_block_receipts=is_absent,
+                lacks_transaction_receipt=is_empty,
+            )
+            self.client.has_served_receipts |= bool(result.logs)
+            return _add_logs(reading, result.logs)
+        if failure.outcome is Outcome.UNSUPPORTED_METHOD:
+            self.client.report(lacks_receipts=True, error_signature=failure.signature)
+        self.client.has_served_receipts |= failure.outcome is Outcome.PRUNED
+        return replace(reading, lacks_block_receipts=failure.outcome is Outcome.PRUNED)
+
+    async def _add_unfiltered_logs(self, reading: BlockReading) -> BlockReading:
+        if self.client.limits.requires_address:
+            return reading
+        number = reading.header.number
+        for call in (
+            UNFILTERED.build_block_call(reading.header.hash),
+            UNFILTERED.build_range_call(number, number),
+        ):
+            [result] = await self.client.call([call], _is_final)
+            if (logs := result.logs) is not None and (not logs or number in logs.block_number):
+                is_whole = reading.is_whole or not is_possibly_truncated(len(logs), self.client.limits)
+                return _add_logs(replace(reading, is_whole=is_whole), logs)
+            if _has_outcome(Outcome.PRUNED)(result):
+                return replace(reading, is_whole=True)
+        return reading
+
+    async def _add_transaction_receipts(self, reading: BlockReading, hashes: list[str]) -> BlockReading:
+        known_hashes = {f"0x{value.tobytes().hex()}" for value in reading.logs.transaction_hash}
+        hashes = [value for value in hashes if value not in known_hashes]
+        checked = hashes[-(MAX_TRANSACTION_RECEIPTS if reading.is_whole else 1) :]
+        results = await self.client.call(
+            [Call("eth_getTransactionReceipt", (value,)) for value in checked], _is_final
+        )
+        receipts = [result.value for result in results if isinstance(result.value, dict)]
+        is_absent = any(result == CallResult() or _has_outcome(Outcome.PRUNED)(result) for result in results)
+        has_reverted = any(receipt.get("status") in ("0x0", 0) for receipt in receipts)
+        reading = replace(
+            reading,
+            lacks_transaction_receipt=is_absent or (reading.lacks_transaction_receipt and not receipts),
+            has_unexplained_transaction=bool(hashes)
+            and len(receipts) in (0, len(hashes))
+            and not has_reverted,
+        )
+        with contextlib.suppress(MalformedResponseError):
+            reading = _add_logs(reading, parse_response(msgspec.json.encode({"result": receipts}))[0].logs)
+        return reading
+
+
+def unite_logs(logs: LogBatch, other: LogBatch) -> LogBatch:
+    """The result is only for comparisons by content, since its positions come from two responses."""
+    return LogBatch.concatenate([logs, subtract_logs(other, logs)])
+
+
+def _add_logs(reading: BlockReading, logs: LogBatch | None) -> BlockReading:
+    logs = logs and _merge_copies(_select_block(logs, reading.header))
+    return replace(reading, logs=unite_logs(reading.logs, logs)) if logs else reading
+
+
+def _merge_copies(logs: LogBatch) -> LogBatch | None:
+    """Return None for a response that contradicts itself."""
+    try:
+        return sort_logs(logs)
+    except InvalidResponseError:
+        return None
+
+
+def _select_block(logs: LogBatch, header: BlockHeader) -> LogBatch:
+    return logs.take(logs.block_number == header.number)
+
+
+def _has_outcome(outcome: Outcome) -> Callable[[CallResult], bool]:
+    return lambda result: result.failure is not None and result.failure.outcome is outcome
+
+
+def _is_final(result: CallResult) -> bool:
+    return is_conclusive(result) and not _has_outcome(Outcome.UNAVAILABLE)(result)

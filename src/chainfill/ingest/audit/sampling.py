@@ -1,0 +1,137 @@
+"""Chooses the blocks and the queries of an audit so that they are informative. No I/O and no clock."""
+
+import math
+import random
+from collections import Counter
+from collections.abc import Iterable
+from itertools import compress
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from chainfill.model.logs import LogBatch
+from chainfill.rpc.endpoints.audit_findings import FilterShape
+from chainfill.rpc.endpoints.permits import EndpointLimits
+from chainfill.rpc.log_filter import LogFilter
+from chainfill.rpc.validation import drop_unrequested_logs
+
+SHAPE_GROWTH = 4
+SPACING_SAMPLE_COUNT = 16
+SURPRISING_GAP_SPACINGS = 10
+"""A gap of this many times the distance between the logs after it is not empty by chance."""
+EDGE_SPACINGS = 4
+"""If the logs before such a gap's end were only hidden, 98% of the runs of this length hold one."""
+
+
+class Query(NamedTuple):
+    log_filter: LogFilter
+    blocks: range
+
+    def select_logs(self, logs: LogBatch) -> LogBatch:
+        """Return the logs that the query asks for. Unlike `LogFilter.match`, compare whole topics."""
+        logs = drop_unrequested_logs(logs, self.log_filter, self.blocks[0], self.blocks[-1])
+        if self.log_filter.topics is None:
+            return logs
+        topics = np.ascontiguousarray(logs.topics[:, 0]).view("S32").ravel()
+        return logs.take(np.isin(topics, np.array(self.log_filter.topics, "S32")) & (logs.topic_count > 0))
+
+    @property
+    def shape(self) -> FilterShape:
+        return FilterShape(self.log_filter.address_count, len(self.log_filter.topics or ()), len(self.blocks))
+
+
+def draw_window(blocks: range, block_count: float) -> range:
+    width = max(1, int(min(block_count, len(blocks))))
+    start = random.randrange(blocks.start, blocks.stop - width + 1)
+    return range(start, start + width)
+
+
+def divide_blocks(blocks: range, part_count: int) -> list[range]:
+    size = math.ceil(len(blocks) / part_count) or 1
+    return [blocks[start : start + size] for start in range(0, len(blocks), size)]
+
+
+def find_widest_gap(log_blocks: NDArray[np.int64], blocks: range) -> range:
+    """Return the longest run of `blocks` without a log. A response that was cut has its cut there."""
+    bounds = np.concatenate([[blocks.start - 1], log_blocks, [blocks.stop]])
+    index = int(np.diff(bounds).argmax())
+    return range(int(bounds[index]) + 1, int(bounds[index + 1]))
+
+
+def choose_edge_blocks(log_blocks: NDArray[np.int64], first_block: int, max_count: int) -> range:
+    """Return the blocks just below the point where logs begin abruptly, as they do above pruned history.
+
+    The range is empty if `max_count` blocks would probably hold no log anyway.
+    """
+    bounds = np.unique(np.append(log_blocks, first_block - 1))
+    if len(bounds) <= 4:
+        return range(0)
+    index = int(np.diff(bounds[:-3]).argmax()) + 1
+    following = bounds[index : index + SPACING_SAMPLE_COUNT]
+    spacing = float(following[-1] - following[0]) / (len(following) - 1)
+    edge = int(following[0])
+    if edge - bounds[index - 1] < SURPRISING_GAP_SPACINGS * spacing or spacing > 2 * max_count:
+        return range(0)
+    return range(edge - min(math.ceil(EDGE_SPACINGS * spacing), max_count), edge)
+
+
+def choose_reference_logs(logs: LogBatch, query: Query, count: int, prefers_own: bool) -> LogBatch:
+    """Return a log of each of `count` events.
+
+    Those with logs in both halves of the range show a cut at either end. Among them come the filter's own if
+    `prefers_own`, and then the rarest, which are least likely to overflow a wide range.
+    """
+    keys = [row.tobytes() for row in np.hstack([logs.address, logs.topics[:, 0]])]
+    is_upper = logs.block_number >= query.blocks[len(query.blocks) // 2]
+    upper, lower, own = (
+        set(compress(keys, mask)) for mask in (is_upper, ~is_upper, query.log_filter.match(logs))
+    )
+    counts = Counter(keys)
+    rows = {key: row for row, key in enumerate(keys) if logs.topic_count[row]}
+    ranked = sorted(
+        rows,
+        key=lambda key: (key not in upper, key not in lower, prefers_own and key not in own, counts[key]),
+    )
+    return logs.take(
+        np.array(
+            [rows[key] for key in ranked[:count] if prefers_own or counts[key] <= 4 * counts[ranked[0]]]
+            or [0]
+        )
+    )
+
+
+def build_filter_for_logs(
+    log_filter: LogFilter, logs: LogBatch, address_count: int, topic_count: int, is_last: bool = True
+) -> LogFilter:
+    """Return a filter with this many values: those of `logs`, and random ones.
+
+    A sparse filter has no log in most samples, but this one has its shape and must return `logs`.
+    """
+
+    def list_values(required: Iterable[bytes], count: int) -> list[bytes]:
+        values = list(dict.fromkeys(required))[:count]
+        values += [random.randbytes(len(values[0])) for _ in range(count - len(values))]
+        return values[::-1] if is_last else values
+
+    topics = addresses = None
+    if log_filter.topics is not None and logs.topic_count[0]:
+        topics = tuple(list_values(map(bytes, logs.topics[:, 0]), topic_count))
+    if log_filter.addresses is not None:
+        values = list_values(map(bytes, logs.address), address_count)
+        addresses = np.frombuffer(bytearray().join(values), np.uint8).reshape(-1, 20)
+    return LogFilter(topics, addresses)
+
+
+def enlarge_shape(shape: FilterShape, log_count: int, limits: EndpointLimits) -> FilterShape:
+    """Return a larger shape that the endpoint accepts, so that one audit vouches for a growing filter."""
+
+    def enlarge_count(count: int, limit: int | None) -> int:
+        return count if count <= 1 else max(count, min(SHAPE_GROWTH * count, limit or SHAPE_GROWTH * count))
+
+    is_sparse = 2 * SHAPE_GROWTH * log_count < limits.max_results
+    return FilterShape(
+        enlarge_count(shape.address_count, limits.max_addresses),
+        enlarge_count(shape.topic_count, limits.max_topics),
+        enlarge_count(shape.block_count, limits.max_range) if is_sparse else shape.block_count,
+    )

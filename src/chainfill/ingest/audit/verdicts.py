@@ -1,0 +1,105 @@
+"""What the readings of sampled blocks show about an endpoint. No I/O and no clock.
+
+A bloom with bits that no log explains proves nothing alone: some chains add the logs of reverted
+transactions to it, and some send the bloom of another block.
+"""
+
+from collections.abc import Sequence
+from dataclasses import dataclass, replace
+from enum import Enum
+from functools import cached_property
+
+import numpy as np
+
+from chainfill.model.logs import LogBatch
+from chainfill.rpc.headers import BlockHeader
+from chainfill.rpc.log_comparison import subtract_logs
+from chainfill.rpc.log_filter import LogFilter, compute_bloom_bits
+
+MIN_INCOMPLETE_COUNT = 3
+MIN_INCOMPLETE_SHARE = 0.2
+
+
+class Verdict(Enum):
+    UNKNOWN = 0
+    COMPLETE = 1
+    """The block has logs, and nothing suggests that it has more."""
+    LACKS_RECEIPTS = 2
+    """Its receipts are gone, but no bloom shows that a log is."""
+    INCOMPLETE = 3
+    """Its bloom has bits that neither its logs nor a reverted transaction explain."""
+    PRUNED = 4
+    """The same, and a transaction has no receipt, and the bloom matches the task's filter."""
+
+
+@dataclass(frozen=True)
+class BlockReading:
+    header: BlockHeader
+    logs: LogBatch
+    """The union of all routes, in no particular order."""
+    is_whole: bool
+    """A route that returns all logs of a block has responded."""
+    lacks_block_receipts: bool = False
+    lacks_transaction_receipt: bool = False
+    has_unexplained_transaction: bool = False
+    """A transaction has no logs, and as far as the endpoint has receipts, none has reverted."""
+
+    @cached_property
+    def rebuilt_bloom(self) -> int:
+        logs = self.logs
+        topics = logs.topics[np.arange(logs.topics.shape[1]) < logs.topic_count[:, None]]
+        bits = 0
+        for value in {*map(bytes, logs.address), *map(bytes, topics)}:
+            bits |= compute_bloom_bits(value)
+        return bits
+
+    @property
+    def has_exact_bloom(self) -> bool:
+        bloom = self.header.logs_bloom
+        return bloom is not None and int.from_bytes(bloom) == self.rebuilt_bloom
+
+    def has_unexplained_bloom(self, has_exact_blooms: bool) -> bool:
+        """`has_exact_blooms` tells whether any bloom of the chain has equaled that of its logs."""
+        bloom = self.header.logs_bloom
+        if bloom is None or not self.header.has_transactions:
+            return False
+        if not len(self.logs):
+            return True
+        return has_exact_blooms and not (self.has_exact_bloom or self.rebuilt_bloom & ~int.from_bytes(bloom))
+
+
+def judge_block(reading: BlockReading, log_filter: LogFilter, has_exact_blooms: bool) -> Verdict:
+    if reading.is_whole and reading.has_unexplained_bloom(has_exact_blooms):
+        may_match = not reading.logs or log_filter.may_match_bloom(reading.header.logs_bloom or b"")
+        if reading.lacks_transaction_receipt and may_match:
+            return Verdict.PRUNED
+        if reading.lacks_transaction_receipt or reading.has_unexplained_transaction:
+            return Verdict.INCOMPLETE
+    if reading.lacks_block_receipts:
+        return Verdict.LACKS_RECEIPTS
+    return Verdict.COMPLETE if reading.logs else Verdict.UNKNOWN
+
+
+def find_pruned_block(verdicts: Sequence[tuple[int, Verdict]]) -> int | None:
+    """Return the highest block that lacks logs, if the `verdicts` of adjacent blocks prove pruning."""
+    incomplete = [block for block, verdict in verdicts if verdict in (Verdict.INCOMPLETE, Verdict.PRUNED)]
+    judged_count = sum(verdict is Verdict.COMPLETE for _, verdict in verdicts) + len(incomplete)
+    is_frequent = len(incomplete) >= max(MIN_INCOMPLETE_COUNT, MIN_INCOMPLETE_SHARE * judged_count)
+    is_proven = is_frequent or any(verdict is Verdict.PRUNED for _, verdict in verdicts)
+    return max(incomplete) if is_proven else None
+
+
+def find_missing_logs(reference: LogBatch, served: LogBatch) -> LogBatch:
+    """Return the logs of `reference` that `served` lacks.
+
+    Clients derive the transaction hash of a system log in different ways, so a log that differs only in
+    that hash is not missing.
+    """
+    if not len(missing := subtract_logs(reference, served)):
+        return missing
+    extra = subtract_logs(served, reference)
+    return subtract_logs(*map(_clear_transaction_hashes, (missing, extra))) if len(extra) else missing
+
+
+def _clear_transaction_hashes(logs: LogBatch) -> LogBatch:
+    return replace(logs, transaction_hash=np.zeros_like(logs.transaction_hash))

@@ -1,0 +1,104 @@
+"""The audit's budget and findings for one endpoint, and the blocks that it served. No I/O and no clock."""
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from chainfill.rpc.endpoints.audit_findings import (
+    AuditFindings,
+    AuditReport,
+    HistoryReport,
+    Omission,
+    Workaround,
+)
+from chainfill.rpc.endpoints.unconfirmed_ranges import BlockRange
+
+FIXED_CALL_COUNT = 44
+CALL_SHARE = 0.015
+"""Both lie below the documented 50 calls and 3%, since a new filter shape is audited even without credit."""
+SAMPLE_CALL_COUNT = 4
+RESERVED_CALL_COUNT = 14
+"""Random samples leave this much credit for the headers below a filter's first log."""
+CALL_COUNT_AFTER_OMISSION = 400
+"""A workaround may be partial, so it is audited far more often."""
+
+
+class AuditLedger(Struct, omit_defaults=True):
+    """It passes to the next leader as a whole."""
+
+    findings: AuditFindings = AuditFindings()
+    history_start: int = 0
+    credit: float = FIXED_CALL_COUNT
+    call_count: int = 0
+    served_blocks: BlockRange | None = None
+    """From the lowest to the highest block that the endpoint has served since its last omission."""
+    suspect_blocks: BlockRange | None = None
+    """To be fetched again."""
+    sources_checksum: int = 0
+
+    def set_sources_checksum(self, checksum: int) -> None:
+        """Other contracts may show pruning that the earlier ones did not."""
+        if checksum != self.sources_checksum:
+            self.sources_checksum, self.findings = checksum, replace(self.findings, audited_from=None)
+
+    def grant_sample(self) -> bool:
+        """Return whether the response to the next permit is audited, and charge that in advance."""
+        is_sampled = self.credit >= RESERVED_CALL_COUNT + SAMPLE_CALL_COUNT
+        self.credit -= SAMPLE_CALL_COUNT * is_sampled
+        return is_sampled
+
+    def record_query(self, blocks: BlockRange, call_count: int, is_outdated: bool) -> None:
+        """`is_outdated` tells that its permit was granted before the last omission was known."""
+        self.credit += CALL_SHARE * call_count
+        if is_outdated:
+            self.suspect_blocks = _extend_range(self.suspect_blocks, blocks)
+        else:
+            self.served_blocks = _extend_range(self.served_blocks, blocks)
+
+    def record_audit(self, report: AuditReport) -> None:
+        self.call_count += report.call_count
+        self.credit += SAMPLE_CALL_COUNT * report.sample_count - report.call_count
+        findings = self.findings
+        shapes = findings.shapes
+        if (shape := report.shape) is not None:
+            shapes = (*(other for other in shapes if not shape.covers(other)), shape)
+        self.findings = replace(
+            findings,
+            shapes=shapes,
+            log_density=report.log_density or findings.log_density,
+            has_exact_blooms=findings.has_exact_blooms or report.has_exact_blooms,
+        )
+        if report.history is not None:
+            self._record_history(report.history)
+        if report.omission is not None:
+            self._record_omission(report.omission, was_served=report.history is None)
+
+    def _record_history(self, history: HistoryReport) -> None:
+        findings = self.findings
+        if history.is_cured:
+            findings = replace(
+                findings, omission=None, workaround=replace(findings.workaround, reads_blocks=False)
+            )
+        workaround = findings.workaround.combine(Workaround(first_block=history.first_block))
+        self.findings = replace(findings, workaround=workaround, audited_from=history.audited_from)
+        self.history_start = history.history_start
+
+    def _record_omission(self, omission: Omission, was_served: bool) -> None:
+        findings = replace(self.findings, shapes=(), audited_from=None)
+        self.credit = CALL_COUNT_AFTER_OMISSION
+        if omission.workaround is None:
+            self.history_start = max(self.history_start, omission.block_number + 1)
+        else:
+            findings = replace(findings, workaround=findings.workaround.combine(omission.workaround))
+        if omission.workaround is None or omission.workaround.reads_blocks:
+            findings = replace(findings, omission=omission)
+        self.findings = findings
+        # A node may have pruned blocks after it served them, which is no reason to doubt their logs.
+        if self.served_blocks is not None and (was_served or omission.workaround is not None):
+            self.suspect_blocks, self.served_blocks = (
+                _extend_range(self.suspect_blocks, self.served_blocks),
+                None,
+            )
+
+
+def _extend_range(blocks: BlockRange | None, other: BlockRange) -> BlockRange:
+    return other if blocks is None else (min(blocks[0], other[0]), max(blocks[1], other[1]))
