@@ -22,6 +22,7 @@ from chainfill.simulator.control import build_control_routes, format_cluster_con
 from chainfill.simulator.filters import FilterParameters
 from chainfill.simulator.floor import compute_floor
 from chainfill.simulator.log_queries import get_logs
+from chainfill.simulator.rendering import render_logs
 from chainfill.simulator.rpc_server import Exchange
 from chainfill.simulator.runtime import ChainRuntime
 from chainfill.simulator.settings import ProviderSettings, SimulatedChainSettings, SimulatorError
@@ -81,6 +82,7 @@ def _load_kernels(chain: Chain) -> None:
     settings = SimulatedChainSettings(chain.name, chain.chain_id, chain.settings, (ProviderSettings(),))
     backend = _create_runtimes([chain], [settings], 1, time.time())[chain.name].select_backend(0)
     asyncio.run(get_logs(backend, FilterParameters("0x0", "0x0", address=chain.format_address(0))))
+    render_logs(chain.seed, chain.schedule, backend.view.generate_block(0), backend.provider.timestamp_form)
     for full in (False, True):
         describe_block(backend, (backend.view, 1), full)
     compute_truth(Scope(backend.view, 0, 0))
