@@ -12,7 +12,18 @@ from chainfill.metastore.manifest import (
     Rollback,
     SetFinalized,
 )
-from tests.api.scripted_leader import POOL_A, POOL_B, SWAP_TOPIC, get_block_hash
+from chainfill.metastore.stored_config import apply_config
+from tests.api.deployment import CONFIG_KEY
+from tests.api.scripted_leader import (
+    POOL_A,
+    POOL_B,
+    SWAP_TOPIC,
+    TOKEN,
+    TOKEN_BIT,
+    TOKEN_SOURCE_TEXT,
+    build_config,
+    get_block_hash,
+)
 from tests.model.logs.builders import format_hex
 
 
@@ -92,3 +103,17 @@ async def test_cursor_of_format_1_continues_and_learns_of_changes(server, leader
     await publish_repair(server, leader)
 
     assert (await server.get_error("events", 409, cursor=cursor))["ancestor_block"] == 40
+
+
+async def test_anchored_request_is_never_answered_under_a_pending_config(deployment, server, leader):
+    active_version, config = leader.definition.version, build_config(TOKEN_SOURCE_TEXT)
+    await apply_config(deployment.store, CONFIG_KEY, config)
+    await leader.propose_config(config)
+    await leader.save_blocks(0, 40, TOKEN_BIT)
+    filters, anchor = {"address": format_hex(TOKEN), "to_block": 40}, {"branch_epoch": 0, "anchor_block": 100}
+    await server.wait_for_status(pending_config_version=leader.definition.version)
+    assert len(await server.list_items("events", **filters)) == 41
+
+    assert (await server.get("events", **filters, **anchor))["config_version"] == active_version
+    error = await server.get_error("events", 503, source="Token", timeout=0, **filters, **anchor)
+    assert error["code"] == "incomplete_range"

@@ -282,12 +282,22 @@ class ChainReader:
         if branch_epoch > self.replica.state.feed.epoch:
             raise UnavailableError(f"This server has not reached branch epoch {branch_epoch}.")
 
+    def _select_anchored_snapshot(self, selection: Selection[FilterT]) -> Snapshot:
+        """An epoch identifies only the active definition, since a pending one may be withdrawn."""
+        snapshot = self.get_active_snapshot()
+        if snapshot is None or not selection.is_valid_for(snapshot.definition):
+            raise IncompleteRangeError(
+                "A request with anchor_block needs the active config, and its filters need the pending one.",
+                watermark=None,
+            )
+        return snapshot
+
     def _check_anchor(
         self, anchor: Anchor, selection: Selection[FilterT], definition: ChainDefinition
     ) -> None:
         self.check_epoch(anchor.branch_epoch)
         changes = self.replica.state.feed.list_changes(FeedPosition(anchor.branch_epoch, anchor.block_number))
-        # An anchor names no definition, so its requests may have been answered under any.
+        # An anchor names no definition, and any previous one may have been active in its epoch.
         previous = filter(selection.is_valid_for, self.replica.state.previous_definitions.values())
         scope = selection.get_scope(definition, *previous)._replace(last_block=anchor.block_number)
         if change := find_deepest_change(changes, scope):
@@ -338,6 +348,7 @@ class ChainReader:
         cursor = request.cursor
         snapshot = self.select_snapshot(selection, cursor)
         if request.anchor is not None:
+            snapshot = self._select_anchored_snapshot(selection)
             self._check_anchor(request.anchor, selection, snapshot.definition)
         if cursor and (
             change := find_cursor_change(self.replica.state, cursor, selection, snapshot.definition)
