@@ -87,8 +87,8 @@ class OverlappingChain(StoredChain):
     async def merge_or_repair(self):
         pairs = [
             pair
-            for layer in self.state.layers.values()
-            for pair in pairwise(layer)
+            for partition in self.state.partitions.values()
+            for pair in pairwise(partition)
             if pair[0].last_block + 1 == pair[1].first_block
         ]
         if pairs:

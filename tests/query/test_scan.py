@@ -14,7 +14,7 @@ from chainfill.model.logs import LogBatch
 from chainfill.query.filters import InvalidFilterError, build_event_filter
 from chainfill.query.planning import merged_index, spans
 from chainfill.query.positions import ScanRange
-from chainfill.query.scan import layer_scan
+from chainfill.query.scan import partition_scan
 from chainfill.query.scan import scanner as scan
 from chainfill.query.scan.scanner import Scanner
 from chainfill.storage import BlobStore, CorruptObjectError, MissingObjectError
@@ -119,7 +119,7 @@ async def store_blocks(chain, random, entries, first_block, last_block, source_i
 
 async def store_chain(directory, random, entries, layout, **options):
     chain = StoredChain(directory, DEFINITION, LAST_BLOCK, **options)
-    if layout == "one layer":
+    if layout == "one partition":
         await store_blocks(chain, random, entries, 0, LAST_BLOCK, [0, 1, 2], 40)
     else:
         await store_blocks(chain, random, entries, 0, 449, [2, None, 0], 12)
@@ -198,10 +198,10 @@ def generate_query(random, entries):
 @pytest.mark.parametrize(
     ("layout", "is_merged", "is_remote", "page_budget"),
     [
-        ("one layer", False, False, scan.PAGE_BUDGET),
-        ("one layer", True, True, -1_000_000),
-        ("overlapping layers", False, True, -1_000_000),
-        ("overlapping layers", True, False, scan.PAGE_BUDGET),
+        ("one partition", False, False, scan.PAGE_BUDGET),
+        ("one partition", True, True, -1_000_000),
+        ("overlapping partitions", False, True, -1_000_000),
+        ("overlapping partitions", True, False, scan.PAGE_BUDGET),
     ],
 )
 async def test_scans_equal_a_filter_over_all_logs(
@@ -347,7 +347,7 @@ async def test_last_full_page_has_no_resume(chain, entries):
 
 async def test_page_ends_early_when_its_logs_are_large(tmp_path, monkeypatch):
     monkeypatch.setattr(scan, "MAX_PAGE_DATA_BYTES", 1 << 20)
-    monkeypatch.setattr(layer_scan, "MAX_BATCH_DATA_BYTES", 1 << 20)
+    monkeypatch.setattr(partition_scan, "MAX_BATCH_DATA_BYTES", 1 << 20)
     logs = [Log(block, data=bytes([block]) * 400_000, source_mask=1) for block in range(12)]
     chain = StoredChain(tmp_path, DEFINITION, LAST_BLOCK)
     await chain.add_record(logs, 0, LAST_BLOCK)

@@ -20,7 +20,7 @@ from chainfill.query.bulk.frames import Buffer
 from chainfill.query.bulk.launcher import is_large_chain
 from chainfill.query.bulk.parallel_scan import ParallelScan
 from chainfill.query.bulk.tasks import Partition, ScanTask
-from chainfill.query.errors import InvalidRequestError, RefusalError, ReorgError, UnavailableError
+from chainfill.query.errors import InvalidRequestError, QueryError, ReorgError, UnavailableError
 from chainfill.query.export.formats import CONTENT_TYPES, ExportFormat, create_format
 from chainfill.query.filters import EventFilter
 from chainfill.query.positions import Position, get_position
@@ -139,7 +139,7 @@ class _Export:
         await self._chain.reader.confirm(pinned, block_number, deadline)
 
     async def _write(self, pinned: PinnedRange, data: Buffer) -> None:
-        # The headers wait for the first batch, so that an early failure is a refusal with a message.
+        # The headers wait for the first batch, so that an early failure is an error response with a message.
         if not self.response.prepared:
             snapshot = pinned.snapshot
             self.response.headers["Chainfill-To-Block"] = str(pinned.last_block)
@@ -201,7 +201,7 @@ async def export_events(
         if not export.response.prepared:
             raise
         _reset_connection(request)
-        if not isinstance(error, RefusalError | TimeoutError | ConnectionError):
+        if not isinstance(error, QueryError | TimeoutError | ConnectionError):
             raise
         logger.info("Aborted an export of chain %s: %r", chain.name, error)
     return export.response

@@ -8,9 +8,9 @@ from aiohttp.http import HttpProcessingError
 from aiohttp.typedefs import Handler
 
 from chainfill.api.context import CLIENT, CONTEXT
-from chainfill.api.responses import create_error_response, create_refusal_response
+from chainfill.api.responses import create_error_response, create_query_error_response
 from chainfill.model.abi import ArgumentError
-from chainfill.query.errors import InvalidRequestError, RefusalError
+from chainfill.query.errors import InvalidRequestError, QueryError
 from chainfill.query.filters import InvalidFilterError
 
 logger = logging.getLogger(__name__)
@@ -50,14 +50,14 @@ async def _run_handler(request: web.Request, handler: Handler, route: str) -> tu
         with access.open_request(client):
             return await handler(request), "ok"
     except (InvalidFilterError, ArgumentError) as error:
-        return create_refusal_response(InvalidRequestError(str(error))), InvalidRequestError.code
+        return create_query_error_response(InvalidRequestError(str(error))), InvalidRequestError.code
     except web.RequestPayloadError:
         message = "The request body does not match its Content-Encoding or Transfer-Encoding."
-        response = create_refusal_response(InvalidRequestError(message))
+        response = create_query_error_response(InvalidRequestError(message))
         response.force_close()
         return response, InvalidRequestError.code
-    except RefusalError as error:
-        return create_refusal_response(error), error.code
+    except QueryError as error:
+        return create_query_error_response(error), error.code
     except web.HTTPClientError as error:
         code = "not_found" if isinstance(error, web.HTTPNotFound) else InvalidRequestError.code
         response = create_error_response(error.status, code, f"{request.method} {request.path}: {error.text}")

@@ -28,7 +28,7 @@ MODELS = (
     SqlRequest,
     SqlResponse,
 )
-REFUSALS = {
+ERROR_RESPONSES = {
     "400": "`invalid_request`: a bad or unknown parameter, source or event.",
     "401": "`unauthorized`: the API key is missing, unknown or revoked.",
     "404": "`unknown_chain`.",
@@ -83,7 +83,7 @@ def _describe_path(
         "parameters": [*([chain] if "{chain}" in path else []), *parameters],
         "responses": {
             "200": {"description": "Success.", "content": content},
-            **{status: {"$ref": f"#/components/responses/{status}"} for status in REFUSALS},
+            **{status: {"$ref": f"#/components/responses/{status}"} for status in ERROR_RESPONSES},
         },
     }
     if path in OPEN_ROUTES:
@@ -170,7 +170,7 @@ def build_description() -> Json:
             "securitySchemes": {"apiKey": {"type": "http", "scheme": "bearer"}},
             "responses": {
                 status: {"description": description, "content": _describe_json("ErrorBody")}
-                for status, description in REFUSALS.items()
+                for status, description in ERROR_RESPONSES.items()
             },
         },
     }

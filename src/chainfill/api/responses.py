@@ -1,4 +1,4 @@
-"""JSON responses, refusals and guarded writes."""
+"""JSON responses, query errors and guarded writes."""
 
 import asyncio
 import math
@@ -7,21 +7,21 @@ from collections.abc import Callable, Sequence
 import msgspec
 from aiohttp import web
 
-from chainfill.query.errors import RefusalError
+from chainfill.query.errors import QueryError
 
 ROWS_PER_SLICE = 256
 WRITE_TIMEOUT_SECONDS = 30.0
 """A client that accepts no data for this long is disconnected."""
 
 
-class UnauthorizedError(RefusalError):
+class UnauthorizedError(QueryError):
     """The API key is missing, unknown or revoked."""
 
     code = "unauthorized"
     http_status = 401
 
 
-class RateLimitedError(RefusalError):
+class RateLimitedError(QueryError):
     """The API key is over its quota."""
 
     code = "rate_limited"
@@ -42,7 +42,7 @@ def create_error_response(status: int, code: str, message: str, **details: int |
     return create_json_response({"error": {"code": code, "message": message, **details}}, status)
 
 
-def create_refusal_response(error: RefusalError) -> web.Response:
+def create_query_error_response(error: QueryError) -> web.Response:
     response = create_error_response(error.http_status, error.code, str(error), **error.details)
     if isinstance(error, RateLimitedError):
         response.headers["Retry-After"] = str(math.ceil(error.retry_after))

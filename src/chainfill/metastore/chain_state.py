@@ -54,7 +54,7 @@ from chainfill.metastore.manifest import (
     SetFinalized,
     SetStallReason,
 )
-from chainfill.metastore.snapshot import LayerKey, RollbackEntry, Snapshot, find_ancestor, find_records
+from chainfill.metastore.snapshot import PartitionKey, RollbackEntry, Snapshot, find_ancestor, find_records
 from chainfill.model.config.fingerprints import MatchRule
 from chainfill.model.config.model import MAX_BLOCK, ChainDefinition
 from chainfill.model.config.parts import divide_sources
@@ -126,8 +126,8 @@ class ChainState:
         self.records: dict[str, ManifestEntry] = {}
         self.coverage = Coverage()
         self.inline_bytes = 0
-        self.layers: dict[LayerKey, list[ManifestEntry]] = {}
-        self._row_counts: dict[LayerKey, Counter[int]] = {}
+        self.partitions: dict[PartitionKey, list[ManifestEntry]] = {}
+        self._row_counts: dict[PartitionKey, Counter[int]] = {}
         self._snapshots: dict[tuple[str, str], Snapshot] = {}
 
     @property
@@ -174,7 +174,7 @@ class ChainState:
     def get_records(
         self, kind: RecordKind, first_block: int = 0, last_block: int = MAX_BLOCK
     ) -> list[ManifestEntry]:
-        return find_records(self.layers, kind, first_block, last_block)
+        return find_records(self.partitions, kind, first_block, last_block)
 
     def get_ancestor(self, epoch: int) -> int | None:
         """Return the lowest ancestor of the rollbacks after `epoch`, or None if there were none."""
@@ -235,7 +235,7 @@ class ChainState:
 
     def _build_snapshot(self, definition: ChainDefinition, *kinds: RecordKind) -> Snapshot:
         fingerprints = {part.fingerprint for part in definition.parts.sources}
-        keys = [key for key in self.layers if key[0] in kinds and not fingerprints.isdisjoint(key[1])]
+        keys = [key for key in self.partitions if key[0] in kinds and not fingerprints.isdisjoint(key[1])]
         watermark = self.get_watermark(definition)
         return Snapshot(
             definition=definition,
@@ -246,7 +246,7 @@ class ChainState:
             branch_epoch=self.branch_epoch,
             rollbacks=self.rollbacks,
             feed_position=FeedPosition(self.feed.epoch, self.finalized_block, self.feed.rewrites),
-            layers={key: tuple(self.layers[key]) for key in keys},
+            partitions={key: tuple(self.partitions[key]) for key in keys},
             row_counts={key: dict(self._row_counts[key]) for key in keys},
         )
 
@@ -360,21 +360,21 @@ class ChainState:
 
     def _add_record(self, record: ManifestEntry) -> None:
         key = (record.kind, record.sources)
-        layer = self.layers.setdefault(key, [])
-        layer.insert(bisect_left(layer, record.first_block, key=_get_first_block), record)
+        partition = self.partitions.setdefault(key, [])
+        partition.insert(bisect_left(partition, record.first_block, key=_get_first_block), record)
         self.records[record.id] = record
         self.coverage.add(record)
         self._update_totals(record, self._row_counts.setdefault(key, Counter()), 1)
 
     def _remove_record(self, record: ManifestEntry) -> None:
         key = (record.kind, record.sources)
-        layer = self.layers[key]
-        del layer[bisect_left(layer, record.first_block, key=_get_first_block)]
+        partition = self.partitions[key]
+        del partition[bisect_left(partition, record.first_block, key=_get_first_block)]
         del self.records[record.id]
         self.coverage.remove(record)
         self._update_totals(record, self._row_counts[key], -1)
-        if not layer:
-            del self.layers[key], self._row_counts[key]
+        if not partition:
+            del self.partitions[key], self._row_counts[key]
 
     def _update_totals(self, record: ManifestEntry, row_counts: Counter[int], sign: int) -> None:
         self.inline_bytes += sign * count_inline_bytes(record)
@@ -424,7 +424,7 @@ class ChainState:
     def encode_checkpoint(self) -> bytes:
         fields = _Checkpoint(**{name: getattr(self, name) for name in _Checkpoint.__struct_fields__})
         return msgspec.msgpack.encode(
-            (fields, [record for layer in self.layers.values() for record in layer])
+            (fields, [record for partition in self.partitions.values() for record in partition])
         )
 
     @classmethod

@@ -18,7 +18,7 @@ from chainfill.metastore.manifest import (
 )
 from chainfill.model.config.model import MAX_BLOCK, ChainDefinition, Source
 
-LayerKey = tuple[RecordKind, tuple[str, ...]]
+PartitionKey = tuple[RecordKind, tuple[str, ...]]
 """Records with the same kind and sources are disjoint, so one list is sorted by both ends."""
 
 _get_first_block = attrgetter("first_block")
@@ -39,15 +39,24 @@ class RollbackEntry(Struct, frozen=True, array_like=True):
         return self.reason not in (REORG_REASON, PRUNE_REASON)
 
 
-def slice_layer(layer: Sequence[ManifestEntry], first_block: int, last_block: int) -> Sequence[ManifestEntry]:
-    start = bisect_left(layer, first_block, key=_get_last_block)
-    return layer[start : bisect_right(layer, last_block, key=_get_first_block)]
+def slice_partition(
+    partition: Sequence[ManifestEntry], first_block: int, last_block: int
+) -> Sequence[ManifestEntry]:
+    start = bisect_left(partition, first_block, key=_get_last_block)
+    return partition[start : bisect_right(partition, last_block, key=_get_first_block)]
 
 
 def find_records(
-    layers: Mapping[LayerKey, Sequence[ManifestEntry]], kind: RecordKind, first_block: int, last_block: int
+    partitions: Mapping[PartitionKey, Sequence[ManifestEntry]],
+    kind: RecordKind,
+    first_block: int,
+    last_block: int,
 ) -> list[ManifestEntry]:
-    slices = [slice_layer(layer, first_block, last_block) for key, layer in layers.items() if key[0] is kind]
+    slices = [
+        slice_partition(partition, first_block, last_block)
+        for key, partition in partitions.items()
+        if key[0] is kind
+    ]
     slices = [records for records in slices if records]
     if len(slices) == 1:
         return list(slices[0])
@@ -72,15 +81,15 @@ class Snapshot:
     branch_epoch: int
     rollbacks: tuple[RollbackEntry, ...]
     feed_position: FeedPosition
-    layers: Mapping[LayerKey, tuple[ManifestEntry, ...]]
-    """Only layers that cover a source of `definition`."""
-    row_counts: Mapping[LayerKey, Mapping[int, int]]
+    partitions: Mapping[PartitionKey, tuple[ManifestEntry, ...]]
+    """Only partitions that cover a source of `definition`."""
+    row_counts: Mapping[PartitionKey, Mapping[int, int]]
 
     def get_records(
         self, kind: RecordKind, first_block: int = 0, last_block: int = MAX_BLOCK
     ) -> list[ManifestEntry]:
         """Return the records that intersect the range, ordered by first block."""
-        return find_records(self.layers, kind, first_block, last_block)
+        return find_records(self.partitions, kind, first_block, last_block)
 
     def get_ancestor(self, epoch: int) -> int | None:
         """Return the lowest ancestor of the rollbacks after `epoch`, or None if there were none."""
@@ -90,12 +99,12 @@ class Snapshot:
         """Count the rows of `parts`, in the `row_counts` entries that end at or below `last_block`."""
         selected = {part.fingerprint for part in parts}
         total = 0
-        for key, layer in self.layers.items():
+        for key, partition in self.partitions.items():
             kind, sources = key
             if kind is RecordKind.EVENTS:
                 mask = sum(1 << index for index, source in enumerate(sources) if source in selected)
                 total += sum(count for bits, count in self.row_counts[key].items() if bits & mask)
-                for record in slice_layer(layer, last_block + 1, MAX_BLOCK):
+                for record in slice_partition(partition, last_block + 1, MAX_BLOCK):
                     total -= sum(
                         entry.count
                         for entry in record.row_counts

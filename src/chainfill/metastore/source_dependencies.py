@@ -10,7 +10,7 @@ def find_used_fingerprints(state: ChainState) -> set[str]:
 
 
 def find_stored_fingerprints(state: ChainState) -> set[str]:
-    return {fingerprint for _, sources in state.layers for fingerprint in sources if fingerprint}
+    return {fingerprint for _, sources in state.partitions for fingerprint in sources if fingerprint}
 
 
 def find_unused_fingerprints(state: ChainState) -> set[str]:

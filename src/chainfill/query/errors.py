@@ -6,7 +6,7 @@ from chainfill.metastore.manifest import Change
 from chainfill.runtime.errors import ChainfillError
 
 
-class RefusalError(ChainfillError):
+class QueryError(ChainfillError):
     code: ClassVar[str]
     http_status: ClassVar[int]
 
@@ -15,21 +15,21 @@ class RefusalError(ChainfillError):
         self.details = details
 
 
-class InvalidRequestError(RefusalError):
+class InvalidRequestError(QueryError):
     """A parameter is bad or unknown."""
 
     code = "invalid_request"
     http_status = 400
 
 
-class UnknownChainError(RefusalError):
+class UnknownChainError(QueryError):
     """The config has no chain of that name."""
 
     code = "unknown_chain"
     http_status = 404
 
 
-class ReorgError(RefusalError):
+class ReorgError(QueryError):
     """A reorg, a repair, a config change or a restore has changed events that the client has read."""
 
     code = "reorg"
@@ -43,21 +43,21 @@ class ReorgError(RefusalError):
         super().__init__(message, ancestor_block=ancestor_block, reason=reason, resume_cursor=resume_cursor)
 
 
-class IncompleteRangeError(RefusalError):
+class IncompleteRangeError(QueryError):
     """The range reaches past the watermark."""
 
     code = "incomplete_range"
     http_status = 503
 
 
-class StaleHeadError(RefusalError):
+class StaleHeadError(QueryError):
     """The range includes unfinalized blocks that no provider confirmed in time."""
 
     code = "stale_head"
     http_status = 503
 
 
-class UnavailableError(RefusalError):
+class UnavailableError(QueryError):
     """A store cannot be reached, or the server is overloaded."""
 
     code = "unavailable"

@@ -20,7 +20,7 @@ from numpy.typing import NDArray
 from chainfill.metastore.config_changes import list_shared_events
 from chainfill.metastore.coverage import BlockSet, select_sources
 from chainfill.metastore.manifest import ManifestEntry, ObjectBlob, RecordKind
-from chainfill.metastore.snapshot import Snapshot, slice_layer
+from chainfill.metastore.snapshot import Snapshot, slice_partition
 from chainfill.model.config.model import ChainDefinition, Source
 from chainfill.model.matching import ChildSet
 from chainfill.runtime.errors import ChainfillError
@@ -146,7 +146,7 @@ class EventCounter:
 
     def _list_partitions(self, snapshot: Snapshot, last_block: int) -> list[_Partition]:
         """Return the partitions that have records through `last_block`, by ascending row count."""
-        keys = [key for key in snapshot.layers if key[0] is RecordKind.EVENTS]
+        keys = [key for key in snapshot.partitions if key[0] is RecordKind.EVENTS]
         partitions = []
         for key in sorted(keys, key=lambda key: sum(snapshot.row_counts[key].values())):
             bits = {
@@ -154,7 +154,7 @@ class EventCounter:
                 for index, part in enumerate(self._parts.sources)
                 if part.fingerprint in key[1]
             }
-            if records := slice_layer(snapshot.layers[key], 0, last_block):
+            if records := slice_partition(snapshot.partitions[key], 0, last_block):
                 row_mask = sum({1 << bit for bit in bits.values()})
                 partitions.append(_Partition(records, row_mask, sum(1 << index for index in bits)))
         return partitions
@@ -217,7 +217,7 @@ def _list_record_reads(
         overlaps = [
             other._replace(records=records)
             for other in larger
-            if (records := slice_layer(other.records, record.first_block, last_block))
+            if (records := slice_partition(other.records, record.first_block, last_block))
         ]
         read = _RecordRead(record, partition.row_mask, last_block, overlaps)
         if record.row_counts and (overlaps or read.is_straddling):

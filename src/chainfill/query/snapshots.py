@@ -1,4 +1,4 @@
-"""The snapshot layer that every interface reads through.
+"""The snapshots that every interface reads through.
 
 Rules:
 
@@ -34,7 +34,7 @@ from chainfill.query.cursor_checks import (
 from chainfill.query.cursors import Cursor, encode_cursor
 from chainfill.query.errors import (
     IncompleteRangeError,
-    RefusalError,
+    QueryError,
     ReorgError,
     StaleHeadError,
     UnavailableError,
@@ -365,11 +365,11 @@ class ChainReader:
         return pinned
 
     async def wait_until_accepted(self, attempt: Callable[[], ResultT], deadline: float) -> ResultT:
-        """Call `attempt` after each commit until it raises no temporary refusal, or `deadline` passes."""
+        """Call `attempt` after each commit until it raises no temporary error, or `deadline` passes."""
         while True:
             try:
                 return attempt()
-            except RefusalError as error:
+            except QueryError as error:
                 remaining_seconds = deadline - time.monotonic()
                 if error.http_status != UnavailableError.http_status or remaining_seconds <= 0:
                     raise
@@ -387,7 +387,7 @@ class ChainReader:
 
     @contextlib.asynccontextmanager
     async def guard_reads(self) -> AsyncIterator[None]:
-        """Turn object store failures into refusals, and report damaged objects for repair."""
+        """Turn object store failures into query errors, and report damaged objects for repair."""
         try:
             yield
         except (MissingObjectError, CorruptObjectError) as error:

@@ -41,7 +41,7 @@ class FairQueue:
     def check_backlog(self, client: str) -> None:
         """Refuse a request on arrival if its client's queue is not draining.
 
-        A refusal after parsing and queuing costs a third of an answer, which under heavy overload
+        A rejection after parsing and queuing costs a third of an answer, which under heavy overload
         leaves no time for answers.
         """
         queue = self._queues.get(client)

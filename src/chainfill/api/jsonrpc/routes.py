@@ -14,7 +14,7 @@ from chainfill.api.jsonrpc.objects import decode_alternatives, decode_filter_obj
 from chainfill.api.responses import RateLimitedError, create_json_response, encode_in_slices
 from chainfill.metastore.snapshot import Snapshot
 from chainfill.model.logs import LogBatch
-from chainfill.query.errors import IncompleteRangeError, InvalidRequestError, RefusalError, UnavailableError
+from chainfill.query.errors import IncompleteRangeError, InvalidRequestError, QueryError, UnavailableError
 from chainfill.query.filters import EventFilter, build_event_filter
 from chainfill.query.positions import ScanRange
 from chainfill.query.selection import Selection
@@ -51,7 +51,7 @@ class UnknownMethodError(InvalidRequestError):
     code = "unknown_method"
 
 
-_ERROR_CODES: dict[type[RefusalError], int] = {
+_ERROR_CODES: dict[type[QueryError], int] = {
     TooManyResultsError: LIMIT_EXCEEDED,
     RateLimitedError: LIMIT_EXCEEDED,
     UnknownMethodError: METHOD_NOT_FOUND,
@@ -213,14 +213,14 @@ class _Batch:
                     "id": call.id,
                     "result": await self._call_method(index, call),
                 }
-            except RefusalError as error:
-                replies[index] = _create_refusal_reply(call.id, error)
+            except QueryError as error:
+                replies[index] = _create_query_error_reply(call.id, error)
         # The later calls took time, so the earlier results are checked again.
         for index, pinned in self._pinned_ranges.items():
             try:
                 self._chain.reader.check_block(pinned, pinned.last_block)
-            except RefusalError as error:
-                replies[index] = _create_refusal_reply(replies[index]["id"], error)
+            except QueryError as error:
+                replies[index] = _create_query_error_reply(replies[index]["id"], error)
         return list(replies.values())
 
 
@@ -228,7 +228,7 @@ def _create_error_reply(call_id: object, code: int, message: str, **fields: obje
     return {"jsonrpc": "2.0", "id": call_id, "error": {"code": code, "message": message, **fields}}
 
 
-def _create_refusal_reply(call_id: object, error: RefusalError) -> dict[str, object]:
+def _create_query_error_reply(call_id: object, error: QueryError) -> dict[str, object]:
     default_code = INVALID_PARAMS if isinstance(error, InvalidRequestError) else RESOURCE_UNAVAILABLE
     code = _ERROR_CODES.get(type(error), default_code)
     message = (

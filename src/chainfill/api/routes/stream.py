@@ -17,7 +17,7 @@ from chainfill.api.responses import abort_connection, join_json_array, write_wit
 from chainfill.metastore.snapshot import Snapshot
 from chainfill.query.cursor_checks import find_cursor_change
 from chainfill.query.cursors import Cursor, decode_cursor, encode_cursor
-from chainfill.query.errors import InvalidRequestError, RefusalError
+from chainfill.query.errors import InvalidRequestError, QueryError
 from chainfill.query.filters import EventFilter, InvalidFilterError
 from chainfill.query.positions import AFTER_LAST, Position, ScanRange, get_block_end
 from chainfill.query.scan.row_filter import filter_logs
@@ -160,7 +160,7 @@ class _Subscription:
         while not (self._chain.feed.is_closed or self._context.access.is_revoked(self._client)):
             version = self._chain.feed.version
             # Without it, a rollback after a config change is only deeper than needed.
-            with contextlib.suppress(RefusalError):
+            with contextlib.suppress(QueryError):
                 await reader.load_config_changes(self._cursor, self._selection)
             snapshot = reader.select_snapshot(self._selection, self._cursor)
             self._follow_changes(snapshot)
@@ -169,7 +169,7 @@ class _Subscription:
                 continue
             has_advanced = False
             # The cursor stays where it is, and the next update tries again.
-            with contextlib.suppress(RefusalError):
+            with contextlib.suppress(QueryError):
                 has_advanced = await self._advance(snapshot)
             if snapshot.feed_position.epoch == reader.replica.state.feed.epoch:
                 self._add_status_messages(snapshot)

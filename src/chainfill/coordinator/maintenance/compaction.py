@@ -25,8 +25,8 @@ def plan_merge(
         return None
     unfinalized = [
         record
-        for layer in state.layers.values()
-        for record in layer[-UNFINALIZED_RECORD_COUNT:]
+        for partition in state.partitions.values()
+        for record in partition[-UNFINALIZED_RECORD_COUNT:]
         if record.last_block > state.finalized_block and not _has_object(record)
     ]
     merges_unfinalized = (
@@ -46,8 +46,8 @@ def plan_merge(
             return None if is_backfilling else "objects"
         return "inline"
 
-    for layer in state.layers.values():
-        for run in _split_runs(layer, get_group):
+    for partition in state.partitions.values():
+        for run in _split_runs(partition, get_group):
             if _has_object(run[0]):
                 run = _drop_dominant_records(run)
                 if len(run) >= MIN_OBJECT_COUNT:
@@ -73,12 +73,12 @@ def _is_large_inline_run(run: list[ManifestEntry]) -> bool:
 
 
 def _split_runs(
-    layer: list[ManifestEntry], get_group: Callable[[ManifestEntry], str | None]
+    partition: list[ManifestEntry], get_group: Callable[[ManifestEntry], str | None]
 ) -> Iterator[list[ManifestEntry]]:
     """Yield runs of adjacent records of one group that fit in a merged record."""
     run: list[ManifestEntry] = []
     run_group, row_count, entry_count = None, 0, 0
-    for record in layer:
+    for record in partition:
         group = get_group(record)
         if run and (
             group != run_group

@@ -13,7 +13,7 @@ import msgspec
 from chainfill.coordinator.scheduling.permit_server import PermitServer
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.manifest import ManifestEntry, RecordKind
-from chainfill.metastore.snapshot import slice_layer
+from chainfill.metastore.snapshot import slice_partition
 from chainfill.model.config.model import MAX_BLOCK
 from chainfill.protocol import (
     ChainUpdate,
@@ -106,13 +106,13 @@ class WorkerSession:
         )
         ranges = {key: (first, last) for key, (first, last) in ranges.items() if first <= last}
         records: list[ManifestEntry] = []
-        for (kind, sources), layer in state.layers.items():
+        for (kind, sources), partition in state.partitions.items():
             needed = [ranges[key] for key in sources if key in ranges] if kind is RecordKind.CHILDREN else []
             if needed:
                 firsts, lasts = zip(*needed, strict=True)
                 records += (
                     msgspec.structs.replace(record, logs=None, row_counts=())  # Only `children` is read.
-                    for record in slice_layer(layer, min(firsts), max(lasts))
+                    for record in slice_partition(partition, min(firsts), max(lasts))
                 )
         known.frontiers.update((key, last) for key, (_, last) in ranges.items())
         if records or has_changed:

@@ -24,8 +24,8 @@ class PartitionPlanner:
         """`task` has only the records of its range."""
         self._target_bytes = task.encoder.partition_bytes
         curves = []
-        for key, records in task.snapshot.layers.items():
-            mask = SourceMap(key[1], task.snapshot.definition).get_layer_mask(task.event_filter.source_mask)
+        for key, records in task.snapshot.partitions.items():
+            mask = SourceMap(key[1], task.snapshot.definition).get_stored_mask(task.event_filter.source_mask)
             counts = [_count_record_rows(record, mask, task.event_filter) for record in records]
             blocks = [records[0].first_block, *(record.last_block + 1 for record in records)]
             curves.append((blocks, np.cumsum([0, *counts])))

@@ -68,13 +68,13 @@ class Partition(NamedTuple):
 
 def narrow_snapshot(snapshot: Snapshot, first_block: int, last_block: int) -> Snapshot:
     """Keep only what a scan of these blocks needs, since the result is sent to another process."""
-    layers = {
+    partitions = {
         key: records[overlap.start : overlap.stop]
-        for key, records in snapshot.layers.items()
+        for key, records in snapshot.partitions.items()
         if key[0] is RecordKind.EVENTS and (overlap := find_overlap(records, first_block, last_block))
     }
     definition = _remove_addresses(snapshot.definition)
-    return replace(snapshot, definition=definition, layers=layers, row_counts={}, rollbacks=())
+    return replace(snapshot, definition=definition, partitions=partitions, row_counts={}, rollbacks=())
 
 
 def _remove_addresses(definition: ChainDefinition) -> ChainDefinition:

@@ -1,4 +1,4 @@
-"""Finds, lazily and in a scan's order, the row groups of a layer that may hold matching rows."""
+"""Finds, lazily and in a scan's order, the row groups of a partition that may hold matching rows."""
 
 from collections import deque
 from collections.abc import Iterator, Sequence
@@ -56,8 +56,11 @@ class CandidateStream:
             indexes = find_overlap(span.records, *self._blocks)
             if not indexes:
                 return 0
-            if self._clauses and (marks := await span.probe(self._reader, self._clauses)) is not None:
-                self._candidates = span.iterate_candidates(marks, indexes, self._step < 0)
+            if (
+                self._clauses
+                and (row_group_bitmap := await span.probe(self._reader, self._clauses)) is not None
+            ):
+                self._candidates = span.iterate_candidates(row_group_bitmap, indexes, self._step < 0)
                 self.last_probed_record = span.records[indexes[:: self._step][-1]]
                 return 0
             self._unprobed_records.extend(span.records[indexes.start : indexes.stop][:: self._step])
@@ -71,7 +74,9 @@ class CandidateStream:
         else:
             results = await gather_or_cancel(map(self._probe_record, records))
         self._candidates = (
-            (record, marks) for record, marks in zip(records, results, strict=True) if 1 in marks
+            (record, row_group_bitmap)
+            for record, row_group_bitmap in zip(records, results, strict=True)
+            if 1 in row_group_bitmap
         )
         self.last_probed_record = records[-1]
         return count
@@ -82,9 +87,9 @@ class CandidateStream:
             return b"\1" * segment.footer.row_group_count
         if (
             is_segment(record.logs)
-            and (marks := await self._probe_merged_index(record, record.logs)) is not None
+            and (row_group_bitmap := await self._probe_merged_index(record, record.logs)) is not None
         ):
-            return bytes(marks)
+            return bytes(row_group_bitmap)
         return bytes(mark_row_groups(*await self._reader.read_postings(get_logs(record)), self._clauses))
 
     async def _probe_merged_index(self, record: ManifestEntry, blob: ObjectBlob) -> bytearray | None:

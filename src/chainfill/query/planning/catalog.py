@@ -1,4 +1,4 @@
-"""Divides a layer's records into spans, each of which one index probe covers."""
+"""Divides a partition's records into spans, each of which one index probe covers."""
 
 from bisect import bisect_left, bisect_right
 from collections.abc import Mapping, Sequence
@@ -24,13 +24,13 @@ def find_overlap(items: Sequence[ManifestEntry | Span], first_block: int, last_b
 
 
 def _build_spans(
-    layer: Sequence[ManifestEntry], start: int, locations: Mapping[int, RunLocation]
+    partition: Sequence[ManifestEntry], start: int, locations: Mapping[int, RunLocation]
 ) -> dict[Span, int]:
     """Return each span from the record `start` on, with the index after that of its last record."""
     stops: dict[Span, int] = {}
     current = None
-    for index in range(start, len(layer)):
-        record = layer[index]
+    for index in range(start, len(partition)):
+        record = partition[index]
         # A rollback can leave a record whose rows are all void.
         if record.logs is None or (record.has_block_counts and not record.row_counts):
             continue
@@ -43,33 +43,33 @@ def _build_spans(
     return stops
 
 
-class LayerCatalog:
-    """The spans of one version of a layer, under one version of the runs."""
+class PartitionCatalog:
+    """The spans of one version of a partition, under one version of the runs."""
 
     def __init__(
         self,
-        layer: tuple[ManifestEntry, ...],
+        partition: tuple[ManifestEntry, ...],
         locations: Mapping[int, RunLocation],
-        previous: "LayerCatalog | None" = None,
+        previous: "PartitionCatalog | None" = None,
     ) -> None:
-        self.layer = layer
+        self.partition = partition
         self.locations = locations
-        self._layer_stops: dict[Span, int] = {}
+        self._partition_stops: dict[Span, int] = {}
         start = 0
-        # A commit changes the end of a layer, so most spans carry over.
+        # A commit changes the end of a partition, so most spans carry over.
         if previous is not None and previous.locations is locations:
             for span in previous.spans[:-1]:
-                stop = previous._layer_stops[span]
-                if layer[start:stop] != previous.layer[start:stop]:
+                stop = previous._partition_stops[span]
+                if partition[start:stop] != previous.partition[start:stop]:
                     break
-                self._layer_stops[span] = start = stop
+                self._partition_stops[span] = start = stop
         # Of the others, those that come out the same keep what they have cached.
         old_spans = {span.first_block: span for span in previous.spans} if previous else {}
-        for span, stop in _build_spans(layer, start, locations).items():
+        for span, stop in _build_spans(partition, start, locations).items():
             old_span = old_spans.get(span.first_block, span)
             is_same = old_span.records == span.records and old_span.locations == span.locations
-            self._layer_stops[old_span if is_same else span] = stop
-        self.spans: list[Span] = list(self._layer_stops)
+            self._partition_stops[old_span if is_same else span] = stop
+        self.spans: list[Span] = list(self._partition_stops)
 
     @cached_property
     def records(self) -> list[ManifestEntry]:

@@ -70,7 +70,7 @@ def _probe_runs(
     runs: NDArray[np.int64],
     renumbering: NDArray[np.int32],
     keys: NDArray[np.uint32],
-    marks: bytearray,
+    row_group_bitmap: bytearray,
     buffer: NDArray[np.uint32],
 ) -> int:
     """Return the number of entries with the keys, or -1 minus a corrupt run's index."""
@@ -91,7 +91,7 @@ def _probe_runs(
                 for index in range(len(entries)):
                     group = np.uint32(entries[index] - np.uint32(key << 16))
                     if group < group_count and renumbering[first_group + group] >= 0:
-                        marks[renumbering[first_group + group]] = 1
+                        row_group_bitmap[renumbering[first_group + group]] = 1
                         match_count += 1
             if checksum & 0xFFFFFFFF:
                 return -1 - run
@@ -230,9 +230,11 @@ class RunProber:
             self._renumbering[run_starts[run] + first_group :][:count] = np.arange(number, number + count)
             number += count
 
-    def mark_row_groups(self, keys: NDArray[np.uint32], marks: bytearray) -> int:
+    def mark_row_groups(self, keys: NDArray[np.uint32], row_group_bitmap: bytearray) -> int:
         """Set the byte of each row group that has a key, and count the matches. Raises `CorruptRunError`."""
-        count = _probe_runs(self._table, self._renumbering, keys, marks, scratch.slots.view(np.uint32))
+        count = _probe_runs(
+            self._table, self._renumbering, keys, row_group_bitmap, scratch.slots.view(np.uint32)
+        )
         if count < 0:
             raise self.runs[-1 - count]._mark_corrupt()
         return count

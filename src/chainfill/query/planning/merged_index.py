@@ -58,11 +58,11 @@ SnapshotGetter = Callable[[], Snapshot]
 
 
 def list_segments(snapshot: Snapshot) -> list[ObjectBlob]:
-    """Return the segments by layer and block."""
+    """Return the segments by partition and block."""
     return [
         record.logs
-        for _, layer in sorted(snapshot.layers.items())
-        for record in layer
+        for _, partition in sorted(snapshot.partitions.items())
+        for record in partition
         if is_segment(record.logs)
     ]
 
@@ -71,10 +71,14 @@ def summarize_segments(snapshot: Snapshot) -> object:
     """Return a value that changes when a segment is added. Unlike `list_segments`, it takes microseconds."""
     return [
         next(
-            ((index, layer[index]) for index in reversed(range(len(layer))) if is_segment(layer[index].logs)),
+            (
+                (index, partition[index])
+                for index in reversed(range(len(partition)))
+                if is_segment(partition[index].logs)
+            ),
             None,
         )
-        for layer in snapshot.layers.values()
+        for partition in snapshot.partitions.values()
     ]
 
 

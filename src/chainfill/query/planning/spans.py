@@ -1,4 +1,4 @@
-"""Spans: consecutive records of a layer, and the index probe that covers all their row groups.
+"""Spans: consecutive records of a partition, and the index probe that covers all their row groups.
 
 A span numbers its row groups from 0. A probe returns one byte per row group, which is 1 for a candidate.
 """
@@ -24,11 +24,11 @@ INLINE_RECORDS_PER_TIME_SLICE = 16
 MIN_MERGED_ROW_GROUPS = MAX_ROW_GROUPS // 2
 PROBES_PER_TIME_SLICE = 256
 MIN_CACHED_MATCHES = 4096
-"""The marks of keys in this many row groups are cached: those of sources, events and busy pools."""
+"""The bitmaps of keys in this many row groups are cached: those of sources, events and busy pools."""
 CLAUSE_CACHE_BYTES = 2 << 20
 
 Candidate = tuple[ManifestEntry, bytes]
-"""A record and the marks of its row groups."""
+"""A record and the bitmap of its candidate row groups."""
 
 
 def get_logs(record: ManifestEntry) -> Blob:
@@ -57,14 +57,16 @@ class Span:
         """Mark the row groups that have a key of every clause. None if each record must be probed."""
         return None
 
-    def iterate_candidates(self, marks: bytearray, indexes: range, descending: bool) -> Iterator[Candidate]:
+    def iterate_candidates(
+        self, row_group_bitmap: bytearray, indexes: range, descending: bool
+    ) -> Iterator[Candidate]:
         """Yield those of the records at `indexes` that have a marked row group."""
         bounds = self._group_bounds
         start, stop = bounds[indexes.start], bounds[indexes.stop]
-        find_mark = marks.rfind if descending else marks.find
+        find_mark = row_group_bitmap.rfind if descending else row_group_bitmap.find
         while (group := find_mark(1, start, stop)) >= 0:
             index = bisect_right(bounds, group) - 1
-            yield self.records[index], bytes(marks[bounds[index] : bounds[index + 1]])
+            yield self.records[index], bytes(row_group_bitmap[bounds[index] : bounds[index + 1]])
             start, stop = (start, bounds[index]) if descending else (bounds[index + 1], stop)
 
 
@@ -98,7 +100,7 @@ class MergedSpan(Span):
     def __init__(self, first_block: int) -> None:
         super().__init__(first_block)
         self._common_clauses: LruCache[NDArray[np.uint8]] = LruCache(CLAUSE_CACHE_BYTES)
-        """Marks as bits, by keys."""
+        """Packed bitmaps, by keys."""
 
     def can_append(self, location: RunLocation | None) -> bool:
         assert location is not None
@@ -116,27 +118,27 @@ class MergedSpan(Span):
 
     async def probe(self, reader: SegmentReader, clauses: Sequence[Clause]) -> bytearray | None:
         try:
-            marks = await self._probe_clause(clauses[0])
+            row_group_bitmap = await self._probe_clause(clauses[0])
             for clause in clauses[1:]:
-                if 1 not in marks:
+                if 1 not in row_group_bitmap:
                     break
-                array = np.frombuffer(marks, np.uint8)
+                array = np.frombuffer(row_group_bitmap, np.uint8)
                 array &= np.frombuffer(await self._probe_clause(clause), np.uint8)
         except CorruptRunError:
             return None
-        return marks
+        return row_group_bitmap
 
     async def _probe_clause(self, clause: Clause) -> bytearray:
         keys, cache_key = clause.keys, clause.keys.tobytes()
         if (bits := self._common_clauses.get(cache_key)) is not None:
             return bytearray(np.unpackbits(bits, count=self._group_bounds[-1]).data)
-        marks, match_count = bytearray(self._group_bounds[-1]), 0
+        row_group_bitmap, match_count = bytearray(self._group_bounds[-1]), 0
         step = PROBES_PER_TIME_SLICE // len(self._prober.runs) + 1
         for start in range(0, len(keys), step):
             if start:
                 await asyncio.sleep(0)
-            match_count += self._prober.mark_row_groups(keys[start : start + step], marks)
+            match_count += self._prober.mark_row_groups(keys[start : start + step], row_group_bitmap)
         if match_count >= MIN_CACHED_MATCHES:
-            bits = np.packbits(np.frombuffer(marks, np.uint8))
+            bits = np.packbits(np.frombuffer(row_group_bitmap, np.uint8))
             self._common_clauses.put(cache_key, bits, bits.nbytes + len(cache_key))
-        return marks
+        return row_group_bitmap

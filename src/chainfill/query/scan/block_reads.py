@@ -1,4 +1,4 @@
-"""Reads given blocks from a layer, without an index."""
+"""Reads given blocks from a partition, without an index."""
 
 import asyncio
 
@@ -6,9 +6,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from chainfill.model.logs import LogBatch
-from chainfill.query.planning.catalog import LayerCatalog, find_overlap
+from chainfill.query.planning.catalog import PartitionCatalog, find_overlap
 from chainfill.query.planning.spans import get_logs
-from chainfill.query.scan.layer_scan import (
+from chainfill.query.scan.partition_scan import (
     MAX_BATCH_DATA_BYTES,
     MAX_PREFETCHED_ROW_GROUPS,
     ROW_GROUPS_PER_CALL,
@@ -33,7 +33,7 @@ async def _read_segment_blocks(
         for index, group in enumerate(groups)
         if len(_select_blocks(blocks, group.first_block, group.last_block))
     ]
-    marks = np.isin(np.arange(len(groups)), indexes).tobytes()
+    row_group_bitmap = np.isin(np.arange(len(groups)), indexes).tobytes()
     prefetched: dict[int, bytes] = {}
 
     async def fetch_row_group(index: int) -> bytes:
@@ -48,7 +48,7 @@ async def _read_segment_blocks(
         decoder.start_batch(MAX_ROW_GROUP_ROWS, MAX_BATCH_DATA_BYTES)
         while not is_finished and not decoder.is_full:
             is_finished = await read_rows(
-                reader, decoder, segment, marks, bounds, ROW_GROUPS_PER_CALL, fetch_row_group
+                reader, decoder, segment, row_group_bitmap, bounds, ROW_GROUPS_PER_CALL, fetch_row_group
             )
             await asyncio.sleep(0)
         logs = decoder.take_batch()
@@ -58,12 +58,12 @@ async def _read_segment_blocks(
 
 async def read_blocks(
     reader: SegmentReader,
-    catalog: LayerCatalog,
+    catalog: PartitionCatalog,
     sources: SourceMap,
     blocks: NDArray[np.int64],
 ) -> LogBatch:
-    """Return the layer's rows that are in the sorted, non-empty `blocks`."""
-    decoder = RowDecoder((), sources.layer_mask)
+    """Return the partition's rows that are in the sorted, non-empty `blocks`."""
+    decoder = RowDecoder((), sources.stored_mask)
     batches = []
     records = catalog.records
     position = 0

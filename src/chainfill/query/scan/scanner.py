@@ -1,7 +1,7 @@
 """Filtered, ordered scans of a snapshot.
 
-Each layer is scanned by itself, through its indexes. The layers' rows are merged up to the position
-that all of them have passed, which joins the copies of a log that several layers hold.
+Each partition is scanned by itself, through its indexes. The partitions' rows are merged up to the position
+that all of them have passed, which joins the copies of a log that several partitions hold.
 """
 
 import asyncio
@@ -13,15 +13,15 @@ import numpy as np
 from numpy.typing import NDArray
 
 from chainfill.metastore.manifest import RecordKind
-from chainfill.metastore.snapshot import LayerKey, Snapshot
+from chainfill.metastore.snapshot import PartitionKey, Snapshot
 from chainfill.model.logs import LogBatch
 from chainfill.query.filters import EventFilter
-from chainfill.query.planning.catalog import LayerCatalog
+from chainfill.query.planning.catalog import PartitionCatalog
 from chainfill.query.planning.merged_index import POLL_INTERVAL_SECONDS, MergedIndex
 from chainfill.query.planning.spans import InlineSpan
 from chainfill.query.positions import Position, ScanRange, get_position, reverse_logs
 from chainfill.query.scan.block_reads import read_blocks
-from chainfill.query.scan.layer_scan import NO_LOGS, READ_COST, LayerScan
+from chainfill.query.scan.partition_scan import NO_LOGS, READ_COST, PartitionScan
 from chainfill.query.scan.source_map import SourceMap
 from chainfill.storage import BlobStore
 from chainfill.storage.reader import SegmentReader
@@ -42,8 +42,8 @@ class Page(NamedTuple):
     """`after` for the next page, or None if the range is exhausted. The budget can make a page short."""
 
 
-class Layer(NamedTuple):
-    catalog: LayerCatalog
+class RecordPartition(NamedTuple):
+    catalog: PartitionCatalog
     sources: SourceMap
 
 
@@ -59,15 +59,15 @@ class _MergedScan:
         self,
         reader: SegmentReader,
         index: MergedIndex,
-        layers: Sequence[Layer],
+        partitions: Sequence[RecordPartition],
         event_filter: EventFilter,
         scan_range: ScanRange,
     ) -> None:
         self._range = scan_range
         self._scans = [
-            LayerScan(reader, index, *layer, event_filter, scan_range)
-            for layer in layers
-            if layer.sources.source_mask & event_filter.source_mask
+            PartitionScan(reader, index, *partition, event_filter, scan_range)
+            for partition in partitions
+            if partition.sources.source_mask & event_filter.source_mask
         ]
 
     @property
@@ -88,7 +88,7 @@ class _MergedScan:
         return progress[:3] < after[:3] if self._range.descending else progress[:3] > after[:3]
 
     async def read_batch(self, row_target: int, cost_limit: int) -> LogBatch:
-        """Advance the layer that is furthest behind. The result may be empty, or exceed `row_target`."""
+        """Advance the partition that is furthest behind. The result may be empty, or exceed `row_target`."""
         progress = self.progress
         scan = next(scan for scan in self._scans if scan.progress == progress)
         await scan.advance(row_target, cost_limit - self.cost + scan.cost)
@@ -106,8 +106,8 @@ class Scanner:
     def __init__(self, blobs: BlobStore) -> None:
         self._reader = SegmentReader(blobs)
         self._indexes: dict[str, MergedIndex] = {}
-        self._catalogs: dict[tuple[str, LayerKey], LayerCatalog] = {}
-        self._source_maps: dict[tuple[tuple[str, str], LayerKey], SourceMap] = {}
+        self._catalogs: dict[tuple[str, PartitionKey], PartitionCatalog] = {}
+        self._source_maps: dict[tuple[tuple[str, str], PartitionKey], SourceMap] = {}
 
     async def read_page(
         self,
@@ -156,14 +156,14 @@ class Scanner:
 
     async def read_blocks(self, snapshot: Snapshot, kind: RecordKind, blocks: NDArray[np.int64]) -> LogBatch:
         """Return all rows of the sorted, non-empty `blocks`, in ascending order."""
-        layers = self._get_layers(snapshot, kind, int(blocks[0]), int(blocks[-1]))
-        batches = [await read_blocks(self._reader, *layer, blocks) for layer in layers]
+        partitions = self._get_partitions(snapshot, kind, int(blocks[0]), int(blocks[-1]))
+        batches = [await read_blocks(self._reader, *partition, blocks) for partition in partitions]
         return LogBatch.concatenate(batches).sort_unique()
 
     async def index_inline_records(self, snapshot: Snapshot) -> None:
         """Do what the next lookup would otherwise do first: about 1 ms of work for each new record."""
-        for layer in self._get_layers(snapshot, RecordKind.EVENTS, 0, snapshot.watermark or 0):
-            for span in layer.catalog.spans:
+        for partition in self._get_partitions(snapshot, RecordKind.EVENTS, 0, snapshot.watermark or 0):
+            for span in partition.catalog.spans:
                 if isinstance(span, InlineSpan):
                     await span.read_postings(self._reader)
 
@@ -182,7 +182,7 @@ class Scanner:
                 # A catalog keeps its runs open, and with them the disk space of those that were deleted.
                 for key, catalog in self._catalogs.items():
                     if catalog.locations is not (locations := self._indexes[key[0]].locations):
-                        self._catalogs[key] = LayerCatalog(catalog.layer, locations, catalog)
+                        self._catalogs[key] = PartitionCatalog(catalog.partition, locations, catalog)
                 await asyncio.sleep(0 if has_worked else POLL_INTERVAL_SECONDS)
 
     def get_index(self, snapshot: Snapshot) -> MergedIndex:
@@ -201,16 +201,16 @@ class Scanner:
                 f"but snapshot has {snapshot.definition.version}"
             )
         scan_range = scan_range.narrow_blocks()
-        layers = self._get_layers(snapshot, kind, scan_range.first_block, scan_range.last_block)
-        return _MergedScan(self._reader, self.get_index(snapshot), layers, event_filter, scan_range)
+        partitions = self._get_partitions(snapshot, kind, scan_range.first_block, scan_range.last_block)
+        return _MergedScan(self._reader, self.get_index(snapshot), partitions, event_filter, scan_range)
 
-    def _get_layers(
+    def _get_partitions(
         self, snapshot: Snapshot, kind: RecordKind, first_block: int, last_block: int
-    ) -> list[Layer]:
+    ) -> list[RecordPartition]:
         definition = snapshot.definition
         locations = self.get_index(snapshot).locations
-        layers = []
-        for key, records in snapshot.layers.items():
+        partitions = []
+        for key, records in snapshot.partitions.items():
             if (
                 key[0] is not kind
                 or records[-1].last_block < first_block
@@ -218,9 +218,9 @@ class Scanner:
             ):
                 continue
             catalog = self._catalogs.get((definition.key, key))
-            if catalog is None or catalog.layer is not records or catalog.locations is not locations:
-                catalog = self._catalogs[definition.key, key] = LayerCatalog(records, locations, catalog)
+            if catalog is None or catalog.partition is not records or catalog.locations is not locations:
+                catalog = self._catalogs[definition.key, key] = PartitionCatalog(records, locations, catalog)
             if (definition.cache_key, key) not in self._source_maps:
                 self._source_maps[definition.cache_key, key] = SourceMap(key[1], definition)
-            layers.append(Layer(catalog, self._source_maps[definition.cache_key, key]))
-        return layers
+            partitions.append(RecordPartition(catalog, self._source_maps[definition.cache_key, key]))
+        return partitions

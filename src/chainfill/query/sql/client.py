@@ -51,11 +51,11 @@ def list_query_messages(query: str, chains: Sequence[messages.ChainInput]) -> It
     inputs = []
     for chain in chains:
         snapshot = narrow_snapshot(chain.snapshot, 0, chain.last_block or 0)
-        for key, records in snapshot.layers.items():
+        for key, records in snapshot.partitions.items():
             for start in range(0, len(records), RECORDS_PER_MESSAGE):
                 chunk = records[start : start + RECORDS_PER_MESSAGE]
-                yield messages.LayerRecords(snapshot.definition.name, key, chunk)
-        inputs.append(msgspec.structs.replace(chain, snapshot=replace(snapshot, layers={})))
+                yield messages.PartitionRecords(snapshot.definition.name, key, chunk)
+        inputs.append(msgspec.structs.replace(chain, snapshot=replace(snapshot, partitions={})))
     yield messages.QueryRequest(query, inputs)
 
 

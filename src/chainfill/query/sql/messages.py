@@ -3,7 +3,7 @@
 from msgspec import Struct
 
 from chainfill.metastore.manifest import ManifestEntry
-from chainfill.metastore.snapshot import LayerKey, Snapshot
+from chainfill.metastore.snapshot import PartitionKey, Snapshot
 
 MAX_CONCURRENT_QUERIES = 2
 """Per API process."""
@@ -24,17 +24,17 @@ class References(Struct, tag=True):
     reads_catalog: bool
 
 
-class LayerRecords(Struct, tag=True):
-    """The next records of a layer."""
+class PartitionRecords(Struct, tag=True):
+    """The next records of a partition."""
 
     chain: str
-    key: LayerKey
+    key: PartitionKey
     records: tuple[ManifestEntry, ...]
 
 
 class ChainInput(Struct):
     snapshot: Snapshot
-    """Without its layers, which `LayerRecords` has sent."""
+    """Without its partitions, which `PartitionRecords` has sent."""
     last_block: int | None
     """None if the query only describes the tables."""
     table_names: list[str]
@@ -67,5 +67,5 @@ class StoreFailure(Struct, tag=True):
     is_damaged: bool
 
 
-Request = ReferencesRequest | LayerRecords | QueryRequest
+Request = ReferencesRequest | PartitionRecords | QueryRequest
 Reply = References | Result | QueryFailure | StoreFailure

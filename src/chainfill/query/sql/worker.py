@@ -14,7 +14,7 @@ import duckdb
 import msgspec
 
 from chainfill.metastore.manifest import ManifestEntry
-from chainfill.metastore.snapshot import LayerKey
+from chainfill.metastore.snapshot import PartitionKey
 from chainfill.model.config.model import ApiConfig
 from chainfill.query.bulk.dispatcher import WorkerChannel, exit_on_hangup
 from chainfill.query.bulk.frames import receive_frame, send_frame
@@ -61,15 +61,19 @@ def _answer_connection(connection: socket.socket, engine: QueryEngine, group: Sc
 
 def _receive_request(connection: socket.socket) -> messages.ReferencesRequest | messages.QueryRequest:
     """Return the request, with the records that preceded it in its snapshots."""
-    records: dict[str, dict[LayerKey, list[ManifestEntry]]] = defaultdict(lambda: defaultdict(list))
-    while isinstance(message := _request_decoder.decode(receive_frame(connection)), messages.LayerRecords):
+    records: dict[str, dict[PartitionKey, list[ManifestEntry]]] = defaultdict(lambda: defaultdict(list))
+    while isinstance(
+        message := _request_decoder.decode(receive_frame(connection)), messages.PartitionRecords
+    ):
         records[message.chain][message.key] += message.records
     if isinstance(message, messages.ReferencesRequest):
         return message
     request: messages.QueryRequest = message
     for chain in request.chains:
-        layers = {key: tuple(layer) for key, layer in records[chain.snapshot.definition.name].items()}
-        chain.snapshot = replace(chain.snapshot, layers=layers)
+        partitions = {
+            key: tuple(partition) for key, partition in records[chain.snapshot.definition.name].items()
+        }
+        chain.snapshot = replace(chain.snapshot, partitions=partitions)
     return request
 
 

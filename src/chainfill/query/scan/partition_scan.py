@@ -1,4 +1,4 @@
-"""Scans one layer: records with the same sources, which therefore never overlap."""
+"""Scans one partition: records with the same sources, which therefore never overlap."""
 
 import asyncio
 import math
@@ -14,7 +14,7 @@ from chainfill.metastore.manifest import ManifestEntry
 from chainfill.model.logs import LogBatch
 from chainfill.query.filters import EventFilter
 from chainfill.query.planning.candidates import CandidateStream
-from chainfill.query.planning.catalog import LayerCatalog, find_overlap
+from chainfill.query.planning.catalog import PartitionCatalog, find_overlap
 from chainfill.query.planning.merged_index import MergedIndex
 from chainfill.query.planning.spans import Candidate, get_logs
 from chainfill.query.positions import Position, ScanRange, count_rows_through, get_block_end, get_block_start
@@ -41,7 +41,7 @@ _get_first_timestamp = attrgetter("first_timestamp")
 
 
 def _narrow_by_time(
-    catalog: LayerCatalog, event_filter: EventFilter, first_block: int, last_block: int
+    catalog: PartitionCatalog, event_filter: EventFilter, first_block: int, last_block: int
 ) -> tuple[int, int]:
     """Return the blocks of the records that can have rows within the filter's time bounds."""
     if overlap := find_overlap(catalog.untimed_records, first_block, last_block):
@@ -59,12 +59,12 @@ def _narrow_by_time(
     return first_block, last_block
 
 
-class LayerScan:
+class PartitionScan:
     def __init__(
         self,
         reader: SegmentReader,
         index: MergedIndex,
-        catalog: LayerCatalog,
+        catalog: PartitionCatalog,
         sources: SourceMap,
         event_filter: EventFilter,
         scan_range: ScanRange,
@@ -78,16 +78,16 @@ class LayerScan:
             blocks = _narrow_by_time(catalog, event_filter, *blocks)
         self._first_block, self._last_block = blocks
 
-        layer_mask = sources.get_layer_mask(event_filter.source_mask)
+        stored_mask = sources.get_stored_mask(event_filter.source_mask)
         clauses = event_filter.clauses
-        if layer_mask != sources.layer_mask and (event_filter.event_tests is None or len(clauses) < 2):
-            clauses = (*clauses, Clause.from_source_mask(layer_mask))
+        if stored_mask != sources.stored_mask and (event_filter.event_tests is None or len(clauses) < 2):
+            clauses = (*clauses, Clause.from_source_mask(stored_mask))
         self._candidates = CandidateStream(reader, index, catalog.spans, clauses, blocks, self._descending)
         after, times = (
             scan_range.after[:3] if scan_range.after else None,
             (event_filter.from_time, event_filter.to_time),
         )
-        self._decoder = RowDecoder(event_filter.clauses, layer_mask, self._descending, after, times)
+        self._decoder = RowDecoder(event_filter.clauses, stored_mask, self._descending, after, times)
         self._candidate: Candidate | None = None
         self._prefetched: dict[tuple[str, int], bytes] = {}
         self._probed_segment_count = 0
@@ -138,11 +138,13 @@ class LayerScan:
                 await asyncio.sleep(0)
                 slice_end = time.monotonic() + TIME_SLICE
             if candidate := self._candidate or candidates.pop():
-                record, marks = candidate
+                record, row_group_bitmap = candidate
                 segment = reader.open_local_segment(get_logs(record)) or await self._fetch_segment(candidate)
                 group_count = max(1, min((cost_limit - self.cost) // READ_COST, ROW_GROUPS_PER_CALL))
                 blocks, fetch = self._get_blocks(record), partial(self._fetch_row_group, candidate)
-                is_finished = await read_rows(reader, decoder, segment, marks, blocks, group_count, fetch)
+                is_finished = await read_rows(
+                    reader, decoder, segment, row_group_bitmap, blocks, group_count, fetch
+                )
                 self._candidate = None if is_finished else candidate
                 if decoder.is_full or self.cost >= cost_limit:
                     return Position(*decoder.position)
@@ -170,12 +172,12 @@ class LayerScan:
 
     def _count_prefetched_row_groups(self, candidate: Candidate) -> int:
         """Estimate how many row groups the rest of the batch needs."""
-        decoder, marks = self._decoder, candidate[1]
+        decoder, row_group_bitmap = self._decoder, candidate[1]
         if decoder.total_group_count:
             rows_per_group = max(1, decoder.total_row_count / decoder.total_group_count)
         elif self._filter.clauses:
             # The mean of a Poisson distribution, without its zeros, that marks this share of the row groups.
-            share = marks.count(1) / (len(marks) + 1)
+            share = row_group_bitmap.count(1) / (len(row_group_bitmap) + 1)
             rows_per_group = -math.log(1 - share) / share
         else:
             rows_per_group = ROW_GROUP_ROWS
@@ -191,9 +193,11 @@ class LayerScan:
             self._prefetched = {}
             missing_count = self._count_prefetched_row_groups(candidate)
             downloads = []
-            for record, marks in (candidate, *self._candidates.peek(missing_count - 1)):
+            for record, row_group_bitmap in (candidate, *self._candidates.peek(missing_count - 1)):
                 indexes = (
-                    np.frombuffer(marks, np.uint8).nonzero()[0].tolist()[:: -1 if self._descending else 1]
+                    np.frombuffer(row_group_bitmap, np.uint8)
+                    .nonzero()[0]
+                    .tolist()[:: -1 if self._descending else 1]
                 )
                 indexes = indexes[indexes.index(index) if record is candidate[0] else 0 :][:missing_count]
                 missing_count -= len(indexes)
