@@ -18,6 +18,8 @@ FAILURES = {
     "null": "null",
 }
 
+pytestmark = pytest.mark.xdist_group("finality")
+
 
 @pytest.fixture(scope="module")
 def deployment(module_testbed):

@@ -1,7 +1,9 @@
 """Chains with skipped block numbers, without block 0, or with parent hashes that do not link."""
 
 import pytest
+from typer.testing import CliRunner
 
+from chainfill.cli.main import app
 from tests.harness.irregular_chain import (
     ZERO_HASH,
     IrregularChain,
@@ -14,6 +16,8 @@ from tests.harness.scripted_chain import compute_hash
 SKIP_ANSWERS = ["error", "null", "previous", "next"]
 # Among them are the finality depth, the first checkpoint, the end of a chunk and a long run.
 SKIPPED = frozenset({2_980, 2_468, 999, *range(1_900, 2_100), 2_990, 2_991, 3_003, *range(3_010, 3_050)})
+
+pytestmark = pytest.mark.xdist_group("irregular_headers")
 
 
 @pytest.fixture(scope="module")
@@ -47,6 +51,15 @@ def test_skipped_numbers_are_followed_and_reorgs_create_and_fill_them(deployment
     chain.replace_branch(3_058, 3_061, skipped_blocks=SKIPPED | {3_060})
     assert assert_follows_chain(indexer, name, chain)["branch_epoch"] == 2
     assert chain.list_event_keys()[-1][0] == 3_059
+
+
+@pytest.mark.parametrize("name", SKIP_ANSWERS)
+def test_verify_passes_over_skipped_numbers(deployment, name):
+    indexer = deployment[0]
+    indexer.wait_for_watermark(2_200, chain=name)
+    arguments = ["verify", str(indexer.config_path), "--url", indexer.api.url, "--chain", name]
+    result = CliRunner().invoke(app, [*arguments, "--from-block=1890", "--to-block=2109"])
+    assert result.stdout == f"{name}: 0 differences in 4 events of 220 blocks.\n"
 
 
 @pytest.mark.parametrize(("name", "end_block"), [("ended", 2_000), ("ending", 3_003)])

@@ -53,6 +53,9 @@ def wait_for_network_stall(indexer, name):
     )
 
 
+pytestmark = pytest.mark.xdist_group("wrong_network")
+
+
 @pytest.fixture(scope="module")
 def deployment(module_testbed):
     others = {name: start_other_network(module_testbed, name) for name in OTHER_NETWORKS}
