@@ -53,7 +53,8 @@ def sample_head(indexer: Indexer, chain: SimulatorClient, seconds: float) -> str
         method: round(count / seconds, 2) for method, count in counters["calls_by_method"].items() if count
     }
     return (
-        f"{counters['calls'] / seconds:.2f} calls/s {rates}; delay {median:.2f} s (median), {p99:.2f} s (p99); "
+        f"{counters['calls'] / seconds:.2f} calls/s {rates}; "
+        f"delay {median:.2f} s (median), {p99:.2f} s (p99); "
         f"{sum(read.result() is None for read in reads)} of {len(reads)} reads refused"
     )
 

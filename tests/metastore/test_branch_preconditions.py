@@ -54,7 +54,7 @@ DEEP_REORG = Reorg(build_block(4_488), "reorg", 0, is_chain_id_checked=True)
         (Reorg(build_block(5_000), "reorg", 0), "allowed"),
         (Reorg(build_block(5_010), "reorg", 0), "not below the tip"),
         (Reorg(BlockId(5_005, bytes(32)), "reorg", 0), "not on the stored branch"),
-        (Reorg(build_block(4_999), "reorg", 0), "check of the chain id"),
+        (Reorg(build_block(4_488), "reorg", 0), "check of the chain id"),
         (DEEP_REORG, "allowed"),
         (replace(DEEP_REORG, disagreeing_endpoints=("b",), is_accepted=True), "which b still has"),
         (replace(DEEP_REORG, ancestor=build_block(3_000)), "accept-reorg"),

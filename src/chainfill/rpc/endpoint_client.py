@@ -76,6 +76,8 @@ class EndpointClient:
         """Logs that trail a new header say nothing about finalized ranges, so the pool is not told."""
         self.has_served_receipts = False
         self.peak_counts = PeakCounts()
+        self._first_header_failures: dict[int, Failure] = {}
+        """By signature."""
         self._header_failure_signatures: set[int] = set()
         """Of the errors that were not about a skipped block number."""
         self.sources = chain.definition.sources
@@ -246,6 +248,8 @@ class EndpointClient:
             failure is not None
             and failure.outcome is Outcome.UNKNOWN_ERROR
             and failure.signature not in self._header_failure_signatures
+            # The first one does count, since it may be a rate limit.
+            and self._first_header_failures.setdefault(failure.signature, failure) is not failure
         )
 
     async def _request_headers(self, blocks: Sequence[BlockReference]) -> list[CallResult]:
