@@ -1,22 +1,29 @@
 """What cursors, anchors and streams learn from the change feed."""
 
 import base64
+import json
 
+import aiohttp
 import msgspec
+import pytest
 
 from chainfill.metastore.manifest import (
     Change,
     ChangeReason,
     PublishChanges,
     RecordKind,
+    RemoveRecords,
     Rollback,
     SetFinalized,
 )
 from chainfill.metastore.stored_config import apply_config
+from chainfill.query.scan.scanner import Scanner
 from tests.api.deployment import CONFIG_KEY
 from tests.api.scripted_leader import (
+    FACTORY_BIT,
     POOL_A,
     POOL_B,
+    POOL_BIT,
     SWAP_TOPIC,
     TOKEN,
     TOKEN_BIT,
@@ -117,3 +124,45 @@ async def test_anchored_request_is_never_answered_under_a_pending_config(deploym
     assert (await server.get("events", **filters, **anchor))["config_version"] == active_version
     error = await server.get_error("events", 503, source="Token", timeout=0, **filters, **anchor)
     assert error["code"] == "incomplete_range"
+
+
+def run_during_export(monkeypatch, action):
+    """Make the next scan stop after its first batch, of block 2 alone, until `action` is done."""
+    scan = Scanner.scan
+
+    async def scan_with_pause(scanner, snapshot, event_filter, scan_range):
+        monkeypatch.setattr(Scanner, "scan", scan)
+        async for logs in scan(scanner, snapshot, event_filter, scan_range._replace(last_block=2)):
+            yield logs
+        await action()
+        async for logs in scan(scanner, snapshot, event_filter, scan_range._replace(first_block=3)):
+            yield logs
+
+    monkeypatch.setattr(Scanner, "scan", scan_with_pause)
+
+
+async def test_export_continues_when_a_replaced_object_is_deleted(deployment, server, leader, monkeypatch):
+    async def replace_object():
+        [record] = leader.state.get_records(RecordKind.EVENTS, 50, 100)
+        await leader.commit(RemoveRecords((record.id,)))
+        await leader.save_blocks(50, 100, FACTORY_BIT)
+        [children] = leader.state.get_records(RecordKind.CHILDREN, 50, 100)
+        await leader.commit(RemoveRecords((children.id,)))
+        await leader.save_blocks(50, 100, POOL_BIT)
+        await server.get("")
+        (deployment.objects.path / record.logs.key).unlink()
+
+    run_during_export(monkeypatch, replace_object)
+    async with server.request("events", format="ndjson") as response:
+        assert list(map(json.loads, (await response.read()).splitlines())) == leader.list_events()
+
+
+async def test_export_is_aborted_by_a_repair_of_rows_that_it_has_sent(server, leader, monkeypatch):
+    async def repair_sent_rows():
+        await leader.commit(PublishChanges((Change(ChangeReason.REPAIR, 1, 2),)))
+        await server.wait_for_status(branch_epoch=1)
+
+    run_during_export(monkeypatch, repair_sent_rows)
+    with pytest.raises(aiohttp.ClientError):
+        async with server.request("events", format="ndjson") as response:
+            await response.read()

@@ -21,8 +21,9 @@ PING, RENAMED_PING, PONG = "Ping(address indexed to)", "Ping(address indexed rec
 
 
 class Consumer:
-    def __init__(self, indexer, **filters):
+    def __init__(self, indexer, resource="events", **filters):
         self._indexer = indexer
+        self._resource = resource
         self._filters = filters | {"timeout": 30}
         self._events, self._cursor = [], None
         self.poll_events()
@@ -32,17 +33,16 @@ class Consumer:
         rollbacks, page = [], None
         while page is None or page["next_cursor"]:
             try:
-                page = self._indexer.api.get("events", cursor=self._cursor, **self._filters)
-                self._events += map(strip_finalized_label, page["events"])
+                page = self._indexer.api.get(self._resource, cursor=self._cursor, **self._filters)
+                self._events += map(strip_finalized_label, page[self._resource])
                 self._cursor = page["next_cursor"] or page["poll_cursor"]
             except HttpError as error:
                 assert error.code == "reorg", error
                 ancestor, self._cursor = error.details["ancestor_block"], error.details["resume_cursor"]
                 self._events = [event for event in self._events if event["block_number"] <= ancestor]
                 rollbacks.append((error.details["reason"], ancestor))
-        assert self._events == list(
-            map(strip_finalized_label, self._indexer.api.list_events(**self._filters))
-        )
+        expected = self._indexer.api.get(self._resource, limit=10_000, **self._filters)[self._resource]
+        assert self._events == list(map(strip_finalized_label, expected))
         return rollbacks
 
 
@@ -87,6 +87,37 @@ def test_config_change_rolls_a_cursor_back_to_its_first_changed_event(testbed):
 
         expected = [[("config", block)] if block else [] for block in expected_ancestors]
         assert [consumer.poll_events() for consumer in consumers] == expected, options
+
+
+def test_cursors_follow_children_through_config_changes_and_a_repair(testbed):
+    def format_sources(factories, events=(PING,)):
+        rule = '{ source = "Factory", event = "Created", parameter = "child" }'
+        factory = format_source("Factory", factories, ["Created(address indexed child)"])
+        return f"{format_source()}{factory}[sources.Child]\nevents = {list(events)}\nfactories = [{rule}]\n"
+
+    def poll_all():
+        return [consumer.poll_events() for consumer in consumers]
+
+    factories = [build_address("old factory"), build_address("new factory")]
+    chain, indexer = start_indexer(testbed, format_sources(factories[:1]))
+    consumers = [
+        Consumer(indexer, "children"),
+        Consumer(indexer, source="Child"),
+        Consumer(indexer, source="Token"),
+    ]
+    chain.add_log(200, build_log(factories[1], "Created(address)", [SECOND]))
+
+    apply_config(testbed, indexer, chain.format_config("main") + format_sources(factories), "--wait")
+    assert poll_all() == [[("config", 199)], [("config", 302)], []]
+
+    chain.add_log(400, build_log(factories[0], "Created(address)", [FIRST]))
+    assert run_repair(indexer, "main", 400, 400).returncode == 0
+    assert poll_all() == [[("repair", 399)], [("repair", 399)], []]
+
+    apply_config(
+        testbed, indexer, chain.format_config("main") + format_sources(factories, [PING, PONG]), "--wait"
+    )
+    assert poll_all() == [[], [("config", 454)], []]
 
 
 def test_repair_after_apply_reaches_consumers_and_keeps_the_watermark(testbed):
