@@ -32,6 +32,7 @@ def deployment(module_testbed):
     young = {"first_block": 2_950, "finalized_answer": "invalid block tag"}
     chains["young"] = IrregularChain(**young, start_block=2_950)
     chains["pruned"] = IrregularChain(**young, start_block=2_950, is_pruned=True)
+    chains["late"] = IrregularChain(first_block=2_700, start_block=2_700, finalized_answer=0)
     chains["unlinked"] = IrregularChain(parent_hashes={2_995: compute_hash("a"), 3_004: compute_hash("b")})
     chains["never"] = IrregularChain(parent_hashes={number: compute_hash(number) for number in range(4_000)})
     chains["zero"] = IrregularChain(parent_hashes=dict.fromkeys(range(4_000), ZERO_HASH))
@@ -72,7 +73,7 @@ def test_end_block_may_be_skipped(deployment, name, end_block):
     assert list_event_keys(indexer, name, "latest") == expected
 
 
-@pytest.mark.parametrize("name", ["young", "pruned", "unlinked", "never", "zero"])
+@pytest.mark.parametrize("name", ["young", "pruned", "late", "unlinked", "never", "zero"])
 def test_reorg_is_followed_without_block_0_and_without_parent_links(deployment, name):
     indexer, chain = deployment[0], deployment[1][name]
     assert_follows_chain(indexer, name, chain)

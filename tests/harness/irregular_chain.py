@@ -70,7 +70,7 @@ class IrregularChain(ScriptedChain):
     def _eth_getblockbynumber(self, reference, _full_transactions=False):
         if reference == "finalized" and self.finalized_answer is not None:
             if isinstance(self.finalized_answer, int):
-                return self._eth_getblockbynumber(hex(self.finalized_answer))
+                return super()._eth_getblockbynumber(hex(self.finalized_answer))
             if self.finalized_answer == "null":
                 return None
             raise RpcError(self.finalized_answer)

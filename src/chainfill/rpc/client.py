@@ -103,8 +103,8 @@ class ChainClient:
                         2 * exchange.limits.hedge_delay * (1 + stall.failure_count), MAX_HEADER_TIMEOUT
                     )
                     received = await _request_headers(exchange, batch, timeout)
-                if absent := [number for number in batch if number not in received]:
-                    received |= await self._resolve_absent_headers(exchange, absent)
+                    if absent := [number for number in batch if number not in received]:
+                        received |= await self._resolve_absent_headers(exchange, absent)
                 headers |= received
                 pending[: len(batch)] = [number for number in batch if number not in received]
                 if received:
@@ -126,9 +126,10 @@ class ChainClient:
                 resolved = await self.select_endpoint(report.endpoint_index, numbers[0]).get_headers(numbers)
                 headers = {header.number: header for header in filter(None, resolved)}
         missing = [number for number in numbers if number not in headers or not headers[number].is_skipped]
-        if missing and report.outcome in (Outcome.SUCCESS, Outcome.UNKNOWN_BLOCK):
-            self.report(report.endpoint_index, missing_block=missing[0])
-            report.error = f"it does not have block {missing[0]}"
+        if not missing:
+            report.outcome = Outcome.SUCCESS
+        elif report.outcome in (Outcome.SUCCESS, Outcome.UNKNOWN_BLOCK):
+            report.missing_block, report.error = missing[0], f"it does not have block {missing[0]}"
         return headers
 
     def select_endpoint(self, endpoint_index: int, priority: int) -> EndpointClient:

@@ -51,7 +51,7 @@ class FinalityResolver:
 
     def record_check(self, endpoint_index: int, check: FinalityCheck) -> None:
         counts = self._rejection_counts
-        counts[endpoint_index] = 0 if check.header else counts[endpoint_index] + check.is_unsupported
+        counts[endpoint_index] = counts[endpoint_index] + 1 if check.is_unsupported else 0
         self._failure_count += check.header is None
 
     def resolve_finality(self, check: FinalityCheck, head_block: int) -> Finality | None:
@@ -62,7 +62,9 @@ class FinalityResolver:
             return None
         if number < 0 or (head_block - number > MAX_UNFINALIZED_BLOCKS and self._get_depth() is None):
             number = max(0, head_block - DEFAULT_FINALITY_DEPTH)
-        return Finality(finalized, number)
+        # No source needs the blocks below its start, and a node may not have them.
+        start_block = min(source.start_block for item in self._state.definitions for source in item.sources)
+        return Finality(finalized, max(number, min(start_block, head_block - DEFAULT_FINALITY_DEPTH)))
 
     def _find_finalized_block(self, check: FinalityCheck, head_block: int) -> FinalizedBlock | None:
         if (depth := self._get_depth()) is not None:
