@@ -99,9 +99,26 @@ def convert_reply(reply):
         try:
             logs += filter(None, convert_receipt(element) if is_receipts else [convert_log(element)])
         except ValueError:
-            members = element.get("logs", [element]) if isinstance(element, dict) else [element]
-            irregular_logs += members if isinstance(members, list) and members else [element]
+            irregular_logs += (log for log in list_element_logs(element) if not is_removed(log))
     return Reply(reply | {"result": None}, build_batch(logs), tuple(irregular_logs))
+
+
+def get_unique_value(members, key):
+    """Return `members` itself if `key` is absent or has different values."""
+    values = [value for name, value in members.pairs if name == key]
+    return values[0] if values and values.count(values[0]) == len(values) else members
+
+
+def list_element_logs(element):
+    """An element whose logs are unknown counts as one log."""
+    if not isinstance(element, dict) or "topics" in element:
+        return [element]
+    logs = get_unique_value(element, "logs")
+    return (logs or []) if isinstance(logs, list | None) else [element]
+
+
+def is_removed(log):
+    return isinstance(log, dict) and get_unique_value(log, "removed") in (True, "true", "1", "0x1")
 
 
 def convert_receipt(receipt):
@@ -145,10 +162,12 @@ def check_against_json(body):
         if not expected_reply.invalid_logs:
             assert reply == expected_reply, body
             continue
-        # The regular logs are intact and in order, whatever becomes of the irregular ones.
+        # The regular logs are intact and in order, and each irregular one is read or reported.
+        assert reply.envelope == expected_reply.envelope, body
         rows = iter(split_rows(reply.logs))
         assert all(row in rows for row in split_rows(expected_reply.logs)), body
-        assert len(reply.logs) <= len(expected_reply.logs) + len(expected_reply.invalid_logs), body
+        expected_count = len(expected_reply.logs) + len(expected_reply.invalid_logs)
+        assert len(reply.logs) + len(reply.invalid_logs) == expected_count, body
     return not any(reply.invalid_logs for reply in expected)
 
 
