@@ -49,7 +49,13 @@ groups:
         expr: max by (role, address) (chainfill_replica_healthy) == 0
         for: 2m
         labels: {severity: warning}
-        annotations: {summary: "The {{ $labels.role }} replica {{ $labels.address }} does not answer."}
+        annotations: {summary: "The {{ $labels.role }} replica {{ $labels.address }} is down or lacks copies."}
+
+      - alert: ChainfillSegmentsUnderReplicated
+        expr: min(chainfill_under_replicated_segment_count) > 0
+        for: 10m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $value }} segments may lack a copy. Replace no further disk."}
 
       - alert: ChainfillMetadataUnreachable
         expr: max by (instance) (chainfill_metadata_read_age_seconds) > 10

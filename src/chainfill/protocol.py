@@ -162,6 +162,7 @@ class ChainUpdate(Struct, frozen=True, tag=9):
     branch_epoch: int
     ancestor_block: int | None
     """The lowest ancestor since the epoch that the worker last knew."""
+    object_namespace: str
     object_generation: int
     child_records: list[ManifestEntry]
 

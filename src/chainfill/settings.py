@@ -32,6 +32,8 @@ class EtcdLocation:
     """None if `certificate_file` also holds the private key."""
     username: str | None = None
     password: str | None = field(default=None, repr=False)
+    node_names: dict[str, str] = field(default_factory=dict, hash=False)
+    """By URL, for the bundled etcd."""
 
 
 @dataclass(frozen=True)
@@ -49,6 +51,10 @@ class S3Location:
     secret_access_key: str | None = field(default=None, repr=False)
     has_local_gateway: bool = False
     """The first endpoint is on this machine. Otherwise requests are spread over all of them."""
+    node_names: dict[str, str] = field(default_factory=dict, hash=False)
+    """By endpoint, for the bundled Garage."""
+    report_urls: dict[str, str] = field(default_factory=dict, hash=False)
+    """By endpoint, where the bundled Garage's supervisor lists the nodes that may lack copies."""
 
 
 MetadataLocation = SqliteLocation | EtcdLocation

@@ -12,8 +12,12 @@ def test_cluster_status_names_the_replicas_that_do_not_answer(testbed):
     def wait_for_health(expected):
         def has_expected_health():
             cluster = request_json(f"{indexer.api_urls[0]}/v1/cluster")
-            health = [(replica["role"], replica["healthy"]) for replica in cluster["replicas"]]
-            return cluster["leader"] and health == [(role, value) for role in ROLES for value in expected]
+            health = [
+                (replica["role"], replica["node"], replica["healthy"]) for replica in cluster["replicas"]
+            ]
+            return cluster["leader"] and health == [
+                (role, f"node{index}", value) for role in ROLES for index, value in enumerate(expected)
+            ]
 
         wait_until(has_expected_health, f"replica health {expected}")
 

@@ -22,6 +22,7 @@ from chainfill.metastore.manifest import (
     RecordKind,
     SetBase,
     SetFinalized,
+    SetObjectNamespace,
 )
 from chainfill.model.config import parse_config
 from chainfill.protocol import (
@@ -77,6 +78,7 @@ class Leader:
             1,
             [
                 ProposeDefinition(DEFINITION),
+                SetObjectNamespace(DEFINITION.key, 0),
                 SetBase(BlockId(LAST_BLOCK, bytes(32))),
                 SetFinalized(LAST_BLOCK),
             ],

@@ -2,6 +2,7 @@
 
 import asyncio
 import socket
+import time
 from dataclasses import replace
 from random import Random
 
@@ -105,7 +106,8 @@ async def test_silent_store_times_out(garage, silent_endpoint, monkeypatch):
         await ObjectStore.open(replace(garage, endpoints=(silent_endpoint,))).get_range("a", 0, 1)
 
 
-async def test_object_whose_blocks_are_damaged_is_corrupt(garage, garage_directory, prefix):
+async def test_object_whose_blocks_are_damaged_is_corrupt(garage, garage_directory, prefix, monkeypatch):
+    monkeypatch.setattr(s3_store, "INTERRUPTED_READ_DELAYS", (0, 0))
     data = prefix.encode() * 10_000
     await ObjectStore.open(garage).put(prefix, data)
     (path,) = (path for path in (garage_directory / "data").glob("*/*/*") if path.read_bytes() == data)
@@ -138,3 +140,42 @@ async def test_read_is_repeated_after_the_gateways_timed_out_internally(garage, 
     async with RawTestServer(answer_request) as server:
         location = replace(garage, endpoints=(str(server.make_url("")),) * s3_store.MAX_ATTEMPTS)
         assert await ObjectStore.open(location).get("key") == b"value"
+
+
+@pytest.mark.parametrize("gateway_count", [1, 3])
+@pytest.mark.parametrize("outage_seconds", [0.6, 600])
+async def test_cut_body_followed_by_an_outage_is_not_corruption(garage, gateway_count, outage_seconds):
+    async def answer_request(request):
+        request_times.append(time.monotonic())
+        if len(request_times) <= gateway_count:
+            response = web.StreamResponse(headers={**headers, "Content-Length": str(len(data))})
+            await response.prepare(request)
+            await response.write(data[:1000])
+            request.transport.close()
+            return response
+        if time.monotonic() - request_times[0] < outage_seconds:
+            return web.Response(status=503)
+        return web.Response(body=data, headers=headers)
+
+    request_times, data = [], Random(2).randbytes(100_000)
+    headers = {"ETag": '"1"', "Last-Modified": "Mon, 01 Jan 2024 00:00:00 GMT"}
+    async with RawTestServer(answer_request) as server:
+        objects = ObjectStore.open(replace(garage, endpoints=(str(server.make_url("")),) * gateway_count))
+        (result,) = await asyncio.gather(objects.get("key"), return_exceptions=True)
+    assert result == data if outage_seconds < 1 else type(result) is ObjectStoreError
+
+
+async def test_deletion_needs_no_bulk_request(garage):
+    async def answer_like_google_cloud_storage(request):
+        if request.method != "DELETE":
+            return web.Response(status=400, text="<Error><Code>NotImplemented</Code></Error>")
+        if (key := request.path.rpartition("/")[2]) not in stored_keys:
+            return web.Response(status=404, text="<Error><Code>NoSuchKey</Code></Error>")
+        stored_keys.remove(key)
+        return web.Response(status=204)
+
+    stored_keys = {str(index) for index in range(150)}
+    async with RawTestServer(answer_like_google_cloud_storage) as server:
+        objects = ObjectStore.open(replace(garage, endpoints=(str(server.make_url("")),)))
+        await objects.delete(["absent", *(str(index) for index in range(149))])
+    assert stored_keys == {"149"}

@@ -38,7 +38,7 @@ async def test_stopped_task_saves_exactly_its_fetched_prefix(testbed):
             1 << 20,
         )
         view = ChainView(blobs)
-        view.apply_update(ChainUpdate(definition.key, [definition], 0, None, 0, []))
+        view.apply_update(ChainUpdate(definition.key, [definition], 0, None, definition.key, 0, []))
         index, source = next(entry for entry in enumerate(definition.sources) if not entry[1].factories)
         task = Task(
             "task", definition.key, definition.version, 0, 0, 15_000, 1 << index, head_block=driver.head_block

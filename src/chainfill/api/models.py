@@ -97,6 +97,7 @@ class ReplicaHealth(Struct):
     role: str
     address: str
     healthy: bool
+    node: str | None
 
 
 class ClusterStatus(Struct):
@@ -105,6 +106,7 @@ class ClusterStatus(Struct):
     term: int | None
     worker_counts: dict[str, int]
     replicas: list[ReplicaHealth]
+    under_replicated_segment_count: int
 
 
 class LogFields(Struct, kw_only=True):

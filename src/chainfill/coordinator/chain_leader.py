@@ -14,6 +14,7 @@ from chainfill.coordinator.maintenance.compaction import plan_merge
 from chainfill.coordinator.maintenance.garbage_collection import GarbageCollector
 from chainfill.coordinator.maintenance.repair.driver import RepairDriver
 from chainfill.coordinator.maintenance.repair.unfinalized import UnfinalizedFetcher
+from chainfill.coordinator.maintenance.scrubbing import Scrubber
 from chainfill.coordinator.scheduling.scheduler import ProviderLimits, Scheduler
 from chainfill.coordinator.scheduling.throughput import ThroughputMeter, estimate_remaining_calls
 from chainfill.metastore.election import Leadership
@@ -88,6 +89,7 @@ class ChainLeader:
             chain, replica, self.committer, children, blobs, transport, permits, self._has_backlog
         )
         self.collector = GarbageCollector(chain.definition.key, self.state, self.committer, objects)
+        self._scrubber = Scrubber(self.key, self.state.objects, replica.store, blobs.verify)
         self._client = ChainClient(chain, transport, permits)
         fetcher = UnfinalizedFetcher(self.state, blobs, children, self._head.fetch_stored_logs)
         self.repairs = RepairDriver(
@@ -102,12 +104,15 @@ class ChainLeader:
     async def run(self) -> None:
         definition = self._chain.definition
         # Also the first entry of this term, after which polls can be proven fresh.
-        await self.committer.commit(lambda: [ProposeDefinition(definition)])
+        await self.committer.commit(
+            lambda: [ProposeDefinition(definition), *self.collector.decide_namespace()]
+        )
         async with asyncio.TaskGroup() as group:
             group.create_task(self.committer.run())
             group.create_task(self._head.run())
             group.create_task(self.repairs.run())
             group.create_task(self.collector.run())
+            group.create_task(self._scrubber.run())
             while True:
                 await self.committer.commit(self._decide_maintenance)
                 if self.state.pending_definition is not None:
@@ -115,7 +120,10 @@ class ChainLeader:
                 await asyncio.sleep(MAINTENANCE_SECONDS)
 
     def lease_task(self, max_waiting_bytes: int) -> Task | None:
-        if time.monotonic() - self._failure_time < FAILURE_BACKOFF_SECONDS:
+        if (
+            not self.state.objects.namespace
+            or time.monotonic() - self._failure_time < FAILURE_BACKOFF_SECONDS
+        ):
             return None
         limits = ProviderLimits(
             self._permits.get_range_cap(self.name),

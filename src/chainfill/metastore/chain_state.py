@@ -52,8 +52,10 @@ from chainfill.metastore.manifest import (
     SetBase,
     SetEndBlock,
     SetFinalized,
+    SetObjectNamespace,
     SetStallReason,
 )
+from chainfill.metastore.object_catalog import ObjectCatalog, ObjectHistory
 from chainfill.metastore.snapshot import PartitionKey, RollbackEntry, Snapshot, find_ancestor, find_records
 from chainfill.model.config.fingerprints import MatchRule
 from chainfill.model.config.model import MAX_BLOCK, ChainDefinition
@@ -88,6 +90,7 @@ class _Checkpoint(Struct):
     feed: ChangeFeed | None = None
     """None in format 1."""
     previous_definitions: dict[str, ChainDefinition] = field(default_factory=dict)
+    object_history: ObjectHistory = field(default_factory=ObjectHistory)
 
 
 class ChainState:
@@ -115,7 +118,7 @@ class ChainState:
         self.confirmation: ReportHead | None = None
         """The last report that confirmed blocks."""
         self.stall_reason: str | None = None
-        self.object_generation = 0
+        self.objects = ObjectCatalog()
         self.end_block: BlockId | None = None
         self.unverified_records: dict[str, int] = {}
         """Commit sequence numbers of the records that no later poll has found the tip unchanged for.
@@ -154,6 +157,14 @@ class ChainState:
     @property
     def lowest_ancestor(self) -> int:
         return get_lowest_ancestor(self.finalized_block, self.backfill_end_block or 0)
+
+    @property
+    def object_generation(self) -> int:
+        return self.objects.generation
+
+    @property
+    def object_history(self) -> ObjectHistory:
+        return self.objects.history
 
     @property
     def tip(self) -> BlockId | None:
@@ -291,6 +302,7 @@ class ChainState:
             case PublishChanges(changes):
                 self.feed = self.feed.append_changes(changes, self.finalized_block)
             case MarkRestored(min_epoch):
+                self.objects.mark_restored()
                 self.feed = self.feed.append_restore(
                     min_epoch, self._list_unsaved_rows(), self.finalized_block
                 )
@@ -315,8 +327,10 @@ class ChainState:
                 self.query_definition, self.pending_query_definition = self.pending_query_definition, None
             case SetStallReason(reason):
                 self.stall_reason = reason
-            case RaiseObjectGeneration():
-                self.object_generation += 1
+            case RaiseObjectGeneration(unix_time):
+                self.objects.raise_generation(unix_time)
+            case SetObjectNamespace(namespace, unix_time):
+                self.objects.set_namespace(namespace, unix_time)
 
     def _list_unsaved_rows(self) -> list[Change]:
         changes = []
@@ -363,6 +377,7 @@ class ChainState:
         partition = self.partitions.setdefault(key, [])
         partition.insert(bisect_left(partition, record.first_block, key=_get_first_block), record)
         self.records[record.id] = record
+        self.objects.add_references(record)
         self.coverage.add(record)
         self._update_totals(record, self._row_counts.setdefault(key, Counter()), 1)
 
@@ -371,6 +386,7 @@ class ChainState:
         partition = self.partitions[key]
         del partition[bisect_left(partition, record.first_block, key=_get_first_block)]
         del self.records[record.id]
+        self.objects.remove_references(record)
         self.coverage.remove(record)
         self._update_totals(record, self._row_counts[key], -1)
         if not partition:
@@ -434,7 +450,9 @@ class ChainState:
             fields.header_chain = HeaderChain(fields.header_chain)
         state = cls()
         state.sequence = sequence
-        vars(state).update(msgspec.structs.asdict(fields))
+        values = msgspec.structs.asdict(fields)
+        state.objects = ObjectCatalog(values.pop("object_generation"), values.pop("object_history"))
+        vars(state).update(values)
         state.feed = fields.feed or convert_rollbacks(fields.rollbacks)
         for record in records:
             state._add_record(record)

@@ -113,6 +113,10 @@ class ManifestEntry(Struct, frozen=True, array_like=True, gc=False):
     def blobs(self) -> list[Blob]:
         return [blob for blob in (self.logs, self.children) if blob is not None]
 
+    @property
+    def object_blobs(self) -> list[ObjectBlob]:
+        return [blob for blob in self.blobs if isinstance(blob, ObjectBlob)]
+
 
 class BlockId(Struct, frozen=True, array_like=True):
     number: int
@@ -199,6 +203,15 @@ class SetStallReason(Struct, frozen=True, array_like=True, tag=9):
 class RaiseObjectGeneration(Struct, frozen=True, array_like=True, tag=10):
     """Objects two or more generations old can no longer be committed, so orphans can be deleted."""
 
+    unix_time: float = 0.0
+
+
+class SetObjectNamespace(Struct, frozen=True, array_like=True, tag=20):
+    """Name the key prefix under which this deployment, and no other, writes the chain's objects."""
+
+    namespace: str
+    unix_time: float
+
 
 class SetEndBlock(Struct, frozen=True, array_like=True, tag=11):
     """The hash of an `end_block` that was lowered to a block at which no record ends."""
@@ -283,6 +296,7 @@ Mutation = (
     | ActivateDefinition
     | SetStallReason
     | RaiseObjectGeneration
+    | SetObjectNamespace
     | SetEndBlock
     | CountEvents
     | PublishChanges

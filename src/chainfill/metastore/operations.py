@@ -37,6 +37,7 @@ from chainfill.metastore.manifest import (
     SetBase,
     SetEndBlock,
     SetFinalized,
+    SetObjectNamespace,
     SetStallReason,
 )
 from chainfill.model.config.model import MAX_BLOCK
@@ -174,6 +175,7 @@ Bookkeeping = (
     | DeactivateDefinitions
     | SetStallReason
     | RaiseObjectGeneration
+    | SetObjectNamespace
 )
 """Mutations that add, remove and relabel no row. Each is its own operation."""
 

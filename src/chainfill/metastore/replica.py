@@ -36,7 +36,7 @@ class ChainReplica:
         self.state = ChainState()
         """Replaced when a checkpoint is loaded, so callers must not keep it across an await."""
         self.log = CommitLog(store, chain_key)
-        self._store = store
+        self.store = store
         self.chain_key = chain_key
         self._reads: deque[tuple[float, int]] = deque(maxlen=4096)
         """(start time, last sequence number seen) of recent reads, one per sequence number."""
@@ -124,8 +124,8 @@ class ChainReplica:
 
     async def read_accepted_hash(self) -> bytes | None:
         """Return the block hash by which an operator has last accepted a deep reorg."""
-        return await read_accepted_hash(self._store, self.chain_key)
+        return await read_accepted_hash(self.store, self.chain_key)
 
     async def report_corrupt_object(self, object_key: str) -> None:
         """Ask the leader to fetch the blocks of a missing or corrupt object again."""
-        await report_corrupt_object(self._store, self.chain_key, object_key)
+        await report_corrupt_object(self.store, self.chain_key, object_key)

@@ -140,13 +140,13 @@ class RecordBuilder:
             self._encoded = self._writer.finish()
         self._writer, self._batches = None, []
 
-    async def save(self, blobs: BlobStore, chain_key: str, generation: int) -> ManifestEntry:
+    async def save(self, blobs: BlobStore, namespace: str, generation: int) -> ManifestEntry:
         """Return the finished record once its objects are durable. Each attempt uses new keys."""
         assert self.last_block_hash is not None
         record_id = create_id()
         logs: Blob | None
         if isinstance(self._encoded, EncodedSegment):
-            key = build_object_key(chain_key, generation, record_id, "parquet")
+            key = build_object_key(namespace, generation, record_id, "parquet")
             logs = await blobs.put_segment(key, self._encoded)
         else:
             logs = self._encoded
@@ -154,7 +154,7 @@ class RecordBuilder:
         if self._children:
             children = InlineBlob(Children.concatenate(self._children).to_bytes())
             if len(children.data) > self._max_inline_bytes:
-                key = build_object_key(chain_key, generation, record_id, "children")
+                key = build_object_key(namespace, generation, record_id, "children")
                 children = await blobs.put_bytes(key, children.data)
         return ManifestEntry(
             id=record_id,

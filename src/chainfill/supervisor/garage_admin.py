@@ -54,7 +54,9 @@ class GarageAdmin:
             return None
         raise GarageError(f"{endpoint}: {' '.join(error_output.decode(errors='replace').split())}")
 
-    async def call_node(self, node_id: str, endpoint: str, request: object) -> None:
-        """Call an endpoint that acts on one node. `node_id` may be `self`."""
-        if errors := (await self.call(endpoint, {"node": node_id, "body": request}))["error"]:
-            raise GarageError(f"{endpoint}: {errors}")
+    async def call_node(self, node_id: str, endpoint: str, request: object) -> dict[str, Any]:
+        """Call an endpoint that acts on one node, or with `*` on each. Return the replies by node id."""
+        reply = await self.call(endpoint, {"node": node_id, "body": request})
+        if reply["error"]:
+            raise GarageError(f"{endpoint}: {reply['error']}")
+        return dict(reply["success"])

@@ -8,6 +8,8 @@ import asyncio
 import contextlib
 import json
 import logging
+import os
+import signal
 from pathlib import Path
 from typing import Any
 
@@ -22,15 +24,15 @@ from chainfill.supervisor.certificates import derive_signing_key
 from chainfill.supervisor.credentials import derive_s3_credentials
 from chainfill.supervisor.garage_admin import GarageAdmin, GarageError
 from chainfill.supervisor.garage_connections import GarageConnections
+from chainfill.supervisor.garage_synchronization import GarageSynchronizer
 from chainfill.supervisor.peer_reports import PeerReports, describe_failures
 from chainfill.supervisor.processes import MALLOC_ENVIRONMENT, Process, ProcessSpec, rotate_log, start_server
-from chainfill.supervisor.topology import NodePlan, Peer, Role, Service
+from chainfill.supervisor.topology import LAGGING_NODES_REPORT, NodePlan, Peer, Role, Service
 from chainfill.supervisor.waiting import Waiter
 
 logger = logging.getLogger(__name__)
 
 MAINTENANCE_INTERVAL_SECONDS = 2.0
-REPAIR_DELAY_SECONDS = 2.0
 STOP_TIMEOUT_SECONDS = 0.5
 """Garage waits up to 8 seconds for sleeping background workers. All that it acknowledged is on disk."""
 MAX_FAILED_START_COUNT = 4
@@ -67,10 +69,9 @@ class GarageNode:
         locator = f"{self._node_id}@{plan.get_local_address(Service.GARAGE_RPC)}"
         self._admin = GarageAdmin(program, self._config_path, locator)
         self._connections: GarageConnections
-        self._connected_ids: set[str] = set()
-        """The nodes that are up and in the layout."""
-        self._repair_ids: set[str] = set()
-        self._needs_repair = asyncio.Event()
+        self._process: Process
+        self._synchronizer = GarageSynchronizer(self._admin, self._node_id, plan.stores.replication_factor)
+        self._node_names = {self._get_node_id(peer): peer.name for peer in plan.storage_peers}
         self._synced_times: dict[Path, int] = {}
         self._failed_start_count = 0
         self._is_database_new = False
@@ -81,8 +82,10 @@ class GarageNode:
             self._start, self._monitor, self._log_path, STOP_TIMEOUT_SECONDS,
         )  # fmt: skip
         reports.reporters[Role.STORAGE] = self._get_report
+        reports.reporters[LAGGING_NODES_REPORT] = self._list_lagging_nodes
 
     async def _start(self) -> Process:
+        self._synchronizer.record_restart()
         if self._failed_start_count >= MAX_FAILED_START_COUNT and not self._is_database_new:
             await self._move_damaged_database()
         create_directory(self._directory)
@@ -109,6 +112,7 @@ class GarageNode:
         self._failed_start_count += 1
         peers = {self._get_node_id(peer): peer for peer in self._others}
         self._connections = GarageConnections(self._admin, process.pid, peers, self._rpc_timeout)
+        self._process = process
         return process
 
     async def _move_damaged_database(self) -> None:
@@ -173,14 +177,24 @@ class GarageNode:
         version = (await self._admin.call("GetClusterStatus"))["layoutVersion"]
         return GarageReport(version, version > 0 and await self._find_bucket() is not None)
 
+    async def _list_lagging_nodes(self) -> list[str]:
+        node_ids = self._synchronizer.lagging_ids | (set() if self._has_files() else {self._node_id})
+        return [self._node_names.get(node_id, node_id[:16]) for node_id in node_ids]
+
+    def _has_files(self) -> bool:
+        paths = (
+            self._metadata_directory / "db.lmdb" / "data.mdb",
+            self._directory / "data" / "garage-marker",
+        )
+        return all(path.exists() for path in paths)
+
     async def _find_bucket(self) -> Any:
         return await self._admin.call("GetBucketInfo", {"globalAlias": self._location.bucket})
 
     async def _monitor(self) -> None:
-        self._connected_ids = set()
         async with asyncio.TaskGroup() as group:
             group.create_task(self._connections.run())
-            group.create_task(self._run_repairs())
+            group.create_task(self._synchronizer.run())
             waiter = Waiter()
             while True:
                 try:
@@ -202,12 +216,17 @@ class GarageNode:
         """Return the layout version."""
         status = await self._admin.call("GetClusterStatus")
         self._failed_start_count = 0
+        if not self._has_files():
+            # It would go on acknowledging writes into the deleted database.
+            logger.error("The files of Garage on %s were deleted; restarting it", self._plan.name)
+            os.kill(self._process.pid, signal.SIGKILL)
         await self._sync_small_files()
         up_nodes = [node for node in status["nodes"] if node["isUp"]]
         self._connections.update(
             {node["id"]: node["addr"] for node in up_nodes if node["id"] != self._node_id}
         )
-        self._schedule_repairs({node["id"] for node in up_nodes if node["role"]})
+        layout_ids = {node["id"] for node in status["nodes"] if node["role"]}
+        self._synchronizer.update_connections(layout_ids & {node["id"] for node in up_nodes}, layout_ids)
         if self._is_layout_writer:
             await self._extend_layout(status["layoutVersion"], status["nodes"])
         return int(status["layoutVersion"])
@@ -249,39 +268,6 @@ class GarageNode:
             raise GarageError(f"it needs all storage peers, and misses {describe_failures(failures)}")
         return list(reports.values())
 
-    def _schedule_repairs(self, connected_ids: set[str]) -> None:
-        """Have both ends of each new connection compare their tables, since either may lag.
-
-        Garage only pushes table entries, and by itself only every 10 minutes. A node then fetches the
-        blocks that its new entries name.
-        """
-        if new_ids := connected_ids - self._connected_ids:
-            self._repair_ids |= {self._node_id, *new_ids}
-            self._needs_repair.set()
-        self._connected_ids = connected_ids
-
-    async def _run_repairs(self) -> None:
-        has_checked_blocks = False
-        while True:
-            await self._needs_repair.wait()
-            # The other end pushes over a connection of its own, which it may open a little later.
-            await asyncio.sleep(REPAIR_DELAY_SECONDS)
-            node_ids, self._repair_ids = self._repair_ids, set()
-            self._needs_repair.clear()
-            try:
-                for node_id in node_ids:
-                    await self._admin.call_node(node_id, "LaunchRepairOperation", {"repairType": "tables"})
-                # Blocks that failed before the layout or a node arrived would wait a minute or more.
-                await self._admin.call_node("self", "RetryBlockResync", {"all": True})
-                if not has_checked_blocks:
-                    for variable, value in (("resync-worker-count", "4"), ("resync-tranquility", "0")):
-                        request = {"variable": variable, "value": value}
-                        await self._admin.call_node("self", "SetWorkerVariable", request)
-                    await self._admin.call_node("self", "LaunchRepairOperation", {"repairType": "blocks"})
-                    has_checked_blocks = True
-            except (GarageError, OSError):
-                self._connected_ids = set()  # The next status schedules all nodes again.
-
     async def _check_bucket(self, layout_version: int) -> None:
         """Raise unless this node serves the bucket. The layout writer creates it and its key."""
         if layout_version == 0:
@@ -314,6 +300,8 @@ class GarageNode:
             retry_config={"max_retries": 0},
         )
         try:
-            await gateway.list_with_delimiter_async("readiness-probe")
+            listing = await gateway.list_with_delimiter_async()
         except (BaseError, OSError) as error:
             raise GarageError("its S3 port does not serve the bucket yet") from error
+        if not listing["common_prefixes"] and not listing["objects"]:
+            self._synchronizer.record_empty_bucket()

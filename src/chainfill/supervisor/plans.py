@@ -15,6 +15,7 @@ from chainfill.settings import EtcdLocation, S3Location, count_usable_cores
 from chainfill.supervisor.credentials import derive_s3_credentials
 from chainfill.supervisor.data_directory import get_embedded_locations, load_local_secret
 from chainfill.supervisor.topology import (
+    LAGGING_NODES_REPORT,
     LOOPBACK_HOST,
     NodePlan,
     Peer,
@@ -278,11 +279,24 @@ def _locate_bundled_etcd(peers: Sequence[Peer], local: Peer, directory: Path) ->
     ordered = sorted(peers, key=lambda peer: (peer.name != local.name, derive_key(local.name, peer.name)))
     ordered = [local if peer.name == local.name else peer for peer in ordered]
     urls = tuple(f"https://{peer.get_address(Service.ETCD_CLIENT)}" for peer in ordered)
-    return EtcdLocation(urls, ca_file=files.ca_file, certificate_file=files.certificate_file)
+    node_names = {url: peer.name for url, peer in zip(urls, ordered, strict=True)}
+    return EtcdLocation(
+        urls, node_names=node_names, ca_file=files.ca_file, certificate_file=files.certificate_file
+    )
 
 
 def _locate_bundled_garage(peers: Sequence[Peer], local_gateway: Peer | None, secret: str) -> S3Location:
     if local_gateway is not None:
         peers = [local_gateway, *(peer for peer in peers if peer.name != local_gateway.name)]
-    endpoints = tuple(f"http://{peer.get_address(Service.GARAGE_S3)}" for peer in peers)
-    return S3Location(endpoints, "chainfill", "garage", *derive_s3_credentials(secret))
+    gateways = {f"http://{peer.get_address(Service.GARAGE_S3)}": peer for peer in peers}
+    return S3Location(
+        tuple(gateways),
+        "chainfill",
+        "garage",
+        *derive_s3_credentials(secret),
+        node_names={url: peer.name for url, peer in gateways.items()},
+        report_urls={
+            url: f"https://{peer.get_address(Service.SUPERVISOR)}/{peer.name}/{LAGGING_NODES_REPORT}"
+            for url, peer in gateways.items()
+        },
+    )

@@ -12,6 +12,7 @@ from chainfill.settings import MetadataLocation, ObjectStoreLocation
 LOOPBACK_HOST = "127.0.0.1"
 MAX_LOCAL_NODE_COUNT = 20
 """The spacing of `Service` offsets: nodes on one machine have consecutive base ports."""
+LAGGING_NODES_REPORT = "lagging-nodes"
 
 _NAME_PATTERN = r"[A-Za-z0-9][A-Za-z0-9_.-]*"
 _PEER_PATTERN = re.compile(rf"(?:({_NAME_PATTERN})=)?({_NAME_PATTERN})(?::([0-9]{{1,5}}))?")

@@ -17,6 +17,7 @@ RETRY_SECONDS = 0.5
 class ChainView:
     def __init__(self, blobs: BlobStore) -> None:
         self.definitions: dict[str, ChainDefinition] = {}
+        self.object_namespace = ""
         self.object_generation = 0
         self.children = ChildIndex(blobs)
         self._unloaded: list[ManifestEntry] = []
@@ -25,6 +26,7 @@ class ChainView:
 
     def apply_update(self, update: ChainUpdate) -> None:
         self.definitions.update((definition.version, definition) for definition in update.definitions)
+        self.object_namespace = update.object_namespace
         self.object_generation = update.object_generation
         if (ancestor := update.ancestor_block) is not None:
             self.children.roll_back(update.branch_epoch, ancestor)

@@ -102,7 +102,10 @@ def _collect_cluster(cluster: models.ClusterStatus, progress: Progress | None) -
     workers = (([node], count) for node, count in cluster.worker_counts.items())
     yield _create_metric("workers", "Workers connected to the leader.", ["node"], workers)
     replicas = (([item.role, item.address], item.healthy) for item in cluster.replicas)
-    yield _create_metric("replica_healthy", "1 if the store replica answers.", ["role", "address"], replicas)
+    description = "1 if the store replica answers and holds every copy that it should."
+    yield _create_metric("replica_healthy", description, ["role", "address"], replicas)
+    counts: Samples = [([], cluster.under_replicated_segment_count)]
+    yield _create_metric("under_replicated_segment_count", "Segments that may lack a copy.", [], counts)
     chains = progress.chains if progress else {}
     endpoints = [([name, item["label"]], item) for name, chain in chains.items() for item in chain.endpoints]
     for name, (field, description) in ENDPOINT_METRICS.items():

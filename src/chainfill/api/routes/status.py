@@ -50,12 +50,13 @@ async def get_activity(request: web.Request) -> web.Response:
 
 async def describe_cluster(context: Context) -> models.ClusterStatus:
     settings = context.settings
-    replicas = await context.replica_probe.probe_replicas()
+    catalogs = [chain.reader.replica.state.objects for chain in context.chains.values()]
+    health = await context.replica_probe.probe_replicas(catalogs)
     progress = await context.progress.get_progress()
     if progress is None:
-        return models.ClusterStatus(settings.node, None, None, {}, replicas)
+        return models.ClusterStatus(settings.node, None, None, {}, *health)
     return models.ClusterStatus(
-        settings.node, progress.leader, progress.term, progress.worker_counts, replicas
+        settings.node, progress.leader, progress.term, progress.worker_counts, *health
     )
 
 

@@ -427,7 +427,8 @@ class HeadDriver:
             self._children, definition, gap, logs, last_block_hash, max_inline_bytes
         )
         return [
-            await builder.save(self._blobs, definition.key, state.object_generation) for builder in builders
+            await builder.save(self._blobs, state.objects.namespace, state.object_generation)
+            for builder in builders
         ]
 
     async def _load_children(self) -> None:

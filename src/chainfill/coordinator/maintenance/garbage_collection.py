@@ -1,64 +1,88 @@
-"""Deletes objects that no record names.
+"""Deletes this deployment's objects that nothing needs. `ObjectCatalog` has the rules.
 
-An object is a candidate once it is unreferenced and its generation can no longer be committed, so no
-paused worker can bring it back. It is deleted one interval later, when the queries that read it are over.
+The collector keeps no state outside the commit log, so it makes progress however short the terms are.
 """
 
 import asyncio
 import logging
+import re
+import time
 
 from chainfill.coordinator.committer import Committer
 from chainfill.metastore.chain_state import ChainState
-from chainfill.metastore.manifest import ObjectBlob, RaiseObjectGeneration
-from chainfill.metastore.object_keys import MAX_SNAPSHOT_AGE_SECONDS, get_object_generation
+from chainfill.metastore.manifest import RaiseObjectGeneration, SetObjectNamespace
+from chainfill.metastore.object_keys import MAX_SNAPSHOT_AGE_SECONDS, create_namespace
+from chainfill.metastore.operations import Operation
 from chainfill.storage import ObjectStore, ObjectStoreError
 
 logger = logging.getLogger(__name__)
 
-UPLOAD_GRACE_SECONDS = 2.0
-"""For workers to learn of a new generation. An upload under a closed one is rejected and fetched again."""
+RETRY_SECONDS = 60.0
 READ_GRACE_SECONDS = 30.0
-"""The default SQL timeout. An export outlasts it, but continues from a newer snapshot."""
+"""The timeout of a page or an SQL query."""
 
 
 class GarbageCollector:
     def __init__(self, chain_key: str, state: ChainState, committer: Committer, objects: ObjectStore) -> None:
         self._chain_key = chain_key
-        self._state = state
+        self._catalog = state.objects
         self._committer = committer
         self._objects = objects
-        self._candidates: list[str] = []
+        self._pin_prefix = f"{chain_key}.pins/"
+
+    def decide_namespace(self) -> list[Operation]:
+        """Return the operation that gives a new, upgraded or restored chain its namespace."""
+        if self._catalog.namespace:
+            return []
+        return [SetObjectNamespace(create_namespace(self._chain_key), time.time())]
 
     async def run(self) -> None:
         while True:
-            await asyncio.sleep(MAX_SNAPSHOT_AGE_SECONDS)
             try:
-                await self.collect()
+                await self.pin_inherited_objects()
+                await self.collect_garbage()
             except ObjectStoreError as error:
                 logger.warning("Cannot collect garbage on chain %s: %s", self._chain_key, error)
+                await asyncio.sleep(min(RETRY_SECONDS, MAX_SNAPSHOT_AGE_SECONDS))
+                continue
+            # A wrong clock can shorten a generation. That fails a long query or an upload, but loses nothing.
+            age = max(0.0, time.time() - self._catalog.history.generation_unix_time)
+            await asyncio.sleep(MAX_SNAPSHOT_AGE_SECONDS - age)
+            await self.raise_generation()
 
-    async def collect(self) -> None:
-        await self._delete_objects(self._candidates)
-        self._candidates = await self._list_candidates()
+    async def pin_inherited_objects(self) -> None:
+        """Keep the original of a restored backup from deleting the objects that both name."""
+        pin_key = self._pin_prefix + self._catalog.namespace
+        keys = [key for key in self._catalog.blobs if not self._catalog.is_owned(key)]
+        if keys and pin_key not in await self._objects.list_keys(self._pin_prefix):
+            await self._objects.put(pin_key, "\n".join(keys).encode())
+
+    async def collect_garbage(self) -> None:
+        catalog = self._catalog
+        if catalog.generation < 2:
+            return
+        keys = await self._objects.list_keys(f"{catalog.namespace}/")
+        if catalog.history.adopted_keys:
+            keys += await self._objects.list_keys(f"{self._chain_key}/")
+        await self._delete_unpinned({key for key in keys if catalog.is_garbage(key)})
 
     async def collect_now(self) -> None:
-        """Delete every object that no record names now, on an operator's command."""
-        await self._committer.commit(lambda: [RaiseObjectGeneration()])
-        await asyncio.sleep(UPLOAD_GRACE_SECONDS)
-        keys = await self._list_candidates()
+        """Delete every unreferenced object, with a short grace period for queries and uploads."""
+        await self._committer.commit(self.decide_namespace)
+        await self.raise_generation()
         await asyncio.sleep(READ_GRACE_SECONDS)
-        await self._delete_objects(keys)
+        await self.raise_generation()
+        await self.collect_garbage()
 
-    async def _delete_objects(self, keys: list[str]) -> None:
+    async def raise_generation(self) -> None:
+        await self._committer.commit(lambda: [RaiseObjectGeneration(time.time())])
+
+    async def _delete_unpinned(self, keys: set[str]) -> None:
+        for pin_key in await self._objects.list_keys(self._pin_prefix) if keys else ():
+            if re.fullmatch(re.escape(f"{self._pin_prefix}{self._chain_key}.") + "[0-9a-f]+", pin_key):
+                keys.difference_update(
+                    (await self._objects.get(pin_key)).decode(errors="replace").split("\n")
+                )
         if keys:
-            await self._objects.delete(keys)
+            await self._objects.delete(sorted(keys))
             logger.info("Deleted %d unreferenced objects of chain %s", len(keys), self._chain_key)
-
-    async def _list_candidates(self) -> list[str]:
-        keys = await self._objects.list_keys(f"{self._chain_key}/")
-        # The fenced commit also proves that `state` is current and not that of a deposed leader.
-        await self._committer.commit(lambda: [RaiseObjectGeneration()])
-        blobs = (blob for record in self._state.records.values() for blob in record.blobs)
-        referenced = {blob.key for blob in blobs if isinstance(blob, ObjectBlob)}
-        oldest_open = self._state.object_generation - 1
-        return [key for key in keys if key not in referenced and get_object_generation(key) < oldest_open]

@@ -33,6 +33,7 @@ class _KnownState:
     """What the worker has been sent about one chain."""
 
     branch_epoch: int = 0
+    object_namespace: str = ""
     object_generation: int = -1
     versions: set[str] = field(default_factory=set)
     frontiers: dict[str, int] = field(default_factory=dict)
@@ -84,6 +85,7 @@ class WorkerSession:
         has_changed = (
             bool(definitions)
             or known.branch_epoch != state.branch_epoch
+            or known.object_namespace != state.objects.namespace
             or known.object_generation != state.object_generation
         )
         if not has_changed and last_block <= known.complete_block:
@@ -118,9 +120,16 @@ class WorkerSession:
         if records or has_changed:
             self.channel.send(
                 ChainUpdate(
-                    chain, definitions, state.branch_epoch, ancestor, state.object_generation, records
+                    chain,
+                    definitions,
+                    state.branch_epoch,
+                    ancestor,
+                    state.objects.namespace,
+                    state.object_generation,
+                    records,
                 )
             )
+            known.object_namespace = state.objects.namespace
             known.branch_epoch, known.object_generation = state.branch_epoch, state.object_generation
             known.versions.update(definition.version for definition in definitions)
         return len(records)

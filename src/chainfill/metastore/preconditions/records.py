@@ -5,8 +5,7 @@ from collections.abc import Iterable
 from itertools import pairwise
 
 from chainfill.metastore.coverage import get_gate_mask, select_sources
-from chainfill.metastore.manifest import ManifestEntry, ObjectBlob, RecordKind
-from chainfill.metastore.object_keys import get_object_generation
+from chainfill.metastore.manifest import ManifestEntry, RecordKind
 from chainfill.metastore.operations import Append, Compact, FetchContext, Repair
 from chainfill.metastore.preconditions.pending_entry import PendingEntry, Rejection
 
@@ -95,11 +94,8 @@ def check_overlap(entry: PendingEntry, record: ManifestEntry) -> Rejection | Non
 
 def check_objects(entry: PendingEntry, record: ManifestEntry) -> Rejection | None:
     """The garbage collector deletes unreferenced objects of older generations."""
-    for blob in record.blobs:
-        if (
-            isinstance(blob, ObjectBlob)
-            and get_object_generation(blob.key) < entry.state.object_generation - 1
-        ):
+    for blob in record.object_blobs:
+        if not entry.state.objects.can_commit(blob.key):
             return Rejection(f"object {blob.key} is too old to be committed")
     return None
 

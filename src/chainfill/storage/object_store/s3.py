@@ -32,8 +32,11 @@ HEDGE_BYTES_PER_SECOND = 10e6
 MAX_ATTEMPTS = 3
 """Gateways fail alike when the store is overloaded, and trying all of them would multiply its load."""
 MAX_BUSY_RETRIES = 3
+CONCURRENT_DELETIONS = 16
 OPERATION_TIMEOUT = 30.0
 TIMEOUT_BYTES_PER_SECOND = 250e3
+INTERRUPTED_READ_DELAYS = (0.5, 1.0, 2.0)
+"""Seconds before each repetition of a read whose body was cut off."""
 FAILOVER_DURATION = 10.0
 """Seconds for which a gateway that another has overtaken is asked last."""
 
@@ -65,6 +68,8 @@ def _connect_gateway(location: S3Location, endpoint: str | None, max_retries: in
         "endpoint": endpoint,
         "access_key_id": location.access_key_id,
         "secret_access_key": location.secret_access_key,
+        # Google Cloud Storage refuses DeleteObjects. Every S3 API has DeleteObject.
+        "disable_bulk_delete": True,
     }
     return Gateway(
         location.bucket,
@@ -119,15 +124,14 @@ class S3Store(ObjectStore):
 
     async def delete(self, keys: Sequence[str]) -> None:
         async def delete_objects(gateway: Gateway, batch: Sequence[str]) -> None:
-            try:
-                await obstore.delete_async(gateway, batch)
-            except BaseError as error:
-                # Garage, unlike S3, reports absent keys in a bulk deletion. It still deletes the others.
-                if "NoSuchKey" not in str(error):
-                    raise
+            deletions = (obstore.delete_async(gateway, key) for key in batch)
+            for error in await asyncio.gather(*deletions, return_exceptions=True):
+                # Google Cloud Storage, unlike S3, reports an absent key.
+                if error is not None and "NoSuchKey" not in str(error):
+                    raise error
 
-        for start in range(0, len(keys), 100):
-            batch = list(keys[start : start + 100])
+        for start in range(0, len(keys), CONCURRENT_DELETIONS):
+            batch = keys[start : start + CONCURRENT_DELETIONS]
             await self._request(batch[0], partial(delete_objects, batch=batch), self._quorum_timeout)
 
     async def list_keys(self, prefix: str) -> list[str]:
@@ -138,6 +142,22 @@ class S3Store(ObjectStore):
         return await self._request(prefix, list_objects, self._quorum_timeout, 32 << 20)
 
     async def _read(self, key: str, options: Any, size: int) -> bytes:
+        """A network fault also cuts a body off, so an object is corrupt only if every attempt ends so."""
+        try:
+            return await self._read_once(key, options, size)
+        except CorruptObjectError as first_error:
+            error: ObjectStoreError = first_error
+        for delay in INTERRUPTED_READ_DELAYS:
+            await asyncio.sleep(delay)
+            try:
+                return await self._read_once(key, options, size)
+            except CorruptObjectError:
+                continue
+            except ObjectStoreError as other_error:
+                error = other_error
+        raise error
+
+    async def _read_once(self, key: str, options: Any, size: int) -> bytes:
         start_time, delay = time.monotonic(), self._read_hedge_delay
         data = await self._request(key, partial(_download_object, key=key, options=options), delay, size)
         was_hedged = time.monotonic() - start_time > delay + size / HEDGE_BYTES_PER_SECOND

@@ -309,7 +309,9 @@ class TaskRunner:
         return (await self._client.get_finalized_header(block_number)).hash
 
     async def _upload_record(self, builder: RecordBuilder) -> ManifestEntry:
-        return await builder.save(self._resources.blobs, self._definition.key, self._view.object_generation)
+        return await builder.save(
+            self._resources.blobs, self._view.object_namespace, self._view.object_generation
+        )
 
     async def _request_commit(self, frontiers: dict[int, int], record: ManifestEntry) -> None:
         """`frontiers` maps the last block of each range to the frontier that filtered it."""

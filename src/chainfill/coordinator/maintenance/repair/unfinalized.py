@@ -60,7 +60,8 @@ class UnfinalizedFetcher:
         for builder in builders:
             builder.finish()
         return [
-            await item.save(self._blobs, definition.key, self._state.object_generation) for item in builders
+            await item.save(self._blobs, self._state.objects.namespace, self._state.object_generation)
+            for item in builders
         ]
 
     def _append_rows(self, target: RepairTarget, builder: RecordBuilder, logs: LogBatch) -> None:

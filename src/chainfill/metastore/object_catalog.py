@@ -1,0 +1,92 @@
+"""The objects that a chain's records name, and which others may be deleted. No I/O and no clock.
+
+Rules:
+
+- A deployment owns the keys in its namespace. A restored backup gets a new namespace, because its
+  original may still run on the same bucket.
+- An object can be committed only in its own generation and the next, so a paused writer cannot
+  commit what was collected.
+- An object that loses its last record is kept for one whole generation, for the queries that read it.
+
+Garbage stays garbage in every later state, so even a deposed leader's catalog is safe to collect by.
+"""
+
+from collections import Counter
+
+from msgspec import Struct
+
+from chainfill.metastore.manifest import ManifestEntry, ObjectBlob
+from chainfill.metastore.object_keys import parse_object_key
+
+
+class ObjectHistory(Struct):
+    """The part of the catalog that the records do not determine, which checkpoints store."""
+
+    namespace: str = ""
+    """Empty until the first leader of this deployment has set it."""
+    is_restored: bool = False
+    adopted_keys: frozenset[str] = frozenset()
+    """Format 1 keys, which name no deployment, that this one is known to have written."""
+    generation_unix_time: float = 0.0
+    """When the current generation began."""
+    release_generations: dict[str, int] = {}
+    """For each object that has recently lost its last record, the generation in which it did."""
+
+
+class ObjectCatalog:
+    def __init__(self, generation: int = 0, history: ObjectHistory | None = None) -> None:
+        self.generation = generation
+        self.history = history or ObjectHistory()
+        self.blobs: dict[str, ObjectBlob] = {}
+        """The objects that a record names, by key."""
+        self._reference_counts: Counter[str] = Counter()
+
+    @property
+    def namespace(self) -> str:
+        return self.history.namespace
+
+    def add_references(self, record: ManifestEntry) -> None:
+        for blob in record.object_blobs:
+            self._reference_counts[blob.key] += 1
+            self.blobs[blob.key] = blob
+            self.history.release_generations.pop(blob.key, None)
+
+    def remove_references(self, record: ManifestEntry) -> None:
+        for blob in record.object_blobs:
+            self._reference_counts[blob.key] -= 1
+            if not self._reference_counts[blob.key]:
+                del self._reference_counts[blob.key], self.blobs[blob.key]
+                self.history.release_generations[blob.key] = self.generation
+
+    def set_namespace(self, namespace: str, unix_time: float) -> None:
+        history = self.history
+        history.namespace, history.generation_unix_time = namespace, unix_time
+        if not history.is_restored:
+            history.adopted_keys = frozenset({*self.blobs, *history.release_generations})
+
+    def mark_restored(self) -> None:
+        self.history.namespace, self.history.is_restored, self.history.adopted_keys = "", True, frozenset()
+
+    def raise_generation(self, unix_time: float) -> None:
+        self.generation += 1
+        self.history.generation_unix_time = unix_time
+        for key, generation in list(self.history.release_generations.items()):
+            if generation < self.generation - 1:
+                del self.history.release_generations[key]
+
+    def is_owned(self, key: str) -> bool:
+        parsed = parse_object_key(key)
+        return key in self.history.adopted_keys or (parsed is not None and parsed.namespace == self.namespace)
+
+    def can_commit(self, key: str) -> bool:
+        """Tell whether a record may begin to name the object."""
+        parsed = parse_object_key(key)
+        return (
+            parsed is not None
+            and self.namespace in ("", parsed.namespace)
+            and parsed.generation >= self.generation - 1
+        )
+
+    def is_garbage(self, key: str) -> bool:
+        is_needed = key in self.blobs or key in self.history.release_generations or self.can_commit(key)
+        return not is_needed and self.is_owned(key)
