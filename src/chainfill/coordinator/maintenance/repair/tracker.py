@@ -16,7 +16,7 @@ from typing import NamedTuple
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.coverage import Coverage, get_end_block, get_gate_mask
 from chainfill.metastore.manifest import ManifestEntry, ObjectBlob, RecordKind
-from chainfill.metastore.operations import InvalidateSources, Operation, Prune, Reorg
+from chainfill.metastore.operations import ChildSetChange, InvalidateSources, Operation, Prune, Reorg
 from chainfill.metastore.repair_requests import RepairRequest
 from chainfill.metastore.source_dependencies import (
     find_dependent_fingerprints,
@@ -177,7 +177,7 @@ class RepairTracker:
 
     def handle_commit(self, operation: Operation) -> None:
         """Blocks that lose their records are fetched under a new branch epoch, so they need no repair."""
-        for pending in self._pending.values():
+        for request, pending in self._pending.items():
             match operation:
                 case Reorg(ancestor=ancestor):
                     pending.truncate(ancestor.number)
@@ -185,6 +185,18 @@ class RepairTracker:
                     for kind in RecordKind:
                         for fingerprint in fingerprints:
                             pending.get_blocks(kind, fingerprint).remove(change.block_number, MAX_BLOCK)
+                    if not request.first_block <= change.block_number <= request.last_block:
+                        self._add_creation_events(pending, change)
+
+    def _add_creation_events(self, pending: Coverage, change: ChildSetChange) -> None:
+        """The factory's own record of the block probably has the same fault as discovery had."""
+        for definition in self._state.definitions:
+            for source in definition.sources:
+                for rule in source.factories if source.fingerprint == change.fingerprint else ():
+                    blocks = pending.get_blocks(
+                        RecordKind.EVENTS, definition.sources[rule.parent_index].fingerprint
+                    )
+                    blocks.add(change.block_number, change.block_number)
 
     def _iterate_ranges(
         self, pending: Coverage, kinds: Iterable[RecordKind], min_block: int = 0

@@ -1,0 +1,83 @@
+"""Which records a repair request fetches again, and when it is complete."""
+
+import pytest
+
+from chainfill.coordinator.maintenance.repair.tracker import MAX_RETRY_SECONDS, RepairTracker
+from chainfill.metastore.chain_state import ChainState
+from chainfill.metastore.manifest import (
+    AddRecord,
+    BlockId,
+    ManifestEntry,
+    ProposeDefinition,
+    RecordKind,
+    RemoveRecords,
+    SetBase,
+    SetFinalized,
+)
+from chainfill.metastore.operations import ChildSetChange, InvalidateSources
+from chainfill.metastore.repair_requests import RepairRequest
+from chainfill.storage.record_builder import list_fingerprints
+from tests.coordinator.model import DEFINITION
+
+REQUEST = RepairRequest("test", None, 5, 5)
+
+
+def build_record(record_id, first_block, last_block, kind=RecordKind.EVENTS):
+    sources = list_fingerprints(DEFINITION, 0b111 if kind is RecordKind.EVENTS else 0b110)
+    return ManifestEntry(record_id, kind, first_block, last_block, bytes(32), sources)
+
+
+@pytest.fixture
+def state():
+    state = ChainState()
+    records = [
+        build_record("low", 0, 9),
+        build_record("high", 10, 19),
+        build_record("children", 0, 19, RecordKind.CHILDREN),
+    ]
+    state.apply(1, [ProposeDefinition(DEFINITION), SetBase(BlockId(19, bytes(32))), SetFinalized(19)])
+    state.apply(2, list(map(AddRecord, records)))
+    return state
+
+
+@pytest.fixture
+def tracker(state):
+    tracker = RepairTracker(state)
+    tracker.add_request(REQUEST)
+    return tracker
+
+
+def list_target_ids(tracker):
+    return [target.record.id for target in tracker.iterate_targets(is_finalized=True)]
+
+
+def test_merge_does_not_complete_a_repair(state, tracker):
+    state.apply(3, [RemoveRecords(("low", "high")), AddRecord(build_record("merged", 0, 19))])
+    assert list_target_ids(tracker) == ["children", "merged"]
+
+
+def test_attempt_does_not_count_for_a_later_request(state, tracker):
+    for record_id in list_target_ids(tracker):
+        tracker.start_attempt(record_id, state.records[record_id])
+    tracker.add_request(later := RepairRequest("test", None, 5, 5, "command"))
+    for record_id, attempt in list(tracker.attempts.items()):
+        assert not attempt.may_remove_rows
+        tracker.record_success(attempt, attempt.record)
+        tracker.end_attempt(record_id)
+    assert (tracker.is_complete(REQUEST), tracker.is_complete(later)) == (True, False)
+
+
+def test_rejected_repair_stalls_and_is_retried_later(state, tracker):
+    tracker.start_attempt("attempt", state.records["low"])
+    tracker.record_failure("attempt", "too few rows", stalls_chain=True)
+    assert tracker.get_stall_reason() == "cannot repair blocks 0 to 9: too few rows"
+    assert list_target_ids(tracker) == ["children"]
+    tracker.now += MAX_RETRY_SECONDS
+    assert list_target_ids(tracker) == ["children", "low"]
+
+
+def test_child_found_outside_the_range_gets_its_creation_event(tracker):
+    fingerprints = [source.fingerprint for source in DEFINITION.sources[1:]]
+    change = ChildSetChange(fingerprints[0], 15, "")
+    tracker.handle_commit(InvalidateSources(change, 0, frozenset(fingerprints), (), 0.0))
+    assert list_target_ids(tracker) == ["children", "low", "high"]
