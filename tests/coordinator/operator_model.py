@@ -189,7 +189,7 @@ class OperatedWorld(World):
 
     def repair_unfinalized_record(self):
         tracker = self.scheduler.repairs
-        if target := next(tracker.iterate_targets(is_finalized=False), None):
+        if target := next(tracker.iterate_targets(is_head=True), None):
             stored, definition, mask = target
             blocks = self.chain.get_branch(stored.last_block_hash)[stored.first_block :]
             record = self.index_blocks(definition, stored.kind, mask, blocks, self.read_children(), True)

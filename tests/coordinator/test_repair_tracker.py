@@ -48,7 +48,7 @@ def tracker(state):
 
 
 def list_target_ids(tracker):
-    return [target.record.id for target in tracker.iterate_targets(is_finalized=True)]
+    return [target.record.id for target in tracker.iterate_targets(is_head=False)]
 
 
 def test_merge_does_not_complete_a_repair(state, tracker):

@@ -21,13 +21,13 @@ def plan_merge(
     state: ChainState, is_busy: Callable[[ManifestEntry], bool], is_backfilling: bool
 ) -> list[ManifestEntry] | None:
     """During a backfill only inline records are merged: rewriting objects would slow it down."""
-    if state.finalized_block is None:
+    if state.backfill_end_block is None:
         return None
     unfinalized = [
         record
         for partition in state.partitions.values()
         for record in partition[-UNFINALIZED_RECORD_COUNT:]
-        if record.last_block > state.finalized_block and not _has_object(record)
+        if record.last_block > state.backfill_end_block and not _has_object(record)
     ]
     merges_unfinalized = (
         len(unfinalized) >= UNFINALIZED_RECORD_COUNT
@@ -35,12 +35,12 @@ def plan_merge(
     )
 
     def get_group(record: ManifestEntry) -> str | None:
-        assert state.finalized_block is not None
+        assert state.backfill_end_block is not None
         if isinstance(record.logs, ObjectBlob) and record.logs.size > LARGE_OBJECT_BYTES:
             return None
         if is_busy(record) or record.row_count > MERGED_ROW_COUNT // 2:
             return None
-        if record.last_block > state.finalized_block:
+        if record.last_block > state.backfill_end_block:
             return "unfinalized" if merges_unfinalized and not _has_object(record) else None
         if _has_object(record):
             return None if is_backfilling else "objects"

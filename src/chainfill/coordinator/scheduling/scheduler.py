@@ -389,7 +389,7 @@ class Scheduler:
         return last_block if last_block - first_block < span * 1.25 else first_block + span - 1
 
     def _lease_repair(self) -> Task | None:
-        for record, definition, mask in self.repairs.iterate_targets(is_finalized=True):
+        for record, definition, mask in self.repairs.iterate_targets(is_head=False):
             masks = (mask, 0) if record.kind is RecordKind.EVENTS else (0, mask)
             task = self._lease(definition, Gap(record.first_block, record.last_block, *masks), (record,))
             self.repairs.start_attempt(task.id, record)
@@ -444,7 +444,7 @@ class Scheduler:
             hint=nearest.hint if nearest else None,
             replaces=replaces,
             inputs=inputs,
-            keeps_block_counts=gap.last_block > (state.finalized_block or 0),
+            keeps_block_counts=gap.last_block > (state.backfill_end_block or 0),
         )
         self._add_lease(task, definition)
         return task

@@ -112,9 +112,7 @@ class RepairDriver:
         tracker = self._tracker
         while True:
             tracker.now = time.monotonic()
-            targets = {
-                create_id(): item for item in select_window(tracker.iterate_targets(is_finalized=False))
-            }
+            targets = {create_id(): item for item in select_window(tracker.iterate_targets(is_head=True))}
             for attempt_id, target in targets.items():
                 tracker.start_attempt(attempt_id, target.record)
             try:

@@ -127,12 +127,15 @@ class RepairTracker:
         }
         return next((item.stall_reason for item in self._failures.values() if item.stall_reason), None)
 
-    def iterate_targets(self, is_finalized: bool) -> Iterator[RepairTarget]:
-        """Yield the records that can be fetched now. Children come first, since events depend on them."""
-        finalized_block = self._state.finalized_block or 0
+    def iterate_targets(self, is_head: bool) -> Iterator[RepairTarget]:
+        """Yield the records that can be fetched now: the leader's if `is_head`, else the workers'.
+
+        Children come first, since events depend on them.
+        """
+        backfill_end_block = self._state.backfill_end_block or 0
         min_block = 0
-        if not is_finalized:
-            boundary = finalized_block + 1
+        if is_head:
+            boundary = backfill_end_block + 1
             records = (
                 item for kind in RecordKind for item in self._state.get_records(kind, boundary, boundary)
             )
@@ -140,7 +143,7 @@ class RepairTracker:
         skipped_ids = {attempt.record.id for attempt in self.attempts.values()}
         skipped_ids.update(key for key, failure in self._failures.items() if self.now < failure.retry_time)
         for record, fingerprint in self._iterate_pending_records(min_block):
-            if record.id in skipped_ids or (record.last_block <= finalized_block) != is_finalized:
+            if record.id in skipped_ids or (record.last_block > backfill_end_block) != is_head:
                 continue
             skipped_ids.add(record.id)
             _, definition, mask = target = self._build_target(record, fingerprint)
