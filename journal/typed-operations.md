@@ -59,5 +59,5 @@ config might never catch up.
 
 ## Pruning
 
-The collector's two-hour delay would make `prune --wait` useless, so a prune closes the current generation and waits 30 s
-for running queries.
+The collector's two-hour delay would make `prune --wait` useless, so a prune closes the current generation and waits only for
+the SQL timeout.

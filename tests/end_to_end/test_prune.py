@@ -32,7 +32,11 @@ def test_prune_frees_a_removed_source_and_a_removed_chain(testbed):
             chain.add_log(
                 number, build_log(address, "Note(bytes)", types=["bytes"], values=[os.urandom(2_000)])
             )
-    config = chain.format_config("main") + format_source("Oracle", ORACLE, "main")
+    config = (
+        "[api]\nsql_timeout_seconds = 5\n"
+        + chain.format_config("main")
+        + format_source("Oracle", ORACLE, "main")
+    )
     full_config = config + chain.format_config("other") + format_source("Token", TOKEN, "main", "other")
     indexer = testbed.start_indexer(testbed.write_config(full_config))
     for name in "main", "other":

@@ -107,7 +107,14 @@ class Coordinator:
                 group.create_task(self._election.maintain_leadership(leadership))
                 group.create_task(self._end_term_on_config_change())
                 self._term = Term(
-                    node, leadership, chains, self._store, self._objects, self._cache, transport
+                    node,
+                    leadership,
+                    chains,
+                    self._store,
+                    self._objects,
+                    self._cache,
+                    transport,
+                    self._active.config.api.sql_timeout_seconds,
                 )
                 group.create_task(self._term.run())
         finally:

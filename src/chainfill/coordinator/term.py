@@ -48,7 +48,9 @@ class Term:
         objects: ObjectStore,
         cache: ChainCache,
         transport: RpcTransport,
+        query_timeout: float,
     ) -> None:
+        self._query_timeout = query_timeout
         self._node = node
         self._leadership = leadership
         self._chains = chains
@@ -130,7 +132,7 @@ class Term:
         await self._serve_prune_requests(
             lambda chain_key: chain_key == leader.key,
             lambda request: prune_sources(
-                leader.state, leader.committer, leader.collector, request.fingerprints
+                leader.state, leader.committer, leader.collector, request.fingerprints, self._query_timeout
             ),
         )
 
@@ -141,7 +143,9 @@ class Term:
                 committer = Committer(replica.state, replica.log, self._leadership, lambda _: None)
                 collector = GarbageCollector(request.chain_key, replica.state, committer, self._objects)
                 await committer.commit(lambda: [DeactivateDefinitions()])
-                await prune_sources(replica.state, committer, collector, request.fingerprints)
+                await prune_sources(
+                    replica.state, committer, collector, request.fingerprints, self._query_timeout
+                )
 
         chain_keys = {chain.definition.key for chain in self._chains.values()}
         await self._serve_prune_requests(lambda chain_key: chain_key not in chain_keys, prune_chain)

@@ -18,8 +18,6 @@ from chainfill.storage import ObjectStore, ObjectStoreError
 logger = logging.getLogger(__name__)
 
 RETRY_SECONDS = 60.0
-READ_GRACE_SECONDS = 30.0
-"""The timeout of a page or an SQL query."""
 
 
 class GarbageCollector:
@@ -66,11 +64,11 @@ class GarbageCollector:
             keys += await self._objects.list_keys(f"{self._chain_key}/")
         await self._delete_unpinned({key for key in keys if catalog.is_garbage(key)})
 
-    async def collect_now(self) -> None:
-        """Delete every unreferenced object, with a short grace period for queries and uploads."""
+    async def collect_now(self, grace_seconds: float) -> None:
+        """Delete every unreferenced object, after `grace_seconds` for running queries and uploads."""
         await self._committer.commit(self.decide_namespace)
         await self.raise_generation()
-        await asyncio.sleep(READ_GRACE_SECONDS)
+        await asyncio.sleep(grace_seconds)
         await self.raise_generation()
         await self.collect_garbage()
 

@@ -15,9 +15,5 @@ async def repair_suspect_ranges(
     for trust in trust_states:
         for blocks in trust.list_suspect_ranges():
             if state.definitions:
-                # A query may reach beyond the finalized blocks, but its task saves none of those.
-                last_block = min(blocks[1], state.finalized_block or 0)
-                await submit_repair_request(
-                    store, RepairRequest(state.definitions[0].key, None, blocks[0], last_block)
-                )
+                await submit_repair_request(store, RepairRequest(state.definitions[0].key, None, *blocks))
                 trust.discard_suspect_range(blocks)
