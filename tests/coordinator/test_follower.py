@@ -239,3 +239,14 @@ def test_block_below_an_accepted_broken_link_is_still_checked(poller):
     assert confirmations[:8] == [False] * 8 and confirmations[-1]
     assert not poller.poll(0, new)
     assert poller.state.tip.hash == new[-4].header.hash
+
+
+def test_finalized_block_that_is_always_above_the_head_counts_once_the_head_reaches_it(poller):
+    poller.world.commit(
+        [ProposeDefinition(replace(DEFINITION, version="tag", finality_depth=None)), ActivateDefinition()]
+    )
+    blocks = poller.fork(poller.world.chain.blocks, 0, 6)
+    for lag in (6, 5, 4, 3):
+        poller.finalized_header = blocks[2 - lag].header
+        poller.poll(0, blocks[:-lag])
+    assert poller.state.finalized_block == len(blocks) - 4

@@ -32,6 +32,7 @@ def deployment(module_testbed):
     young = {"first_block": 2_950, "finalized_answer": "invalid block tag"}
     chains["young"] = IrregularChain(**young, start_block=2_950)
     chains["pruned"] = IrregularChain(**young, start_block=2_950, is_pruned=True)
+    chains["lost"] = IrregularChain(lost_headers=(3_003,))
     chains["late"] = IrregularChain(first_block=2_700, start_block=2_700, finalized_answer=0)
     chains["unlinked"] = IrregularChain(parent_hashes={2_995: compute_hash("a"), 3_004: compute_hash("b")})
     chains["never"] = IrregularChain(parent_hashes={number: compute_hash(number) for number in range(4_000)})
@@ -82,3 +83,13 @@ def test_reorg_is_followed_without_block_0_and_without_parent_links(deployment, 
         assert assert_follows_chain(indexer, name, chain)["branch_epoch"] == 0
     chain.replace_branch(3_002, 3_011)
     assert assert_follows_chain(indexer, name, chain)["branch_epoch"] == 1
+
+
+def test_block_without_a_header_stalls_the_head_until_it_is_finalized(deployment):
+    indexer, chain = deployment[0], deployment[1]["lost"]
+    chain.mine_through(3_010)
+    indexer.wait_for_status(
+        lambda status: "block 3003" in (status["stall_reason"] or ""), "a stall", 60, "lost"
+    )
+    chain.mine_through(3_025)
+    assert_follows_chain(indexer, "lost", chain)

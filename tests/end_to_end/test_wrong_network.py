@@ -19,6 +19,7 @@ OTHER_NETWORKS = {
     "same_id": (-1, 5_000, 424242),
     "old_fork": (1_000, 5_000, 424242),
     "shorter": (1_000, 2_000, 424242),
+    "unfinalized_fork": (2_995, 3_005, 999),
     "recent_fork": (2_970, 3_020, 999),
 }
 
@@ -83,7 +84,7 @@ def test_live_chain_keeps_its_events_and_resumes(deployment):
         assert assert_follows_chain(indexer, name, chain)["branch_epoch"] == 0
 
 
-@pytest.mark.parametrize("network", OTHER_NETWORKS)
+@pytest.mark.parametrize("network", [name for name in OTHER_NETWORKS if name != "unfinalized_fork"])
 def test_backfill_saves_nothing_of_the_other_network(deployment, network):
     indexer, name = deployment[0], f"backfill_{network}"
     chain = deployment[1][name]

@@ -15,6 +15,8 @@ class IrregularChain(ScriptedChain):
     skipped_blocks = frozenset()
     skip_answer = "error"
     """For a skipped number: "error", "null", "previous" or "next"."""
+    lost_headers = ()
+    """Blocks that exist, but whose headers are never served."""
     first_block = 0
     is_pruned = False
     """Blocks below `first_block` get an error instead of null."""
@@ -76,7 +78,7 @@ class IrregularChain(ScriptedChain):
             raise RpcError(self.finalized_answer)
         if (number := self._resolve_block(reference)) is None:
             return None
-        if number < self.first_block:
+        if number < self.first_block or number in self.lost_headers:
             if self.is_pruned:
                 raise RpcError("pruned history unavailable")
             return None

@@ -79,7 +79,7 @@ class EndpointClient:
         self._first_header_failures: dict[int, Failure] = {}
         """By signature."""
         self._header_failure_signatures: set[int] = set()
-        """Of the errors that were not about a skipped block number."""
+        """Of the errors that were not about one block."""
         self.sources = chain.definition.sources
         self._definition = chain.definition
         self._transport = transport
@@ -218,8 +218,10 @@ class EndpointClient:
     ) -> list[BlockHeader | None]:
         """Return None for a block that the endpoint lacks, and `is_skipped` for one that the chain lacks."""
         failures: dict[BlockReference, Failure] = {}
+        has_headers = False
 
         async def fetch_headers(blocks: Sequence[BlockReference]) -> list[BlockHeader]:
+            nonlocal has_headers
             headers = []
             for block, result in zip(blocks, await self._request_headers(blocks), strict=True):
                 if is_block_missing(result):
@@ -228,6 +230,7 @@ class EndpointClient:
                     failures[block] = result.failure
                 else:
                     headers.append(self._parse_header(result, block))
+            has_headers |= bool(headers)
             return headers
 
         resolved = await resolve_headers(numbers, fetch_headers)
@@ -236,7 +239,8 @@ class EndpointClient:
                 if header is not None and header.is_skipped:
                     self._header_failure_signatures.discard(failure.signature)
                     continue
-                self._header_failure_signatures.add(failure.signature)
+                if header is not None or not has_headers:
+                    self._header_failure_signatures.add(failure.signature)
                 if header is None and (raises_if_pruned or failure.outcome is not Outcome.PRUNED):
                     raise self.build_error(failure.message)
         return resolved

@@ -73,7 +73,7 @@ class _HeaderSearch:
         headers = [self._headers[block] for block in self._numbers[:3] if block > 0]
         if len(headers) < 2 or number > headers[0].number:
             return None
-        is_genesis = headers[0].parent_hash == ZERO_HASH and headers[1].parent_hash == headers[0].hash
+        is_genesis = headers[0].parent_hash == ZERO_HASH and headers[1].parent_hash != ZERO_HASH
         return build_skipped_header(number, ZERO_HASH, headers[0].timestamp) if is_genesis else None
 
     async def find_link(self, number: int) -> bool:

@@ -44,6 +44,7 @@ class FinalityResolver:
         self._state = state
         self._rejection_counts = [0] * endpoint_count
         self._failure_count = 0
+        self._header_above_head: BlockHeader | None = None
 
     def is_undecided(self, endpoint_index: int) -> bool:
         """Whether a few more checks of this endpoint may start finality by depth."""
@@ -52,11 +53,11 @@ class FinalityResolver:
     def record_check(self, endpoint_index: int, check: FinalityCheck) -> None:
         counts = self._rejection_counts
         counts[endpoint_index] = counts[endpoint_index] + 1 if check.is_unsupported else 0
-        self._failure_count += check.header is None
 
     def resolve_finality(self, check: FinalityCheck, head_block: int) -> Finality | None:
         """Return None while the first checks fail, since the next one may place the backfill's end better."""
         finalized = self._find_finalized_block(check, head_block)
+        self._failure_count += finalized is None
         number = max(finalized.number if finalized else -1, self._state.finalized_block or -1)
         if number < 0 and self._failure_count < MIN_FAILED_CHECKS:
             return None
@@ -69,8 +70,14 @@ class FinalityResolver:
     def _find_finalized_block(self, check: FinalityCheck, head_block: int) -> FinalizedBlock | None:
         if (depth := self._get_depth()) is not None:
             return FinalizedBlock(max(0, head_block - depth), None, FinalityMode.CONFIGURED_DEPTH)
-        if check.header is not None:
-            return FinalizedBlock(check.header.number, check.header.hash, FinalityMode.TAG)
+        if (header := check.header) is not None:
+            if header.number > head_block:
+                # The head is the older of the two, and may be on an abandoned branch.
+                earlier = self._header_above_head or header
+                self._header_above_head = earlier if earlier.number > head_block else header
+                header = earlier
+            is_reached = header.number <= head_block
+            return FinalizedBlock(header.number, header.hash, FinalityMode.TAG) if is_reached else None
         if self._state.finality_mode is FinalityMode.TAG or min(self._rejection_counts) < MIN_FAILED_CHECKS:
             return None
         return FinalizedBlock(max(0, head_block - DEFAULT_FINALITY_DEPTH), None, FinalityMode.DEFAULT_DEPTH)

@@ -93,7 +93,7 @@ class HeadFollower:
     def is_far_behind(self, finalized_block: int, is_following: bool = True) -> bool:
         """Whether the blocks through `finalized_block` go to the workers."""
         last_block = min(finalized_block, self._get_end_block())
-        lag_limit = MAX_FOLLOWER_LAG_BLOCKS if is_following else MAX_BACKFILL_LAG_BLOCKS
+        lag_limit = self._get_lag_limit() if is_following else MAX_BACKFILL_LAG_BLOCKS
         return last_block > self._state.blocks[-1].number + lag_limit
 
     def record_step(self, seconds: float, has_failed: bool) -> None:
@@ -129,7 +129,7 @@ class HeadFollower:
             return
 
         if finality is not None and finality.backfill_end_block > head.number:
-            finality = None  # The head is the older of the two, and may be on an abandoned branch.
+            finality = None
         is_far_behind = finality is not None and self.is_far_behind(finality.backfill_end_block, is_following)
         headers: list[BlockHeader] = []
         if is_following and not (is_far_behind or is_stale or view.rejection_reason):
@@ -185,6 +185,10 @@ class HeadFollower:
         if not is_stale:
             self.is_behind = yield from self._reorgs.resolve_conflict(observation, conflict)
         return False
+
+    def _get_lag_limit(self) -> int:
+        """A block at which every step fails goes to the workers, who need no header, once it is final."""
+        return MAX_FOLLOWER_LAG_BLOCKS if self._step_size > 1 else 0
 
     def _save_end_block_hash(self) -> Steps[None]:
         """A lowered `end_block` may have no stored hash. After a failure the next poll retries."""
@@ -331,7 +335,7 @@ class HeadFollower:
             if operations or is_stuck:
                 last_block = min(finality.backfill_end_block, state.blocks[-1].number + len(new_headers))
         covered = min(self._find_first_missing(definition) for definition in state.definitions) - 1
-        lag_limit = MAX_BACKFILL_LAG_BLOCKS if state.pending_definition else MAX_FOLLOWER_LAG_BLOCKS
+        lag_limit = MAX_BACKFILL_LAG_BLOCKS if state.pending_definition else self._get_lag_limit()
         if last_block - covered <= lag_limit:
             last_block = min(last_block, covered)
         if last_block > state.backfill_end_block:

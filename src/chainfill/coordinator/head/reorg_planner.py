@@ -73,6 +73,7 @@ class ReorgPlanner:
             if reorg is None:
                 return False
         else:
+            yield CheckChainId()
             reorg = Reorg(ancestor, REORG_REASON, observation.unix_time)
         self.abandoned_hashes.extend(
             block.hash

@@ -169,9 +169,10 @@ class _HistoryAudit:
         if header is None or header.hash == ZERO_HASH:
 
             async def has_header(number: int) -> bool:
-                return bool(await self.reader.read_headers([number]))
+                [found] = await self._client.get_headers([number], raises_if_pruned=False)
+                return found is not None and found.hash != ZERO_HASH
 
-            if not await self.reader.read_headers(self._blocks[-2:]):
+            if not await has_header(self._blocks[-1]):
                 raise self._client.build_error(f"it does not serve the header of block {self._blocks[-1]}")
             first_block = await bisect_boundary(self._blocks[-1], first_block, has_header)
             if header is None:
