@@ -69,3 +69,11 @@ async def test_numbers_below_the_lowest_block_are_skipped_only_if_it_has_no_pare
     [header] = await resolve_headers([1], node.fetch_headers)
     assert header.is_skipped if is_genesis else header is None
     assert node.call_count < 64
+
+
+async def test_first_block_is_found_among_skipped_numbers():
+    generator = random.Random(3)
+    for _ in range(10):
+        node = Node([1_000, *generator.sample(range(1_001, 20_000), 8_000)])
+        [header] = await resolve_headers([1], node.fetch_headers)
+        assert header.is_skipped

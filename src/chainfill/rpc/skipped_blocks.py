@@ -78,15 +78,9 @@ class _HeaderSearch:
 
     async def find_link(self, number: int) -> bool:
         """Load the blocks on both sides of `number`. Return False if the node lacks the lower one."""
-        absent_block = number
-        while self.find_header(number) is None:
-            if (upper := self._get_successor(number).number) <= absent_block + 1:
-                break
-            probe = min(2 * absent_block - number + 1, (absent_block + upper) // 2)
-            await self.load_headers([probe])
-            absent_block = absent_block if probe in self._headers else probe
-        # The search may have jumped over blocks, into another run of skipped numbers.
         for _ in range(MAX_PARENT_LOOKUPS):
+            # This may jump over blocks, into another run of skipped numbers. The parent then shows it.
+            await self._find_successor(number)
             if self.find_header(number) is not None:
                 return True
             successor = self._get_successor(number)
@@ -95,6 +89,15 @@ class _HeaderSearch:
             if self._get_successor(number) is successor:
                 break
         return self.find_header(number) is not None
+
+    async def _find_successor(self, number: int) -> None:
+        absent_block = number
+        while self.find_header(number) is None:
+            if (upper := self._get_successor(number).number) <= absent_block + 1:
+                return
+            probe = min(2 * absent_block - number + 1, (absent_block + upper) // 2)
+            await self.load_headers([probe])
+            absent_block = absent_block if probe in self._headers else probe
 
     def _get_successor(self, number: int) -> BlockHeader:
         return self._headers[self._numbers[bisect_right(self._numbers, number)]]
