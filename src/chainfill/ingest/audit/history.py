@@ -7,6 +7,7 @@ import math
 import random
 from collections.abc import Sequence
 
+import numpy as np
 from msgspec.structs import replace
 
 from chainfill.ingest.audit.comparison import Sample, check_query_shape, read_sample
@@ -28,6 +29,7 @@ from chainfill.rpc.errors import RpcError
 from chainfill.rpc.headers import ZERO_HASH
 from chainfill.rpc.log_filter import UNFILTERED, LogFilter
 from chainfill.rpc.reference_logs import build_reference_filter, build_reference_log, has_reference_log
+from chainfill.rpc.validation import MIN_HIDDEN_CAP
 
 logger = logging.getLogger(__name__)
 
@@ -37,6 +39,8 @@ MIN_RECENT_LOG_COUNT = 4
 PREFIX_HEADER_COUNT = 10
 SEARCHED_SPACINGS = 30
 MAX_SEARCHED_HEADER_COUNT = 10_000
+STATELESS_SPACINGS = 7
+MAX_STATELESS_HEADER_COUNT = 1_024
 BISECTION_STEPS = 12
 
 
@@ -205,6 +209,8 @@ class _HistoryAudit:
         for omission in (*omissions, await self._check_filter(prefix)):  # type: ignore[assignment]
             if omission is not None:
                 return omission
+        if omission := await self._check_scan_cap(max(samples[1:], key=lambda sample: len(sample.logs))):
+            return omission
         if logs := LogBatch.concatenate([sample.logs for sample in samples]):
             lowest = build_reference_log(logs, int(logs.block_number.argmin()))
             reader.client.report(lowest_reference_log=lowest, lowest_log_block=lowest.block_number)
@@ -217,7 +223,8 @@ class _HistoryAudit:
 
     async def _check_filter(self, sample: Sample) -> Omission | None:
         workaround = self._previous.audit.workaround
-        if not sample.logs or workaround.reads_blocks:
+        is_scan_refused = workaround.requires_address and self._log_filter.addresses is None
+        if not sample.logs or workaround.reads_blocks or is_scan_refused:
             return None
         query = Query(self._log_filter, sample.blocks)
         result = await check_query_shape(self.reader, query, query.shape, sample.logs, prefers_own=True)
@@ -225,6 +232,21 @@ class _HistoryAudit:
             return None
         is_futile = result.workaround is not None and workaround.combine(result.workaround) == workaround
         return replace(result, workaround=Workaround(reads_blocks=True)) if is_futile else result
+
+    async def _check_scan_cap(self, largest: Sample) -> Omission | None:
+        """Find a cap on queries without an address that is so low that no response looks truncated."""
+        if not 0 < len(largest.logs) < MIN_HIDDEN_CAP or self._client.limits.requires_address:
+            return None
+        log = build_reference_log(largest.logs, 0)
+        listed = (await self.reader.send_query(Query(build_reference_filter(log), largest.blocks))).logs
+        if listed is None or len(listed) <= len(largest.logs):
+            return None
+        for _ in range(CONFIRMATION_COUNT):
+            scanned = (await self.reader.send_query(Query(UNFILTERED, largest.blocks))).logs
+            if not scanned or len(scanned) > len(largest.logs):
+                return None
+        reason = f"eth_getLogs without an address returns at most {len(largest.logs)} logs"
+        return Omission(log.block_number, reason, workaround=Workaround(requires_address=True))
 
     async def _read_prefix(self, blocks: range, samples: list[Sample]) -> Sample:
         """Read the first of `blocks`, in which no log has shown, and one with a transaction."""
@@ -238,8 +260,9 @@ class _HistoryAudit:
         if not candidates and headers[0].header.state_root != headers[-1].header.state_root:
             candidates = await self._find_state_change(headers[0], headers[-1])
         is_idle = headers[0].header.state_root == headers[-1].header.state_root != self._recent_state_root
+        has_state = False
         if not (candidates or is_idle):
-            candidates = await self._search_below_logs(blocks)
+            has_state, candidates = await self._search_below_logs(blocks)
         if not (candidates or is_idle):
             # Near the start block, the blocks below it may be all that is missing.
             stops = [
@@ -255,6 +278,8 @@ class _HistoryAudit:
             drawn = await self.reader.read_headers(numbers)
             candidates = [sampled for sampled in (headers[0], *drawn) if sampled.header.has_transactions]
             candidates.sort(key=lambda sampled: sampled.header.logs_bloom is None)
+        if not (candidates or is_idle or has_state):
+            candidates = await self._search_blooms(_choose_stateless_blocks(blocks, samples))
         for sampled in {entry.header.number: entry for entry in (headers[0], *candidates[:1])}.values():
             await sample.add_block(self.reader, sampled)
         if sample.logs:
@@ -264,25 +289,35 @@ class _HistoryAudit:
             ]
         return sample
 
-    async def _search_below_logs(self, blocks: range) -> list[SampledHeader]:
-        """Read many headers, but only if a contract was deployed long before the chain's lowest log."""
+    async def _search_below_logs(self, blocks: range) -> tuple[bool, list[SampledHeader]]:
+        """Read many headers, but only if a contract was deployed long before the chain's lowest log.
+
+        Also return whether the endpoint has the state of `blocks`.
+        """
         spacing = math.ceil(1 / self._log_density)
-        for number in blocks[: -EDGE_SPACINGS * spacing][-1:]:
-            deployed = await self._select_by_code(self._addresses, number, has_code=True)
-            if await self._select_by_code(deployed[:1], blocks.start, has_code=False):
-                numbers = blocks[::-1][: min(SEARCHED_SPACINGS * spacing, MAX_SEARCHED_HEADER_COUNT)]
-                for start in range(0, len(numbers), REGION_BLOCK_COUNT):
-                    headers = await self.reader.read_headers(numbers[start : start + REGION_BLOCK_COUNT])
-                    if candidates := [sampled for sampled in headers if sampled.header.logs_bloom]:
-                        return candidates
+        if not (earlier := blocks[: -EDGE_SPACINGS * spacing]):
+            return False, []
+        deployments = await self._read_deployments(self._addresses, earlier[-1])
+        deployed = [address for address, has_code in deployments.items() if has_code]
+        if all((await self._read_deployments(deployed[:1], blocks.start)).values()):
+            return bool(deployments), []
+        return True, await self._search_blooms(
+            blocks[-min(SEARCHED_SPACINGS * spacing, MAX_SEARCHED_HEADER_COUNT) :]
+        )
+
+    async def _search_blooms(self, blocks: range) -> list[SampledHeader]:
+        """Return some headers with a bloom, from the highest of `blocks` down."""
+        for start in range(0, len(blocks), REGION_BLOCK_COUNT):
+            headers = await self.reader.read_headers(blocks[::-1][start : start + REGION_BLOCK_COUNT])
+            if candidates := [sampled for sampled in headers if sampled.header.logs_bloom]:
+                return candidates
         return []
 
-    async def _select_by_code(
-        self, addresses: Sequence[bytes], block_number: int, has_code: bool
-    ) -> list[bytes]:
+    async def _read_deployments(self, addresses: Sequence[bytes], block_number: int) -> dict[bytes, bool]:
+        """Return whether each address has code, as far as the endpoint tells."""
         calls = [Call("eth_getCode", (f"0x{address.hex()}", hex(block_number))) for address in addresses]
         results = zip(addresses, await self._client.call(calls, is_conclusive), strict=True)
-        return [address for address, result in results if result.value and (result.value != "0x") == has_code]
+        return {address: result.value != "0x" for address, result in results if result.value}
 
     async def _find_state_change(self, lower: SampledHeader, upper: SampledHeader) -> list[SampledHeader]:
         """Bisect for the first block with a transaction, if idle blocks keep their state root."""
@@ -343,3 +378,15 @@ class _HistoryAudit:
             else:
                 lower = middle
         return history_start
+
+
+def _choose_stateless_blocks(blocks: range, samples: list[Sample]) -> range:
+    """Return the last of `blocks`, enough to hold a log if they are pruned, unless those are too many.
+
+    Without state, only headers tell a chain that was idle from one that is pruned.
+    """
+    log_blocks = [np.unique(sample.logs.block_number) for sample in samples]
+    distances = np.concatenate([np.diff(numbers) for numbers in log_blocks])
+    count = math.ceil(STATELESS_SPACINGS * distances.mean()) if len(distances) else 0
+    is_useful = 2 * PREFIX_HEADER_COUNT < count <= min(len(blocks), MAX_STATELESS_HEADER_COUNT)
+    return blocks[-count:] if is_useful else range(0)

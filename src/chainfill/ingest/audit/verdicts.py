@@ -83,7 +83,11 @@ def judge_block(reading: BlockReading, log_filter: LogFilter, has_exact_blooms: 
 def find_pruned_block(verdicts: Sequence[tuple[int, Verdict]]) -> int | None:
     """Return the highest block that lacks logs, if the `verdicts` of adjacent blocks prove pruning."""
     incomplete = [block for block, verdict in verdicts if verdict in (Verdict.INCOMPLETE, Verdict.PRUNED)]
-    judged_count = sum(verdict is Verdict.COMPLETE for _, verdict in verdicts) + len(incomplete)
+    # The blocks may reach beyond the pruned ones.
+    span = range(min(incomplete, default=0), max(incomplete, default=0))
+    judged_count = len(incomplete) + sum(
+        verdict is Verdict.COMPLETE and block in span for block, verdict in verdicts
+    )
     is_frequent = len(incomplete) >= max(MIN_INCOMPLETE_COUNT, MIN_INCOMPLETE_SHARE * judged_count)
     is_proven = is_frequent or any(verdict is Verdict.PRUNED for _, verdict in verdicts)
     return max(incomplete) if is_proven else None

@@ -229,8 +229,10 @@ class EndpointPool:
                 continue
             request, arrival_time = chain.requests[queue[0][1]]
             causes = [self._get_unavailability(chain, state, request) for state in chain.endpoints]
+            # A request arrives anew after each probe that it runs.
             is_lasting = now - arrival_time > STALL_SECONDS or all(
-                now - state.last_success_time > STALL_SECONDS for state in chain.endpoints
+                now - state.last_success_time > STALL_SECONDS or request.priority < state.history_start
+                for state in chain.endpoints
             )
             if all(causes) and is_lasting:
                 labels = (state.endpoint.label for state in chain.endpoints)

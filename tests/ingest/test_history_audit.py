@@ -1,0 +1,43 @@
+"""Faults that the audit of an endpoint's history must find and report."""
+
+import random
+
+import pytest
+
+from chainfill.ingest.audit.verdicts import Verdict, find_pruned_block
+from tests.ingest.faulty_node import FaultyNode, get_block, open_nodes, run_backfill
+from tests.ingest.test_wrong_answers import wait_for_stall_reason
+
+
+@pytest.fixture(autouse=True)
+def seed_samples():
+    random.seed(1)
+
+
+async def test_endpoint_that_returns_one_log_to_queries_without_an_address_gets_none():
+    node = FaultyNode(7, 3, head_block=3_000)
+    list_logs = node._list_logs
+    node._list_logs = lambda first_block, last_block, query=None: list_logs(first_block, last_block, query)[
+        : 1 if query and "address" not in query else None
+    ]
+    async with open_nodes(node) as (client, permits):
+        await run_backfill(client, permits, 3_000)
+        assert permits.describe_endpoints("test")[0].limits.requires_address
+
+
+async def test_pruned_history_is_the_stall_reason_as_soon_as_a_request_waits(monkeypatch):
+    monkeypatch.setattr("chainfill.rpc.endpoints.pool.STALL_SECONDS", 3_600)
+    node = FaultyNode(7, 3)
+    node.omits = lambda log, _: get_block(log) < 12_000
+    async with open_nodes(node) as (client, permits):
+        task, reason = await wait_for_stall_reason(client, permits)
+        task.cancel()
+    assert "its log history starts at" in reason
+
+
+def test_complete_blocks_above_the_pruned_ones_do_not_dilute_their_share():
+    verdicts = [
+        (block, Verdict.INCOMPLETE if block < 64 and block % 4 == 0 else Verdict.COMPLETE)
+        for block in range(128)
+    ]
+    assert find_pruned_block(verdicts) == 60
