@@ -32,6 +32,7 @@ from chainfill.rpc.validation import (
 
 CONCURRENT_BLOCK_COUNT = 32
 MIN_RANGE_QUERY_BLOCKS = 6
+CAP_TEST_BLOCKS = 256
 
 
 async def fetch_block_logs(
@@ -42,15 +43,17 @@ async def fetch_block_logs(
     if (logs := await _fetch_witnessed_blocks(client, headers, log_filter)) is None:
         halves = headers[: len(headers) // 2], headers[len(headers) // 2 :]
         return LogBatch.concatenate([await fetch_block_logs(client, half, log_filter) for half in halves])
-    batches, witnessed = [logs], logs.block_number
-    if len(witnessed):
-        # Its first and last blocks may be cut, so they are fetched again.
-        headers = [header for header in headers if not witnessed[0] < header.number < witnessed[-1]]
+    # Its first and last blocks may be cut, so they are fetched again.
+    proven = range(logs.block_number[0] + 1, logs.block_number[-1]) if logs else range(0)
+    headers = [header for header in headers if header.number not in proven]
+    batches = []
     for start in range(0, len(headers), CONCURRENT_BLOCK_COUNT):
         batches += await _fetch_each_block(
             client, headers[start : start + CONCURRENT_BLOCK_COUNT], log_filter
         )
-    return sort_logs(LogBatch.concatenate(batches))
+    is_proven = (logs.block_number >= proven.start) & (logs.block_number < proven.stop)
+    others = merge_responses(sort_logs(LogBatch.concatenate(batches)), sort_logs(logs.take(~is_proven)))
+    return sort_logs(LogBatch.concatenate([logs.take(is_proven), others]))
 
 
 async def _fetch_each_block(
@@ -103,7 +106,9 @@ async def _fetch_witnessed_blocks(
     is_other_branch = (requested.block_hash != hashes[indexes]).any(axis=1)
     fork_block = int(requested.block_number[is_other_branch].min(initial=last_block + 1))
     timestamps = np.array([header.timestamp for header in headers], np.int64)
-    return replace(requested, block_timestamp=timestamps[indexes]).slice_blocks(first_block, fork_block - 1)
+    logs = replace(requested, block_timestamp=timestamps[indexes])
+    # An endpoint may cut the start of a response, and still add logs of the range's first block.
+    return logs.slice_blocks(first_block + 1, fork_block - 1)
 
 
 async def fetch_whole_block(
@@ -202,7 +207,15 @@ async def _is_below_cap(
     if wider.logs is not None and len(wider.logs) > log_count:
         return True
     # Being the largest response so far is no evidence of a cap by itself; a round or known count is.
-    return not is_suspicious_count(log_count, client.limits)
+    if not is_suspicious_count(log_count, client.limits):
+        return True
+    first_block = max(0, header.number + 1 - min(CAP_TEST_BLOCKS, client.limits.max_range or CAP_TEST_BLOCKS))
+    [result] = await client.call([log_filter.build_range_call(first_block, header.number)])
+    # Under a cap of `log_count`, the logs of earlier blocks would displace some of this block's.
+    blocks = drop_unrequested_logs(
+        result.logs or LogBatch.empty(), log_filter, first_block + 1, header.number
+    ).block_number
+    return len(blocks) > int((blocks == header.number).sum()) == log_count
 
 
 def _is_filter_allowed(client: EndpointClient, log_filter: LogFilter) -> bool:

@@ -82,7 +82,8 @@ async def fetch_receipt_logs(client: EndpointClient, header: BlockHeader) -> Log
     if (logs := result.logs) is None:
         return None
     client.has_served_receipts |= bool(logs)
-    if not logs and header.has_transactions and (header.logs_bloom or _has_omitted_logs(client)):
+    is_doubtful = result.is_empty_array or header.logs_bloom or _has_omitted_logs(client)
+    if not logs and header.has_transactions and is_doubtful:
         logs = await fetch_transaction_logs(client, header) or logs
     return validate_block_logs(client, logs, header, UNFILTERED)
 
@@ -103,7 +104,7 @@ def validate_block_logs(
 async def _request_logs(client: EndpointClient, header: BlockHeader, log_filter: LogFilter) -> CallResult:
     is_by_number = client.supports_block_hash is False
     if not is_by_number:
-        [result] = await client.call([log_filter.build_block_call(header.hash)])
+        [result] = await client.call([_apply_workaround(client, log_filter).build_block_call(header.hash)])
         is_by_number = _has_other_blocks(result, header) or _has_outcome(result, *_PARAMETER_REFUSALS)
     if is_by_number:
         [result] = await client.call([_build_number_call(client, header, log_filter)])
@@ -163,7 +164,7 @@ async def _repeat_query(
     """Ask by number until there are logs, or `answer_count` batches have also shown the block's hash."""
     for _ in range(ATTEMPTS_PER_ANSWER * answer_count):
         call = (
-            log_filter.build_block_call(header.hash)
+            _apply_workaround(client, log_filter).build_block_call(header.hash)
             if client.supports_block_hash
             else build_header_call(header.number)
         )
@@ -194,9 +195,11 @@ async def _call_until_found(client: EndpointClient, calls: list[Call]) -> list[C
 
 
 def _build_number_call(client: EndpointClient, header: BlockHeader, log_filter: LogFilter) -> Call:
-    return log_filter.apply_workaround(client.limits.audit.workaround).build_range_call(
-        header.number, header.number
-    )
+    return _apply_workaround(client, log_filter).build_range_call(header.number, header.number)
+
+
+def _apply_workaround(client: EndpointClient, log_filter: LogFilter) -> LogFilter:
+    return log_filter.apply_workaround(client.limits.audit.workaround)
 
 
 def _check_logs_result(client: EndpointClient, result: CallResult, header: BlockHeader) -> None:

@@ -22,6 +22,7 @@ from chainfill.rpc.endpoints.permits import (
 )
 from chainfill.rpc.errors import InvalidResponseError, RpcError
 from chainfill.rpc.failures import Failure
+from chainfill.rpc.head_audit import HeadAudit, audit_head_blocks
 from chainfill.rpc.headers import BlockHeader, build_header_call, parse_header
 from chainfill.rpc.log_filter import LogFilter
 from chainfill.rpc.request_context import RequestContext, wait_before_retry
@@ -52,6 +53,7 @@ class ChainClient:
         self._head_clients = [
             self.select_endpoint(index, HEAD_PRIORITY) for index in range(len(chain.endpoints))
         ]
+        self._head_audits = [HeadAudit() for _ in chain.endpoints]
 
     async def check_chain_id(self, endpoint_index: int) -> None:
         """After `ChainIdMismatchError` the pool keeps the backfill off the endpoint until a check passes."""
@@ -63,6 +65,7 @@ class ChainClient:
         """Return None if the endpoint has no such block or does not support the tag."""
         if isinstance(block, int):
             return (await self.get_headers([block], endpoint_index))[0]
+        self._report_outdated_blocks(endpoint_index)  # Polls go on while the chain has no new block.
         return await self._head_clients[endpoint_index].get_tagged_header(block)
 
     async def get_finalized_tag(self, endpoint_index: int) -> BlockHeader | None:
@@ -84,7 +87,21 @@ class ChainClient:
         self, headers: Sequence[BlockHeader], log_filter: LogFilter, endpoint_index: int
     ) -> LogBatch:
         """Return the complete, sorted logs of consecutive blocks, with timestamps."""
-        return await fetch_block_logs(self._head_clients[endpoint_index], headers, log_filter)
+        client, audit = self._head_clients[endpoint_index], self._head_audits[endpoint_index]
+        if served := audit.pop_due_blocks(log_filter, client.has_omitted_block_logs):
+            self.transport.start_background_task(audit_head_blocks(client, served, log_filter))
+        workaround = None
+        while workaround != client.limits.audit.workaround:
+            workaround = client.limits.audit.workaround
+            logs = await fetch_block_logs(client, headers, log_filter)
+        self._report_outdated_blocks(endpoint_index)
+        audit.record_blocks(headers, log_filter, logs)
+        return logs
+
+    def _report_outdated_blocks(self, endpoint_index: int) -> None:
+        client = self._head_clients[endpoint_index]
+        if blocks := self._head_audits[endpoint_index].pop_outdated_range(client.limits.audit.workaround):
+            client.report(omission_count=1, unconfirmed_blocks=blocks)
 
     async def get_finalized_header(self, number: int) -> BlockHeader:
         return (await self.get_finalized_headers([number]))[0]

@@ -1,0 +1,104 @@
+"""Compares the blocks that were read one by one at the head with a later range query.
+
+That shows a fault of `blockHash` filters, and logs that the node indexed only after it had served the block.
+"""
+
+from collections import Counter
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+from msgspec.structs import replace
+
+from chainfill.model.logs import LogBatch
+from chainfill.rpc.endpoint_client import EndpointClient, is_conclusive
+from chainfill.rpc.endpoints.audit_findings import Workaround
+from chainfill.rpc.endpoints.permits import EndpointLimits
+from chainfill.rpc.endpoints.unconfirmed_ranges import BlockRange
+from chainfill.rpc.errors import InvalidResponseError
+from chainfill.rpc.headers import BlockHeader
+from chainfill.rpc.log_filter import LogFilter
+from chainfill.rpc.validation import drop_unrequested_logs, sort_logs
+
+MIN_INTERVAL_BLOCKS = 8
+MAX_INTERVAL_BLOCKS = 48
+"""A head block takes at least two calls, so the audit adds about 1%."""
+
+
+class ServedBlock(NamedTuple):
+    hash: bytes
+    log_count: int
+
+
+class HeadAudit:
+    """The blocks that one endpoint has served since its last comparison."""
+
+    def __init__(self) -> None:
+        self._blocks: dict[int, ServedBlock] = {}
+        self._filter_checksum = 0
+        self._interval = MIN_INTERVAL_BLOCKS
+        self._workaround = Workaround()
+        self._served_range: BlockRange | None = None
+        """Of all blocks that were read with `_workaround`."""
+
+    def record_blocks(self, headers: Sequence[BlockHeader], log_filter: LogFilter, logs: LogBatch) -> None:
+        if log_filter.checksum != self._filter_checksum:
+            self._blocks, self._filter_checksum = {}, log_filter.checksum
+        counts = Counter(logs.block_number.tolist())
+        self._blocks |= {header.number: ServedBlock(header.hash, counts[header.number]) for header in headers}
+        numbers = [*(header.number for header in headers), *(self._served_range or ())]
+        self._served_range = (min(numbers), max(numbers)) if numbers else None
+
+    def pop_outdated_range(self, workaround: Workaround) -> BlockRange | None:
+        """Return the blocks that were read with a filter that has since proved faulty."""
+        workaround = replace(workaround, max_range=None, first_block=0, boundaries=())
+        if workaround == self._workaround:
+            return None
+        blocks, self._served_range, self._workaround = self._served_range, None, workaround
+        return blocks
+
+    def pop_due_blocks(self, log_filter: LogFilter, has_omitted_logs: bool) -> dict[int, ServedBlock]:
+        interval = MIN_INTERVAL_BLOCKS if has_omitted_logs else self._interval
+        if len(self._blocks) < interval or log_filter.checksum != self._filter_checksum:
+            return {}
+        self._interval = min(self._interval + MIN_INTERVAL_BLOCKS, MAX_INTERVAL_BLOCKS)
+        blocks, self._blocks = self._blocks, {}
+        return blocks
+
+
+async def audit_head_blocks(
+    client: EndpointClient, served: dict[int, ServedBlock], log_filter: LogFilter
+) -> None:
+    """Have the `served` blocks that lack logs fetched again. A failed call skips the comparison."""
+    blocks = _choose_blocks(served, client.limits)
+    parts = log_filter.apply_workaround(client.limits.audit.workaround).partition(client.limits)
+    results = await client.call(
+        [part.build_range_call(blocks[0], blocks[-1]) for part in parts], is_conclusive
+    )
+    received = LogBatch.concatenate([result.logs or LogBatch.empty() for result in results])
+    try:
+        logs = sort_logs(drop_unrequested_logs(received, log_filter, blocks[0], blocks[-1]))
+    except InvalidResponseError:
+        return
+    if incomplete := _find_incomplete_blocks(served, logs):
+        client.has_omitted_block_logs, client.supports_block_hash = True, False
+        client.report(omission_count=1, unconfirmed_blocks=(incomplete[0], incomplete[-1]))
+
+
+def _choose_blocks(served: dict[int, ServedBlock], limits: EndpointLimits) -> range:
+    """Return the highest of the `served` blocks that fit into one response."""
+    blocks = range(min(served), max(served) + 1)
+    log_count = sum(block.log_count for block in served.values())
+    block_count = max(1, len(served) * limits.max_results // (2 * log_count + 1))
+    return blocks[-min(block_count, len(served), limits.max_range or block_count) :]
+
+
+def _find_incomplete_blocks(served: dict[int, ServedBlock], logs: LogBatch) -> list[int]:
+    numbers, rows, counts = np.unique(logs.block_number, return_index=True, return_counts=True)
+    return [
+        number
+        for number, row, count in zip(numbers.tolist(), rows, counts, strict=True)
+        if (block := served.get(number))
+        and block.hash == bytes(logs.block_hash[row])
+        and block.log_count < count
+    ]

@@ -1,0 +1,53 @@
+"""Responses for head blocks that have some of the logs, so that they don't look empty."""
+
+import asyncio
+
+from chainfill.rpc.log_filter import build_head_filter
+from tests.ingest.faulty_node import FaultyNode, get_block, get_index, open_nodes, run_backfill
+from tests.rpc.fake_provider import DEFINITION, FakeProvider, list_batch_keys, open_client
+
+LOG_FILTER = build_head_filter(DEFINITION.sources)
+
+
+async def fetch_keys(client, first_block, last_block):
+    headers = await client.get_headers(range(first_block, last_block + 1), 0)
+    return list_batch_keys(await client.get_block_logs(headers, LOG_FILTER, 0))
+
+
+async def test_blocks_whose_hash_filter_omits_logs_become_suspect_and_are_then_read_by_number():
+    provider = FakeProvider([*range(1, 100)] * 2, head_block=100)
+    provider.corrupt_block = lambda logs: logs[:1]
+    async with open_client(provider) as (client, permits), asyncio.timeout(30):
+        [stats] = permits.list_trust_states("test")
+        for number in range(10, 19):
+            await fetch_keys(client, number, number)
+        while not stats.list_suspect_ranges():
+            await client.get_header("latest", 0)
+        assert stats.list_suspect_ranges() == [(10, 17)]
+        assert await fetch_keys(client, 10, 12) == provider.list_keys(10, 12)
+
+
+async def test_workaround_of_the_backfill_applies_to_the_head_and_to_its_earlier_blocks():
+    node = FaultyNode(0.25, head_block=300)
+    node.omits = lambda log, query: "topics" in (query or {}) and get_index(log) % 2
+    async with open_nodes(node) as (client, permits):
+        assert await fetch_keys(client, 290, 293) != node.list_keys(290, 293)
+        await run_backfill(client, permits, 200)
+        assert await fetch_keys(client, 294, 297) == node.list_keys(294, 297)
+        assert (290, 293) in permits.list_trust_states("test")[0].list_suspect_ranges()
+
+
+async def test_cut_start_with_logs_of_the_first_block_loses_no_head_block():
+    provider = FakeProvider([*range(1, 100)] * 3, head_block=100)
+    provider.corrupt = lambda logs, first_block, _: (
+        [log for log in logs[:-37] if get_block(log) == first_block] + logs[-37:]
+    )
+    async with open_client(provider) as (client, _):
+        assert await fetch_keys(client, 10, 70) == provider.list_keys(10, 70)
+
+
+async def test_block_with_a_round_log_count_is_served_without_receipts():
+    provider = FakeProvider([20] + [50] * 100, head_block=100)
+    provider.receipts_refusal, provider.has_transaction_receipts = "method not found", False
+    async with open_client(provider) as (client, _):
+        assert await fetch_keys(client, 50, 50) == provider.list_keys(50, 50)
