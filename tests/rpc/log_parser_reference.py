@@ -167,7 +167,9 @@ def check_against_json(body):
         rows = iter(split_rows(reply.logs))
         assert all(row in rows for row in split_rows(expected_reply.logs)), body
         expected_count = len(expected_reply.logs) + len(expected_reply.invalid_logs)
-        assert len(reply.logs) + len(reply.invalid_logs) == expected_count, body
+        assert (
+            len(reply.logs) + sum(not log.is_assumed_empty for log in reply.invalid_logs) == expected_count
+        ), body
     return not any(reply.invalid_logs for reply in expected)
 
 

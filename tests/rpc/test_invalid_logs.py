@@ -5,6 +5,7 @@ import numpy as np
 import pytest
 from aiohttp import web
 
+from chainfill.model.abi.model import Parameter
 from chainfill.model.config.model import FactoryRule
 from chainfill.model.matching import ChildSet
 from chainfill.rpc.calls import Call
@@ -77,6 +78,16 @@ async def test_an_invalid_log_of_a_possible_child_is_omitted_until_the_children_
         with pytest.raises(InvalidResponseError, match="a log of block 17 from 0x7777"):
             scope.check_children(child_sets)
         assert (await call_provider(SCAN_CALL, logs)).failure
+
+
+async def test_absent_data_is_empty_only_for_an_event_without_data():
+    logs = [{key: value for key, value in format_log(LOG).items() if key != "data"}]
+    assert (await call_provider(LIST_CALL, logs)).logs == build_batch([LOG])
+    event = msgspec.structs.replace(EVENT, parameters=(Parameter("value", "uint256"),))
+    definition = msgspec.structs.replace(
+        DEFINITION, sources=(msgspec.structs.replace(SOURCE, events=(event,)),)
+    )
+    assert (await call_provider(LIST_CALL, logs, definition)).failure.outcome is Outcome.UNAVAILABLE
 
 
 async def test_null_is_an_empty_array_only_for_logs():

@@ -92,3 +92,10 @@ def test_verification_tells_copies_from_another_numbering(stored, expected_kinds
     differences, renumbered_count = compare_logs(build_batch(stored), build_batch(LOGS), has_timestamps=True)
     assert [difference.kind for difference in differences] == expected_kinds
     assert renumbered_count == expected_renumbered_count
+
+
+def test_responses_that_differ_in_transaction_hashes_are_not_united():
+    rehashed = build_batch(
+        [replace(log, transaction_hash=b"x" * 32, transaction_index=1) for log in LOGS[:2]]
+    )
+    assert merge_responses(rehashed, build_batch(LOGS)) == build_batch(LOGS)

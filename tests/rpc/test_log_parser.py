@@ -110,7 +110,7 @@ def test_accepted_values(key, value, change):
 @pytest.mark.parametrize(
     ("key", "value"),
     [
-        *((key, ABSENT) for key in sorted(REQUIRED_KEYS)),
+        *((key, ABSENT) for key in sorted(REQUIRED_KEYS - {"data"})),
         *(
             ("blockNumber", value)
             for value in [None, "", "1f", "017", 1.5, True, "0xg", -1, 2**63, hex(2**63), hex(2**64), []]

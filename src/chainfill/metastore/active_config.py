@@ -11,7 +11,9 @@ import logging
 from chainfill.metastore.store import MetadataStore, MetadataUnavailableError
 from chainfill.metastore.stored_config import CONFIG_KEY, decode_config
 from chainfill.model.config.changes import describe_changes
+from chainfill.model.config.endpoints import build_log_redactions
 from chainfill.model.config.model import ChainConfig, Config
+from chainfill.runtime.redaction import register_secrets
 from chainfill.settings import ProcessSettings
 
 logger = logging.getLogger(__name__)
@@ -47,6 +49,7 @@ class ActiveConfig:
                 for name, chain in stored.chains.items()
             }
             self.config = dataclasses.replace(self._file_config, chains=chains)
+            register_secrets(build_log_redactions(self.config))
         return self.config != previous
 
     def warn_if_file_is_overridden(self) -> None:

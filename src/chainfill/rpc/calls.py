@@ -20,3 +20,5 @@ class CallResult:
     """Set instead of `value` when the result is an array of logs or of receipts."""
     failure: Failure | None = None
     is_empty_array: bool = False
+    has_invalid_logs: bool = False
+    """`logs` lacks malformed logs that no source needs, so they may not explain a block's bloom."""

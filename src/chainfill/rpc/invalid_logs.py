@@ -80,9 +80,10 @@ def check_invalid_logs(logs: Sequence[InvalidLog], sources: Sequence[Source], ca
 
 def _may_match_event(log: InvalidLog, source: Source) -> bool:
     is_in_range = log.block_number is None or source.start_block <= log.block_number <= source.end_block
-    return is_in_range and any(
-        event.anonymous or log.first_topic in (None, event.topic0) for event in source.events
-    )
+    events = [event for event in source.events if event.anonymous or log.first_topic in (None, event.topic0)]
+    if log.is_assumed_empty:
+        events = [event for event in events if not all(parameter.indexed for parameter in event.parameters)]
+    return is_in_range and bool(events)
 
 
 def _find_child_log(logs: Mapping[bytes, InvalidLog], child_set: ChildSet) -> InvalidLog | None:

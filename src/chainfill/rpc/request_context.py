@@ -243,5 +243,10 @@ def _interpret_reply(reply: Reply, response: Response, call: Call, sources: Sequ
     if invalid_log_failure := check_invalid_logs(reply.invalid_logs, sources, call):
         return CallResult(failure=invalid_log_failure)
     if call.method == "eth_getLogs" and envelope["result"] is None and reply.logs is None:
-        return CallResult(logs=LogBatch.empty())  # Go encodes an empty slice as null.
-    return CallResult(envelope["result"], reply.logs, is_empty_array=reply.is_empty_array)
+        return CallResult(logs=LogBatch.empty(), is_empty_array=True)  # Go encodes an empty slice as null.
+    return CallResult(
+        envelope["result"],
+        reply.logs,
+        is_empty_array=reply.is_empty_array,
+        has_invalid_logs=bool(reply.invalid_logs),
+    )

@@ -7,15 +7,16 @@ from datetime import UTC, datetime
 
 import msgspec
 
+from chainfill.runtime.redaction import redact_text, register_secrets
+
 
 class _StderrHandler(logging.Handler):
     """Writes each record with one call, so that the lines of several processes do not mix."""
 
-    def __init__(self, is_json: bool, process_name: str, redactions: Mapping[str, str]) -> None:
+    def __init__(self, is_json: bool, process_name: str) -> None:
         super().__init__()
         self._is_json = is_json
         self._process_name = process_name
-        self._redactions = sorted(redactions.items(), key=lambda item: -len(item[0]))
 
     def emit(self, record: logging.LogRecord) -> None:
         try:
@@ -25,9 +26,7 @@ class _StderrHandler(logging.Handler):
             self.handleError(record)
 
     def _format_line(self, record: logging.LogRecord) -> str:
-        message = self.format(record)
-        for secret, replacement in self._redactions:
-            message = message.replace(secret, replacement)
+        message = redact_text(self.format(record))
         time = datetime.fromtimestamp(record.created, UTC).isoformat(timespec="milliseconds")
         time = time.replace("+00:00", "Z")
         if not self._is_json:
@@ -44,7 +43,8 @@ class _StderrHandler(logging.Handler):
 
 def configure_logging(is_json: bool, process_name: str, redactions: Mapping[str, str] | None = None) -> None:
     """Send the log to stderr. `redactions` maps secrets to their replacements, in tracebacks too."""
-    handler = _StderrHandler(is_json, process_name, redactions or {})
+    register_secrets(redactions or {})
+    handler = _StderrHandler(is_json, process_name)
     logging.basicConfig(level=logging.WARNING, format="%(message)s", handlers=[handler], force=True)
     logging.getLogger("chainfill").setLevel(logging.INFO)
     logging.captureWarnings(True)

@@ -9,7 +9,7 @@ from urllib.parse import parse_qsl, unquote, urlsplit
 from msgspec import UNSET
 
 from chainfill.model.config.errors import ConfigError
-from chainfill.model.config.model import Endpoint
+from chainfill.model.config.model import Config, Endpoint
 from chainfill.model.config.schema import EndpointTable, convert_table
 
 MIN_SECRET_LENGTH = 6
@@ -47,6 +47,13 @@ def build_endpoints(entries: Sequence[object] | str, key: str) -> tuple[Endpoint
             url, label, table.max_requests_per_second, table.account, headers or UNSET
         )
     return tuple(endpoints.values())
+
+
+def build_log_redactions(config: Config) -> dict[str, str]:
+    """Map each URL and header value to its replacement in the log."""
+    endpoints = [endpoint for chain in config.chains.values() for endpoint in chain.endpoints]
+    redactions = {secret: "***" for endpoint in endpoints for secret in list_header_secrets(endpoint)}
+    return redactions | {endpoint.url: endpoint.label for endpoint in endpoints}
 
 
 def list_secrets(endpoint: Endpoint) -> list[str]:

@@ -30,6 +30,8 @@ class InvalidLog(NamedTuple):
     address: bytes | None
     first_topic: bytes | None
     """Empty for a log without topics."""
+    is_assumed_empty: bool = False
+    """Only `data` is absent. The log is kept with empty data, which is right if its event has none."""
 
 
 def insert_irregular_logs(
@@ -44,6 +46,8 @@ def insert_irregular_logs(
                 continue
             if invalid_key is None:
                 rows.append(row | {"position": position})
+                if "data" not in log:
+                    invalid_logs.append(_describe_log(row, "data")._replace(is_assumed_empty=True))
             else:
                 invalid_logs.append(_describe_log(row, invalid_key))
     invalid_logs += _narrow_indexes(logs, rows)
@@ -119,7 +123,7 @@ _FIELDS: list[tuple[str, str, Any, Callable[[Any], Any]]] = [
     # The key, its column, the value if it is absent, and its parser.
     ("address", "address", None, partial(parse_bytes, size=20)),
     ("topics", "topics", _AMBIGUOUS, _parse_topics),
-    ("data", "data", _AMBIGUOUS, lambda value: b"" if value is None else parse_bytes(value)),
+    ("data", "data", None, lambda value: b"" if value is None else parse_bytes(value)),
     ("blockNumber", "block_number", None, parse_quantity),
     ("blockHash", "block_hash", None, partial(parse_bytes, size=32)),
     ("blockTimestamp", "block_timestamp", None, _parse_timestamp),
