@@ -91,7 +91,9 @@ class FaultSchedule:
 def measure_stored_bytes(indexer):
     """The size of one replica of the objects. Garage's own metadata is not included."""
     storage_nodes = indexer.list_processes("storage")
-    directories = [Path(node["data_directory"]) / "data" for node in storage_nodes]
+    directories = [
+        Path(node["data_directory"]) / name for node in storage_nodes for name in ("data", "segments")
+    ]
     return max(
         sum(path.stat().st_size for path in directory.rglob("*") if path.is_file())
         for directory in directories or [indexer.data_directory / "objects"]

@@ -58,7 +58,27 @@ class S3Location:
 
 
 MetadataLocation = SqliteLocation | EtcdLocation
-ObjectStoreLocation = DirectoryLocation | S3Location
+
+
+@dataclass(frozen=True)
+class ReplicatedLocation:
+    """Direct replication, on the storage nodes that register in the metadata store."""
+
+    metadata: MetadataLocation
+    tls: ClusterTls
+    replication_factor: int
+    addresses: dict[str, str] = field(hash=False)
+    """Of the first storage nodes, by name. No object counts as lost before all have registered."""
+    local_node: str | None = None
+    local_directory: Path | None = None
+    """The copies on this node, if it has the storage role."""
+    zone: str = ""
+    garage: S3Location | None = None
+    """Where the bundled Garage runs if an earlier start has left segments in it."""
+    has_garage_files: bool = False
+
+
+ObjectStoreLocation = DirectoryLocation | S3Location | ReplicatedLocation
 
 
 @dataclass(frozen=True)

@@ -68,6 +68,7 @@ class Deployment:
 async def deployments(tmp_path):
     """Two metadata stores on one bucket."""
     objects = ObjectStore.open(DirectoryLocation(tmp_path / "objects"))
+    objects.is_exclusive = False
     async with (
         create_metadata_store(SqliteLocation(tmp_path / "first.sqlite")) as first,
         create_metadata_store(SqliteLocation(tmp_path / "second.sqlite")) as second,
@@ -149,6 +150,16 @@ async def test_restored_backup_and_its_original_keep_the_objects_of_each_other(d
     await restored.collect_garbage(3)
     assert await original.collect_garbage(3) == kept_keys
     assert len(kept_keys) == 4
+
+
+async def test_backup_restored_into_an_exclusive_store_deletes_what_it_has_inherited(leader, deployments):
+    restored = deployments[1]
+    await leader.add_record("pruned")
+    await restore_backup(restored.store, await create_backup(leader.store))
+    restored.objects.is_exclusive = True
+    await restored.start_term()
+    await restored.append_mutation(RemoveRecords(("pruned",)))
+    assert await restored.collect_garbage(2) == set()
 
 
 async def test_collection_progresses_across_terms_shorter_than_a_generation(leader, monkeypatch):

@@ -1,3 +1,4 @@
+import contextlib
 import secrets
 
 import pytest
@@ -5,6 +6,7 @@ import pytest
 from chainfill.settings import DirectoryLocation
 from chainfill.storage import ObjectStore
 from tests.storage.garage import run_garage
+from tests.storage.storage_nodes import StorageCluster
 
 
 @pytest.fixture(scope="session")
@@ -18,11 +20,14 @@ def garage(garage_directory):
         yield location
 
 
-@pytest.fixture(params=["directory", "garage"])
-def objects(request, tmp_path):
-    if request.param == "garage":
-        return ObjectStore.open(request.getfixturevalue("garage"))
-    return ObjectStore.open(DirectoryLocation(tmp_path / "store"))
+@pytest.fixture(params=["directory", "garage", "direct"])
+async def objects(request, tmp_path, garage):
+    if request.param == "direct":
+        async with contextlib.aclosing(StorageCluster(tmp_path)) as cluster:
+            await cluster.start_nodes("abc")
+            yield cluster.objects
+    else:
+        yield ObjectStore.open(garage if request.param == "garage" else DirectoryLocation(tmp_path / "store"))
 
 
 @pytest.fixture

@@ -14,6 +14,7 @@ from chainfill.storage.blob_store import get_footer_part
 from chainfill.storage.cache import fills as cache_fills
 from chainfill.storage.cache.disk import measure_directory
 from chainfill.storage.format.layout import Footer, Part
+from chainfill.storage.object_store.replicated.store import ReplicatedStore
 from tests.model.logs.builders import build_batch
 from tests.storage.builders import encode_segment, generate_sorted_logs, list_row_groups
 
@@ -77,7 +78,9 @@ async def test_damaged_object_is_an_error_with_its_key(blobs, prefix, logs, dama
     blob = await blobs.put_segment(prefix, segment)
     await blobs.objects.put(prefix, damage(segment.data))
     for read in (read_row_groups(blobs, blob, [0]), read_all_logs(blobs, blob), blobs.verify(blob)):
-        with pytest.raises(CorruptObjectError) as raised:
+        # A storage node discards a corrupt copy.
+        expected = MissingObjectError if isinstance(blobs.objects, ReplicatedStore) else CorruptObjectError
+        with pytest.raises(expected) as raised:
             await read
         assert raised.value.key == prefix
 

@@ -140,7 +140,7 @@ class Context:
         self.chains: dict[str, Chain] = {}
         """By name. Replaced when the config changes."""
         self.progress = ProgressCache(store)
-        self.replica_probe = ReplicaProbe(settings)
+        self.replica_probe = ReplicaProbe(settings, blobs.objects)
         self.access = AccessControl(settings, config, self.shared_directory / "quotas")
         self.metrics = RequestMetrics(settings.name, self.shared_directory)
         self.lookup_queue = FairQueue(capacity=256, client_capacity=128, target_delay=0.5, max_delay=10)

@@ -1,7 +1,8 @@
 """Finds which etcd members are up, and which storage replicas hold every copy that they should."""
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import Mapping
+from functools import partial
 from urllib.parse import urlsplit
 
 import aiohttp
@@ -10,13 +11,19 @@ from chainfill.api.models import ReplicaHealth
 from chainfill.metastore.backends.etcd.client import EtcdCallError, EtcdClient
 from chainfill.metastore.backends.etcd.messages import NO_MEMBER_ID, StatusRequest
 from chainfill.metastore.object_catalog import ObjectCatalog
+from chainfill.metastore.storage_nodes import read_replication_reports
+from chainfill.metastore.store import MetadataUnavailableError
 from chainfill.settings import EtcdLocation, ProcessSettings, S3Location
+from chainfill.storage import ObjectStore, ObjectStoreError
+from chainfill.storage.object_store.replicated.fan_out import ask_nodes
+from chainfill.storage.object_store.replicated.store import ReplicatedStore
 
 PROBE_TIMEOUT_SECONDS = 1.0
 
 
 class ReplicaProbe:
-    def __init__(self, settings: ProcessSettings) -> None:
+    def __init__(self, settings: ProcessSettings, store: ObjectStore) -> None:
+        self._replicated = store if isinstance(store, ReplicatedStore) else None
         metadata, objects = settings.metadata, settings.objects
         self._etcd = EtcdClient(metadata) if isinstance(metadata, EtcdLocation) else None
         self._etcd_urls = sorted(metadata.urls) if isinstance(metadata, EtcdLocation) else []
@@ -36,10 +43,13 @@ class ReplicaProbe:
         if self._etcd is not None:
             await self._etcd.close()
 
-    async def probe_replicas(self, catalogs: Sequence[ObjectCatalog]) -> tuple[list[ReplicaHealth], int]:
+    async def probe_replicas(self, catalogs: Mapping[str, ObjectCatalog]) -> tuple[list[ReplicaHealth], int]:
         """Return all replicas, and the number of objects in `catalogs` that may lack a copy."""
         members, (replicas, under_replicated_count) = await asyncio.gather(
-            asyncio.gather(*map(self._probe_member, self._etcd_urls)), self._probe_gateways(catalogs)
+            asyncio.gather(*map(self._probe_member, self._etcd_urls)),
+            self._probe_gateways(catalogs)
+            if self._replicated is None
+            else _probe_storage_nodes(self._replicated, catalogs),
         )
         return [*members, *replicas], under_replicated_count
 
@@ -52,7 +62,7 @@ class ReplicaProbe:
             is_healthy = False
         return ReplicaHealth("metadata", urlsplit(url).netloc, is_healthy, self._node_names.get(url))
 
-    async def _probe_gateways(self, catalogs: Sequence[ObjectCatalog]) -> tuple[list[ReplicaHealth], int]:
+    async def _probe_gateways(self, catalogs: Mapping[str, ObjectCatalog]) -> tuple[list[ReplicaHealth], int]:
         reports = await asyncio.gather(*map(self._fetch_lagging_nodes, self._gateway_urls))
         lagging_nodes = {node for report in reports for node in report or ()}
         replicas = []
@@ -65,7 +75,7 @@ class ReplicaProbe:
         replicas += [ReplicaHealth("storage", node_id, False, None) for node_id in unlisted_ids]
         # Garage spreads the blocks of one object over all nodes, so any object may be affected.
         is_degraded = self._report_urls and not all(replica.healthy for replica in replicas)
-        return replicas, sum(len(catalog.blobs) for catalog in catalogs) if is_degraded else 0
+        return replicas, sum(len(catalog.blobs) for catalog in catalogs.values()) if is_degraded else 0
 
     async def _fetch_lagging_nodes(self, gateway_url: str) -> list[str] | None:
         """Return the nodes that may lack copies as far as this one knows, or None if it is down."""
@@ -80,3 +90,46 @@ class ReplicaProbe:
                 return list(await response.json(content_type=None))
         except (aiohttp.ClientError, TimeoutError):
             return None
+
+
+async def _probe_storage_nodes(
+    store: ReplicatedStore, catalogs: Mapping[str, ObjectCatalog]
+) -> tuple[list[ReplicaHealth], int]:
+    """A node is healthy if the leader has found all copies on the incarnation that answers now."""
+    membership = store.membership
+    try:
+        async with asyncio.timeout(PROBE_TIMEOUT_SECONDS):
+            reports = await read_replication_reports(membership.store)
+            await membership.read_nodes("")
+    except (TimeoutError, MetadataUnavailableError, ObjectStoreError):
+        reports = {}
+    nodes = membership.nodes
+    statuses, _ = await ask_nodes(nodes, partial(store.client.get_status, timeout=PROBE_TIMEOUT_SECONDS))
+    checked_ids = {
+        node.disk_id
+        for node, status in statuses.items()
+        if reports.keys() >= catalogs.keys()
+        and all(report.incarnations.get(node.name) == status.incarnation for report in reports.values())
+    }
+    lagging_nodes = {name for report in reports.values() for name in report.lagging_nodes}
+    occupied_ids = {disk_id for report in reports.values() for disk_id in report.occupied_disk_ids}
+    replicas = [
+        ReplicaHealth(
+            "storage", node.address, node.disk_id in checked_ids and node.name not in lagging_nodes, node.name
+        )
+        for node in nodes
+        if not node.is_draining or node.disk_id in occupied_ids
+    ]
+    replicas += [
+        ReplicaHealth("storage", address, False, name)
+        for name, address in membership.list_unregistered_nodes().items()
+    ]
+    under_replicated_count = sum(report.under_replicated_count for report in reports.values())
+    if not checked_ids or not occupied_ids <= checked_ids:
+        # A node has failed since the reports, or there is no leader to write them.
+        blobs = (catalog.locate_blob(key) for catalog in catalogs.values() for key in catalog.blobs)
+        unchecked_count = sum(
+            len(checked_ids.intersection(blob.disk_ids)) < store.replication_factor for blob in blobs
+        )
+        under_replicated_count = max(under_replicated_count, unchecked_count)
+    return replicas, under_replicated_count

@@ -110,6 +110,7 @@ async def run_api(settings: ProcessSettings, config: Config) -> None:
         store = await open_metadata_store(settings.metadata)
         stack.push_async_callback(store.close)
         objects = ObjectStore.open(settings.objects)
+        stack.push_async_callback(objects.aclose)
         blobs = BlobStore(
             objects, settings.cache_directory, settings.cache_bytes, choose_max_downloads(settings.objects)
         )

@@ -1,32 +1,67 @@
 """`chainfill backup` and `chainfill restore`."""
 
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
 from chainfill.cli.run import DEFAULT_DATA_DIRECTORY, DataDirectoryOption
 from chainfill.cli.store_access import run_on_store
 from chainfill.runtime.errors import ChainfillError
+from chainfill.settings import DirectoryLocation, ObjectStoreLocation
+
+if TYPE_CHECKING:
+    from chainfill.metastore.backup import Backup
 
 BackupArgument = Annotated[Path, typer.Argument(metavar="FILE", dir_okay=False, help="The backup file.")]
+SegmentsOption = Annotated[
+    Path | None, typer.Option("--segments", file_okay=False, help="The directory with the backup's segments.")
+]
 
 
 def back_up_metadata(
-    path: BackupArgument, data_directory: DataDirectoryOption = DEFAULT_DATA_DIRECTORY
+    path: BackupArgument,
+    data_directory: DataDirectoryOption = DEFAULT_DATA_DIRECTORY,
+    segment_directory: SegmentsOption = None,
 ) -> None:
-    """Save the metadata of a running deployment to a file. Segments stay in the object store."""
+    """Save the metadata of a running deployment to a file, and with --segments the segments too."""
+    import asyncio
+
     from chainfill.metastore.backup import create_backup
     from chainfill.runtime.files import write_file
+    from chainfill.supervisor.data_directory import read_store_locations
 
     backup = run_on_store(data_directory, create_backup, must_exist=True)
     try:
         if path.exists() and not _is_replaceable(path):
             raise ChainfillError(f"{path} exists and is not a backup of this version. Choose another FILE.")
+        errors = []
+        if segment_directory is not None:
+            objects = read_store_locations(data_directory).objects
+            errors = asyncio.run(_copy_segments(backup, objects, DirectoryLocation(segment_directory)))
         write_file(path, backup.encode())
     except OSError as error:
         raise ChainfillError(f"Cannot write {path}: {error}") from error
     print(f"Saved {len(backup.items):,} metadata items to {path}.")
+    _report_damaged_segments(errors)
+
+
+async def _copy_segments(
+    backup: "Backup", source: ObjectStoreLocation, target: ObjectStoreLocation
+) -> list[str]:
+    from chainfill.storage.segment_backup import copy_objects
+
+    copied_count, errors = await copy_objects(backup, source, target)
+    print(f"Copied {copied_count:,} segments.")
+    return list(map(str, errors))
+
+
+def _report_damaged_segments(errors: list[str]) -> None:
+    if errors:
+        raise ChainfillError(
+            f"{len(errors):,} segments were not copied, such as {errors[0]}. "
+            "A restored deployment has to fetch their blocks again."
+        )
 
 
 def _is_replaceable(path: Path) -> bool:
@@ -39,13 +74,15 @@ def _is_replaceable(path: Path) -> bool:
 
 
 def restore_metadata(
-    path: BackupArgument, data_directory: DataDirectoryOption = DEFAULT_DATA_DIRECTORY
+    path: BackupArgument,
+    data_directory: DataDirectoryOption = DEFAULT_DATA_DIRECTORY,
+    segment_directory: SegmentsOption = None,
 ) -> None:
     """Load a backup into an empty metadata store. Start `cluster` or `node` with --stores-only first."""
     import asyncio
 
     from chainfill.metastore.backup import Backup, BackupError, restore_backup
-    from chainfill.metastore.connect import create_metadata_store
+    from chainfill.metastore.connect import FORMAT_VERSION_KEY, RESTORING, create_metadata_store
     from chainfill.supervisor.data_directory import (
         OBJECTS_DIRECTORY,
         get_embedded_locations,
@@ -62,9 +99,16 @@ def restore_metadata(
     if not (data_directory / OBJECTS_DIRECTORY).is_dir():
         locations = read_store_locations(data_directory)
 
-    async def write_store() -> None:
+    async def write_store() -> list[str]:
+        errors = []
         async with create_metadata_store(locations.metadata) as store:
+            if segment_directory is not None and await store.get(FORMAT_VERSION_KEY) in (None, RESTORING):
+                errors = await _copy_segments(backup, DirectoryLocation(segment_directory), locations.objects)
             await restore_backup(store, backup)
+        return errors
 
-    asyncio.run(write_store())
+    if segment_directory is not None and not segment_directory.is_dir():
+        raise BackupError(f"--segments {segment_directory} is not a directory")
+    errors = asyncio.run(write_store())
     print(f"Restored {len(backup.items):,} metadata items from {path}.")
+    _report_damaged_segments(errors)

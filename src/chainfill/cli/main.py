@@ -11,6 +11,7 @@ from chainfill.cli import (
     apply,
     backup,
     demo,
+    drain,
     export,
     init,
     keys,
@@ -58,6 +59,7 @@ app.command("export")(export.export_events)
 app.command("apply")(apply.apply_config_file)
 app.command("verify")(verify.verify_events)
 app.command("repair")(repair.repair_range)
+app.command("drain")(drain.drain_node)
 app.command("prune")(prune.prune_events)
 app.command("accept-reorg")(accept_reorg.accept_deep_reorg)
 app.add_typer(keys.app, name="keys")

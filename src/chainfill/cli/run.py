@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from chainfill.supervisor.topology import LOOPBACK_HOST, MAX_LOCAL_NODE_COUNT
+from chainfill.supervisor.topology import LOOPBACK_HOST, MAX_LOCAL_NODE_COUNT, StorageKind
 
 if TYPE_CHECKING:
     from chainfill.supervisor.plans import CommonOptions, Deployment
@@ -50,6 +50,14 @@ CacheOption = Annotated[
     ),
 ]
 LogFormatOption = Annotated[LogFormat, typer.Option("--log-format", help="Format of the log on stderr.")]
+StorageOption = Annotated[
+    StorageKind,
+    typer.Option(
+        "--storage",
+        envvar="CHAINFILL_STORAGE",
+        help="Keep the segments in Garage, or directly on the nodes' disks.",
+    ),
+]
 StoresOnlyOption = Annotated[
     bool, typer.Option("--stores-only", help="Start only etcd and Garage, for `chainfill restore`.")
 ]
@@ -87,12 +95,13 @@ def run_cluster(
     cache_gib: CacheOption = None,
     log_format: LogFormatOption = LogFormat.TEXT,
     stores_only: StoresOnlyOption = False,
+    storage: StorageOption = StorageKind.GARAGE,
 ) -> None:
     """Run a whole replicated cluster on this machine, with etcd and Garage."""
     from chainfill.supervisor.plans import CommonOptions, plan_local_cluster
 
     options = CommonOptions(
-        data_directory.absolute(), port, worker_count, api_process_count, api_bind_host, cache_gib
+        data_directory.absolute(), port, worker_count, api_process_count, api_bind_host, cache_gib, storage
     )
     _supervise_deployment(
         config_path, options, lambda: plan_local_cluster(options, node_count), log_format, stores_only
@@ -137,7 +146,7 @@ def run_node(
     port: Annotated[
         int | None,
         typer.Option(
-            help="Port of the API. Internal ports are up to 120 above it.",
+            help="Port of the API. Internal ports are up to 140 above it.",
             show_default=f"its PORT in --peers, or {DEFAULT_PORT}",
         ),
     ] = None,
@@ -154,6 +163,13 @@ def run_node(
     cache_gib: CacheOption = None,
     log_format: LogFormatOption = LogFormat.TEXT,
     stores_only: StoresOnlyOption = False,
+    storage: StorageOption = StorageKind.GARAGE,
+    zone: Annotated[
+        str,
+        typer.Option(
+            help="Copies of a segment go to different zones where possible.", show_default="its host"
+        ),
+    ] = "",
     allow_missing_peers: Annotated[
         bool,
         typer.Option(
@@ -226,6 +242,7 @@ def run_node(
             etcd_urls, etcd_prefix, etcd_ca_file, etcd_cert_file, etcd_key_file
         ),
         external_bucket=locate_external_bucket(s3_bucket, s3_endpoints, s3_region),
+        zone=zone,
     )
     options = CommonOptions(
         data_directory.absolute(),
@@ -234,6 +251,7 @@ def run_node(
         api_process_count,
         api_bind_host or bind_host,
         cache_gib,
+        storage,
     )
     deployment = plan_node(options, node)
     _supervise_deployment(config_path, options, lambda: deployment, log_format, stores_only)

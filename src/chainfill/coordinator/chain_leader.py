@@ -14,6 +14,7 @@ from chainfill.coordinator.maintenance.compaction import plan_merge
 from chainfill.coordinator.maintenance.garbage_collection import GarbageCollector
 from chainfill.coordinator.maintenance.repair.driver import RepairDriver
 from chainfill.coordinator.maintenance.repair.unfinalized import UnfinalizedFetcher
+from chainfill.coordinator.maintenance.replication.driver import maintain_copies
 from chainfill.coordinator.maintenance.scrubbing import Scrubber
 from chainfill.coordinator.scheduling.scheduler import ProviderLimits, Scheduler
 from chainfill.coordinator.scheduling.throughput import ThroughputMeter, estimate_remaining_calls
@@ -89,6 +90,7 @@ class ChainLeader:
             chain, replica, self.committer, children, blobs, transport, permits, self._has_backlog
         )
         self.collector = GarbageCollector(chain.definition.key, self.state, self.committer, objects)
+        self._objects = objects
         self._scrubber = Scrubber(self.key, self.state.objects, replica.store, blobs.verify)
         self._client = ChainClient(chain, transport, permits)
         fetcher = UnfinalizedFetcher(self.state, blobs, children, self._head.fetch_stored_logs)
@@ -113,6 +115,11 @@ class ChainLeader:
             group.create_task(self.repairs.run())
             group.create_task(self.collector.run())
             group.create_task(self._scrubber.run())
+            group.create_task(
+                maintain_copies(
+                    self.key, self.state.objects, self.committer, self._objects, self._has_backlog
+                )
+            )
             while True:
                 await self.committer.commit(self._decide_maintenance)
                 if self.state.pending_definition is not None:

@@ -41,7 +41,7 @@ class Committer:
         self.worker_count = 0
         self._state = state
         self._log = log
-        self._leadership = leadership
+        self.leadership = leadership
         self._on_commit = on_commit
         self._lock = asyncio.Lock()
         self._commit_requests: list[tuple[CommitRequest, CommitCallback]] = []
@@ -95,7 +95,7 @@ class Committer:
         if entry.mutations:
             payload = msgspec.msgpack.encode(entry.mutations)
             sequence = self._state.sequence + 1
-            await self._log.append(self._leadership, sequence, payload)
+            await self._log.append(self.leadership, sequence, payload)
             self._state.apply(sequence, entry.mutations)
             self._log_bytes += len(payload) + ENTRY_OVERHEAD_BYTES
             self._on_commit(entry.operations)
@@ -138,6 +138,6 @@ class Committer:
                 payload = self._state.encode_checkpoint()
                 self._log_bytes, interval_bytes = 0, max(MIN_CHECKPOINT_INTERVAL_BYTES, len(payload))
                 try:
-                    await self._log.write_checkpoint(self._leadership, self._state.sequence, payload)
+                    await self._log.write_checkpoint(self.leadership, self._state.sequence, payload)
                 except MetadataUnavailableError as error:
                     logger.warning("Cannot write a checkpoint: %s", error)

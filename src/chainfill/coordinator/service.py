@@ -126,7 +126,8 @@ async def run_coordinator(settings: ProcessSettings, config: Config) -> None:
     async with (
         await open_metadata_store(settings.metadata) as store,
         start_election_thread(settings.metadata) as election,
+        contextlib.aclosing(ObjectStore.open(settings.objects)) as objects,
     ):
         active = await ActiveConfig.open(store, settings, config)
         active.warn_if_file_is_overridden()
-        await Coordinator(settings, active, store, election, ObjectStore.open(settings.objects)).run()
+        await Coordinator(settings, active, store, election, objects).run()

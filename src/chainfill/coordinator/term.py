@@ -14,8 +14,10 @@ from chainfill.coordinator.chain_leader import ChainLeader
 from chainfill.coordinator.committer import Committer
 from chainfill.coordinator.maintenance.garbage_collection import GarbageCollector
 from chainfill.coordinator.maintenance.pruning import prune_sources
+from chainfill.coordinator.maintenance.replication.driver import maintain_copies
 from chainfill.coordinator.maintenance.suspect_ranges import repair_suspect_ranges
 from chainfill.coordinator.scheduling.dispatcher import Dispatcher
+from chainfill.metastore.commit_log import list_log_names
 from chainfill.metastore.connect import raise_format_version
 from chainfill.metastore.election import Leadership, NotLeaderError
 from chainfill.metastore.manifest import DeactivateDefinitions
@@ -82,8 +84,11 @@ class Term:
                     lead_chain = partial(self._lead_chain, chain, is_loaded)
                     group.create_task(self._boundaries[name].run_with_restarts(lead_chain, (NotLeaderError,)))
                 group.create_task(self._publish_progress())
-                boundary = FaultBoundary("The pruning of removed chains")
-                group.create_task(boundary.run_with_restarts(self._prune_removed_chains, (NotLeaderError,)))
+                configured_keys = {chain.definition.key for chain in self._chains.values()}
+                for chain_key in set(await list_log_names(self._store)) - configured_keys:
+                    boundary = FaultBoundary(f"The removed chain {chain_key}")
+                    maintain_chain = partial(self._maintain_removed_chain, chain_key)
+                    group.create_task(boundary.run_with_restarts(maintain_chain, (NotLeaderError,)))
                 # A worker that connects before a chain has loaded loses its running tasks of that chain.
                 if loads:
                     await asyncio.wait(loads, return_when=asyncio.FIRST_COMPLETED)
@@ -130,34 +135,39 @@ class Term:
 
     async def _prune_chain(self, leader: ChainLeader) -> None:
         await self._serve_prune_requests(
-            lambda chain_key: chain_key == leader.key,
+            leader.key,
             lambda request: prune_sources(
                 leader.state, leader.committer, leader.collector, request.fingerprints, self._query_timeout
             ),
         )
 
-    async def _prune_removed_chains(self) -> None:
-        async def prune_chain(request: PruneRequest) -> None:
-            with self._cache.use_chain(request.chain_key) as (replica, _):
-                await replica.synchronize()
-                committer = Committer(replica.state, replica.log, self._leadership, lambda _: None)
-                collector = GarbageCollector(request.chain_key, replica.state, committer, self._objects)
-                await committer.commit(lambda: [DeactivateDefinitions()])
-                await prune_sources(
-                    replica.state, committer, collector, request.fingerprints, self._query_timeout
-                )
+    async def _maintain_removed_chain(self, chain_key: str) -> None:
+        """Its segments keep their copies until they are pruned, since the chain may be added again."""
 
-        chain_keys = {chain.definition.key for chain in self._chains.values()}
-        await self._serve_prune_requests(lambda chain_key: chain_key not in chain_keys, prune_chain)
+        async def prune_chain(request: PruneRequest) -> None:
+            collector = GarbageCollector(chain_key, replica.state, committer, self._objects)
+            await committer.commit(lambda: [DeactivateDefinitions()])
+            await prune_sources(
+                replica.state, committer, collector, request.fingerprints, self._query_timeout
+            )
+
+        with self._cache.use_chain(chain_key) as (replica, _):
+            await replica.synchronize()
+            committer = Committer(replica.state, replica.log, self._leadership, lambda _: None)
+            async with asyncio.TaskGroup() as group:
+                group.create_task(
+                    maintain_copies(chain_key, replica.state.objects, committer, self._objects, lambda: False)
+                )
+                await self._serve_prune_requests(chain_key, prune_chain)
 
     async def _serve_prune_requests(
-        self, is_served: Callable[[str], bool], prune_chain: Callable[[PruneRequest], Awaitable[None]]
+        self, chain_key: str, prune_chain: Callable[[PruneRequest], Awaitable[None]]
     ) -> None:
         while True:
             await asyncio.sleep(PROGRESS_INTERVAL_SECONDS)
             try:
                 for request in await list_prune_requests(self._store):
-                    if is_served(request.chain_key):
+                    if request.chain_key == chain_key:
                         await prune_chain(request)
                         await delete_prune_request(self._store, request)
             except ObjectStoreError as error:

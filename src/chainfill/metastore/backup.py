@@ -10,6 +10,7 @@ from chainfill.metastore.commit_log import LOG_PREFIX, CommitLog, list_log_names
 from chainfill.metastore.connect import FORMAT_VERSION_KEY, RESTORING
 from chainfill.metastore.election import ELECTION_PREFIX
 from chainfill.metastore.manifest import FORMAT_VERSION, MarkRestored
+from chainfill.metastore.storage_nodes import STORAGE_PREFIX
 from chainfill.metastore.store import MetadataStore, get_prefix_range
 from chainfill.runtime.errors import ChainfillError
 
@@ -46,7 +47,11 @@ async def create_backup(store: MetadataStore) -> Backup:
     """Read a running store. Each chain is as of one commit, and chains do not depend on each other."""
     log_start, log_end = get_prefix_range(LOG_PREFIX)
     others = await store.get_range("\0", log_start) + await store.get_range(log_end, "\U0010ffff")
-    items = {key: value for key, value in others if not key.startswith((ELECTION_PREFIX, FORMAT_VERSION_KEY))}
+    items = {
+        key: value
+        for key, value in others
+        if not key.startswith((ELECTION_PREFIX, STORAGE_PREFIX, FORMAT_VERSION_KEY))
+    }
     for name in await list_log_names(store):
         items |= await CommitLog(store, name).export_items()
     # Read last, since a leader raises the version before it writes its first entry.

@@ -53,6 +53,8 @@ from chainfill.metastore.manifest import (
     SetEndBlock,
     SetFinalized,
     SetObjectNamespace,
+    SetPlacements,
+    SetReplicationFactor,
     SetStallReason,
 )
 from chainfill.metastore.object_catalog import ObjectCatalog, ObjectHistory
@@ -329,8 +331,12 @@ class ChainState:
                 self.stall_reason = reason
             case RaiseObjectGeneration(unix_time):
                 self.objects.raise_generation(unix_time)
-            case SetObjectNamespace(namespace, unix_time):
-                self.objects.set_namespace(namespace, unix_time)
+            case SetReplicationFactor(copy_count):
+                self.objects.history.replication_factor = copy_count
+            case SetPlacements(disk_ids):
+                self.objects.history.placements.update(disk_ids)
+            case SetObjectNamespace(namespace, unix_time, is_store_exclusive):
+                self.objects.set_namespace(namespace, unix_time, is_store_exclusive)
 
     def _list_unsaved_rows(self) -> list[Change]:
         changes = []

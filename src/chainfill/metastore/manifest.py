@@ -30,6 +30,8 @@ class ObjectBlob(Struct, frozen=True, array_like=True, tag=1, gc=False):
     footer_checksum: int = 0
     index_offset: int = 0
     """Where a segment's index starts, so that one request reads the index and the footer."""
+    disk_ids: tuple[int, ...] = ()
+    """Under direct replication, the disks that had a synced copy when the record was committed."""
 
 
 Blob = InlineBlob | ObjectBlob
@@ -206,11 +208,25 @@ class RaiseObjectGeneration(Struct, frozen=True, array_like=True, tag=10):
     unix_time: float = 0.0
 
 
+class SetReplicationFactor(Struct, frozen=True, array_like=True, tag=21):
+    """From here on, an object is committed only with a majority of this many copies."""
+
+    copy_count: int
+
+
+class SetPlacements(Struct, frozen=True, array_like=True, tag=22):
+    """Name the disks that hold these objects now, by key."""
+
+    disk_ids: dict[str, tuple[int, ...]]
+
+
 class SetObjectNamespace(Struct, frozen=True, array_like=True, tag=20):
     """Name the key prefix under which this deployment, and no other, writes the chain's objects."""
 
     namespace: str
     unix_time: float
+    is_store_exclusive: bool = False
+    """No other deployment can use the object store, so a restored one owns what it has inherited."""
 
 
 class SetEndBlock(Struct, frozen=True, array_like=True, tag=11):
@@ -297,6 +313,8 @@ Mutation = (
     | SetStallReason
     | RaiseObjectGeneration
     | SetObjectNamespace
+    | SetReplicationFactor
+    | SetPlacements
     | SetEndBlock
     | CountEvents
     | PublishChanges

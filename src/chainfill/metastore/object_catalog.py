@@ -14,6 +14,7 @@ Garbage stays garbage in every later state, so even a deposed leader's catalog i
 from collections import Counter
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from chainfill.metastore.manifest import ManifestEntry, ObjectBlob
 from chainfill.metastore.object_keys import parse_object_key
@@ -31,6 +32,10 @@ class ObjectHistory(Struct):
     """When the current generation began."""
     release_generations: dict[str, int] = {}
     """For each object that has recently lost its last record, the generation in which it did."""
+    replication_factor: int = 0
+    """0 if the object store replicates by itself."""
+    placements: dict[str, tuple[int, ...]] = {}
+    """The disks of the objects whose copies have changed since their record was committed."""
 
 
 class ObjectCatalog:
@@ -45,6 +50,11 @@ class ObjectCatalog:
     def namespace(self) -> str:
         return self.history.namespace
 
+    def locate_blob(self, key: str) -> ObjectBlob:
+        """Return the blob with its current placement."""
+        blob, disk_ids = self.blobs[key], self.history.placements.get(key)
+        return blob if disk_ids is None else replace(blob, disk_ids=disk_ids)
+
     def add_references(self, record: ManifestEntry) -> None:
         for blob in record.object_blobs:
             self._reference_counts[blob.key] += 1
@@ -58,13 +68,14 @@ class ObjectCatalog:
                 del self._reference_counts[blob.key], self.blobs[blob.key]
                 self.history.release_generations[blob.key] = self.generation
 
-    def set_namespace(self, namespace: str, unix_time: float) -> None:
+    def set_namespace(self, namespace: str, unix_time: float, is_store_exclusive: bool) -> None:
         history = self.history
         history.namespace, history.generation_unix_time = namespace, unix_time
-        if not history.is_restored:
+        if is_store_exclusive or not history.is_restored:
             history.adopted_keys = frozenset({*self.blobs, *history.release_generations})
 
     def mark_restored(self) -> None:
+        self.history.replication_factor = 0
         self.history.namespace, self.history.is_restored, self.history.adopted_keys = "", True, frozenset()
 
     def raise_generation(self, unix_time: float) -> None:
@@ -73,6 +84,7 @@ class ObjectCatalog:
         for key, generation in list(self.history.release_generations.items()):
             if generation < self.generation - 1:
                 del self.history.release_generations[key]
+                self.history.placements.pop(key, None)
 
     def is_owned(self, key: str) -> bool:
         parsed = parse_object_key(key)

@@ -38,6 +38,8 @@ from chainfill.metastore.manifest import (
     SetEndBlock,
     SetFinalized,
     SetObjectNamespace,
+    SetPlacements,
+    SetReplicationFactor,
     SetStallReason,
 )
 from chainfill.model.config.model import MAX_BLOCK
@@ -176,6 +178,8 @@ Bookkeeping = (
     | SetStallReason
     | RaiseObjectGeneration
     | SetObjectNamespace
+    | SetReplicationFactor
+    | SetPlacements
 )
 """Mutations that add, remove and relabel no row. Each is its own operation."""
 

@@ -59,7 +59,11 @@ async def fill_segments(blobs: BlobStore, segments: Sequence[ObjectBlob], max_by
 
     def list_missing() -> list[ObjectBlob]:
         blobs.cache.evict()
-        missing = [blob for blob in reversed(segments) if not blobs.cache.has_whole_object(blob)]
+        missing = [
+            blob
+            for blob in reversed(segments)
+            if not (blobs.objects.get_local_path(blob.key) or blobs.cache.has_whole_object(blob))
+        ]
         return missing if blobs.fills.has_capacity(sum(map(blobs.cache.count_missing_bytes, missing))) else []
 
     return await _download_segments(blobs, await asyncio.to_thread(list_missing), max_bytes)

@@ -11,7 +11,6 @@ from chainfill.model.logs import LogBatch
 from chainfill.settings import ObjectStoreLocation, S3Location
 from chainfill.storage.cache.disk import DiskCache
 from chainfill.storage.cache.fills import CacheFills
-from chainfill.storage.errors import CorruptObjectError
 from chainfill.storage.format.layout import Footer, Part, RowGroup, compute_checksum
 from chainfill.storage.format.whole_segment import decode_segment
 from chainfill.storage.format.writer import EncodedSegment
@@ -78,14 +77,17 @@ class BlobStore:
         blob = ObjectBlob(
             key, len(data), compute_checksum(data), len(footer), compute_checksum(footer), index_offset
         )
-        await self.objects.put(key, data)
-        if not self.objects.is_local and self.fills.has_capacity(blob.size) and self.cache.has_api_server():
+        blob = await self.objects.write_blob(blob, data)
+        if (
+            not self.objects.get_local_path(key)
+            and self.fills.has_capacity(blob.size)
+            and self.cache.has_api_server()
+        ):
             await asyncio.to_thread(self.cache.write, blob, 0, data)
         return blob
 
     async def put_bytes(self, key: str, data: bytes) -> ObjectBlob:
-        await self.objects.put(key, data)
-        return ObjectBlob(key, len(data), compute_checksum(data))
+        return await self.objects.write_blob(ObjectBlob(key, len(data), compute_checksum(data)), data)
 
     async def read_bytes(self, blob: Blob) -> bytes:
         if isinstance(blob, InlineBlob):
@@ -103,7 +105,7 @@ class BlobStore:
 
     async def verify(self, blob: ObjectBlob) -> None:
         """Check the stored object itself, whatever the cache holds."""
-        await self._download(blob, [Part(0, blob.size, blob.checksum)], is_cached=False)
+        await self.objects.verify_blob(blob)
 
     def read_local_parts(self, blob: ObjectBlob, parts: Sequence[Part | RowGroup]) -> list[bytes] | None:
         """Return the parts if this machine has intact copies of all.
@@ -185,7 +187,9 @@ class BlobStore:
         footers = self.read_local_parts(blob, [footer_part])
         tail = memoryview(b"")
         if footers is None:
-            tail = memoryview(await self.objects.get_range(blob.key, blob.index_offset, blob.size))
+            tail = memoryview(
+                await self.objects.read_blob(blob, blob.index_offset, blob.size, lambda _: True)
+            )
             if compute_checksum(tail[-footer_part.size :]) == footer_part.checksum:
                 footers = [bytes(tail[-footer_part.size :])]
                 await self._write_cache(blob, [footer_part], footers)
@@ -213,12 +217,15 @@ class BlobStore:
         async with self._download_slots:
             if is_cached and is_queued and (results := self.read_local_parts(blob, parts)):
                 return results
-            # A second read tells damage in transit from a damaged object.
-            for _ in range(2):
-                data = await self.objects.get_range(blob.key, start, stop)
-                results = [data[part.offset - start : part.offset - start + part.size] for part in parts]
-                if list(map(compute_checksum, results)) == [part.checksum for part in parts]:
-                    if is_cached:
-                        await self._write_cache(blob, parts, results)
-                    return results
-        raise CorruptObjectError(blob.key, f"checksum mismatch in bytes {start} to {stop} of {blob.size}")
+            ranges = [slice(part.offset - start, part.offset - start + part.size) for part in parts]
+
+            def is_intact(data: bytes) -> bool:
+                return [compute_checksum(memoryview(data)[item]) for item in ranges] == [
+                    part.checksum for part in parts
+                ]
+
+            data = await self.objects.read_blob(blob, start, stop, is_intact)
+            results = [data[item] for item in ranges]
+            if is_cached:
+                await self._write_cache(blob, parts, results)
+            return results

@@ -3,6 +3,7 @@
 import contextlib
 import dataclasses
 import fcntl
+import functools
 import os
 import secrets
 from collections.abc import Iterator, Mapping
@@ -13,7 +14,8 @@ import msgspec
 
 from chainfill.runtime.errors import ChainfillError
 from chainfill.runtime.files import create_directory, write_file
-from chainfill.settings import DirectoryLocation, EtcdLocation, S3Location, SqliteLocation
+from chainfill.runtime.tls import ClusterTls
+from chainfill.settings import DirectoryLocation, EtcdLocation, ReplicatedLocation, S3Location, SqliteLocation
 from chainfill.supervisor.credentials import derive_config_key
 from chainfill.supervisor.topology import NodePlan, StoreLocations
 
@@ -95,11 +97,18 @@ def read_store_locations(data_directory: Path) -> StoreLocations:
     if "path" in stored["metadata"]:
         # The directory may have been moved or copied since the paths were written.
         return get_embedded_locations(data_directory)
-    return StoreLocations(
-        msgspec.convert(stored["metadata"], EtcdLocation, dec_hook=lambda _, text: Path(text)),
-        msgspec.convert(stored["objects"], S3Location),
-        stored["replication_factor"],
+    convert = functools.partial(msgspec.convert, dec_hook=lambda _, text: Path(text))
+    metadata, objects = convert(stored["metadata"], EtcdLocation), stored["objects"]
+    if "bucket" in objects:
+        return StoreLocations(metadata, convert(objects, S3Location), stored["replication_factor"])
+    location = ReplicatedLocation(
+        metadata,
+        convert(objects["tls"], ClusterTls),
+        objects["replication_factor"],
+        objects["addresses"],
+        garage=convert(objects["garage"], S3Location),
     )
+    return StoreLocations(metadata, location, location.replication_factor)
 
 
 def get_embedded_locations(directory: Path) -> StoreLocations:

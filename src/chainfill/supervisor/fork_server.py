@@ -149,6 +149,10 @@ def _import_entry_point(role: Role) -> EntryPoint:
         from chainfill.api.server import run_api
 
         return run_api
+    if role == Role.STORAGE:
+        from chainfill.storage_node.service import run_storage_node
+
+        return run_storage_node
     if role == Role.WORKER:
         from chainfill.worker.service import run_worker
 

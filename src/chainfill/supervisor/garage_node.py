@@ -17,9 +17,13 @@ import msgspec
 from obstore.exceptions import BaseError
 from obstore.store import S3Store
 
+from chainfill.metastore.commit_log import list_log_names
+from chainfill.metastore.connect import create_metadata_store
+from chainfill.metastore.storage_nodes import read_replication_reports
+from chainfill.metastore.store import MetadataUnavailableError
 from chainfill.runtime.files import clear_directory, create_directory, sync_path, write_file
 from chainfill.runtime.key_derivation import derive_key
-from chainfill.settings import S3Location, get_replica_timeout
+from chainfill.settings import ReplicatedLocation, S3Location, get_replica_timeout
 from chainfill.supervisor.certificates import derive_signing_key
 from chainfill.supervisor.credentials import derive_s3_credentials
 from chainfill.supervisor.garage_admin import GarageAdmin, GarageError
@@ -51,9 +55,11 @@ class GarageReport(msgspec.Struct, frozen=True):
 
 class GarageNode:
     def __init__(self, plan: NodePlan, program: Path, reports: PeerReports) -> None:
-        assert isinstance(plan.stores.objects, S3Location)
+        objects = plan.stores.objects
+        location = objects.garage if isinstance(objects, ReplicatedLocation) else objects
+        assert isinstance(location, S3Location)
         self._plan = plan
-        self._location = plan.stores.objects
+        self._location = location
         self._program = program
         self._reports = reports
         self._directory = plan.directory / "storage"
@@ -78,8 +84,9 @@ class GarageNode:
         self.is_ready = asyncio.Event()
         """Set once this node has served the bucket."""
         self.spec = ProcessSpec(
-            f"{plan.name}/storage", Role.STORAGE, plan.name, self._directory,
+            f"{plan.name}/garage", Role.STORAGE, plan.name, self._directory,
             self._start, self._monitor, self._log_path, STOP_TIMEOUT_SECONDS,
+            self._wait_for_migration if plan.runs_storage_node else None,
         )  # fmt: skip
         reports.reporters[Role.STORAGE] = self._get_report
         reports.reporters[LAGGING_NODES_REPORT] = self._list_lagging_nodes
@@ -114,6 +121,23 @@ class GarageNode:
         self._connections = GarageConnections(self._admin, process.pid, peers, self._rpc_timeout)
         self._process = process
         return process
+
+    async def _wait_for_migration(self) -> None:
+        """Return once direct replication has all copies of all objects. The files stay, for a way back."""
+        async with create_metadata_store(self._plan.stores.metadata) as store:
+            while True:
+                await asyncio.sleep(MAINTENANCE_INTERVAL_SECONDS)
+                with contextlib.suppress(MetadataUnavailableError):
+                    reports = await read_replication_reports(store)
+                    complete_keys = {
+                        key for key, report in reports.items() if not report.under_replicated_count
+                    }
+                    if complete_keys and complete_keys.issuperset(await list_log_names(store)):
+                        break
+        logger.info(
+            "No segment needs Garage on %s any more. To free its space, stop the node and delete %s and %s",
+            self._plan.name, self._metadata_directory, self._directory / "data",
+        )  # fmt: skip
 
     async def _move_damaged_database(self) -> None:
         """Start over from the replicas after repeated failures, provided that all other peers have theirs."""

@@ -58,7 +58,7 @@ def compile_kernels(roles: Collection[Role]) -> None:
 
 
 def _run_steps(role: Role) -> None:
-    for step in _STEPS[role]:
+    for step in _STEPS.get(role, ()):
         step()
 
 

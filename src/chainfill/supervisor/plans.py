@@ -3,7 +3,7 @@
 import ipaddress
 import socket
 from collections.abc import Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 
 import psutil
@@ -11,7 +11,7 @@ import psutil
 from chainfill.runtime.errors import ChainfillError
 from chainfill.runtime.key_derivation import derive_key
 from chainfill.runtime.tls import ClusterTls
-from chainfill.settings import EtcdLocation, S3Location, count_usable_cores
+from chainfill.settings import EtcdLocation, ReplicatedLocation, S3Location, count_usable_cores
 from chainfill.supervisor.credentials import derive_s3_credentials
 from chainfill.supervisor.data_directory import get_embedded_locations, load_local_secret
 from chainfill.supervisor.topology import (
@@ -21,6 +21,7 @@ from chainfill.supervisor.topology import (
     Peer,
     Role,
     Service,
+    StorageKind,
     StoreLocations,
     check_base_port,
     check_node_name,
@@ -43,6 +44,7 @@ class CommonOptions:
     api_process_count: int | None
     api_bind_host: str
     cache_gib: float | None
+    storage: StorageKind = StorageKind.GARAGE
 
     @property
     def cache_bytes(self) -> int | None:
@@ -67,6 +69,7 @@ class NodeOptions:
     allow_missing_peers: bool
     external_etcd: EtcdLocation | None
     external_bucket: S3Location | None
+    zone: str = ""
 
 
 @dataclass(frozen=True)
@@ -139,7 +142,7 @@ def plan_local_cluster(options: CommonOptions, node_count: int) -> Deployment:
             storage_peers=peers,
             peer_socket_directory=options.data_directory / "sockets",
         )
-        plans.append(plan)
+        plans.append(_apply_storage_kind(plan, options.storage))
     identity = {"command": "`chainfill cluster`", "--nodes": str(node_count)}
     return Deployment(tuple(plans), identity, is_self_contained=True)
 
@@ -189,7 +192,34 @@ def plan_node(options: CommonOptions, node: NodeOptions) -> Deployment:
     if Role.STORAGE in roles:
         identity["a replication factor of"] = str(stores.replication_factor)
         identity["a secret with fingerprint"] = derive_key(node.secret, "fingerprint")[:4].hex()
+    if node.zone and (options.storage != StorageKind.DIRECT or node.external_bucket):
+        raise ChainfillError("--zone needs --storage direct, and no --s3-bucket")
+    if not node.external_bucket:
+        plan = _apply_storage_kind(plan, options.storage, node.zone)
     return Deployment((plan,), identity, is_self_contained=False)
+
+
+def _apply_storage_kind(plan: NodePlan, kind: StorageKind, zone: str = "") -> NodePlan:
+    """Under direct replication, the bundled Garage of `plan` only serves what earlier starts left in it."""
+    directory = plan.directory / "storage"
+    if kind == StorageKind.GARAGE:
+        if (directory / "segments").exists():
+            raise ChainfillError(f"{directory} was last used with --storage direct. Start it as before.")
+        return plan
+    assert isinstance(plan.stores.objects, S3Location)
+    is_storage_node = Role.STORAGE in plan.roles
+    objects = ReplicatedLocation(
+        metadata=plan.stores.metadata,
+        tls=plan.tls,
+        replication_factor=plan.stores.replication_factor,
+        addresses={peer.name: peer.get_address(Service.STORAGE) for peer in plan.storage_peers},
+        local_node=plan.name if is_storage_node else None,
+        local_directory=directory / "segments" if is_storage_node else None,
+        zone=zone,
+        garage=plan.stores.objects,
+        has_garage_files=is_storage_node and (directory / "meta").exists(),
+    )
+    return replace(plan, stores=replace(plan.stores, objects=objects))
 
 
 def _get_local_worker_count(options: CommonOptions, default_count: int) -> int:

@@ -58,6 +58,8 @@ class ProcessSpec:
     """Runs beside each process, and is cancelled when that exits."""
     log_path: Path | None = None
     stop_timeout_seconds: float = STOP_TIMEOUT_SECONDS
+    wait_until_obsolete: Callable[[], Awaitable[None]] | None = None
+    """When it returns, the process is stopped for good."""
 
 
 class ProcessRegistry:

@@ -19,7 +19,8 @@ async def create_store_servers(
     plans: Sequence[NodePlan], cleanup: contextlib.AsyncExitStack
 ) -> list[EtcdMember | GarageNode]:
     """Prepare the servers without starting them. `cleanup` must outlive their processes."""
-    roles = [role for role in PROGRAM_NAMES if any(role in plan.roles for plan in plans)]
+    roles = [Role.METADATA] if any(Role.METADATA in plan.roles for plan in plans) else []
+    roles += [Role.STORAGE] if any(plan.runs_garage for plan in plans) else []
     paths = await asyncio.gather(*(find_program(PROGRAM_NAMES[role]) for role in roles))
     programs = dict(zip(roles, paths, strict=True))
     servers: list[EtcdMember | GarageNode] = []
@@ -32,7 +33,7 @@ async def create_store_servers(
             client = EtcdClient(plan.stores.metadata)
             cleanup.push_async_callback(client.close)
             servers.append(EtcdMember(plan, programs[Role.METADATA], client, reports))
-        if Role.STORAGE in plan.roles:
+        if plan.runs_garage:
             servers.append(GarageNode(plan, programs[Role.STORAGE], reports))
         await cleanup.enter_async_context(reports.serve())
     return servers

@@ -124,7 +124,12 @@ async def _run_deployment(options: SupervisorOptions, plan_deployment: Callable[
 
             with _explain_os_errors(directory):
                 servers = await create_store_servers(plans, cleanup)
-            await cleanup.enter_async_context(_run_processes((server.spec for server in servers), registry))
+            specs = [server.spec for server in servers]
+            storage_plans = [plan for plan in plans if plan.runs_storage_node]
+            specs += [
+                _create_indexer_spec(plan, Role.STORAGE, "storage", forks, "") for plan in storage_plans
+            ]
+            await cleanup.enter_async_context(_run_processes(specs, registry))
             # Later, a node has to serve while the others make up for one of its stores.
             if deployment.is_self_contained and not is_resumed:
                 for server in servers:
@@ -165,9 +170,17 @@ def _explain_os_errors(directory: Path) -> Iterator[None]:
 @contextlib.asynccontextmanager
 async def _run_processes(specs: Iterable[ProcessSpec], registry: ProcessRegistry) -> AsyncIterator[None]:
     async with asyncio.TaskGroup() as group:
-        tasks = [group.create_task(supervise_process(spec, registry)) for spec in specs]
+        tasks = [group.create_task(_run_process(spec, registry)) for spec in specs]
         yield
         for task in tasks:
+            task.cancel()
+
+
+async def _run_process(spec: ProcessSpec, registry: ProcessRegistry) -> None:
+    async with asyncio.TaskGroup() as group:
+        task = group.create_task(supervise_process(spec, registry))
+        if spec.wait_until_obsolete is not None:
+            await spec.wait_until_obsolete()
             task.cancel()
 
 
@@ -177,7 +190,9 @@ async def _check_ports(plan: NodePlan) -> None:
         Role.COORDINATOR: [Service.COORDINATOR] if plan.coordinator_port else [],
         Role.METADATA: [Service.SUPERVISOR, Service.ETCD_CLIENT]
         + ([] if plan.peer_socket_directory else [Service.ETCD_PEER]),
-        Role.STORAGE: [Service.SUPERVISOR, Service.GARAGE_S3, Service.GARAGE_RPC],
+        Role.STORAGE: [Service.SUPERVISOR]
+        + ([Service.STORAGE] if plan.runs_storage_node else [])
+        + ([Service.GARAGE_S3, Service.GARAGE_RPC] if plan.runs_garage else []),
     }
     deadline = time.monotonic() + PORT_RELEASE_SECONDS
     for service in sorted({service for role in plan.roles for service in services_by_role.get(role, ())}):
@@ -250,7 +265,11 @@ def _create_indexer_spec(
         cache_bytes=plan.cache_bytes,
         bind_host=plan.api_bind_host if role == Role.API else plan.bind_host,
         advertised_host=plan.peer.host,
-        port={Role.API: plan.peer.base_port, Role.COORDINATOR: plan.coordinator_port}.get(role, 0),
+        port={
+            Role.API: plan.peer.base_port,
+            Role.COORDINATOR: plan.coordinator_port,
+            Role.STORAGE: plan.peer.get_port(Service.STORAGE),
+        }.get(role, 0),
         api_process_count=plan.api_process_count,
         config_key=derive_config_key(plan.secret) if role in (Role.COORDINATOR, Role.WORKER) else None,
         local_api_key=local_api_key if role == Role.API else None,
@@ -259,5 +278,9 @@ def _create_indexer_spec(
     async def start_process() -> Process:
         return await forks.start_process(role, settings)
 
-    directories = {Role.WORKER: settings.scratch_directory, Role.API: settings.cache_directory}
+    directories = {
+        Role.WORKER: settings.scratch_directory,
+        Role.API: settings.cache_directory,
+        Role.STORAGE: plan.directory / "storage",
+    }
     return ProcessSpec(settings.name, role, plan.name, directories.get(role), start_process)

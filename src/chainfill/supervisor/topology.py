@@ -7,7 +7,7 @@ from pathlib import Path
 
 from chainfill.runtime.errors import ChainfillError
 from chainfill.runtime.tls import ClusterTls
-from chainfill.settings import MetadataLocation, ObjectStoreLocation
+from chainfill.settings import MetadataLocation, ObjectStoreLocation, ReplicatedLocation
 
 LOOPBACK_HOST = "127.0.0.1"
 MAX_LOCAL_NODE_COUNT = 20
@@ -26,6 +26,11 @@ class Role(StrEnum):
     API = "api"
 
 
+class StorageKind(StrEnum):
+    GARAGE = "garage"
+    DIRECT = "direct"
+
+
 class Service(IntEnum):
     """Each value is the offset of the service's port from its node's base port."""
 
@@ -36,6 +41,7 @@ class Service(IntEnum):
     ETCD_PEER = 80
     GARAGE_S3 = 100
     GARAGE_RPC = 120
+    STORAGE = 140
 
 
 @dataclass(frozen=True)
@@ -94,6 +100,19 @@ class NodePlan:
     @property
     def tls(self) -> ClusterTls:
         return ClusterTls(self.runtime_directory)
+
+    @property
+    def runs_storage_node(self) -> bool:
+        return Role.STORAGE in self.roles and isinstance(self.stores.objects, ReplicatedLocation)
+
+    @property
+    def runs_garage(self) -> bool:
+        objects = self.stores.objects
+        return (
+            objects.has_garage_files
+            if isinstance(objects, ReplicatedLocation)
+            else Role.STORAGE in self.roles
+        )
 
     def get_bind_address(self, service: Service) -> str:
         return f"{self.bind_host}:{self.peer.get_port(service)}"

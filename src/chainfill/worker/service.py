@@ -262,8 +262,11 @@ class Worker:
 
 
 async def run_worker(settings: ProcessSettings, config: Config) -> None:
-    async with await open_metadata_store(settings.metadata) as store, RpcTransport() as transport:
-        objects = ObjectStore.open(settings.objects)
+    async with (
+        await open_metadata_store(settings.metadata) as store,
+        RpcTransport() as transport,
+        contextlib.aclosing(ObjectStore.open(settings.objects)) as objects,
+    ):
         blobs = BlobStore(objects, settings.cache_directory, settings.cache_bytes)
         active = await ActiveConfig.open(store, settings, config)
         async with asyncio.TaskGroup() as group:

@@ -50,7 +50,10 @@ async def get_activity(request: web.Request) -> web.Response:
 
 async def describe_cluster(context: Context) -> models.ClusterStatus:
     settings = context.settings
-    catalogs = [chain.reader.replica.state.objects for chain in context.chains.values()]
+    catalogs = {
+        chain.reader.replica.chain_key: chain.reader.replica.state.objects
+        for chain in context.chains.values()
+    }
     health = await context.replica_probe.probe_replicas(catalogs)
     progress = await context.progress.get_progress()
     if progress is None:

@@ -32,7 +32,9 @@ class GarbageCollector:
         """Return the operation that gives a new, upgraded or restored chain its namespace."""
         if self._catalog.namespace:
             return []
-        return [SetObjectNamespace(create_namespace(self._chain_key), time.time())]
+        return [
+            SetObjectNamespace(create_namespace(self._chain_key), time.time(), self._objects.is_exclusive)
+        ]
 
     async def run(self) -> None:
         while True:
@@ -44,9 +46,11 @@ class GarbageCollector:
                 await asyncio.sleep(min(RETRY_SECONDS, MAX_SNAPSHOT_AGE_SECONDS))
                 continue
             # A wrong clock can shorten a generation. That fails a long query or an upload, but loses nothing.
+            generation = self._catalog.generation
             age = max(0.0, time.time() - self._catalog.history.generation_unix_time)
             await asyncio.sleep(MAX_SNAPSHOT_AGE_SECONDS - age)
-            await self.raise_generation()
+            if generation == self._catalog.generation:
+                await self.raise_generation()
 
     async def pin_inherited_objects(self) -> None:
         """Keep the original of a restored backup from deleting the objects that both name."""
@@ -59,9 +63,8 @@ class GarbageCollector:
         catalog = self._catalog
         if catalog.generation < 2:
             return
-        keys = await self._objects.list_keys(f"{catalog.namespace}/")
-        if catalog.history.adopted_keys:
-            keys += await self._objects.list_keys(f"{self._chain_key}/")
+        namespaces = {catalog.namespace, *(key.partition("/")[0] for key in catalog.history.adopted_keys)}
+        keys = [key for namespace in namespaces for key in await self._objects.list_keys(f"{namespace}/")]
         await self._delete_unpinned({key for key in keys if catalog.is_garbage(key)})
 
     async def collect_now(self, grace_seconds: float) -> None:

@@ -59,8 +59,8 @@ class Scrubber:
             position = msgspec.msgpack.decode(stored, type=ScrubPosition)
         await asyncio.sleep(min(position.start_unix_time - time.time(), PASS_INTERVAL_SECONDS))
         for key in sorted(key for key in self._catalog.blobs if key > position.last_key):
-            if (blob := self._catalog.blobs.get(key)) is not None:
-                await self._scrub_object(blob)
+            if key in self._catalog.blobs:
+                await self._scrub_object(blob := self._catalog.locate_blob(key))
                 await self._save_position(ScrubPosition(position.start_unix_time, key))
                 await asyncio.sleep(max(blob.size, MIN_CHARGED_BYTES) / BYTES_PER_SECOND)
         await self._save_position(ScrubPosition(time.time() + PASS_INTERVAL_SECONDS))

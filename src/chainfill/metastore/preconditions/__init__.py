@@ -10,6 +10,7 @@ Rules:
 from collections.abc import Iterable
 
 from chainfill.metastore.chain_state import ChainState
+from chainfill.metastore.manifest import SetPlacements
 from chainfill.metastore.operations import (
     ActivateConfig,
     Append,
@@ -22,7 +23,7 @@ from chainfill.metastore.operations import (
     Reorg,
     Repair,
 )
-from chainfill.metastore.preconditions import branch, records, sources
+from chainfill.metastore.preconditions import branch, placement, records, sources
 from chainfill.metastore.preconditions.pending_entry import PendingEntry, Rejection
 
 __all__ = ["PendingEntry", "Rejection", "add_operation", "build_entry"]
@@ -74,6 +75,8 @@ def _check_operation(entry: PendingEntry, operation: Operation) -> Rejection | N
             return branch.check_reorg(entry.state, operation) or sources.check_reorg_prefixes(
                 entry.state, operation
             )
+        case SetPlacements():
+            return placement.check_placements(entry.state.objects, operation)
         case Finalize():
             return branch.check_finalize(entry, operation)
     if not isinstance(operation, Bookkeeping):

@@ -8,6 +8,7 @@ from chainfill.metastore.coverage import get_gate_mask, select_sources
 from chainfill.metastore.manifest import ManifestEntry, RecordKind
 from chainfill.metastore.operations import Append, Compact, FetchContext, Repair
 from chainfill.metastore.preconditions.pending_entry import PendingEntry, Rejection
+from chainfill.metastore.preconditions.placement import check_majority
 
 CHANGED_CHILDREN = Rejection(
     "the children have changed, so the sources that depend on them must be invalidated"
@@ -97,6 +98,8 @@ def check_objects(entry: PendingEntry, record: ManifestEntry) -> Rejection | Non
     for blob in record.object_blobs:
         if not entry.state.objects.can_commit(blob.key):
             return Rejection(f"object {blob.key} is too old to be committed")
+        if rejection := check_majority(entry.state.objects, blob):
+            return rejection
     return None
 
 

@@ -8,7 +8,6 @@ from contextlib import suppress
 from chainfill.metastore.manifest import ObjectBlob
 from chainfill.storage.cache.disk import DiskCache
 from chainfill.storage.errors import CorruptObjectError, ObjectStoreError
-from chainfill.storage.format.layout import compute_checksum
 from chainfill.storage.object_store.interface import ObjectStore
 
 MISSES_BEFORE_FILL = 5
@@ -37,16 +36,12 @@ class CacheFills:
         return self._cache.used_bytes + size <= self._cache.capacity * MAX_FILLED_CACHE_SHARE
 
     async def download_object(self, blob: ObjectBlob) -> bool:
-        """Cache all of `blob`. Return False if a process has done or is doing so."""
-
-        def write_object(data: bytes) -> None:
-            if compute_checksum(data) != blob.checksum:
-                raise CorruptObjectError(blob.key, f"checksum mismatch in its {blob.size} bytes")
-            self._cache.write(blob, 0, data)
-
+        """Cache all of `blob`. Return False if this node has it, or another process is caching it."""
+        if self._objects.get_local_path(blob.key):
+            return False
         with self._cache.claim_fill(blob) as is_claimed:
             if is_claimed:
-                await asyncio.to_thread(write_object, await self._objects.get_range(blob.key, 0, blob.size))
+                await asyncio.to_thread(self._cache.write, blob, 0, await self._objects.read_whole_blob(blob))
         return is_claimed
 
     async def wait_for_object(self, blob: ObjectBlob) -> None:
@@ -56,7 +51,7 @@ class CacheFills:
         deadline = time.monotonic() + FILL_TIMEOUT_SECONDS
         with suppress(CorruptObjectError, OSError):
             while not self._cache.has_whole_object(blob) and time.monotonic() < deadline:
-                if await self.download_object(blob):
+                if await self.download_object(blob) or self._objects.get_local_path(blob.key):
                     return
                 await asyncio.sleep(POLL_INTERVAL_SECONDS)
 

@@ -1,13 +1,19 @@
 """The interface to the store of immutable objects."""
 
 from abc import ABC, abstractmethod
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
-from chainfill.settings import DirectoryLocation, ObjectStoreLocation
+from chainfill.metastore.manifest import ObjectBlob
+from chainfill.settings import DirectoryLocation, ObjectStoreLocation, ReplicatedLocation
+from chainfill.storage.errors import CorruptObjectError
+from chainfill.storage.format.layout import compute_checksum
 
 
 class ObjectStore(ABC):
     """Raises `MissingObjectError` for a key that does not exist, and `ObjectStoreError` otherwise."""
+
+    is_exclusive = True
+    """No other deployment can have objects in it."""
 
     @property
     def is_local(self) -> bool:
@@ -20,6 +26,10 @@ class ObjectStore(ABC):
             from chainfill.storage.object_store.local import DirectoryStore
 
             return DirectoryStore(location.path)
+        if isinstance(location, ReplicatedLocation):
+            from chainfill.storage.object_store.replicated.store import ReplicatedStore
+
+            return ReplicatedStore(location)
         from chainfill.storage.object_store.s3 import S3Store
 
         return S3Store(location)
@@ -43,6 +53,30 @@ class ObjectStore(ABC):
     async def list_keys(self, prefix: str) -> list[str]:
         """Return the sorted keys below the directory `prefix`, at any depth."""
 
+    async def aclose(self) -> None:  # noqa: B027
+        """Close the store's connections."""
+
+    async def write_blob(self, blob: ObjectBlob, data: bytes) -> ObjectBlob:
+        """Store `data`, and return `blob` as its record has to name it."""
+        await self.put(blob.key, data)
+        return blob
+
+    async def read_blob(
+        self, blob: ObjectBlob, start: int, stop: int, is_intact: Callable[[bytes], bool]
+    ) -> bytes:
+        """Return a range that satisfies `is_intact`, or raise `CorruptObjectError`."""
+        # A second read tells damage in transit from a damaged object.
+        for _ in range(2):
+            if is_intact(data := await self.get_range(blob.key, start, stop)):
+                return data
+        raise CorruptObjectError(blob.key, f"checksum mismatch in bytes {start} to {stop} of {blob.size}")
+
+    async def read_whole_blob(self, blob: ObjectBlob) -> bytes:
+        return await self.read_blob(blob, 0, blob.size, lambda data: compute_checksum(data) == blob.checksum)
+
+    async def verify_blob(self, blob: ObjectBlob) -> None:
+        await self.read_whole_blob(blob)
+
     def get_local_path(self, key: str) -> str | None:
-        """Return the object's file if the store is on this machine, where a cache would gain nothing."""
+        """Return the object's file if it is on this machine, where a cache would gain nothing."""
         return None

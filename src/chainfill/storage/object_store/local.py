@@ -17,12 +17,13 @@ Result = TypeVar("Result")
 def _read_file_range(path: Path, start: int, stop: int) -> bytes:
     with path.open("rb") as file:
         file.seek(start)
-        return file.read(stop - start)
+        return file.read(max(0, min(stop, os.fstat(file.fileno()).st_size) - start))
 
 
 class DirectoryStore(ObjectStore):
     def __init__(self, root: Path) -> None:
         self._root = root.absolute()
+        self.is_exclusive = not root.is_symlink() and not root.is_mount()
         self._durable_directories = {self._root.parent}
 
     def get_local_path(self, key: str) -> str:
@@ -47,10 +48,18 @@ class DirectoryStore(ObjectStore):
 
     async def list_keys(self, prefix: str) -> list[str]:
         def list_files() -> list[str]:
-            paths = (path for path in (self._root / prefix).rglob("*") if path.is_file())
-            return sorted(path.relative_to(self._root).as_posix() for path in paths)
+            # Not `Path.rglob`, which takes ten times as long. Storage nodes list their files every second.
+            offset = len(str(self._root)) + 1
+            directories = os.walk(self._root / prefix)
+            return sorted(
+                f"{directory}/{name}"[offset:] for directory, _, names in directories for name in names
+            )
 
         return await self._run(prefix, list_files)
+
+    async def sync_directory(self, key: str) -> None:
+        """Make the name of an existing object durable."""
+        await self._run(key, lambda: sync_path((self._root / key).parent))
 
     def _write_file(self, path: Path, data: bytes) -> None:
         self._create_directory(path.parent)

@@ -89,6 +89,7 @@ class S3Store(ObjectStore):
         # With another gateway at hand, moving on is quicker than a retry.
         if len(self._writers) == 1:
             self._gateways = [_connect_gateway(location, next(iter(location.endpoints), None), max_retries=3)]
+        self.is_exclusive = bool(location.node_names)
         self._has_local_gateway = location.has_local_gateway
         self._write_timeout_factor = 1.0
         self._turns = itertools.count()

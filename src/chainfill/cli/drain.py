@@ -1,0 +1,81 @@
+"""`chainfill drain`."""
+
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from chainfill.cli.run import DEFAULT_DATA_DIRECTORY, DataDirectoryOption
+from chainfill.cli.store_access import run_on_store
+from chainfill.runtime.errors import ChainfillError
+
+if TYPE_CHECKING:
+    from chainfill.metastore.storage_nodes import StorageNode
+    from chainfill.metastore.store import MetadataStore
+
+PROGRESS_TIMEOUT_SECONDS = 180.0
+POLL_INTERVAL_SECONDS = 0.5
+
+
+def drain_node(
+    name: Annotated[str, typer.Argument(metavar="NODE", help="The --name of a storage node.")],
+    data_directory: DataDirectoryOption = DEFAULT_DATA_DIRECTORY,
+    waits: Annotated[bool, typer.Option("--wait", help="Return when the node can be removed.")] = False,
+    cancels: Annotated[bool, typer.Option("--cancel", help="Let the node hold segments again.")] = False,
+) -> None:
+    """Move a storage node's segments to the other nodes, so that it can be removed."""
+    from chainfill.metastore.storage_nodes import list_storage_nodes, set_draining
+    from chainfill.settings import ReplicatedLocation
+    from chainfill.supervisor.data_directory import read_store_locations
+
+    stores = read_store_locations(data_directory)
+    if not isinstance(stores.objects, ReplicatedLocation):
+        raise ChainfillError("`drain` needs a `cluster` or `node` that runs with --storage direct.")
+
+    async def change_node(store: "MetadataStore") -> None:
+        nodes = {node.name: node for node in await list_storage_nodes(store)}
+        if name not in nodes:
+            raise ChainfillError(f"Unknown storage node {name!r}. The nodes are {', '.join(nodes)}.")
+        remaining_count = sum(node.name != name and not node.is_draining for node in nodes.values())
+        if not cancels and remaining_count < stores.replication_factor:
+            raise ChainfillError(
+                f"Without {name}, {remaining_count} storage nodes would remain for "
+                f"{stores.replication_factor} copies of each segment. Add a storage node first."
+            )
+        if not await set_draining(store, nodes[name], not cancels):
+            raise ChainfillError(f"{name} has just registered again. Repeat the command.")
+        print(f"{name} takes segments again." if cancels else f"The leader is draining {name}.", flush=True)
+        if waits and not cancels:
+            await _wait_until_empty(store, nodes[name])
+            print(f"{name} holds no segment that is needed, and can be removed.")
+
+    run_on_store(data_directory, change_node, must_exist=True)
+
+
+async def _wait_until_empty(store: "MetadataStore", node: "StorageNode") -> None:
+    import asyncio
+    import time
+
+    from chainfill.metastore.commit_log import list_log_names
+    from chainfill.metastore.replica import ChainReplica
+    from chainfill.metastore.storage_nodes import MAX_MEMBERSHIP_AGE_SECONDS
+
+    replicas = [ChainReplica(store, key) for key in await list_log_names(store)]
+    # Until then, writers may still choose the node.
+    await asyncio.sleep(MAX_MEMBERSHIP_AGE_SECONDS)
+    previous_count, progress_time = 0, time.monotonic()
+    while True:
+        copy_count = 0
+        for replica in replicas:
+            await replica.synchronize()
+            catalog = replica.state.objects
+            copy_count += sum(node.disk_id in catalog.locate_blob(key).disk_ids for key in catalog.blobs)
+        if not copy_count:
+            return
+        if copy_count != previous_count:
+            previous_count, progress_time = copy_count, time.monotonic()
+        elif time.monotonic() - progress_time > PROGRESS_TIMEOUT_SECONDS:
+            raise ChainfillError(
+                f"{node.name} has had {copy_count:,} segments left for {PROGRESS_TIMEOUT_SECONDS:g} seconds. "
+                "The drain goes on when a leader runs and enough other storage nodes are up and have space."
+            )
+        await asyncio.sleep(POLL_INTERVAL_SECONDS)

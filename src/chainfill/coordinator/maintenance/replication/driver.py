@@ -1,0 +1,176 @@
+"""Carries out the planner's decisions for one chain, in rounds: inventories, transfers, commit, deletions."""
+
+import asyncio
+import logging
+import time
+from collections import Counter
+from collections.abc import Callable, Mapping, Sequence
+
+import msgspec
+
+from chainfill.coordinator.committer import Committer
+from chainfill.coordinator.maintenance.replication.planner import (
+    ClusterView,
+    ReplicationPlan,
+    ReplicationPlanner,
+    Transfer,
+)
+from chainfill.metastore.manifest import ObjectBlob, SetPlacements, SetReplicationFactor
+from chainfill.metastore.object_catalog import ObjectCatalog
+from chainfill.metastore.operations import Operation
+from chainfill.metastore.repair_requests import report_corrupt_object
+from chainfill.metastore.storage_nodes import REPORT_PREFIX, ReplicationReport, StorageNode
+from chainfill.metastore.store import MetadataUnavailableError
+from chainfill.storage import MissingObjectError, ObjectStore, ObjectStoreError
+from chainfill.storage.object_store.replicated.fan_out import ask_nodes
+from chainfill.storage.object_store.replicated.messages import Deletion, Inventory
+from chainfill.storage.object_store.replicated.store import MAX_DELETION_KEY_COUNT, ReplicatedStore
+
+logger = logging.getLogger(__name__)
+
+GIVE_UP_SECONDS = 60.0
+"""A node that is silent for this long has its copies replaced. A restart takes less."""
+MIN_ROUND_INTERVAL_SECONDS = 1.0
+PLANNED_OBJECTS_PER_SECOND = 1000
+"""A round visits every object, so idle rounds are rarer in a large store."""
+
+
+class ReplicationDriver:
+    def __init__(
+        self,
+        chain_key: str,
+        catalog: ObjectCatalog,
+        committer: Committer,
+        objects: ReplicatedStore,
+        has_backlog: Callable[[], bool],
+    ) -> None:
+        self._chain_key = chain_key
+        self._catalog = catalog
+        self._committer = committer
+        self._objects = objects
+        self._store = objects.membership.store
+        self._has_backlog = has_backlog
+        self._answer_times: dict[int, float] = {}
+        self._failed_targets: set[StorageNode] = set()
+        self._failure_counts: Counter[str] = Counter()
+        self._nodes: tuple[StorageNode, ...] = ()
+        self._report: ReplicationReport | None = None
+
+    async def run(self) -> None:
+        if self._catalog.history.replication_factor != self._objects.replication_factor:
+            await self._committer.commit(lambda: [SetReplicationFactor(self._objects.replication_factor)])
+        while True:
+            try:
+                if not await self.run_round():
+                    await self._wait_for_next_round()
+            except (ObjectStoreError, MetadataUnavailableError) as error:
+                logger.warning("Cannot check the copies of chain %s: %s", self._chain_key, error)
+                await asyncio.sleep(MIN_ROUND_INTERVAL_SECONDS)
+
+    async def run_round(self) -> bool:
+        """Return whether a copy was made."""
+        blobs = list(map(self._catalog.locate_blob, self._catalog.blobs))
+        view = await self._take_inventories()
+        may_rebalance = not self._has_backlog()
+        # The head follower shares this event loop, and a large store takes a good part of a second.
+        plan = await asyncio.to_thread(
+            lambda: ReplicationPlanner(blobs, view, self._objects.replication_factor).build_plan(
+                may_rebalance
+            )
+        )
+        await self._publish_report(blobs, view, plan)
+        await self._delete_surplus_copies(plan, view.inventories)
+        results = await asyncio.gather(*map(self._run_transfer, plan.transfers))
+        placements = {
+            transfer.blob.key: result
+            for transfer, result in zip(plan.transfers, results, strict=True)
+            if result
+        }
+
+        def decide_placements() -> list[Operation]:
+            disk_ids = {key: value for key, value in placements.items() if key in self._catalog.blobs}
+            return [SetPlacements(disk_ids)] if disk_ids else []
+
+        return await self._committer.commit(decide_placements)
+
+    async def _wait_for_next_round(self) -> None:
+        """Return early when a node joins, drains, restarts, fails or discards a copy."""
+        deadline = time.monotonic() + min(
+            len(self._catalog.blobs) / PLANNED_OBJECTS_PER_SECOND, GIVE_UP_SECONDS
+        )
+        await asyncio.sleep(MIN_ROUND_INTERVAL_SECONDS)
+        while time.monotonic() < deadline and self._report is not None:
+            nodes = await self._objects.membership.read_nodes(self._chain_key)
+            statuses, _ = await ask_nodes(nodes, self._objects.client.get_status)
+            incarnations = {node.name: status.incarnation for node, status in statuses.items()}
+            if (nodes, incarnations) != (self._nodes, self._report.incarnations):
+                return
+            await asyncio.sleep(MIN_ROUND_INTERVAL_SECONDS)
+
+    async def _take_inventories(self) -> ClusterView:
+        self._nodes = nodes = await self._objects.membership.read_nodes(self._chain_key)
+        inventories, _ = await ask_nodes(
+            nodes, lambda node: self._objects.client.get_inventory(node, self._chain_key)
+        )
+        now = time.monotonic()
+        self._answer_times = {
+            node.disk_id: now if node in inventories else self._answer_times.get(node.disk_id, now)
+            for node in nodes
+        }
+        given_up = {node for node in nodes if now - self._answer_times[node.disk_id] >= GIVE_UP_SECONDS}
+        return ClusterView(nodes, inventories, given_up, self._failed_targets, self._failure_counts)
+
+    async def _publish_report(
+        self, blobs: Sequence[ObjectBlob], view: ClusterView, plan: ReplicationPlan
+    ) -> None:
+        report = ReplicationReport(
+            {node.name: inventory.status.incarnation for node, inventory in view.inventories.items()},
+            plan.under_replicated_count,
+            frozenset(plan.lagging_nodes),
+            frozenset(disk_id for blob in blobs for disk_id in blob.disk_ids),
+        )
+        if report != self._report:
+            puts, self._report = {REPORT_PREFIX + self._chain_key: msgspec.json.encode(report)}, None
+            await self._store.transact(self._committer.leadership.conditions, puts)
+            self._report = report
+
+    async def _delete_surplus_copies(
+        self, plan: ReplicationPlan, inventories: Mapping[StorageNode, Inventory]
+    ) -> None:
+        async def delete_copies(node: StorageNode) -> None:
+            deletion = Deletion(plan.deletions[node][:MAX_DELETION_KEY_COUNT], inventories[node].version)
+            await self._objects.client.delete_copies(node, deletion)
+
+        # The fenced commit proves that no later leader had a copy confirmed before these inventories.
+        if plan.deletions and await self._committer.commit(lambda: [SetPlacements({})]):
+            await ask_nodes(plan.deletions, delete_copies)
+
+    async def _run_transfer(self, transfer: Transfer) -> tuple[int, ...] | None:
+        """Return the object's new placement, if a copy was made."""
+        blob = msgspec.structs.replace(transfer.blob, disk_ids=transfer.source_ids or transfer.blob.disk_ids)
+        completed, errors = await ask_nodes(
+            transfer.targets, lambda node: self._objects.client.fetch_copy(node, blob)
+        )
+        if transfer.source_ids:
+            self._failed_targets = (self._failed_targets | set(transfer.targets)) - completed.keys()
+        if completed:
+            del self._failure_counts[blob.key]
+            return transfer.build_placement(completed, self._objects.replication_factor)
+        self._failure_counts[blob.key] += 1
+        if self._failure_counts[blob.key].bit_count() == 1:
+            logger.warning("Cannot copy %s", errors[0])
+        if all(isinstance(error, MissingObjectError) for error in errors):
+            await report_corrupt_object(self._store, self._chain_key, blob.key)
+        return None
+
+
+async def maintain_copies(
+    chain_key: str,
+    catalog: ObjectCatalog,
+    committer: Committer,
+    objects: ObjectStore,
+    has_backlog: Callable[[], bool],
+) -> None:
+    """Run until cancelled, or return at once if `objects` replicates by itself."""
+    if isinstance(objects, ReplicatedStore):
+        await ReplicationDriver(chain_key, catalog, committer, objects, has_backlog).run()

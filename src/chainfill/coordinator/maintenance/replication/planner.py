@@ -1,0 +1,193 @@
+"""Decides which copies to make and which to delete. No I/O and no clock.
+
+Rules:
+
+- A copy is *confirmed* if its disk is in the object's placement and in an inventory taken afterwards.
+- A disk that does not answer is presumed to have its copies until it is given up.
+- Missing copies are made first, for the objects with the fewest. Copies move only when none is missing.
+- A disk enters a placement only after its node has verified and synced the copy.
+- A copy is deleted only if it is outside a committed placement whose copies are all confirmed.
+"""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Mapping, Sequence, Set
+from dataclasses import dataclass, field
+
+from chainfill.metastore.manifest import ObjectBlob
+from chainfill.metastore.storage_nodes import StorageNode
+from chainfill.storage.object_store.replicated.messages import Inventory
+from chainfill.storage.object_store.replicated.placement import build_copysets
+
+MAX_TRANSFERS_PER_TARGET = 8
+"""They run at once, and each holds its object in the target's memory."""
+MAX_IMBALANCE = 0.2
+"""The difference between two disks that is left alone, as a share of the mean."""
+
+
+@dataclass(frozen=True)
+class Transfer:
+    blob: ObjectBlob
+    targets: tuple[StorageNode, ...]
+    source_ids: tuple[int, ...]
+    ranked_ids: tuple[int, ...]
+    """The current placement. New copies displace its last disks."""
+
+    def build_placement(self, completed: Iterable[StorageNode], copy_count: int) -> tuple[int, ...]:
+        return tuple(dict.fromkeys([*(node.disk_id for node in completed), *self.ranked_ids]))[:copy_count]
+
+
+@dataclass
+class ReplicationPlan:
+    transfers: list[Transfer] = field(default_factory=list)
+    deletions: dict[StorageNode, list[str]] = field(default_factory=dict)
+    under_replicated_count: int = 0
+    lagging_nodes: set[str] = field(default_factory=set)
+
+
+@dataclass(frozen=True)
+class ClusterView:
+    nodes: tuple[StorageNode, ...]
+    inventories: Mapping[StorageNode, Inventory]
+    """Of the nodes that answered."""
+    given_up_nodes: Set[StorageNode] = frozenset()
+    failed_targets: Set[StorageNode] = frozenset()
+    """Their last transfer failed, so others are preferred."""
+    failure_counts: Mapping[str, int] = field(default_factory=dict)
+    """Failed transfers by key. These objects go last, so that they cannot starve the others."""
+
+
+class ReplicationPlanner:
+    """For one round. `blobs` carry the placements from before the inventories were requested."""
+
+    def __init__(self, blobs: Sequence[ObjectBlob], view: ClusterView, copy_count: int) -> None:
+        self._blobs = blobs
+        self._view = view
+        self._copy_count = copy_count
+        self._plan = ReplicationPlan()
+        self._copysets = set(map(frozenset, build_copysets(view.nodes, copy_count)))
+        self._active = [node for node in view.nodes if not node.is_draining]
+        self._presumed = [
+            node for node in self._active if node not in view.inventories and node not in view.given_up_nodes
+        ]
+        self._free_bytes = {
+            node: view.inventories[node].status.free_bytes
+            for node in self._active
+            if node in view.inventories
+        }
+        self._transfer_counts: Counter[StorageNode] = Counter()
+        self._used_bytes: Counter[int] = Counter()
+        for blob in blobs:
+            for disk_id in blob.disk_ids:
+                self._used_bytes[disk_id] += blob.size
+        self._holders: defaultdict[str, list[StorageNode]] = defaultdict(list)
+        for node, inventory in view.inventories.items():
+            for key in inventory.keys:
+                self._holders[key].append(node)
+
+    def build_plan(self, may_rebalance: bool) -> ReplicationPlan:
+        incomplete = []
+        for blob in self._blobs:
+            confirmed = self._list_confirmed(blob)
+            if len(confirmed) < self._copy_count or any(node.is_draining for node in confirmed):
+                incomplete.append(blob)
+            elif len(self._holders[blob.key]) > len(confirmed):
+                self._plan_deletions(blob)
+        incomplete.sort(
+            key=lambda blob: (
+                self._view.failure_counts.get(blob.key, 0),
+                len(self._holders[blob.key]) or self._copy_count,
+            )
+        )
+        for blob in incomplete:
+            self._plan_repair(blob)
+        if may_rebalance and not incomplete and not self._presumed and self._free_bytes:
+            self._plan_moves()
+        return self._plan
+
+    def _list_confirmed(self, blob: ObjectBlob) -> list[StorageNode]:
+        return [node for node in self._holders[blob.key] if node.disk_id in blob.disk_ids]
+
+    def _plan_deletions(self, blob: ObjectBlob) -> None:
+        for node in self._holders[blob.key]:
+            if node.disk_id not in blob.disk_ids:
+                self._plan.deletions.setdefault(node, []).append(blob.key)
+
+    def _plan_repair(self, blob: ObjectBlob) -> None:
+        confirmed = self._list_confirmed(blob)
+        kept = [node for node in confirmed if not node.is_draining]
+        kept += [node for node in self._presumed if node.disk_id in blob.disk_ids]
+        targets: list[StorageNode] = []
+        while len(kept + targets) < self._copy_count and (
+            target := self._choose_target(blob, kept + targets, self._free_bytes)
+        ):
+            targets.append(target)
+        if len(confirmed) < self._copy_count:
+            self._plan.under_replicated_count += 1
+            expected = kept + targets if len(kept + targets) == self._copy_count else self._active
+            self._plan.lagging_nodes.update(node.name for node in expected if node not in confirmed)
+        # Without a source, one node looks for the object, and tells if it is lost.
+        self._add_transfer(blob, targets if self._holders[blob.key] else targets[:1], kept + confirmed)
+
+    def _plan_moves(self) -> None:
+        """Spread the copies of each object over failure domains, and the bytes over disks."""
+        used_bytes, nodes = self._used_bytes, list(self._free_bytes)
+        domain_count = min(self._copy_count, _count_domains(nodes))
+        tolerance = MAX_IMBALANCE * used_bytes.total() / len(nodes)
+        lowest_bytes = min(used_bytes[node.disk_id] for node in nodes)
+        for blob in self._blobs:
+            holders = sorted(self._list_confirmed(blob), key=lambda node: -used_bytes[node.disk_id])
+            min_difference = max(tolerance, 2 * blob.size)
+            is_spread = _count_domains(holders) >= domain_count
+            for source in holders:
+                max_target_bytes = used_bytes[source.disk_id] - min_difference
+                if is_spread and max_target_bytes <= lowest_bytes:
+                    break
+                kept = [node for node in holders if node is not source]
+                candidates = [
+                    node
+                    for node in nodes
+                    if self._transfer_counts[node] < MAX_TRANSFERS_PER_TARGET
+                    and (not is_spread or used_bytes[node.disk_id] < max_target_bytes)
+                    and _count_domains([*kept, node]) >= min(domain_count, _count_domains(holders) + 1)
+                ]
+                if target := self._choose_target(blob, kept, candidates):
+                    self._add_transfer(blob, [target], kept)
+                    used_bytes[source.disk_id] -= blob.size
+                    break
+
+    def _choose_target(
+        self, blob: ObjectBlob, members: Sequence[StorageNode], candidates: Iterable[StorageNode]
+    ) -> StorageNode | None:
+        holders, domains = self._holders[blob.key], [member.failure_domain for member in members]
+        return min(
+            (
+                node
+                for node in candidates
+                if node not in members and (node in holders or self._free_bytes[node] >= blob.size)
+            ),
+            key=lambda node: (
+                node in self._view.failed_targets,
+                domains.count(node.failure_domain),
+                node not in holders,
+                frozenset([*members, node]) not in self._copysets,
+                self._used_bytes[node.disk_id],
+            ),
+            default=None,
+        )
+
+    def _add_transfer(
+        self, blob: ObjectBlob, targets: Sequence[StorageNode], kept: Sequence[StorageNode]
+    ) -> None:
+        targets = [node for node in targets if self._transfer_counts[node] < MAX_TRANSFERS_PER_TARGET]
+        for node in targets:
+            self._transfer_counts[node] += 1
+            self._used_bytes[node.disk_id] += blob.size
+            self._free_bytes[node] -= blob.size
+        if targets:
+            source_ids = tuple(node.disk_id for node in self._holders[blob.key])
+            ranked_ids = tuple(dict.fromkeys([*(node.disk_id for node in kept), *blob.disk_ids]))
+            self._plan.transfers.append(Transfer(blob, tuple(targets), source_ids, ranked_ids))
+
+
+def _count_domains(nodes: Iterable[StorageNode]) -> int:
+    return len({node.failure_domain for node in nodes})

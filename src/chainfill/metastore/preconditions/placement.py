@@ -1,0 +1,26 @@
+"""Preconditions on the copies of objects, under direct replication."""
+
+from chainfill.metastore.manifest import ObjectBlob, SetPlacements
+from chainfill.metastore.object_catalog import ObjectCatalog
+from chainfill.metastore.preconditions.pending_entry import Rejection
+
+
+def check_majority(catalog: ObjectCatalog, blob: ObjectBlob) -> Rejection | None:
+    copy_count, replication_factor = len(set(blob.disk_ids)), catalog.history.replication_factor
+    if replication_factor and 2 * copy_count <= replication_factor:
+        reason = (
+            f"an object has {copy_count} of {replication_factor} copies; give all nodes the same --storage"
+        )
+        return Rejection(reason, stalls_chain=True)
+    return None
+
+
+def check_placements(catalog: ObjectCatalog, operation: SetPlacements) -> Rejection | None:
+    """A disk leaves a placement only in exchange for another."""
+    for key, disk_ids in operation.disk_ids.items():
+        if key not in catalog.blobs:
+            return Rejection(f"no record names object {key}")
+        previous_ids = catalog.locate_blob(key).disk_ids
+        if len(set(disk_ids)) < min(len(previous_ids), catalog.history.replication_factor):
+            return Rejection(f"disks {disk_ids} are fewer than {previous_ids}, which hold object {key}")
+    return None

@@ -1,0 +1,71 @@
+"""The storage nodes of direct replication, and what the leader has found on them.
+
+These keys describe machines and not data, so backups leave them out.
+"""
+
+import msgspec
+from msgspec import Struct
+
+from chainfill.metastore.store import MetadataStore
+
+STORAGE_PREFIX = "storage/"
+NODE_PREFIX = STORAGE_PREFIX + "nodes/"
+REPORT_PREFIX = STORAGE_PREFIX + "reports/"
+MAX_MEMBERSHIP_AGE_SECONDS = 3.0
+"""A process reads the list of nodes again when its own is this old."""
+
+
+class StorageNode(Struct, frozen=True):
+    name: str
+    address: str
+    disk_id: int
+    """Random. An empty disk gets a new one, so no placement names it."""
+    zone: str = ""
+    is_draining: bool = False
+    has_garage_files: bool = False
+    """An earlier start has left segments in Garage."""
+
+    @property
+    def failure_domain(self) -> str:
+        return self.zone or self.address.rpartition(":")[0]
+
+
+class ReplicationReport(Struct, frozen=True):
+    """The result of comparing one chain's placements with the nodes' inventories."""
+
+    incarnations: dict[str, str]
+    """Of the nodes that answered, by name. The report says nothing about another incarnation."""
+    under_replicated_count: int
+    lagging_nodes: frozenset[str]
+    """They lack a copy that they should hold."""
+    occupied_disk_ids: frozenset[int]
+    """A placement names them."""
+
+
+async def list_storage_nodes(store: MetadataStore) -> list[StorageNode]:
+    return [msgspec.json.decode(value, type=StorageNode) for _, value in await store.get_prefix(NODE_PREFIX)]
+
+
+async def register_storage_node(store: MetadataStore, node: StorageNode) -> None:
+    """A drain lasts until the node has another disk."""
+    key = NODE_PREFIX + node.name
+    if (stored := await store.get(key)) is not None:
+        previous = msgspec.json.decode(stored, type=StorageNode)
+        is_draining = previous.is_draining and previous.disk_id == node.disk_id
+        node = msgspec.structs.replace(node, is_draining=is_draining)
+    if (value := msgspec.json.encode(node)) != stored:
+        await store.transact({key: stored}, {key: value})
+
+
+async def set_draining(store: MetadataStore, node: StorageNode, is_draining: bool) -> bool:
+    """Return False if the registration of `node` has changed since it was read."""
+    key, updated = NODE_PREFIX + node.name, msgspec.structs.replace(node, is_draining=is_draining)
+    return await store.transact({key: msgspec.json.encode(node)}, {key: msgspec.json.encode(updated)})
+
+
+async def read_replication_reports(store: MetadataStore) -> dict[str, ReplicationReport]:
+    """Return the reports by chain key."""
+    return {
+        key.removeprefix(REPORT_PREFIX): msgspec.json.decode(value, type=ReplicationReport)
+        for key, value in await store.get_prefix(REPORT_PREFIX)
+    }

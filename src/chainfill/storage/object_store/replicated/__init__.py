@@ -1,0 +1,1 @@
+"""Direct replication: objects as files on the storage nodes' own disks."""

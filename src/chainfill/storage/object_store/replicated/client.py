@@ -1,0 +1,103 @@
+"""Requests to single storage nodes, over the cluster's mutual TLS."""
+
+from collections.abc import AsyncIterator
+from typing import Any
+
+import aiohttp
+import msgspec
+
+from chainfill.metastore.manifest import ObjectBlob
+from chainfill.metastore.storage_nodes import StorageNode
+from chainfill.runtime.tls import ClusterTls
+from chainfill.storage.errors import MissingObjectError, ObjectStoreError
+from chainfill.storage.object_store.replicated.messages import MISSING_STATUS, Deletion, Inventory, NodeStatus
+
+STATUS_TIMEOUT_SECONDS = 3.0
+INVENTORY_TIMEOUT_SECONDS = 30.0
+TRANSFER_TIMEOUT_SECONDS = 15.0
+TRANSFER_TIMEOUT_BYTES_PER_SECOND = 500e3
+MAX_TIMED_BYTES = 256 << 20
+UPLOAD_CHUNK_BYTES = 1 << 19
+"""The transport encrypts and buffers all that it is given at once."""
+
+
+async def _split_content(data: bytes) -> AsyncIterator[memoryview]:
+    for offset in range(0, len(data), UPLOAD_CHUNK_BYTES):
+        yield memoryview(data)[offset : offset + UPLOAD_CHUNK_BYTES]
+
+
+def _get_transfer_timeout(size: int) -> float:
+    return TRANSFER_TIMEOUT_SECONDS + min(size, MAX_TIMED_BYTES) / TRANSFER_TIMEOUT_BYTES_PER_SECOND
+
+
+class StorageClient:
+    """Raises `MissingObjectError` if the node has no intact copy, and `ObjectStoreError` otherwise."""
+
+    def __init__(self, tls: ClusterTls) -> None:
+        self._session = aiohttp.ClientSession(
+            connector=aiohttp.TCPConnector(ssl=tls.create_client_context(), limit=0, keepalive_timeout=60),
+            cookie_jar=aiohttp.DummyCookieJar(),
+            read_bufsize=1 << 20,
+        )
+
+    async def close(self) -> None:
+        await self._session.close()
+
+    async def get_status(self, node: StorageNode, timeout: float = STATUS_TIMEOUT_SECONDS) -> NodeStatus:
+        return msgspec.msgpack.decode(
+            await self._request(node, "GET", "status", "", timeout), type=NodeStatus
+        )
+
+    async def get_inventory(self, node: StorageNode, prefix: str) -> Inventory:
+        # A large inventory needs a long timeout, which a silent node must not use up.
+        await self.get_status(node)
+        body = await self._request(node, "GET", f"inventory/{prefix}", prefix, INVENTORY_TIMEOUT_SECONDS)
+        return msgspec.msgpack.decode(body, type=Inventory)
+
+    async def read_copy(self, node: StorageNode, key: str, start: int, stop: int) -> bytes:
+        timeout, parameters = _get_transfer_timeout(stop - start), {"start": start, "stop": stop}
+        return await self._request(node, "GET", f"objects/{key}", key, timeout, params=parameters)
+
+    async def write_copy(self, node: StorageNode, blob: ObjectBlob, data: bytes) -> None:
+        await self._request(
+            node,
+            "PUT",
+            f"objects/{blob.key}",
+            blob.key,
+            _get_transfer_timeout(blob.size),
+            params={"checksum": blob.checksum},
+            headers={"Content-Length": str(len(data))},
+            data=_split_content(data),
+        )
+
+    async def verify_copy(self, node: StorageNode, blob: ObjectBlob) -> None:
+        timeout = _get_transfer_timeout(blob.size)
+        await self._request(node, "POST", "verify", blob.key, timeout, data=msgspec.msgpack.encode(blob))
+
+    async def fetch_copy(self, node: StorageNode, blob: ObjectBlob) -> None:
+        """Have `node` copy the object from `blob.disk_ids`, unless its own copy is intact."""
+        timeout = _get_transfer_timeout(blob.size)
+        await self._request(node, "POST", "fetch", blob.key, timeout, data=msgspec.msgpack.encode(blob))
+
+    async def delete_copies(self, node: StorageNode, deletion: Deletion) -> None:
+        body = msgspec.msgpack.encode(deletion)
+        await self._request(node, "POST", "delete", deletion.keys[0], INVENTORY_TIMEOUT_SECONDS, data=body)
+
+    async def _request(
+        self, node: StorageNode, method: str, path: str, key: str, timeout: float, **options: Any
+    ) -> bytes:
+        url = f"https://{node.address}/{node.disk_id}/{path}"
+        try:
+            async with self._session.request(
+                method, url, timeout=aiohttp.ClientTimeout(timeout), **options
+            ) as response:
+                body = await response.read()
+        except TimeoutError:
+            raise ObjectStoreError(key, f"{node.name} did not answer within {timeout:.0f} s") from None
+        except (aiohttp.ClientError, OSError) as error:
+            raise ObjectStoreError(key, f"cannot reach {node.name}: {error}") from None
+        if response.status == MISSING_STATUS:
+            raise MissingObjectError(key)
+        if response.status != 200:
+            raise ObjectStoreError(key, f"{node.name} failed: {body.decode(errors='replace')}")
+        return body

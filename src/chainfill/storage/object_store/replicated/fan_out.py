@@ -1,0 +1,44 @@
+"""Sends one request to several storage nodes."""
+
+import asyncio
+import time
+from collections.abc import Callable, Collection, Coroutine, Iterable
+from typing import Any, TypeVar
+
+from chainfill.metastore.storage_nodes import StorageNode
+from chainfill.storage.errors import ObjectStoreError
+
+Result = TypeVar("Result")
+
+
+async def ask_nodes(
+    nodes: Iterable[StorageNode],
+    send_request: Callable[[StorageNode], Coroutine[Any, Any, Result]],
+    is_sufficient: Callable[[Collection[StorageNode]], bool] = lambda _: False,
+    min_grace_seconds: float = 0.0,
+) -> tuple[dict[StorageNode, Result], list[ObjectStoreError]]:
+    """Return the results by node, and the errors.
+
+    Once the nodes that have succeeded are sufficient, the others get as long again, and at least
+    `min_grace_seconds`. Their requests are then cancelled.
+    """
+    results: dict[StorageNode, Result] = {}
+    errors: list[ObjectStoreError] = []
+    start_time, timeout = time.monotonic(), asyncio.timeout(None)
+
+    async def ask_node(node: StorageNode) -> None:
+        try:
+            results[node] = await send_request(node)
+        except ObjectStoreError as error:
+            errors.append(error)
+        if timeout.when() is None and is_sufficient(results):
+            grace_seconds = max(min_grace_seconds, time.monotonic() - start_time)
+            timeout.reschedule(asyncio.get_running_loop().time() + grace_seconds)
+
+    try:
+        async with timeout, asyncio.TaskGroup() as group:
+            for node in nodes:
+                group.create_task(ask_node(node))
+    except TimeoutError:
+        pass
+    return results, errors

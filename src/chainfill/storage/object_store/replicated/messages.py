@@ -1,0 +1,47 @@
+"""The HTTP interface of a storage node. Bodies other than object content are MessagePack.
+
+| Request | Effect |
+|---|---|
+| `GET /<disk id>/status` | `NodeStatus` |
+| `GET /<disk id>/inventory/<prefix>` | `Inventory` |
+| `GET /<disk id>/objects/<key>?start&stop` | The bytes of a copy, unverified |
+| `PUT /<disk id>/objects/<key>?checksum` | Verifies and syncs a new copy |
+| `POST /<disk id>/verify` with an `ObjectBlob` | Checks the copy, and discards a corrupt one |
+| `POST /<disk id>/fetch` with an `ObjectBlob` | Ensures an intact and synced copy |
+| `POST /<disk id>/delete` with a `Deletion` | Deletes copies |
+
+A node refuses requests for another disk id. `MISSING_STATUS` means that no intact copy exists.
+"""
+
+from msgspec import Struct
+
+MISSING_STATUS = 410
+"""Not 404, which a node of another version would also send for an unknown route."""
+MAX_OBJECT_BYTES = 1 << 40
+
+
+class NodeStatus(Struct, frozen=True):
+    disk_id: int
+    incarnation: str
+    """Changes whenever the node may have lost a copy: at its start, and when it finds a corrupt one."""
+    free_bytes: int
+    """What it still accepts."""
+    pending_bytes: int = 0
+    """Of the copies that it is receiving or writing."""
+
+
+class InventoryVersion(Struct, frozen=True):
+    process_id: str
+    confirmation_count: int
+
+
+class Inventory(Struct, frozen=True):
+    status: NodeStatus
+    version: InventoryVersion
+    keys: frozenset[str]
+
+
+class Deletion(Struct, frozen=True):
+    keys: list[str]
+    version: InventoryVersion | None = None
+    """Copies that the node has confirmed to anyone since this inventory are kept. None for garbage."""

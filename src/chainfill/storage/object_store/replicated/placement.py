@@ -1,0 +1,67 @@
+"""Chooses the nodes that get the copies of a new object. No I/O and no clock.
+
+Copies go to one of a few fixed groups of nodes, the copysets, so that three lost disks rarely share an
+object. The members of a copyset are in different failure domains where there are enough of them.
+"""
+
+import functools
+from collections.abc import Mapping, Sequence
+from random import Random
+
+import xxhash
+
+from chainfill.metastore.storage_nodes import StorageNode
+from chainfill.storage.object_store.replicated.messages import NodeStatus
+
+COPYSETS_PER_NODE = 3
+"""More give a writer more choice and a repair more sources, and make a loss by three disks more likely."""
+CANDIDATE_COUNT = 3
+
+Copyset = tuple[StorageNode, ...]
+
+
+def _extend_across_domains(
+    members: Sequence[StorageNode], nodes: Sequence[StorageNode], size: int
+) -> Copyset:
+    """Add the earliest of `nodes` that lie in the least used failure domains."""
+    chosen = list(members)
+    while len(chosen) < size and (others := [node for node in nodes if node not in chosen]):
+        domains = [member.failure_domain for member in chosen]
+        chosen.append(min(others, key=lambda node: domains.count(node.failure_domain)))
+    return tuple(chosen)
+
+
+@functools.lru_cache(maxsize=4)
+def build_copysets(nodes: tuple[StorageNode, ...], size: int) -> list[Copyset]:
+    """Every process computes the same ones. A node keeps its copysets when its disk is replaced."""
+    copysets: dict[frozenset[StorageNode], Copyset] = {}
+    active = [node for node in nodes if not node.is_draining]
+    for seed in range(COPYSETS_PER_NODE):
+        queue = sorted(active, key=lambda node: xxhash.xxh3_64_intdigest(node.name.encode(), seed))
+        unused = set(queue)
+        while unused:
+            members = _extend_across_domains([], queue, size)
+            copysets[frozenset(members)] = members
+            unused -= set(members)
+            queue = [*(node for node in queue if node not in members), *members]
+    return list(copysets.values())
+
+
+def choose_candidates(copysets: Sequence[Copyset], local_node: str | None, random: Random) -> list[Copyset]:
+    """Return the copysets to compare. The last needs no local member, in case that is the slow one."""
+    shuffled = random.sample(copysets, len(copysets))
+    local = [members for members in shuffled if any(node.name == local_node for node in members)]
+    return list(dict.fromkeys([*local[: CANDIDATE_COUNT - 1], *shuffled]))[:CANDIDATE_COUNT]
+
+
+def choose_targets(
+    candidates: Sequence[Copyset], statuses: Mapping[StorageNode, NodeStatus], size: int, copy_count: int
+) -> Copyset:
+    """Return the least loaded candidate. Other nodes stand in for members that are silent or full."""
+    loads = {node: status.pending_bytes for node, status in statuses.items() if status.free_bytes >= size}
+    usable = [[node for node in members if node in loads] for members in candidates]
+    # In whole objects, so that a small difference does not outweigh the order, which prefers a local copy.
+    members = min(
+        usable, key=lambda nodes: (-len(nodes), max(map(loads.__getitem__, nodes), default=0) // (size + 1))
+    )
+    return _extend_across_domains(members, sorted(loads, key=loads.__getitem__), copy_count)

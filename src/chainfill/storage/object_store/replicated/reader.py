@@ -1,0 +1,115 @@
+"""Hedged reads from the nodes that hold an object."""
+
+import asyncio
+import random
+import time
+from collections.abc import Callable, Sequence
+
+from chainfill.metastore.manifest import ObjectBlob
+from chainfill.metastore.storage_nodes import StorageNode
+from chainfill.storage.errors import MissingObjectError, ObjectStoreError
+from chainfill.storage.object_store.replicated.client import StorageClient
+from chainfill.storage.object_store.replicated.fan_out import ask_nodes
+from chainfill.storage.object_store.replicated.membership import Membership
+
+HEDGE_DELAY_SECONDS = 0.1
+HEDGE_BYTES_PER_SECOND = 10e6
+FAILOVER_SECONDS = 10.0
+"""For this long, a node that failed or was overtaken is asked last."""
+MAX_RELOCATION_COUNT = 100_000
+
+
+class ReplicaReader:
+    """A record names the disks of an object's first copies. If none has it any more, all nodes are asked."""
+
+    def __init__(self, client: StorageClient, membership: Membership, local_node: str | None) -> None:
+        self._client = client
+        self._membership = membership
+        self._local_node = local_node
+        self._failover_deadlines: dict[str, float] = {}
+        self._relocations: dict[str, tuple[int, ...]] = {}
+
+    async def read_range(
+        self, blob: ObjectBlob, start: int, stop: int, is_intact: Callable[[bytes], bool]
+    ) -> bytes:
+        async def read_copy(node: StorageNode) -> bytes:
+            data = await self._client.read_copy(node, blob.key, start, stop)
+            if not is_intact(data):
+                await self._client.verify_copy(node, blob)
+                raise ObjectStoreError(blob.key, f"bytes {start} to {stop} from {node.name} arrived damaged")
+            return data
+
+        async def read_from_any_holder() -> bytes:
+            return await read_copy(await self._find_holder(blob.key))
+
+        disk_ids = self._relocations.get(blob.key, blob.disk_ids)
+        holders = self._rank_nodes(
+            [node for node in await self._membership.get_nodes(blob.key) if node.disk_id in disk_ids]
+        )
+        untried: list[StorageNode | None] = [*holders, None]
+        hedge_delay = HEDGE_DELAY_SECONDS + (min(stop, blob.size) - start) / HEDGE_BYTES_PER_SECOND
+        attempts: dict[asyncio.Task[bytes], StorageNode | None] = {}
+        search_error: BaseException | None = None
+        try:
+            while untried or attempts:
+                if untried:
+                    node = untried.pop(0)
+                    attempts[asyncio.create_task(read_copy(node) if node else read_from_any_holder())] = node
+                finished, _ = await asyncio.wait(
+                    attempts, timeout=hedge_delay if untried else None, return_when=asyncio.FIRST_COMPLETED
+                )
+                # When every holder is slow, the cause is load, which further requests only raise.
+                hedge_delay *= 1 if finished else 4
+                for attempt in finished:
+                    node = attempts.pop(attempt)
+                    if attempt.exception() is None:
+                        self._record_overtaken(holders[: holders.index(node)] if node else [])
+                        return attempt.result()
+                    search_error = search_error if node else attempt.exception()
+        finally:
+            for attempt in attempts:
+                attempt.cancel()
+            await asyncio.gather(*attempts, return_exceptions=True)
+        assert search_error is not None
+        if isinstance(search_error, MissingObjectError) and blob.key in self._relocations:
+            # The copy that the search found was corrupt, and is now discarded. There may be another.
+            return await self.read_range(blob, start, stop, is_intact)
+        raise search_error
+
+    async def _find_holder(self, key: str) -> StorageNode:
+        """Raise `MissingObjectError` only if every node that could have a copy says that it has none."""
+
+        async def check_copy(node: StorageNode) -> None:
+            try:
+                await self._client.get_status(node)
+            except ObjectStoreError as error:
+                # An operator has given this disk up.
+                raise MissingObjectError(key) if node.is_draining else error from None
+            await self._client.read_copy(node, key, 0, 0)
+
+        holders, errors = await ask_nodes(await self._membership.read_nodes(key), check_copy, bool)
+        if len(self._relocations) >= MAX_RELOCATION_COUNT:
+            self._relocations.clear()
+        if holders:
+            self._relocations[key] = tuple(node.disk_id for node in holders)
+            return next(iter(holders))
+        self._relocations.pop(key, None)
+        if names := self._membership.list_unregistered_nodes():
+            raise ObjectStoreError(key, f"storage nodes {', '.join(sorted(names))} have not started yet")
+        raise next(
+            (error for error in errors if not isinstance(error, MissingObjectError)), MissingObjectError(key)
+        )
+
+    def _rank_nodes(self, nodes: Sequence[StorageNode]) -> list[StorageNode]:
+        now = time.monotonic()
+        return sorted(
+            random.sample(nodes, len(nodes)),
+            key=lambda node: (
+                self._failover_deadlines.get(node.name, 0.0) > now,
+                node.name != self._local_node,
+            ),
+        )
+
+    def _record_overtaken(self, nodes: Sequence[StorageNode]) -> None:
+        for node in nodes:
+            self._failover_deadlines[node.name] = time.monotonic() + FAILOVER_SECONDS

@@ -1,0 +1,145 @@
+"""The `ObjectStore` whose objects are files on the storage nodes."""
+
+import os
+from collections.abc import Callable, Collection, Sequence
+from functools import partial
+from random import Random
+
+import msgspec
+
+from chainfill.metastore.manifest import ObjectBlob
+from chainfill.metastore.storage_nodes import StorageNode
+from chainfill.settings import ReplicatedLocation
+from chainfill.storage.errors import ObjectStoreError
+from chainfill.storage.format.layout import compute_checksum
+from chainfill.storage.object_store.interface import ObjectStore
+from chainfill.storage.object_store.replicated.client import StorageClient
+from chainfill.storage.object_store.replicated.fan_out import ask_nodes
+from chainfill.storage.object_store.replicated.membership import Membership
+from chainfill.storage.object_store.replicated.messages import MAX_OBJECT_BYTES, Deletion
+from chainfill.storage.object_store.replicated.placement import (
+    Copyset,
+    build_copysets,
+    choose_candidates,
+    choose_targets,
+)
+from chainfill.storage.object_store.replicated.reader import ReplicaReader
+
+STATUS_GRACE_SECONDS = 0.25
+WRITE_GRACE_SECONDS = 1.0
+"""How long a write waits at least for the copies beyond a majority. The leader adds those that it gave up."""
+MAX_DELETION_KEY_COUNT = 1000
+
+
+class ReplicatedStore(ObjectStore):
+    def __init__(self, location: ReplicatedLocation) -> None:
+        self.replication_factor = location.replication_factor
+        self.client = StorageClient(location.tls)
+        self.membership = Membership(location)
+        self._location = location
+        self._majority = location.replication_factor // 2 + 1
+        self._reader = ReplicaReader(self.client, self.membership, location.local_node)
+        self._random = Random()
+        self._garage: ObjectStore | None = None
+
+    @property
+    def is_local(self) -> bool:
+        return False
+
+    async def aclose(self) -> None:
+        await self.client.close()
+        await self.membership.close()
+
+    def get_local_path(self, key: str) -> str | None:
+        path = f"{self._location.local_directory}/{key}"
+        return path if self._location.local_directory is not None and os.path.exists(path) else None
+
+    async def write_blob(self, blob: ObjectBlob, data: bytes) -> ObjectBlob:
+        targets = await self._choose_targets(blob)
+        holders, errors = await ask_nodes(
+            targets,
+            lambda node: self.client.write_copy(node, blob, data),
+            self._is_majority,
+            WRITE_GRACE_SECONDS,
+        )
+        if not self._is_majority(holders):
+            reasons = "; ".join(error.reason for error in errors)
+            raise ObjectStoreError(
+                blob.key, f"{len(holders)} of {self._majority} required copies were written: {reasons}"
+            )
+        return msgspec.structs.replace(blob, disk_ids=tuple(node.disk_id for node in holders))
+
+    async def read_blob(
+        self, blob: ObjectBlob, start: int, stop: int, is_intact: Callable[[bytes], bool]
+    ) -> bytes:
+        try:
+            return await self._reader.read_range(blob, start, stop, is_intact)
+        except ObjectStoreError:
+            nodes = await self.membership.get_nodes(blob.key)
+            if (
+                blob.disk_ids
+                or self._location.garage is None
+                or not any(node.has_garage_files for node in nodes)
+            ):
+                raise
+        self._garage = self._garage or ObjectStore.open(self._location.garage)
+        return await self._garage.read_blob(blob, start, stop, is_intact)
+
+    async def verify_blob(self, blob: ObjectBlob) -> None:
+        """Have each holder check its copy. The leader finds a discarded one missing from the inventory."""
+        holders = [
+            node for node in await self.membership.get_nodes(blob.key) if node.disk_id in blob.disk_ids
+        ]
+        intact, _ = await ask_nodes(holders, lambda node: self.client.verify_copy(node, blob))
+        if not intact:
+            await self.read_whole_blob(blob)
+
+    async def put(self, key: str, data: bytes) -> None:
+        await self.write_blob(ObjectBlob(key, len(data), compute_checksum(data)), data)
+
+    async def get(self, key: str) -> bytes:
+        return await self.get_range(key, 0, MAX_OBJECT_BYTES)
+
+    async def get_range(self, key: str, start: int, stop: int) -> bytes:
+        return await self._reader.read_range(ObjectBlob(key, stop, 0), start, stop, lambda _: True)
+
+    async def delete(self, keys: Sequence[str]) -> None:
+        """A node that is down keeps its copies, and lists them again when it is back."""
+        for start in range(0, len(keys), MAX_DELETION_KEY_COUNT):
+            deletion = Deletion(list(keys[start : start + MAX_DELETION_KEY_COUNT]))
+            nodes, _ = await ask_nodes(await self.membership.read_nodes(keys[0]), self.client.get_status)
+            _, errors = await ask_nodes(nodes, partial(self.client.delete_copies, deletion=deletion))
+            if errors:
+                raise errors[0]
+
+    async def list_keys(self, prefix: str) -> list[str]:
+        """Return the keys on the nodes that answer."""
+        nodes = await self.membership.read_nodes(prefix)
+        inventories, _ = await ask_nodes(nodes, lambda node: self.client.get_inventory(node, prefix))
+        return sorted({key for inventory in inventories.values() for key in inventory.keys})
+
+    def _is_majority(self, nodes: Collection[StorageNode]) -> bool:
+        return len(nodes) >= self._majority
+
+    async def _choose_targets(self, blob: ObjectBlob) -> Copyset:
+        """Ask a few nodes for their load. One that answers late gets nothing, with no failure detector."""
+        copysets = build_copysets(
+            await self.membership.get_nodes(blob.key, STATUS_GRACE_SECONDS), self.replication_factor
+        )
+        targets = await self._compare_copysets(
+            choose_candidates(copysets, self._location.local_node, self._random), blob
+        )
+        if not self._is_majority(targets):
+            copysets = build_copysets(await self.membership.read_nodes(blob.key), self.replication_factor)
+            targets = await self._compare_copysets(copysets, blob)
+        if not self._is_majority(targets):
+            raise ObjectStoreError(
+                blob.key,
+                f"{len(targets)} of {self._majority} required storage nodes answer and have free space",
+            )
+        return targets
+
+    async def _compare_copysets(self, copysets: Sequence[Copyset], blob: ObjectBlob) -> Copyset:
+        nodes = {node for members in copysets for node in members}
+        statuses, _ = await ask_nodes(nodes, self.client.get_status, self._is_majority, STATUS_GRACE_SECONDS)
+        return choose_targets(copysets, statuses, blob.size, self.replication_factor) if statuses else ()

@@ -1,0 +1,53 @@
+"""Copies the objects that a metadata backup names from one object store to another."""
+
+import contextlib
+import tempfile
+from pathlib import Path
+
+from chainfill.metastore.backends.sqlite import SqliteStore
+from chainfill.metastore.backup import Backup, restore_backup
+from chainfill.metastore.commit_log import list_log_names
+from chainfill.metastore.manifest import ObjectBlob
+from chainfill.metastore.replica import ChainReplica
+from chainfill.settings import ObjectStoreLocation
+from chainfill.storage.blob_store import gather_or_cancel
+from chainfill.storage.errors import CorruptObjectError, MissingObjectError, ObjectStoreError
+from chainfill.storage.object_store.interface import ObjectStore
+
+CONCURRENT_COPIES = 4
+
+
+async def _list_blobs(backup: Backup) -> list[ObjectBlob]:
+    blobs: list[ObjectBlob] = []
+    with tempfile.TemporaryDirectory() as directory:
+        async with SqliteStore(Path(directory) / "metadata.sqlite") as store:
+            await restore_backup(store, backup)
+            for chain_key in await list_log_names(store):
+                await (replica := ChainReplica(store, chain_key)).synchronize()
+                blobs += map(replica.state.objects.locate_blob, replica.state.objects.blobs)
+    return blobs
+
+
+async def copy_objects(
+    backup: Backup, source_location: ObjectStoreLocation, target_location: ObjectStoreLocation
+) -> tuple[int, list[ObjectStoreError]]:
+    """Copy the objects that the target lacks. Return their number, and an error for each damaged one."""
+    async with (
+        contextlib.aclosing(ObjectStore.open(source_location)) as source,
+        contextlib.aclosing(ObjectStore.open(target_location)) as target,
+    ):
+        blobs = await _list_blobs(backup)
+        namespaces = {blob.key.partition("/")[0] for blob in blobs}
+        present = {key for namespace in namespaces for key in await target.list_keys(f"{namespace}/")}
+        absent = [blob for blob in blobs if blob.key not in present]
+        queue, errors = iter(absent), list[ObjectStoreError]()
+
+        async def copy_queued_objects() -> None:
+            for blob in queue:
+                try:
+                    await target.write_blob(blob, await source.read_whole_blob(blob))
+                except (MissingObjectError, CorruptObjectError) as error:
+                    errors.append(error)
+
+        await gather_or_cancel(copy_queued_objects() for _ in range(CONCURRENT_COPIES))
+    return len(absent) - len(errors), errors

@@ -1,0 +1,1 @@
+"""The process that holds one disk's copies of the segments."""

@@ -1,0 +1,117 @@
+"""The copies on one disk. Each is a file with the object's exact bytes, under the object's key."""
+
+import asyncio
+import logging
+import secrets
+import shutil
+from collections.abc import Awaitable, Callable
+from pathlib import Path
+from weakref import WeakValueDictionary
+
+from chainfill.metastore.manifest import ObjectBlob
+from chainfill.runtime.files import write_file
+from chainfill.storage.errors import CorruptObjectError, MissingObjectError, ObjectStoreError
+from chainfill.storage.format.layout import compute_checksum
+from chainfill.storage.object_store.local import DirectoryStore
+from chainfill.storage.object_store.replicated.messages import Deletion, Inventory, NodeStatus
+from chainfill.storage_node.deletion_fence import DeletionFence
+
+logger = logging.getLogger(__name__)
+
+DISK_ID_FILE = "disk-id"
+DISK_ID_BYTES = 6
+RESERVED_BYTES = 1 << 30
+RESERVED_SHARE = 0.02
+"""The smaller of the two stays free, since etcd may be on the same disk."""
+
+
+class Disk:
+    def __init__(self, directory: Path) -> None:
+        self._directory = directory
+        self._id_path = directory / DISK_ID_FILE
+        if not self._read_id():
+            write_file(self._id_path, secrets.token_bytes(DISK_ID_BYTES))
+        self.id = self._read_id()
+        self.files = DirectoryStore(directory)
+        self._incarnation = secrets.token_hex(8)
+        self._fence = DeletionFence(self._incarnation)
+        self._locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
+        self._pending_bytes = 0
+
+    def is_present(self) -> bool:
+        """False once the directory was erased, replaced or unmounted under this process."""
+        return self._read_id() == self.id
+
+    def get_status(self) -> NodeStatus:
+        usage = shutil.disk_usage(self._directory)
+        reserved_bytes = min(RESERVED_BYTES, int(RESERVED_SHARE * usage.total))
+        free_bytes = usage.free - reserved_bytes - self._pending_bytes
+        return NodeStatus(self.id, self._incarnation, free_bytes, self._pending_bytes)
+
+    async def take_inventory(self, prefix: str) -> Inventory:
+        """List the directory `prefix`. A chain key also stands for all namespaces of that chain."""
+        status, version = self.get_status(), self._fence.version
+        directories = [
+            prefix,
+            *(path.name for path in self._directory.iterdir() if path.name.startswith(f"{prefix}.")),
+        ]
+        keys = frozenset([key for directory in directories for key in await self.files.list_keys(directory)])
+        return Inventory(status, version, keys - {DISK_ID_FILE})
+
+    async def store_copy(self, blob: ObjectBlob, receive_content: Callable[[], Awaitable[bytes]]) -> None:
+        """Return once the disk has a verified and synced copy."""
+        if self.get_status().free_bytes < blob.size and not (self._directory / blob.key).exists():
+            raise ObjectStoreError(blob.key, f"the disk has no space for {blob.size} bytes")
+        self._pending_bytes += blob.size
+        try:
+            async with self._get_lock(blob.key):
+                if await self._check_copy(blob):
+                    # Its writer may have been killed between the rename and the sync.
+                    await self.files.sync_directory(blob.key)
+                elif (
+                    await asyncio.to_thread(compute_checksum, data := await receive_content())
+                    == blob.checksum
+                ):
+                    await self.files.put(blob.key, data)
+                else:
+                    raise ObjectStoreError(blob.key, f"its {len(data)} bytes arrived damaged")
+                self._fence.record_confirmation(blob.key)
+        finally:
+            self._pending_bytes -= blob.size
+
+    async def verify_copy(self, blob: ObjectBlob) -> None:
+        async with self._get_lock(blob.key):
+            if not await self._check_copy(blob):
+                raise MissingObjectError(blob.key)
+
+    async def delete_copies(self, deletion: Deletion) -> None:
+        for key in deletion.keys:
+            async with self._get_lock(key):
+                if self._fence.admit_deletion(key, deletion.version):
+                    await self.files.delete([key])
+
+    async def _check_copy(self, blob: ObjectBlob) -> bool:
+        """Return whether the copy is intact. A damaged one is deleted, so that the leader replaces it."""
+        try:
+            # One more byte shows a file that is too long.
+            await self.files.read_blob(
+                blob, 0, blob.size + 1, lambda data: compute_checksum(data) == blob.checksum
+            )
+        except MissingObjectError:
+            return False
+        except CorruptObjectError as error:
+            logger.error("Discarding the copy of %s", error)
+            await self.files.delete([blob.key])
+            self._incarnation = secrets.token_hex(8)
+            return False
+        return True
+
+    def _get_lock(self, key: str) -> asyncio.Lock:
+        return self._locks.setdefault(key, asyncio.Lock())
+
+    def _read_id(self) -> int:
+        """A damaged file gives another id. The leader then verifies the copies and takes them over."""
+        try:
+            return int.from_bytes(self._id_path.read_bytes()[:DISK_ID_BYTES])
+        except FileNotFoundError:
+            return 0

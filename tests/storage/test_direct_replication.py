@@ -1,0 +1,197 @@
+"""Direct replication on real storage nodes, with the leader's rounds driven by the test."""
+
+import asyncio
+import contextlib
+import shutil
+import socket
+import ssl
+from collections import Counter
+from math import comb
+
+import aiohttp
+import pytest
+
+from chainfill.coordinator.maintenance.replication import driver
+from chainfill.metastore.election import NotLeaderError
+from chainfill.metastore.repair_requests import list_repair_requests
+from chainfill.metastore.storage_nodes import StorageNode, set_draining
+from chainfill.storage import MissingObjectError, ObjectStoreError
+from chainfill.storage.object_store.replicated.messages import Deletion
+from chainfill.storage.object_store.replicated.placement import build_copysets
+from tests.storage.storage_nodes import StorageCluster
+
+
+@pytest.fixture
+async def cluster(tmp_path):
+    async with contextlib.aclosing(StorageCluster(tmp_path)) as cluster:
+        await cluster.start_nodes("abc")
+        await cluster.start_term()
+        yield cluster
+
+
+def flip_bit(path):
+    data = bytearray(path.read_bytes())
+    data[100] ^= 1
+    path.write_bytes(data)
+
+
+@pytest.mark.parametrize("disk", ["empty", "old"])
+async def test_replaced_disk_is_unhealthy_until_it_has_every_copy(cluster, disk):
+    await cluster.commit_objects(5)
+    copy = shutil.copytree(cluster.directory / "a", cluster.directory / "copy") if disk == "old" else None
+    await cluster.commit_objects(12)
+    await cluster.run_until_stable()
+    assert await cluster.get_health() == (set(), 0)
+    await cluster.replace_disk("a", copy)
+    assert await cluster.get_health() == ({"a"}, 17)
+    await cluster.driver.run_round()
+    assert await cluster.get_health() == ({"a"}, 12 if copy else 17)
+    await cluster.start_term()
+    assert await cluster.run_until_stable() == [set("abc")] * 17
+    assert await cluster.get_health() == (set(), 0)
+
+
+async def test_write_needs_a_majority_and_the_leader_adds_the_rest(cluster):
+    await cluster.stop_node("c")
+    (blob,) = await cluster.commit_objects(1)
+    assert len(blob.disk_ids) == 2
+    shutil.rmtree(cluster.directory / "b")
+    with pytest.raises(ObjectStoreError, match="1 of 2 required"):
+        await cluster.commit_objects(1)
+    await cluster.stop_node("b")
+    await cluster.start_nodes("bc")
+    assert await cluster.run_until_stable() == [set("abc")]
+
+
+async def test_silent_node_is_passed_over_by_reads_and_writes(cluster):
+    blobs = await cluster.commit_objects(10)
+    await cluster.start_node("d")
+    port = int((await cluster.get_node("a")).address.rpartition(":")[2])
+    await cluster.stop_node("a")
+    with socket.create_server(("127.0.0.1", port)):
+        async with asyncio.timeout(14):  # Less than a request's timeout.
+            assert [await cluster.objects.read_whole_blob(blob) for blob in blobs] == list(
+                cluster.contents.values()
+            )
+            written = await cluster.commit_objects(3)
+    assert all(len(cluster.list_holders(blob.key)) >= 2 for blob in written)
+
+
+async def test_full_disk_gets_no_copy_and_still_serves_its_own(cluster, monkeypatch):
+    (blob,) = await cluster.commit_objects(1)
+    await cluster.run_until_stable()
+    usage = shutil.disk_usage(cluster.directory)
+    monkeypatch.setattr(
+        shutil, "disk_usage", lambda path: usage._replace(free=0) if path.name == "a" else usage
+    )
+    await cluster.commit_objects(1)
+    assert await cluster.run_until_stable() == [set("abc"), set("bc")]
+    assert await cluster.get_health() == ({"a"}, 1)
+    await asyncio.gather(*map(cluster.stop_node, "bc"))
+    assert await cluster.objects.read_whole_blob(blob) == cluster.contents[blob.key]
+
+
+async def test_corrupt_copies_are_never_returned_and_are_replaced_after_a_scrub(cluster):
+    blobs = await cluster.commit_objects(6)
+    await cluster.run_until_stable()
+    for blob in blobs:
+        for name in "ab":
+            flip_bit(cluster.directory / name / blob.key)
+    for blob in blobs[:3]:
+        assert await cluster.objects.read_whole_blob(blob) == cluster.contents[blob.key]
+    for blob in blobs:
+        await cluster.objects.verify_blob(cluster.catalog.locate_blob(blob.key))
+    assert await cluster.get_health() == ({"a", "b"}, 6)
+    assert await cluster.run_until_stable() == [set("abc")] * 6
+    assert await list_repair_requests(cluster.store) == []
+
+
+async def test_provider_is_asked_only_when_no_node_can_have_a_copy(cluster, monkeypatch):
+    monkeypatch.setattr(driver, "GIVE_UP_SECONDS", 0)
+    (blob,) = await cluster.commit_objects(1)
+    await cluster.run_until_stable()
+    await cluster.stop_node("c")
+    for name in "ab":
+        await cluster.replace_disk(name)
+    await cluster.driver.run_round()
+    with pytest.raises(ObjectStoreError, match="cannot reach c"):
+        await cluster.objects.read_whole_blob(blob)
+    assert await list_repair_requests(cluster.store) == []
+    flip_bit(cluster.directory / "c" / blob.key)
+    await cluster.start_node("c")
+    await cluster.driver.run_round()
+    assert [request.object_key for request in await list_repair_requests(cluster.store)] == [blob.key]
+    with pytest.raises(MissingObjectError):
+        await cluster.objects.read_whole_blob(blob)
+
+
+async def test_copies_of_a_dead_node_are_replaced_once_it_is_given_up(cluster, monkeypatch):
+    await cluster.commit_objects(4)
+    await cluster.run_until_stable()
+    await cluster.stop_node("a")
+    await cluster.start_node("d")
+    assert not await cluster.driver.run_round()
+    monkeypatch.setattr(driver, "GIVE_UP_SECONDS", 0)
+    assert await cluster.run_until_stable() == [set("bcd")] * 4
+    assert await cluster.get_health() == ({"a"}, 0)
+    await set_draining(cluster.store, await cluster.get_node("a"), True)
+    assert await cluster.get_health() == (set(), 0)
+
+
+async def test_added_nodes_get_a_share_and_drained_ones_lose_theirs(cluster):
+    blobs = await cluster.commit_objects(24)
+    await cluster.start_nodes("def")
+    counts = Counter(name for names in await cluster.run_until_stable() for name in names)
+    assert (len(counts), counts.total()) == (6, 72)
+    assert max(counts.values()) - min(counts.values()) <= 2
+    for name in "abc":
+        await set_draining(cluster.store, await cluster.get_node(name), True)
+    assert await cluster.run_until_stable() == [set("def")] * 24
+    # The records still name the first three disks.
+    assert [await cluster.objects.read_whole_blob(blob) for blob in blobs] == list(cluster.contents.values())
+
+
+async def test_old_and_new_objects_are_spread_over_zones(cluster):
+    await cluster.commit_objects(4)
+    await cluster.start_node("d", "east")
+    await cluster.start_node("e", "west")
+    for blob in await cluster.commit_objects(4):
+        assert len(cluster.list_holders(blob.key) & set("abc")) <= 1
+    assert all(len(names) == 3 and names > set("de") for names in await cluster.run_until_stable())
+
+
+async def test_deposed_leader_cannot_delete_a_copy_that_has_become_needed(cluster):
+    (blob,) = await cluster.commit_objects(1)
+    await cluster.run_until_stable()
+    await cluster.start_node("d")
+    client, node = cluster.objects.client, await cluster.get_node("d")
+    await client.fetch_copy(node, blob)
+    delayed = Deletion([blob.key], (await client.get_inventory(node, "chain")).version)
+    deposed_driver = cluster.driver
+    await cluster.start_term()
+    await client.fetch_copy(node, blob)
+    await client.delete_copies(node, delayed)
+    with pytest.raises(NotLeaderError):
+        await deposed_driver.run_round()
+    assert cluster.list_holders(blob.key) == set("abcd")
+
+
+async def test_node_refuses_a_client_without_a_certificate_and_a_key_outside_its_directory(cluster):
+    node = await cluster.get_node("a")
+    context = ssl.create_default_context(cafile=cluster.location.tls.ca_file)
+    async with aiohttp.ClientSession() as session:
+        with pytest.raises(aiohttp.ClientConnectionError):
+            await session.get(f"https://{node.address}/{node.disk_id}/status", ssl=context)
+    with pytest.raises(ObjectStoreError, match="not a relative path"):
+        await cluster.objects.client.delete_copies(node, Deletion(["../b/disk-id"]))
+
+
+def test_copysets_are_few_even_and_span_zones():
+    nodes = tuple(
+        StorageNode(f"n{index}", f"host{index}:1", index, f"zone{index % 3}") for index in range(47)
+    )
+    copysets = build_copysets(nodes, 3)
+    assert len(copysets) <= 48 < comb(47, 3) / 300
+    assert all(len({node.zone for node in members}) == 3 for members in copysets)
+    counts = Counter(node for members in copysets for node in members)
+    assert counts.keys() == set(nodes) and max(counts.values()) <= 5
