@@ -8,6 +8,7 @@ import msgspec
 import pytest
 
 from chainfill.metastore.manifest import (
+    ActivateDefinition,
     Change,
     ChangeReason,
     PublishChanges,
@@ -124,6 +125,21 @@ async def test_anchored_request_is_never_answered_under_a_pending_config(deploym
     assert (await server.get("events", **filters, **anchor))["config_version"] == active_version
     error = await server.get_error("events", 503, source="Token", timeout=0, **filters, **anchor)
     assert error["code"] == "incomplete_range"
+
+
+async def test_stream_that_resumes_from_a_config_rollback_gets_the_config_message(deployment, server, leader):
+    subscriber, config = await server.subscribe(from_block=0), build_config(TOKEN_SOURCE_TEXT)
+    await subscriber.read_until("finalized", finalized_block=100)
+    await apply_config(deployment.store, CONFIG_KEY, config)
+    await leader.propose_config(config)
+    await leader.save_blocks(0, 110, TOKEN_BIT)
+    await leader.commit(ActivateDefinition())
+    rollback = await subscriber.read_until("rollback", reason="config")
+
+    resumed = await server.subscribe(from_block=0, headers={"Last-Event-ID": rollback.id})
+
+    message = await resumed.read_message()
+    assert (message.name, message.data["config_version"]) == ("config", leader.definition.version)
 
 
 def run_during_export(monkeypatch, action):

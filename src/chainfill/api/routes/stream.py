@@ -81,10 +81,15 @@ class _Subscription:
         change = find_cursor_change(state, cursor, self._selection, snapshot.definition)
         self._selection.config_changes.clear()
         position = cursor.position if change is None else get_block_end(change.ancestor_block)
-        self._cursor = cursor.move(position, snapshot, self._selection)
+        moved = cursor.move(position, snapshot, self._selection)
         if change is not None:
+            # A client that resumes from the id of the rollback must still get the `config` message.
+            self._cursor = msgspec.structs.replace(
+                moved, config_version=cursor.config_version, source_digest=cursor.source_digest
+            )
             self._finalized_block = min(self._finalized_block, change.ancestor_block)
             self._add_message(b"rollback", ancestor_block=change.ancestor_block, reason=change.reason)
+        self._cursor = moved
         if cursor.config_version != snapshot.definition.version:
             self._add_message(
                 b"config", config_version=snapshot.definition.version, to_block=self._complete_block
