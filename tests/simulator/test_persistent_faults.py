@@ -96,6 +96,19 @@ def test_selective_pruning_shows_only_in_headers(simulator, block):
     assert simulator.get_block(block)["logsBloom"] == compute_bloom(logs)
 
 
+def test_false_creation_log_announces_an_unrelated_pool_that_has_logs(simulator):
+    def list_pairs(**parameters):
+        events = simulator.control("/events", source="V2Factory", **parameters)["events"]
+        return [event["args"]["pair"] for event in events]
+
+    simulator.set_provider(log_faults=[{"action": "add-child"}])
+
+    served_pairs, true_pairs = list_pairs(endpoint=0), list_pairs()
+    [false_pair] = set(served_pairs) - set(true_pairs)
+    assert len(served_pairs) == 2 * len(true_pairs)
+    assert false_pair in {log["address"] for log in simulator.get_logs(FIRST_BLOCK, LAST_BLOCK)}
+
+
 @pytest.mark.parametrize("action", ["omit", "add"])
 def test_fault_of_all_routes_is_consistent_until_it_is_removed(simulator, complete_logs, block, action):
     scope = {"from_block": FIRST_BLOCK, "to_block": LAST_BLOCK}

@@ -8,7 +8,18 @@ from numpy.typing import NDArray
 from chainfill.simulator.catalog import CREATION_EVENTS_MASK, EVENT_KINDS, Kind
 from chainfill.simulator.chain import Chain
 from chainfill.simulator.filters import identify_accounts
-from chainfill.simulator.generator import BLOCK, CONTRACT, EVENT, KEY, LOG_INDEX, TRANSACTION, Rows
+from chainfill.simulator.generator import (
+    BLOCK,
+    CHILD,
+    CONTRACT,
+    EVENT,
+    FIRST_CHILD,
+    FIRST_DECOY,
+    KEY,
+    LOG_INDEX,
+    TRANSACTION,
+    Rows,
+)
 from chainfill.simulator.sampling import sample_keys
 from chainfill.simulator.settings import FilterCondition, LogFault, Numbering, ProviderSettings, Route
 
@@ -64,13 +75,25 @@ def _select_rows(chain: Chain, fault: LogFault, rows: Rows) -> NDArray[np.bool_]
     return mask
 
 
+def _announce_decoy_pools(chain: Chain, creations: Rows) -> Rows:
+    """Replace each child with the busiest decoy pool of its kind. Drops the creations of factories."""
+    kinds = chain.tables.kinds
+    is_same_kind = kinds[creations[:, CHILD], None] == kinds[FIRST_DECOY:FIRST_CHILD]
+    creations[:, CHILD] = FIRST_DECOY + is_same_kind.argmax(axis=1)
+    return creations.compress(is_same_kind.any(axis=1), axis=0)
+
+
 def apply_faults(chain: Chain, faults: list[LogFault], rows: Rows) -> Rows:
     for fault in faults:
         mask = _select_rows(chain, fault, rows)
         if fault.action == "omit":
             rows = rows[~mask]
             continue
-        false_rows = rows[mask & (CREATION_EVENTS_MASK >> rows[:, EVENT] & 1 == 0)]
+        is_creation = CREATION_EVENTS_MASK >> rows[:, EVENT] & 1 == 1
+        if fault.action == "add-child":
+            false_rows = _announce_decoy_pools(chain, rows[mask & is_creation])
+        else:
+            false_rows = rows[mask & ~is_creation]
         false_rows[:, [TRANSACTION, LOG_INDEX]] |= FALSE_INDEX_OFFSET
         false_rows[:, KEY] = ~false_rows[:, KEY]
         rows = np.concatenate([rows, false_rows])

@@ -141,8 +141,8 @@ class FilterCondition(Struct, frozen=True, forbid_unknown_fields=True):
 class LogFault(Struct, frozen=True, forbid_unknown_fields=True):
     """Omits the same logs from every response, or adds a false log for each of them."""
 
-    action: Literal["omit", "add"] = "omit"
-    """`add` copies no creation event."""
+    action: Literal["omit", "add", "add-child"] = "omit"
+    """`add` copies no creation event. `add-child` copies only those, each with a decoy pool as its child."""
     routes: tuple[Route, ...] = ("logs", "receipts", "header")
     """With all routes, no response of the endpoint contradicts another."""
     when: FilterCondition | None = None
