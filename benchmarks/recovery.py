@@ -22,7 +22,7 @@ import typer
 from benchmarks.recovery_probes import add_ground_truth, record_probes
 from tests.promises.chain_driver import SimulatorControl
 from tests.promises.checks import check_history
-from tests.promises.history import Fault, RequestContext, read_history
+from tests.promises.history import Exchange, Fault, read_history
 from tests.promises.node import ALL_NODES, apply_to_processes, draw_nodes, list_node_faults
 from tests.promises.recorder import Workload
 from tests.promises.scenarios import Scenario, start_scenario
@@ -51,7 +51,7 @@ def print_interruptions(directory: Path, labels: list[str]) -> None:
     for entry in read_history(directory):
         if isinstance(entry, Fault):
             faults.append(entry)
-        elif not isinstance(entry, RequestContext):
+        elif not isinstance(entry, Exchange):
             continue
         elif entry.reader == "finalized probe":
             finalized_reads.append(entry)

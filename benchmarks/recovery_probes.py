@@ -15,7 +15,7 @@ from pathlib import Path
 import aiohttp
 
 from tests.promises.client import RecordingClient
-from tests.promises.history import HistoryWriter, RequestContext, read_history
+from tests.promises.history import Exchange, HistoryWriter, read_history
 from tests.promises.readers import Readers
 from tests.promises.recorder import Recorder, Workload
 from tests.promises.truth import TRUTH_FILE_NAME
@@ -58,7 +58,7 @@ async def record_probes(directory: Path, recorder: Recorder) -> AsyncIterator[No
 
 def add_ground_truth(directory: Path, recorder_directory: Path) -> None:
     """Complete the probes' history in `directory`, so that `check_history` can check their answers."""
-    entries = [entry for entry in read_history(recorder_directory) if not isinstance(entry, RequestContext)]
+    entries = [entry for entry in read_history(recorder_directory) if not isinstance(entry, Exchange)]
     entries += read_history(directory)
     with contextlib.closing(HistoryWriter(directory)) as history:
         for entry in entries:

@@ -16,6 +16,9 @@ from tests.promises.schedule import ScheduleClock, run_schedule
 
 app = typer.Typer(add_completion=False, pretty_exceptions_enable=False)
 
+SettingsOption = Annotated[str, typer.Option(help='JSON, such as {"provider.latency_ms": 600}.')]
+NodeOptions = Annotated[list[str] | None, typer.Option(help="Added to `chainfill node`. Repeatable.")]
+
 
 @app.command("run")
 def run_locally(
@@ -24,7 +27,8 @@ def run_locally(
     fault_count: int = 60,
     isolate: bool = False,
     endpoint: Annotated[list[str] | None, typer.Option(help="As for `chainfill simulate`.")] = None,
-    settings: Annotated[str, typer.Option(help='JSON, such as {"provider.latency_ms": 600}.')] = "{}",
+    settings: SettingsOption = "{}",
+    node_option: NodeOptions = None,
 ):
     """Start a simulator and three nodes, inject faults, record and check.
 
@@ -40,6 +44,32 @@ def run_locally(
             json.loads(settings),
             is_isolated=isolate,
             endpoints=endpoint or (),
+            node_options=node_option or (),
+        )
+    )
+    check_directory(directory)
+
+
+@app.command("operate")
+def run_operations(
+    directory: Path,
+    seed: int = 1,
+    operation_count: int = 27,
+    only: Annotated[str, typer.Option(help="Part of an operation's name, such as restore.")] = "",
+    settings: SettingsOption = "{}",
+    node_option: NodeOptions = None,
+):
+    """Like `run`, with repairs, restores, config changes, a rerouted provider and disk replacements."""
+    from tests.promises.operations import run_random_operations
+
+    asyncio.run(
+        run_random_operations(
+            directory.resolve(),
+            seed,
+            operation_count,
+            only,
+            json.loads(settings),
+            node_options=node_option or (),
         )
     )
     check_directory(directory)

@@ -40,12 +40,17 @@ class ChainDriver:
         self._history = history
         self._generator = generator
         self._outage_lock = asyncio.Lock()
+        self.action_lock = asyncio.Lock()
+        """Suspends `run_actions`."""
         self.head_block = self.finalized_block = 0
+        self.highest_head_block = self.highest_finalized_block = 0
 
     async def take_sample(self):
         sent = time.time()
         status = await self.control.get()
         self.head_block, self.finalized_block = status["head_block"], status["finalized_block"]
+        self.highest_head_block = max(self.highest_head_block, self.head_block)
+        self.highest_finalized_block = max(self.highest_finalized_block, self.finalized_block)
         self._history.append(ProviderSample(sent, time.time(), self.head_block, self.finalized_block))
 
     async def run_sampler(self):
@@ -57,7 +62,8 @@ class ChainDriver:
         while True:
             for kind in self._generator.sample(ACTION_KINDS, len(ACTION_KINDS)):
                 await asyncio.sleep(self._generator.uniform(0, 2 * mean_interval))
-                await self.apply_action(kind)
+                async with self.action_lock:
+                    await self.apply_action(kind)
 
     async def run_bursts(self, start_time, interval):
         """Start a switch just before each multiple of `interval` after the monotonic `start_time`."""
@@ -82,8 +88,10 @@ class ChainDriver:
         """Waits for an outage that is in progress, whose end would also end this one."""
         async with self._outage_lock:
             await self.set_outage(outage)
-            yield
-            await self.set_outage("none")
+            try:
+                yield
+            finally:
+                await self.set_outage("none")
 
     async def apply_action(self, kind):
         generator = self._generator

@@ -19,18 +19,24 @@ from tests.promises.history import (
     ROW_FORMATS,
     Audit,
     ChainAction,
+    ConsumerCopy,
     Exchange,
     Fault,
     InitialConfig,
+    LogFault,
+    Operation,
     ProviderSample,
     create_aggregate_rows,
+    get_address_id,
     read_history,
 )
+from tests.promises.log_faults import AffectedRows
 from tests.promises.phases import PHASES, count_faults
 from tests.promises.promises import STALENESS_LIMIT_SECONDS, Promise, Violation
 from tests.promises.truth import REDUCED_CONFIG_CONDITION, TRUTH_FILE_NAME, BlockTree, ProviderTimeline, Truth
 
 REFUSALS = {(409, "reorg"), (503, "incomplete_range"), (503, "stale_head"), (503, "unavailable")}
+ROLLBACK_REASONS = ("reorg", "repair", "config", "restore")
 RPC_REFUSALS = {-32002, -32005, -32602}
 
 
@@ -45,6 +51,12 @@ class Report:
     head_probe_counts: Counter = field(default_factory=Counter)
     """By whether the probe was answered."""
     action_counts: Counter = field(default_factory=Counter)
+    operation_counts: Counter = field(default_factory=Counter)
+    rollback_counts: Counter = field(default_factory=Counter)
+    """By (kind of consumer, reason)."""
+    copy_count: int = 0
+    null_count_total: int = 0
+    """Statuses without `event_count`, which docs/api.md allows only after a config change."""
     row_count: int = 0
     reorg_count: int = 0
     config_switch_counts: Counter = field(default_factory=Counter)
@@ -66,6 +78,10 @@ class Report:
             f"reorgs: {self.reorg_count}; chain actions: {dict(self.action_counts)}",
             f"config switches: {max(self.config_switch_counts.values(), default=0)}",
             f"answers: {self.answer_counts.total()} with {self.row_count} rows {dict(self.answer_counts)}",
+            f"operations: {self.operation_counts.total()} {dict(self.operation_counts)}",
+            f"statuses without an event count: {self.null_count_total}",
+            f"consumer copies: {self.copy_count}",
+            f"consumer rollbacks: {dict(sorted(self.rollback_counts.items()))}",
             f"refusals: {dict(self.refusal_counts)}",
             f"audits: {dict(self.audit_counts)}",
             f"head probes answered: {self.head_probe_counts[True]} of {self.head_probe_counts.total()}",
@@ -126,7 +142,10 @@ def create_expected_rows(exchange, items):
 
 
 class Checker:
-    def __init__(self, tree, provider, configs, report):
+    def __init__(self, tree, provider, configs, report, operations=(), log_faults=()):
+        """`log_faults` are `AffectedRows`."""
+        self._operations = operations
+        self._log_faults = log_faults
         self._configs = configs
         self._tree = tree
         self._provider = provider
@@ -136,6 +155,7 @@ class Checker:
         self._progress_by_server = {}
         self._finality_by_server = {}
         self._config_by_server = {}
+        self._config_versions = set()
 
     def check_exchange(self, exchange):
         if exchange.session in self._failed_sessions:
@@ -164,6 +184,35 @@ class Checker:
             )
             self._report.violations.append(Violation(error.promise, exchange.sent, detail))
 
+    def check_copy(self, copy):
+        """Unlike an answer, a copy gets no allowance for a faulty provider."""
+        self._report.copy_count += 1
+        conditions = parse_conditions(copy.request)
+        if self._configs.is_reduced(copy.config_version):
+            conditions.append(REDUCED_CONFIG_CONDITION)
+        expected_rows = {}
+        for block in self._tree.list_blocks(copy.to_block):
+            items = self._tree.list_items(block, copy.collection, conditions, (0,), (copy.to_block + 1,))
+            expected_rows[block] = [item.rows[ROW_FORMATS[copy.collection]] for item in items]
+        if copy.rows not in expected_rows.values():
+            difference = self._describe_difference(copy.rows, expected_rows or {None: []})
+            detail = f"{copy.consumer} after {copy.operation}: {copy.collection} {copy.request}: {difference}"
+            self._report.violations.append(Violation(Promise.COPY, copy.time, detail))
+
+    def _has_operation(self, kinds, start, end):
+        return any(
+            item.kind in kinds and item.start <= end and start <= item.end for item in self._operations
+        )
+
+    def _list_log_faults(self, exchange):
+        return [fault for fault in self._log_faults if fault.is_visible_to(exchange)]
+
+    def _check_reason(self, exchange, rollback):
+        reason = rollback.get("reason")
+        require(reason in ROLLBACK_REASONS, Promise.REFUSALS, "undocumented reason")
+        if exchange.reader.endswith("consumer"):
+            self._report.rollback_counts[exchange.reader, reason] += 1
+
     def _check_refusal(self, exchange):
         error = exchange.response.get("error", {})
         code = error.get("code")
@@ -172,17 +221,20 @@ class Checker:
             exchange.interface == "rpc" and code in RPC_REFUSALS
         )
         if (exchange.status, code) == (400, "invalid_request"):
-            is_old_cursor = "cursor" in exchange.request and "config version" in error["message"]
             is_valid = self._is_valid_initially(exchange.request) or self._configs.is_after_switch(exchange)
-            is_documented = is_old_cursor or not is_valid
+            is_documented = not is_valid
         elif not exchange.status:
             failure = exchange.response["failure"]
             is_documented = "Traceback" not in failure and failure != COMMAND_TIMEOUT_FAILURE
         require(is_documented, Promise.REFUSALS, "undocumented refusal")
-        session = self._sessions.get(exchange.session)
-        if code == "reorg" and session and session.blocks:
+        if code != "reorg":
+            return
+        self._check_reason(exchange, error)
+        if (session := self._sessions.get(exchange.session)) and session.blocks:
             ancestor = error["ancestor_block"]
-            is_shared = any(self._is_shared(block, ancestor, exchange.received) for block in session.blocks)
+            is_shared = error["reason"] != "reorg" or any(
+                self._is_shared(block, ancestor, exchange.received) for block in session.blocks
+            )
             require(is_shared, Promise.ANCESTOR, f"no branch after {session.blocks} has its block {ancestor}")
             self._roll_back(session, ancestor)
 
@@ -227,6 +279,7 @@ class Checker:
         if self._config_by_server.get(exchange.server, version) != version:
             self._report.config_switch_counts[exchange.server] += 1
         self._config_by_server[exchange.server] = version
+        self._config_versions.add(version)
         blocks = self._tree.list_blocks(status["watermark"])
         if status["watermark_hash"] is not None:
             blocks = [
@@ -234,7 +287,11 @@ class Checker:
             ]
             require(blocks, Promise.COUNTS, "watermark_hash is not a hash of the block at the watermark")
         counts = [self._tree.count_events(block, self._configs.is_reduced(version)) for block in blocks]
-        require(status["event_count"] in counts, Promise.COUNTS, f"expected an event_count in {counts}")
+        is_right = status["event_count"] in counts or self._list_log_faults(exchange)
+        if status["event_count"] is None:
+            self._report.null_count_total += 1
+            is_right = len(self._config_versions) > 1
+        require(is_right, Promise.COUNTS, f"expected an event_count in {counts}")
         self._check_labels(exchange, blocks)
         reorg_time = max(self._provider.get_last_canonical_time(block, exchange.received) for block in blocks)
         if exchange.sent - reorg_time > STALENESS_LIMIT_SECONDS:
@@ -242,10 +299,17 @@ class Checker:
 
     def _check_finality(self, exchange):
         finalized_block, error = exchange.response["finalized_block"] or 0, exchange.response["last_error"]
-        previous_block, previous_error = self._finality_by_server.get(exchange.server, (0, None))
-        self._finality_by_server[exchange.server] = finalized_block, error
+        previous_block, previous_error, previous_time = self._finality_by_server.get(
+            exchange.server, (0, None, 0)
+        )
+        self._finality_by_server[exchange.server] = finalized_block, error, exchange.sent
         require(
-            finalized_block >= previous_block or error not in (None, previous_error),
+            finalized_block >= previous_block
+            or error not in (None, previous_error)
+            # One repair can cause two rollbacks with the same `last_error`.
+            or self._has_operation(
+                ["restore", "repair"] if error else ["restore"], previous_time, exchange.received
+            ),
             Promise.FINALITY,
             f"finalized_block was {previous_block} before",
         )
@@ -276,6 +340,7 @@ class Checker:
                 # Only a reorg below finality has no time limit.
                 finality_time = self._provider.get_finality_time(session.to_block)
                 is_replaced = self._provider.was_replaced(session.to_block, finality_time, exchange.received)
+            is_replaced |= self._has_operation(["repair", "restore"], session.valid_time, exchange.received)
             require(is_replaced, Promise.RANGE, f"page 1 had to_block {session.to_block}")
             self._check_range_end(exchange)
         is_partial = bool(response.get("next_cursor") or response.get("aborted"))
@@ -289,7 +354,11 @@ class Checker:
             session.position = max(start, stop)
         session.to_block = to_block if is_partial else None
         require(not rows or rows[-1][0] <= to_block, Promise.RANGE, "a row is above to_block")
-        require(rows or "block_hash" not in request, Promise.COMPLETE, "the block has a matching event")
+        if "block_hash" in request and not rows:
+            is_affected = any(
+                fault.contains_log(to_block, get_address_id(request["address"])) for fault in self._log_faults
+            )
+            require(is_affected, Promise.COMPLETE, "the block has a matching event")
         if blocks := self._check_claim(exchange, session, rows, start, stop):
             self._check_freshness(exchange, blocks)
 
@@ -308,6 +377,7 @@ class Checker:
         message = exchange.response
         session = self._get_session(exchange)
         if message["type"] == "rollback":
+            self._check_reason(exchange, message)
             self._roll_back(session, message["ancestor_block"])
         elif message["type"] == "config":
             self._check_progress(exchange, session)
@@ -345,6 +415,12 @@ class Checker:
                     items = self._tree.list_items(block, collection, conditions + scope, start, stop)
                     expected_rows[block, is_reduced] = create_expected_rows(exchange, items)
         require(expected_rows, Promise.RANGE, f"block {get_last_block(stop)} did not exist yet")
+        for fault in self._list_log_faults(exchange):
+            require(rows == sorted(set(rows)), Promise.COMPLETE, "rows repeat or are out of order")
+            # An aggregate cannot be split into affected and other rows.
+            remove_rows = (lambda _: []) if exchange.interface == "sql aggregate" else fault.remove_from
+            rows = remove_rows(rows)
+            expected_rows = {key: remove_rows(expected) for key, expected in expected_rows.items()}
         matches = [key for key, expected in expected_rows.items() if expected == rows]
         if not matches:
             raise self._describe_difference(rows, expected_rows)
@@ -424,6 +500,7 @@ def check_history(directory):
     truth = msgspec.msgpack.decode((directory / TRUTH_FILE_NAME).read_bytes(), type=Truth)
     report = Report(reorg_count=len(truth.reorgs))
     samples, statuses, faults, clock_offsets, initial_config = [], [], [], [], None
+    operations, log_faults = [], []
     for entry in read_history(directory):
         if isinstance(entry, ProviderSample):
             samples.append(entry)
@@ -431,6 +508,11 @@ def check_history(directory):
             statuses.append(entry)
         elif isinstance(entry, Fault):
             faults.append(entry)
+        elif isinstance(entry, Operation):
+            operations.append(entry)
+            report.operation_counts[entry.kind] += 1
+        elif isinstance(entry, LogFault):
+            log_faults.append(AffectedRows(entry, truth))
         elif isinstance(entry, InitialConfig):
             initial_config = entry
         elif isinstance(entry, Audit):
@@ -444,8 +526,12 @@ def check_history(directory):
     report.fault_counts = count_faults(faults, statuses, samples)
     tree = BlockTree(truth)
     provider = ProviderTimeline(truth, tree, samples, statistics.median(clock_offsets or [0]))
-    checker = Checker(tree, provider, ConfigTimeline(initial_config, statuses), report)
+    checker = Checker(
+        tree, provider, ConfigTimeline(initial_config, statuses), report, operations, log_faults
+    )
     for entry in read_history(directory):
         if isinstance(entry, Exchange):
             checker.check_exchange(entry)
+        elif isinstance(entry, ConsumerCopy):
+            checker.check_copy(entry)
     return report

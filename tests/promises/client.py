@@ -38,6 +38,8 @@ REQUEST_TIMEOUT = aiohttp.ClientTimeout(sock_connect=1, sock_read=15)
 STREAM_TIMEOUT = aiohttp.ClientTimeout(sock_connect=1, sock_read=2.5)
 COMMAND_TIMEOUT_SECONDS = 120
 MAX_MESSAGE_BYTES = 1 << 26
+FIRST_FALSE_LOG_INDEX = 1 << 15
+"""The simulator numbers the logs that `log_faults` adds from here."""
 EXPORT_PARAMETERS = {
     "ndjson": {"format": "ndjson"},
     "arrow": {"format": "arrow"},
@@ -48,6 +50,10 @@ TABLE_READERS = {"parquet": read_parquet_rows, "csv": read_csv_rows}
 
 def get_headers(api_key):
     return {"Authorization": f"Bearer {api_key}"} if api_key else {}
+
+
+def is_false_log(item):
+    return item["log_index"] >= FIRST_FALSE_LOG_INDEX
 
 
 def decode_body(body):
@@ -76,6 +82,8 @@ class RecordingClient:
         self.unreachable_servers = set()
         """Those whose last status request got no response."""
         self.watermark_hashes = set()
+        self.false_children = set()
+        """The addresses that false creation logs have announced."""
         self._topics = {}
 
     def _get_url(self, server, path=""):
@@ -123,11 +131,19 @@ class RecordingClient:
             self.unreachable_servers.add(server)
         return self._record(exchange)
 
+    async def list_replicas(self, server):
+        """Return an empty list unless `server` answers."""
+        exchange = Exchange("operator", "cluster", server, {}, time.time())
+        is_answered = await self._send(exchange, "GET", f"{self.api_urls[server]}/v1/cluster")
+        return exchange.response["replicas"] if is_answered else []
+
     async def get_page(self, reader, interface, server, request, session=0):
         exchange = Exchange(reader, interface, server, request, time.time(), session=session)
         if await self._send(exchange, "GET", self._get_url(server, f"/{interface}"), params=request):
             items = exchange.response.pop(interface)
             self._add_rows(exchange, items)
+            if interface == "children":
+                self.false_children |= {item["address"] for item in items if is_false_log(item)}
             if items:
                 self.recent_items[interface].append(items[len(items) // 2])
         return self._record(exchange)
@@ -255,9 +271,11 @@ class RecordingClient:
             }
         self._record(exchange)
 
-    async def read_stream(self, server, request, session, last_event_id, deadline):
+    async def read_stream(
+        self, server, request, session, last_event_id, deadline, reader="stream", handle_message=None
+    ):
         """Read until the connection fails or `deadline` passes. Return the id to resume from."""
-        exchange = Exchange("stream", "stream", server, request, time.time(), session=session)
+        exchange = Exchange(reader, "stream", server, request, time.time(), session=session)
         try:
             async with self._http.get(
                 self._get_url(server, "/stream"),
@@ -278,7 +296,9 @@ class RecordingClient:
                     exchange.response = msgspec.json.decode(fields["data"]) | {"type": fields["event"]}
                     self._add_rows(exchange, exchange.response.pop("events", []))
                     sent = self._record(exchange).received
-                    exchange = Exchange("stream", "stream", server, request, sent, session=session)
+                    if handle_message:
+                        handle_message(exchange)
+                    exchange = Exchange(reader, "stream", server, request, sent, session=session)
         except TRANSPORT_ERRORS as error:
             exchange.response = {"failure": type(error).__name__}
             self._record(exchange)

@@ -5,6 +5,8 @@ import re
 
 CONFIG_VARIANTS = ("initial", "full", "changed")
 INITIAL_START_BLOCK = 5_000
+UNCHANGED_SOURCES = ("V3Factory",)
+"""Those with the same events in the initial and the full config."""
 
 
 def create_config(full_config, variant, seed=0):

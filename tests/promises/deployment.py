@@ -89,8 +89,14 @@ class Deployment:
         changes_config=False,
         endpoints=(),
         is_public=True,
+        collection_interval=None,
+        node_options=(),
     ):
-        """`settings` and `endpoints` are the simulator's. planted_bugs/sitecustomize.py has `planted_bug`."""
+        """`settings` and `endpoints` are the simulator's.
+
+        planted_bugs/sitecustomize.py applies `planted_bug`, and `collection_interval` in seconds.
+        """
+        self.directory = directory
         self.machines = IsolatedMachines(cleanups) if is_isolated else None
         host = self.machines.client_host if self.machines else "127.0.0.1"
         arguments = ["--host", host, *(f"--endpoint={profiles}" for profiles in endpoints)]
@@ -107,15 +113,17 @@ class Deployment:
         self.api_urls = [f"http://{address}" for address in addresses]
         peers = ",".join(f"n{index}={address}" for index, address in enumerate(addresses))
         environment = {"CHAINFILL_SECRET": SECRET}
-        self.marker_path = directory / "bug-is-planted"
-        if planted_bug:
+        self.marker_path = directory / "patches-are-applied"
+        self.is_patched = bool(planted_bug or collection_interval)
+        if self.is_patched:
             search_path = [
                 str(PLANTED_BUGS_DIRECTORY),
                 str(REPOSITORY_DIRECTORY),
                 os.environ.get("PYTHONPATH"),
             ]
             environment["PYTHONPATH"] = os.pathsep.join(filter(None, search_path))
-            environment["PLANTED_BUG"] = planted_bug
+            environment["PLANTED_BUG"] = planted_bug or ""
+            environment["COLLECTION_INTERVAL_SECONDS"] = str(collection_interval or "")
             environment["PLANTED_BUG_MARKER"] = str(self.marker_path)
         self.nodes = []
         for index, host in enumerate(hosts):
@@ -123,7 +131,7 @@ class Deployment:
                 f"n{index}",
                 [sys.executable, "-m", "chainfill", "node", str(self.simulator.config_path)],
             )
-            command += ["--peers", peers, "--bind", host, "--workers", "1"]
+            command += ["--peers", peers, "--bind", host, "--workers", "1", *node_options]
             disk_directory = directory / name / "disk"
             if self.machines:
                 self.machines.mount_disk(disk_directory)

@@ -1,7 +1,7 @@
 """The record of a run: what clients sent and received, what the provider showed, and the faults.
 
 All times are Unix times of the recorder's clock. A row is (block number, transaction index, log
-index, checksum of its other fields).
+index, checksum of its other fields, id of its address).
 """
 
 import gzip
@@ -15,7 +15,7 @@ FAULT_LOG_PATTERN = "faults*.jsonl"
 """The output of `inject` on other machines."""
 COMMAND_TIMEOUT_FAILURE = "the command did not exit"
 
-Row = tuple[int, int, int, int]
+Row = tuple[int, int, int, int, int]
 
 _encode_sorted = msgspec.json.Encoder(order="sorted").encode
 
@@ -78,6 +78,38 @@ class Fault(msgspec.Struct, tag=True):
     """The index, from 1, in a schedule that several machines share."""
 
 
+class Operation(msgspec.Struct, tag=True):
+    """An operator's action, until every server has a block that was mined after it."""
+
+    kind: str
+    start: float
+    end: float
+
+
+class LogFault(msgspec.Struct, tag=True):
+    """Wrong logs of a block range, from the provider's first wrong answer until they were corrected."""
+
+    action: str
+    first_block: int
+    last_block: int
+    start: float
+    end: float
+    false_children: list[str] = []
+
+
+class ConsumerCopy(msgspec.Struct, tag=True):
+    """All that a consumer held after an operation. `config_version` is that of the status."""
+
+    consumer: str
+    operation: str
+    time: float
+    collection: str
+    request: dict[str, Any]
+    to_block: int
+    config_version: str
+    rows: list[Row]
+
+
 class InitialConfig(msgspec.Struct, tag=True):
     """The config of the first start. Every other version must have all events of the simulator."""
 
@@ -90,7 +122,17 @@ class InitialConfig(msgspec.Struct, tag=True):
         return not any(source.startswith("Lending") for source, _, _ in self.events)
 
 
-Entry = Exchange | ProviderSample | ChainAction | Audit | Fault | InitialConfig
+Entry = (
+    Exchange
+    | ProviderSample
+    | ChainAction
+    | Audit
+    | Fault
+    | InitialConfig
+    | Operation
+    | LogFault
+    | ConsumerCopy
+)
 
 
 class HistoryWriter:
@@ -117,14 +159,19 @@ def compute_checksum(values):
     return zlib.crc32(_encode_sorted(values))
 
 
+def get_address_id(address):
+    return int(address[:10], 16)
+
+
 def create_row(item, fields):
     checksum = compute_checksum([item[field] for field in fields])
-    return item["block_number"], item["transaction_index"], item["log_index"], checksum
+    position = item["block_number"], item["transaction_index"], item["log_index"]
+    return *position, checksum, get_address_id(item["address"])
 
 
 def create_aggregate_rows(last_block, event_count, total):
     """One row that stands for all events of a SQL aggregate, or none without events."""
-    return [(last_block, 0, 0, compute_checksum([event_count, str(total)]))] if event_count else []
+    return [(last_block, 0, 0, compute_checksum([event_count, str(total)]), 0)] if event_count else []
 
 
 IDENTITY_FIELDS = ("block_hash", "transaction_hash", "address")

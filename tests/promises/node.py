@@ -7,6 +7,7 @@ import contextlib
 import errno
 import json
 import os
+import re
 import shutil
 import subprocess
 import time
@@ -75,14 +76,14 @@ class Node:
         (state_directory / "node.json").write_text(json.dumps(settings))
         return cls(state_directory)
 
-    def start(self):
+    def start(self, *options):
         if self.list_processes():
             return
         # A power loss may have interrupted `fill_disk`.
         (self._disk_directory / FILLER_FILE_NAME).unlink(missing_ok=True)
         with (self._state_directory / "node.log").open("ab") as log_file:
             process = psutil.Popen(
-                self._settings["command"],
+                [*self._settings["command"], *options],
                 stdin=subprocess.DEVNULL,
                 stdout=log_file,
                 stderr=log_file,
@@ -102,19 +103,38 @@ class Node:
         command = self._build_command("keys", "create", name, "--rate", "100000")
         return subprocess.run(command, capture_output=True, text=True, check=False).stdout.strip()
 
-    def apply_config(self, variant, seed):
-        """Return whether `chainfill apply` confirmed the change. If not, it may still take effect."""
+    def run_command(self, *arguments, timeout):
+        """Return None if `chainfill` exits with 0, and otherwise a description of the failure."""
+        command = self._build_command(*arguments)
+        try:
+            output, failure = (
+                subprocess.check_output(command, stderr=subprocess.STDOUT, timeout=timeout),
+                None,
+            )
+        except subprocess.SubprocessError as error:
+            output = error.output or b""
+            failure = f"{type(error).__name__}: {output.decode()}"
+        with (self._state_directory / "commands.log").open("a") as log_file:
+            print(f"{time.time():.3f}", *arguments, failure or output.decode(), file=log_file)
+        return failure
+
+    def write_config(self, variant, seed):
         path = self._state_directory / "applied.toml"
         path.write_text(create_config(self._settings["full_config"], variant, seed))
-        command = self._build_command("apply", path)
-        with (self._state_directory / "apply.log").open("ab") as log_file:
-            try:
-                subprocess.run(
-                    command, stdout=log_file, stderr=log_file, timeout=APPLY_TIMEOUT_SECONDS, check=True
-                )
-            except subprocess.SubprocessError:
-                return False
-        return True
+        return path
+
+    def apply_config(self, variant, seed):
+        """Return whether `chainfill apply` confirmed the change. If not, it may still take effect."""
+        return not self.run_command("apply", self.write_config(variant, seed), timeout=APPLY_TIMEOUT_SECONDS)
+
+    def delete_directory(self, name):
+        """`name` is in the data directory of the stopped node."""
+        with contextlib.suppress(FileNotFoundError):
+            shutil.rmtree(self._data_directory / name)
+
+    def count_deleted_objects(self):
+        log = (self._state_directory / "node.log").read_text(errors="replace")
+        return sum(map(int, re.findall(r"Deleted (\d+) unreferenced objects", log)))
 
     def _read_roles(self):
         with contextlib.suppress(FileNotFoundError, json.JSONDecodeError):

@@ -12,6 +12,7 @@ import msgspec
 
 from tests.promises.chain_driver import ChainDriver, SimulatorControl
 from tests.promises.client import RecordingClient, get_headers
+from tests.promises.consumers import create_consumers
 from tests.promises.history import Audit, HistoryWriter
 from tests.promises.promises import Promise
 from tests.promises.readers import Readers
@@ -26,6 +27,9 @@ class Workload:
     action_interval: float | None = 3
     """Mean seconds between reorgs and outages. None leaves them to the caller."""
     recovery_timeout: float = 120
+    export_timeout: float | None = None
+    """Replaces `recovery_timeout` in the audits of exports, for a run in which one is expected to fail."""
+    has_final_audit: bool = True
     chain: str = "sim"
 
 
@@ -36,17 +40,88 @@ class Recorder:
         control = SimulatorControl(http, simulator_url, workload.chain)
         self.chain = ChainDriver(control, history, random.Random(workload.seed))
         self._servers = range(len(api_urls))
-        self._recovery_timeout = workload.recovery_timeout
+        self._generator = random.Random(f"{workload.seed} consumers")
+        self.recovery_timeout = workload.recovery_timeout
+        self._export_timeout = workload.export_timeout or workload.recovery_timeout
+        self.consumers = []
+        self.has_failed_audit = False
 
-    async def wait_for_status(self, predicate, timeout=None):
-        """Whether the last status of every server satisfied `predicate` within `timeout`."""
-        deadline = time.monotonic() + (timeout or self._recovery_timeout)
-        statuses = self.client.statuses
-        while not all(server in statuses and predicate(statuses[server]) for server in self._servers):
+    def record_audit(self, promise, failure):
+        self.has_failed_audit |= bool(failure)
+        self.history.append(Audit(promise.name, time.time(), failure))
+
+    async def wait_until(self, predicate, timeout=None):
+        """Whether `predicate` was satisfied within `timeout`."""
+        deadline = time.monotonic() + (timeout or self.recovery_timeout)
+        while not predicate():
             if time.monotonic() > deadline:
                 return False
             await asyncio.sleep(0.05)
         return True
+
+    async def wait_for_status(self, predicate, timeout=None):
+        """Whether the last status of every server satisfied `predicate` within `timeout`."""
+        statuses = self.client.statuses
+        return await self.wait_until(
+            lambda: all(server in statuses and predicate(statuses[server]) for server in self._servers),
+            timeout,
+        )
+
+    @contextlib.asynccontextmanager
+    async def run_consumers(self):
+        """Add consumers that start at block 0 and run until the body ends."""
+        consumers = create_consumers(self.client, self._generator)
+        self.consumers += consumers
+        tasks = [asyncio.create_task(consumer.run()) for consumer in consumers]
+        try:
+            yield
+        finally:
+            self.consumers = [consumer for consumer in self.consumers if consumer not in consumers]
+            for task in tasks:
+                task.cancel()
+            for result in await asyncio.gather(*tasks, return_exceptions=True):
+                if isinstance(result, Exception):
+                    raise result
+
+    async def wait_for_consumers(self, added_block_count=2):
+        """Wait until each consumer and each server has a block that the provider did not have before."""
+        await self.chain.take_sample()
+        start_time = time.time()
+        targets = {
+            "watermark": self.chain.highest_head_block + added_block_count,
+            "finalized": self.chain.highest_finalized_block + added_block_count,
+        }
+
+        def list_lagging_consumers():
+            return [
+                f"{consumer} at block {consumer.complete_block}"
+                for consumer in self.consumers
+                if consumer.complete_block < targets[consumer.request["to_block"]]
+                or consumer.confirmation_time < start_time
+            ]
+
+        await self.wait_for_status(lambda status: (status["watermark"] or 0) >= targets["watermark"])
+        has_caught_up = await self.wait_until(lambda: not list_lagging_consumers())
+        failure = None if has_caught_up else f"{list_lagging_consumers()} did not reach {targets}"
+        self.record_audit(Promise.RECOVERS, failure)
+        return has_caught_up
+
+    async def audit_copies(self, operation, is_reduced=None, added_block_count=2):
+        """Record each consumer's copy. `is_reduced` tells whether the initial config must be active."""
+        if not await self.wait_for_consumers(added_block_count):
+            return
+        version = self.client.statuses[0]["config_version"]
+        if is_reduced not in (None, version == self.client.initial_config.version):
+            self.record_audit(Promise.CONFIG, f"config {version} after {operation}, with {is_reduced=}")
+        for consumer in self.consumers:
+            self.history.append(consumer.create_copy(operation, version))
+
+    def audit_rollbacks(self, operation, first_changed_block, unchanged_sources=()):
+        """Check the rollbacks since the previous call."""
+        for consumer in self.consumers:
+            needless = consumer.pop_needless_rollbacks(first_changed_block, unchanged_sources)
+            failure = f"{consumer} got {needless} from {operation}, which changed block {first_changed_block}"
+            self.record_audit(Promise.CONTINUES, failure if needless else None)
 
     async def read_initial_config(self):
         for server in itertools.cycle(self._servers):
@@ -58,7 +133,7 @@ class Recorder:
     async def audit_export(self, promise, to_block):
         """Demand everything through `to_block` from each server."""
         for server in self._servers:
-            deadline, failure = time.monotonic() + self._recovery_timeout, None
+            deadline, failure = time.monotonic() + self._export_timeout, None
             while True:
                 export = await self.client.export_events(
                     "audit", server, {"from_block": 0, "to_block": to_block}
@@ -69,7 +144,7 @@ class Recorder:
                     failure = f"server {server} did not export blocks 0 to {to_block}: {export.response}"
                     break
                 await asyncio.sleep(0.5)
-            self.history.append(Audit(promise.name, time.time(), failure))
+            self.record_audit(promise, failure)
             if failure:
                 return
 
@@ -95,11 +170,13 @@ class Recorder:
         head = await self.chain.control.post("/actions", action="pause")
         child_count = (await self.chain.control.get("/truth"))["child_count"]
         expected = {"watermark_hash": head["head_hash"], "child_count": child_count, "state": "live"}
-        has_recovered = await self.wait_for_status(lambda status: expected.items() <= status.items())
+        has_recovered = await self.wait_for_status(
+            lambda status: expected.items() <= status.items() and status["event_count"] is not None
+        )
         failure = (
             None if has_recovered else f"expected {expected}, but the statuses are {self.client.statuses}"
         )
-        self.history.append(Audit(Promise.RECOVERS.name, time.time(), failure))
+        self.record_audit(Promise.RECOVERS, failure)
         return head["head_block"] if has_recovered else None
 
 
@@ -113,7 +190,7 @@ async def record_history(directory, api_urls, simulator_url, workload, api_key=N
             recorder = Recorder(http, history, api_urls, simulator_url, workload, api_key)
             await recorder.chain.take_sample()
             readers = Readers(recorder.client, recorder.chain, workload.pause_seconds)
-            async with asyncio.TaskGroup() as group:
+            async with asyncio.TaskGroup() as group, recorder.run_consumers():
                 tasks = [group.create_task(recorder.chain.run_sampler())]
                 tasks.append(group.create_task(recorder.read_initial_config()))
                 for server in range(len(api_urls)):
@@ -125,7 +202,10 @@ async def record_history(directory, api_urls, simulator_url, workload, api_key=N
                 yield recorder
                 if actions:
                     actions.cancel()
-                head_block = await recorder.settle_chain()
+                head_block = await recorder.settle_chain() if workload.has_final_audit else None
+                await recorder.chain.control.post("/actions", action="pause")
+                if not recorder.has_failed_audit and head_block is not None:
+                    await recorder.audit_copies("the run", added_block_count=0)
                 for task in tasks:
                     task.cancel()
             if head_block is not None:

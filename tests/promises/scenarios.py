@@ -11,7 +11,7 @@ import aiohttp
 from tests.promises.client import get_headers
 from tests.promises.configs import CONFIG_VARIANTS
 from tests.promises.deployment import START_TIMEOUT_SECONDS, Deployment
-from tests.promises.history import Audit, Fault
+from tests.promises.history import Fault
 from tests.promises.node import ALL_NODES, FAULT_SECONDS, draw_nodes, list_node_faults
 from tests.promises.promises import STALENESS_LIMIT_SECONDS, Promise
 from tests.promises.recorder import Workload, record_history
@@ -38,9 +38,7 @@ class Scenario:
     def record_fault(self, kind, indexes):
         for node in self.deployment.nodes:
             if not node.list_processes():
-                self.recorder.history.append(
-                    Audit(Promise.RECOVERS.name, time.time(), f"{node.name} has exited")
-                )
+                self.recorder.record_audit(Promise.RECOVERS, f"{node.name} has exited")
                 node.start()
         fault = Fault(kind, list(indexes), time.time(), 0)
         yield fault
@@ -116,25 +114,31 @@ class Scenario:
     async def wait_for_head(self):
         """Wait until every server has a block that does not exist yet."""
         await self.chain.take_sample()
-        block = self.chain.head_block + 1
+        block = self.chain.highest_head_block + 1
         has_recovered = await self.recorder.wait_for_status(
             lambda status: (status["watermark"] or 0) >= block
         )
         failure = None if has_recovered else f"no watermark {block} in {self.recorder.client.statuses}"
-        self.recorder.history.append(Audit(Promise.RECOVERS.name, time.time(), failure))
+        self.recorder.record_audit(Promise.RECOVERS, failure)
 
-    async def audit_durability(self):
+    def kill_nodes(self):
+        """Kill all nodes at the same point of their work."""
+        for node in self.deployment.nodes:
+            node.pause()
+        for node in self.deployment.nodes:
+            node.kill()
+
+    async def audit_durability(self, promise=Promise.DURABLE, clears_caches=False):
         """Kill every node, and demand what was reported as saved while the provider is down."""
         saved_block = self.get_finalized_block()
         with self.record_fault("kill node", ALL_NODES):
-            for node in self.deployment.nodes:
-                node.pause()
-            for node in self.deployment.nodes:
-                node.kill()
+            self.kill_nodes()
         async with self.chain.hold_outage("http"):
             for node in self.deployment.nodes:
+                if clears_caches:
+                    node.delete_directory("cache")
                 node.start()
-            await self.recorder.audit_export(Promise.DURABLE, saved_block)
+            await self.recorder.audit_export(promise, saved_block)
 
     def list_faults(self):
         """Every fault on every role, as (kind, role or direction, target)."""
@@ -245,7 +249,7 @@ async def start_scenario(directory, workload, settings, **options):
             directory, deployment.api_urls, deployment.simulator.url, workload, deployment.api_key
         ) as recorder:
             assert await recorder.wait_for_status(bool, START_TIMEOUT_SECONDS), "the nodes did not start"
-            assert deployment.marker_path.exists() == ("planted_bug" in options), f"cannot plant {options}"
+            assert deployment.marker_path.exists() == deployment.is_patched, f"cannot plant {options}"
             await recorder.read_initial_config()
             yield Scenario(deployment, recorder, workload.seed)
 

@@ -1,7 +1,8 @@
 """Each check accepts a right answer and rejects a wrong one, on a chain with one reorg.
 
 Branch 0 has blocks 0 to 10. At time 100, branch 1 replaces those above 7. Each block has one event,
-whose checksum is its branch. The provider has finalized block 5, and block 10 from `finality_time`.
+whose checksum is its branch and whose address id is its block.
+The provider has finalized block 5, and block 10 from `finality_time`.
 The events of odd blocks belong to a source that the initial config lacks.
 """
 
@@ -12,21 +13,26 @@ from msgspec.structs import replace
 
 from tests.promises.checks import Checker, Report
 from tests.promises.config_timeline import ConfigTimeline
+from tests.promises.consumers import PollConsumer
 from tests.promises.history import (
     COMMAND_TIMEOUT_FAILURE,
+    ConsumerCopy,
     Exchange,
     Fault,
     InitialConfig,
+    LogFault,
+    Operation,
     ProviderSample,
     create_aggregate_rows,
 )
+from tests.promises.log_faults import AffectedRows
 from tests.promises.phases import count_faults
 from tests.promises.promises import Promise
 from tests.promises.truth import Block, BlockTree, Branch, Item, ProviderTimeline, Reorg, Truth
 
 
 def create_rows(first_block, last_block, branch=0):
-    return [(number, 0, 0, branch) for number in range(first_block, last_block + 1)]
+    return [(number, 0, 0, branch, number) for number in range(first_block, last_block + 1)]
 
 
 def create_event(row):
@@ -42,7 +48,7 @@ def create_event(row):
     return Item(row[:3], {"decoded": row, "raw": row}, values)
 
 
-def find_broken_promises(exchanges, finality_time=math.inf):
+def find_broken_promises(exchanges, finality_time=math.inf, operations=(), log_faults=(), copies=()):
     def create_branch(index, parent, fork_block, head_block):
         events = list(map(create_event, create_rows(fork_block + 1, head_block, index)))
         return Branch(parent, fork_block, head_block, events)
@@ -56,7 +62,16 @@ def find_broken_promises(exchanges, finality_time=math.inf):
     tree, report = BlockTree(truth), Report()
     initial_config = InitialConfig("initial", [("Pool", "Swap", ["args.amount"])])
     configs = ConfigTimeline(initial_config, [item for item in exchanges if item.interface == "status"])
-    checker = Checker(tree, ProviderTimeline(truth, tree, samples, 0), configs, report)
+    checker = Checker(
+        tree,
+        ProviderTimeline(truth, tree, samples, 0),
+        configs,
+        report,
+        operations,
+        [AffectedRows(fault, truth) for fault in log_faults],
+    )
+    for copy in copies:
+        checker.check_copy(copy)
     for exchange in exchanges:
         checker.check_exchange(exchange)
     return report.broken_promises
@@ -108,7 +123,7 @@ CASES = {
     "missing last event": ([create_page(99, OLD[:-1], 10)], Promise.COMPLETE),
     "empty answer": ([create_page(99, [], 10)], Promise.COMPLETE),
     "wrong order": ([create_page(99, OLD[::-1], 10)], Promise.COMPLETE),
-    "changed event": ([create_page(99, [*OLD[:-1], (10, 0, 0, 9)], 10)], Promise.COMPLETE),
+    "changed event": ([create_page(99, [*OLD[:-1], (10, 0, 0, 9, 10)], 10)], Promise.COMPLETE),
     "event on two pages": (
         [create_page(99, OLD[:2], 10, next_cursor="c"), create_page(99, OLD[1:], 10)],
         Promise.COMPLETE,
@@ -133,13 +148,17 @@ CASES = {
     "mixed pages": ([OLD_PAGE, create_page(101, NEW[-1:], 11)], Promise.ONE_BRANCH),
     "early finalized_block": ([create_page(99, OLD, 10, finalized_block=6)], Promise.LABELED),
     "early label": ([create_page(99, OLD, 10, label=6)], Promise.LABELED),
-    "right ancestor": ([OLD_PAGE, create_refusal(409, code="reorg", ancestor_block=7)], None),
-    "high ancestor": ([OLD_PAGE, create_refusal(409, code="reorg", ancestor_block=8)], Promise.ANCESTOR),
+    "right ancestor": ([OLD_PAGE, create_refusal(409, code="reorg", reason="reorg", ancestor_block=7)], None),
+    "high ancestor": (
+        [OLD_PAGE, create_refusal(409, code="reorg", reason="reorg", ancestor_block=8)],
+        Promise.ANCESTOR,
+    ),
+    "rollback without a reason": ([create_refusal(409, code="reorg", ancestor_block=7)], Promise.REFUSALS),
     "server error": ([create_refusal(500)], Promise.REFUSALS),
     "rollback": (
         [
             OLD_MESSAGE,
-            create_message(101, "rollback", ancestor_block=7),
+            create_message(101, "rollback", reason="reorg", ancestor_block=7),
             create_message(101, "events", NEW[2:], to_block=11),
         ],
         None,
@@ -247,6 +266,57 @@ def test_filter_admits_exactly_blocks_8_and_9(filters):
     for first_block, last_block in [(7, 9), (8, 10), (8, 8), (9, 9)]:
         page = create_page(99, create_rows(first_block, last_block), 10, filters)
         assert find_broken_promises([page]) == {Promise.COMPLETE}
+
+
+@pytest.mark.parametrize(
+    ("time", "missing_block", "expected_promises"),
+    [(60, 7, set()), (60, 9, set()), (60, 8, {Promise.COMPLETE}), (71, 7, {Promise.COMPLETE})],
+)
+def test_log_fault_excuses_only_its_blocks_and_children_until_the_repair(
+    time, missing_block, expected_promises
+):
+    fault = LogFault("add-child", 7, 7, start=50, end=70, false_children=["0x9"])
+    page = create_page(time, [row for row in OLD if row[0] != missing_block], 10)
+    assert find_broken_promises([page], log_faults=[fault]) == expected_promises
+
+
+@pytest.mark.parametrize(
+    ("rows", "config_version", "expected_promises"),
+    [
+        (create_rows(0, 10), "full", set()),
+        (create_rows(0, 10)[::2], "initial", set()),
+        (create_rows(0, 10)[::2], "full", {Promise.COPY}),
+        (create_rows(1, 10), "full", {Promise.COPY}),
+        (create_rows(0, 7) + create_rows(7, 10), "full", {Promise.COPY}),
+        (create_rows(0, 8) + create_rows(9, 10, branch=1), "full", {Promise.COPY}),
+    ],
+)
+def test_copy_must_equal_one_chain_even_during_a_log_fault(rows, config_version, expected_promises):
+    copy = ConsumerCopy("poll consumer", "repair", 101, "events", {}, 10, config_version, rows)
+    fault = LogFault("omit", 0, 10, start=0, end=200)
+    assert find_broken_promises([], log_faults=[fault], copies=[copy]) == expected_promises
+
+
+@pytest.mark.parametrize(
+    ("operation", "expected_promises"),
+    [
+        (Operation("restore", 90, 102), set()),
+        (Operation("restore", 90, 100), {Promise.FINALITY}),
+        (Operation("apply", 90, 102), {Promise.FINALITY}),
+    ],
+)
+def test_finalized_block_falls_without_an_error_only_in_a_restore(operation, expected_promises):
+    statuses, _ = CASES["finalized block falls"]
+    assert find_broken_promises(statuses, operations=[operation]) == expected_promises
+
+
+@pytest.mark.parametrize(
+    ("source", "expected_rollbacks"), [("Pool", [("repair", 8)]), ("Other", [("repair", 8), ("repair", 9)])]
+)
+def test_rollback_is_needless_below_the_change_or_for_an_unchanged_source(source, expected_rollbacks):
+    consumer = PollConsumer(None, None, {"source": source})
+    consumer.rollbacks = [("reorg", 2), ("repair", 8), ("repair", 9)]
+    assert consumer.pop_needless_rollbacks(10, ["Other"]) == expected_rollbacks
 
 
 def test_fault_counts_once_in_the_phase_of_its_start():

@@ -1,7 +1,5 @@
 """The short seeded run, and the same steps against an indexer with one safeguard removed."""
 
-import shutil
-
 import pytest
 
 from tests.promises import scenarios
@@ -23,14 +21,6 @@ HELD_DISCOVERY = {
         {"first_block": 12_000, "last_block": 12_000, "seconds": 3_600, "target": "discovery"}
     ],
 }
-
-
-@pytest.fixture
-def directory(testbed):
-    """The harness attaches the logs to a failure and keeps the history."""
-    yield testbed.directory
-    for path in testbed.directory.glob("*/disk"):
-        shutil.rmtree(path)
 
 
 async def test_promises_hold_under_faults(directory):

@@ -1,6 +1,7 @@
 """Removes one safeguard from every process that has this directory on PYTHONPATH.
 
 Python imports `sitecustomize` at start-up. PLANTED_BUG names one of this module's functions.
+COLLECTION_INTERVAL_SECONDS replaces the hour that garbage collection waits, so that a run sees it delete.
 `mock.patch` raises on a name that no longer exists, and the marker file is then not created.
 """
 
@@ -55,5 +56,42 @@ def commit_before_upload():
     replace("chainfill.storage.BlobStore.put_segment", put_segment_later)
 
 
-globals()[os.environ["PLANTED_BUG"]]()
+def hide_changes():
+    """Consumers are told only of reorgs."""
+    from chainfill.metastore.change_feed import Scope
+
+    is_affected_by = Scope.is_affected_by
+    replace(
+        "chainfill.metastore.change_feed.Scope.is_affected_by",
+        lambda scope, change: change.reason == "reorg" and is_affected_by(scope, change),
+    )
+
+
+def accept_any_network():
+    """Every other history counts as a reorg that the operator has accepted."""
+    replace("chainfill.metastore.accepted_reorgs.read_accepted_hash", mock.AsyncMock(return_value=mock.ANY))
+
+
+def keep_children_in_repair():
+    """A repair corrects the creation logs, but not the events of their children."""
+    replace("chainfill.storage.record_comparison._compare_children", mock.AsyncMock(return_value=None))
+
+
+def collect_referenced_objects():
+    replace("chainfill.metastore.object_catalog.ObjectCatalog.is_garbage", lambda *_: True)
+
+
+def report_empty_replicas_healthy():
+    """A storage node counts as healthy at once, and is not refilled before the next disk is replaced."""
+    synchronizer = "chainfill.supervisor.garage_synchronization.GarageSynchronizer"
+    replace(f"{synchronizer}._synchronize_tables", mock.AsyncMock())
+    replace(
+        "chainfill.supervisor.garage_node.GarageNode._list_lagging_nodes", mock.AsyncMock(return_value=[])
+    )
+
+
+if interval := os.environ["COLLECTION_INTERVAL_SECONDS"]:
+    replace("chainfill.metastore.object_keys.MAX_SNAPSHOT_AGE_SECONDS", float(interval))
+if bug_name := os.environ["PLANTED_BUG"]:
+    globals()[bug_name]()
 Path(os.environ["PLANTED_BUG_MARKER"]).touch()

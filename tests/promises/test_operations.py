@@ -1,0 +1,61 @@
+"""A short seeded run of each kind of operation, and the same steps with one safeguard removed."""
+
+import itertools
+
+import pytest
+
+from tests.promises.checks import check_history
+from tests.promises.operations import OTHER_NETWORKS, Operator, start_operations
+from tests.promises.promises import Promise
+from tests.promises.recorder import Workload
+
+pytestmark = pytest.mark.xdist_group("promises")
+
+WORKLOAD = Workload(seed=1, pause_seconds=0.15, action_interval=None)
+PLANTED_BUG_WORKLOAD = Workload(
+    seed=1, pause_seconds=0.15, action_interval=None, export_timeout=5, has_final_audit=False
+)
+CONSUMER_KINDS = ("poll consumer", "stream consumer", "anchor consumer")
+
+
+async def test_promises_hold_through_operations(directory):
+    async with start_operations(directory, WORKLOAD) as operator:
+        await operator.repair_logs("omit", "history")
+        await operator.restore_backup("config")
+        await operator.reroute_provider(OTHER_NETWORKS[1])
+        await operator.collect_garbage()
+        await operator.replace_disks()
+    report = check_history(directory)
+    assert not report.violations, report.format()
+    assert report.rollback_counts.keys() >= {
+        *itertools.product(CONSUMER_KINDS, ["repair", "config", "restore"])
+    }
+
+
+async def test_checker_catches_changes_that_consumers_are_not_told(directory):
+    async with start_operations(directory, PLANTED_BUG_WORKLOAD, planted_bug="hide_changes") as operator:
+        await operator.change_config()
+        # These consumers have seen no change yet, so only the restore can make their copies wrong.
+        await operator.restore_backup("logs")
+    details = [item.detail for item in check_history(directory).violations if item.promise is Promise.COPY]
+    for kind, operation in itertools.product(CONSUMER_KINDS, ["apply", "restore"]):
+        assert any(detail.startswith(f"{kind} after {operation}") for detail in details), details
+
+
+@pytest.mark.parametrize(
+    ("planted_bug", "run_operation", "arguments", "expected_promise"),
+    [
+        ("keep_children_in_repair", Operator.repair_logs, ["add-child", "head"], Promise.COPY),
+        ("accept_any_network", Operator.reroute_provider, [OTHER_NETWORKS[1]], Promise.COMPLETE),
+        ("collect_referenced_objects", Operator.collect_garbage, [], Promise.COLLECTED),
+        ("report_empty_replicas_healthy", Operator.replace_disks, ["storage"], Promise.REPLICATED),
+    ],
+)
+async def test_checker_catches_planted_bug(
+    directory, planted_bug, run_operation, arguments, expected_promise
+):
+    async with start_operations(directory, PLANTED_BUG_WORKLOAD, planted_bug=planted_bug) as operator:
+        await run_operation(operator, *arguments)
+    report = check_history(directory)
+    print(report.format(example_count=1))
+    assert expected_promise in report.broken_promises
