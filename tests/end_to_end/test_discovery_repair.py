@@ -85,18 +85,13 @@ def test_late_child_keeps_the_rows_of_other_sources(testbed):
     indexer = testbed.start_indexer(testbed.write_config(config[: config.index("[sources.Factory]")]))
     indexer.wait_for_watermark(HEAD_BLOCK)
     get_logs, served_counts = chain._eth_getlogs, Counter()
-    [pong_topic] = build_log(GRANDCHILD, "Pong()")["topics"]
     [ping_topic] = build_log(CHILD, "Ping()")["topics"]
 
     def get_logs_with_late_creation(log_filter):
-        # The audit asks for these events too, among random values.
-        is_data_query = all(topic in str(log_filter) for topic in (ping_topic, pong_topic)) and all(
-            value in str(chain._logs) for value in (*log_filter["topics"][0], *log_filter.get("address", ()))
-        )
-        if is_data_query and not get_logs({"fromBlock": hex(101), "toBlock": hex(101)}):
+        if ping_topic in str(log_filter) and not get_logs({"fromBlock": hex(101), "toBlock": hex(101)}):
             add_creation(chain)
         logs = get_logs(log_filter)
-        served_counts.update(log["address"] for log in logs if is_data_query)
+        served_counts.update(log["address"] for log in logs if log_filter.get("topics"))
         return logs
 
     chain._eth_getlogs = get_logs_with_late_creation

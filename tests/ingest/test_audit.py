@@ -89,6 +89,12 @@ async def test_filter_that_loses_logs_is_avoided(fault, own_spacing):
     assert msgspec.to_builtins(status.limits.audit.workaround) == expected
 
 
+async def test_range_is_split_where_it_would_cross_a_shard_boundary():
+    node = FaultyNode(300, 10)
+    node.omits = lambda log, query: get_block(log) >= BOUNDARY and BOUNDARY - 1 in get_range(query)
+    await check_backfill(node)
+
+
 async def test_blocks_are_read_from_receipts_until_ranges_work_again(monkeypatch):
     monkeypatch.setattr("chainfill.rpc.endpoints.pool.HISTORY_PROBE_INTERVAL", 0.1)
     node = FaultyNode(0.2, head_block=300)

@@ -57,7 +57,7 @@ async def test_a_needed_invalid_log_fails_the_call(key, value):
     logs = [format_log(LOG), format_log(LOG) | {key: value}]
     for call, response in ((LIST_CALL, logs), (RECEIPTS_CALL, [{"logs": logs}])):
         result = await call_provider(call, response)
-        assert result.logs is None and result.failure.outcome is Outcome.UNAVAILABLE
+        assert result.logs is None and result.failure.outcome is Outcome.INVALID_LOG
         assert result.failure.message.endswith(f"has no valid {key}")
 
 
@@ -87,7 +87,7 @@ async def test_absent_data_is_empty_only_for_an_event_without_data():
     definition = msgspec.structs.replace(
         DEFINITION, sources=(msgspec.structs.replace(SOURCE, events=(event,)),)
     )
-    assert (await call_provider(LIST_CALL, logs, definition)).failure.outcome is Outcome.UNAVAILABLE
+    assert (await call_provider(LIST_CALL, logs, definition)).failure.outcome is Outcome.INVALID_LOG
 
 
 async def test_null_is_an_empty_array_only_for_logs():

@@ -81,7 +81,7 @@ class EndpointClient:
         self._header_failure_signatures: set[int] = set()
         """Of the errors that were not about one block."""
         self.sources = chain.definition.sources
-        self._definition = chain.definition
+        self.definition = chain.definition
         self._transport = transport
         self._permits = permits
         self._endpoint_index = endpoint_index
@@ -90,7 +90,7 @@ class EndpointClient:
         """By method, and whether the batch has more than `MIN_HEADER_BATCH` calls."""
 
     def report(self, **findings: Any) -> None:
-        self._permits.report(CallReport(self._definition.name, self._endpoint_index, **findings))
+        self._permits.report(CallReport(self.definition.name, self._endpoint_index, **findings))
 
     def build_error(self, cause: str) -> RpcError:
         return RpcError(f"{self.endpoint.label}: {cause}")
@@ -135,7 +135,7 @@ class EndpointClient:
 
     async def _acquire_permit(self, call_count: int) -> Permit:
         permit = await self._permits.acquire(
-            PermitRequest(self._definition.name, self._priority, call_count, self._endpoint_index)
+            PermitRequest(self.definition.name, self._priority, call_count, self._endpoint_index)
         )
         self.limits = permit.limits
         return permit
@@ -144,7 +144,7 @@ class EndpointClient:
         self, permit: Permit, calls: Sequence[Call], timeout: float, is_final: Callable[[CallResult], bool]
     ) -> tuple[list[CallResult], Outcome]:
         with RequestContext(
-            self._definition, self.endpoint, permit, self._transport, self._permits
+            self.definition, self.endpoint, permit, self._transport, self._permits
         ) as exchange:
             results = await exchange.send(calls, timeout)
             self.call_count += len(calls)
@@ -178,8 +178,8 @@ class EndpointClient:
             chain_id = parse_quantity(result.value)
         except (TypeError, ValueError):
             raise self.build_error("eth_chainId returned no number") from None
-        if chain_id != self._definition.chain_id:
-            expected = f"chains.{self._definition.name}.chain_id is {self._definition.chain_id}"
+        if chain_id != self.definition.chain_id:
+            expected = f"chains.{self.definition.name}.chain_id is {self.definition.chain_id}"
             cause = f"it serves chain id {chain_id}, but {expected}"
             self.report(outcome=Outcome.WRONG_CHAIN, error=cause)
             raise ChainIdMismatchError(f"{self.endpoint.label}: {cause}")

@@ -74,7 +74,7 @@ def check_invalid_logs(logs: Sequence[InvalidLog], sources: Sequence[Source], ca
                 continue
             is_declared = source.matches_any_address or log.address is None or log.address in source.addresses
             if is_declared or (source.factories and not (scope and scope.try_omit(log, source))):
-                return Failure(Outcome.UNAVAILABLE, _describe_log(log))
+                return Failure(Outcome.INVALID_LOG, _describe_log(log))
     return None
 
 

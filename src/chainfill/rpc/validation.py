@@ -4,7 +4,6 @@ import numpy as np
 from numpy.typing import NDArray
 
 from chainfill.model.logs import ConflictingLogsError, LogBatch
-from chainfill.rpc.endpoints.omission_stats import MIN_ANSWERS
 from chainfill.rpc.endpoints.permits import EndpointLimits
 from chainfill.rpc.errors import InvalidResponseError
 from chainfill.rpc.log_filter import LogFilter
@@ -57,12 +56,13 @@ def is_sequential(received: LogBatch, requested: LogBatch, limits: EndpointLimit
     blocks = requested.block_number
     if (blocks[1:] < blocks[:-1]).any():
         return False
-    return limits.required_answers == MIN_ANSWERS or not has_outlying_tail(requested)
+    return not (
+        (limits.is_new or limits.has_omitted_logs or limits.truncation_count) and has_outlying_tail(blocks)
+    )
 
 
-def has_outlying_tail(logs: LogBatch) -> bool:
-    """Whether a few of the sorted `logs` follow a long gap, as stray logs from beyond a cut do."""
-    blocks = logs.block_number
+def has_outlying_tail(blocks: NDArray[np.int64]) -> bool:
+    """Whether the last few of the sorted `blocks` follow a long gap, as stray logs from beyond a cut do."""
     body, tail = blocks[:-MAX_STRAY_LOG_COUNT], blocks[-MAX_STRAY_LOG_COUNT - 1 :]
     if len(body) < MIN_HIDDEN_CAP:
         return False

@@ -16,7 +16,7 @@ from chainfill.ingest.audit.sampling import (
 from chainfill.ingest.audit.verdicts import BlockReading, find_missing_logs
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.endpoints.audit_findings import FilterShape, Omission
-from chainfill.rpc.log_filter import UNFILTERED, LogFilter
+from chainfill.rpc.log_filter import UNFILTERED, LogFilter, match_topics
 from chainfill.rpc.validation import drop_unrequested_logs
 
 NARROW_WINDOW_LOG_COUNT = 3
@@ -44,12 +44,21 @@ class Sample:
 
 
 async def read_sample(
-    reader: AuditReader, log_filter: LogFilter, blocks: range, log_density: float
+    reader: AuditReader, log_filter: LogFilter, blocks: range, log_density: float, bounds: range = range(0)
 ) -> Sample:
-    """`log_density` is the logs per block that `log_filter` is expected to have."""
+    """`log_density` is the logs per block that `log_filter` is expected to have.
+
+    If `blocks` have far fewer, more of `bounds` is read.
+    """
     blocks, logs = await reader.read_window(log_filter, blocks)
     if logs is None:
         return Sample(blocks, LogBatch.empty(), [])
+    if 8 * len(logs) < len(blocks) * log_density and len(bounds) > 2 * len(blocks):
+        width = min(reader.get_window_width((len(logs) + 1) / len(blocks)), len(bounds))
+        start = min(blocks.start, bounds.stop - int(width))
+        if width > 2 * len(blocks):
+            wider = await reader.read_window(log_filter, range(start, start + int(width)))
+            return Sample(wider.blocks if wider.logs else blocks, unite_logs(logs, wider.logs or logs), [])
     gap = find_widest_gap(logs.block_number, blocks)
     log_density = max(log_density, len(logs) / (len(blocks) - len(gap) + 1) if len(logs) > 2 else 0)
     if 2 * len(gap) > len(blocks) and len(gap) * log_density > SURPRISING_GAP_SPACINGS:
@@ -67,9 +76,12 @@ async def check_query_shape(
     Return whether it has done so, or why it never does.
     """
     reference = drop_unrequested_logs(reference, UNFILTERED, query.blocks[0], query.blocks[-1])
-    if not reference:
+    # The events of other sources may be stored, and a wide range would fetch them all again.
+    topics = [event.topic0 for source in reader.client.definition.sources for event in source.events]
+    candidates = reference.take(query.log_filter.match(reference) | ~match_topics(reference, topics))
+    if not candidates:
         return False
-    logs = choose_reference_logs(reference, query, REFERENCE_EVENT_COUNT, prefers_own)
+    logs = choose_reference_logs(candidates, query, REFERENCE_EVENT_COUNT, prefers_own)
     log_filter = build_filter_for_logs(query.log_filter, logs, shape.address_count, shape.topic_count)
     query = Query(log_filter, query.blocks)
     reference = query.select_logs(reference)

@@ -11,7 +11,6 @@ from chainfill.model.logs import LogBatch
 from chainfill.rpc.endpoints.audit_findings import Omission, Workaround
 from chainfill.rpc.log_filter import LogFilter
 from chainfill.rpc.reference_logs import build_reference_filter, build_reference_log
-from chainfill.rpc.validation import MIN_HIDDEN_CAP
 
 logger = logging.getLogger(__name__)
 
@@ -68,18 +67,18 @@ class _Diagnosis:
         is_same_branch = samples and samples[0].header.hash == bytes(self._log.block_hash[0])
         if not (is_same_branch and await self._is_reproducible(is_proven)):
             return None
-        may_be_capped = not is_proven and self._log_count >= MIN_HIDDEN_CAP
+        may_be_capped = not is_proven and self._reader.may_be_capped(self._log_count)
         narrow = range(max(query.blocks.start, block - 1), min(query.blocks.stop, block + 2))
         workaround: Workaround | None
         if await self._is_served(Query(query.log_filter, narrow)):
             if may_be_capped:
                 return None
             workaround = await self._restrict_range()
-        elif not is_proven and self._log_count >= MIN_HIDDEN_CAP:
+        elif not is_proven and self._reader.may_be_capped(self._log_count):
             return None
         elif (workaround := await self._change_filter(narrow)) is None:
-            reading = await self._reader.read_block(samples[0], LogBatch.empty())
-            if not find_missing_logs(self._expected, reading.logs):
+            reading = await self._reader.read_block(samples[0], LogBatch.empty(), reads_all=True)
+            if not (find_missing_logs(self._expected, reading.logs) or reading.lacks_block_receipts):
                 workaround = Workaround(reads_blocks=True)
         # An outage that has ended during the search would pass for a fault of the original query.
         if not await self._is_reproducible(is_proven):

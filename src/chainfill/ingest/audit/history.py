@@ -193,7 +193,7 @@ class _HistoryAudit:
         strata = divide_blocks(self._blocks, STRATUM_COUNT)
         windows = [strata[0][: max(1, int(min(width, len(strata[0]))))]]
         windows += [draw_window(stratum, width) for stratum in strata[1:]]
-        samples = await asyncio.gather(*map(self._read_sample, windows))
+        samples = await asyncio.gather(*map(self._read_sample, windows, strata))
         lowest_block = min(
             (int(sample.logs.block_number.min()) for sample in (*samples, recent) if sample.logs),
             default=self._blocks.stop,
@@ -216,8 +216,8 @@ class _HistoryAudit:
             reader.client.report(lowest_reference_log=lowest, lowest_log_block=lowest.block_number)
         return None
 
-    async def _read_sample(self, blocks: range) -> Sample:
-        sample = await read_sample(self.reader, UNFILTERED, blocks, self._log_density)
+    async def _read_sample(self, blocks: range, bounds: range = range(0)) -> Sample:
+        sample = await read_sample(self.reader, UNFILTERED, blocks, self._log_density, bounds)
         await sample.add_random_block(self.reader)
         return sample
 

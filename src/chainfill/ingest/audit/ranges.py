@@ -8,9 +8,10 @@ from typing import NamedTuple
 
 from chainfill.ingest.audit.comparison import Sample, check_query_shape, read_sample
 from chainfill.ingest.audit.diagnosis import diagnose_omission
-from chainfill.ingest.audit.reader import AuditReader, unite_logs
+from chainfill.ingest.audit.reader import WINDOW_LOG_COUNT, AuditReader, unite_logs
 from chainfill.ingest.audit.sampling import (
     SURPRISING_GAP_SPACINGS,
+    GapTracker,
     Query,
     choose_edge_blocks,
     draw_window,
@@ -20,12 +21,16 @@ from chainfill.ingest.audit.sampling import (
 from chainfill.ingest.audit.verdicts import Verdict, find_missing_logs
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.client import ChainClient
+from chainfill.rpc.endpoint_client import EndpointClient
 from chainfill.rpc.endpoints.audit_findings import AuditReport, FilterShape, Omission
 from chainfill.rpc.log_filter import UNFILTERED, LogFilter, pack_addresses
 from chainfill.rpc.reference_logs import build_reference_filter
 
+MAX_GAP_COUNT = 50
+"""A surprising gap is audited even without credit, if at most this many of its length fit the history."""
 SAMPLE_ADDRESS_COUNT = 100
 END_WINDOW_LOG_COUNT = 32
+NARROW_WINDOW_LOG_COUNT = 12
 
 
 class ServedQuery(NamedTuple):
@@ -41,8 +46,7 @@ class ServedRange(NamedTuple):
     logs: LogBatch
     """The sorted logs of `log_filter` in `blocks`, which a proof has accepted as complete."""
     queries: Sequence[ServedQuery]
-    has_earlier_logs: bool
-    """The task has had logs of this filter below `blocks`."""
+    gaps: GapTracker
 
 
 async def audit_range(client: ChainClient, served: ServedRange) -> bool:
@@ -57,22 +61,35 @@ async def audit_range(client: ChainClient, served: ServedRange) -> bool:
     ]
     target = max(new_shapes or served.queries, key=lambda entry: (entry.is_sampled, len(entry.query.blocks)))
     edge_blocks = range(0)
-    if sample_count or new_shapes or not served.has_earlier_logs:
+    if sample_count or new_shapes or not served.gaps.has_logs:
         credit = client.limits[target.endpoint_index].audit_credit
         edge_blocks = choose_edge_blocks(served.logs.block_number, served.blocks.start, credit)
-    if not (sample_count or new_shapes or edge_blocks):
+    history_length = client.limits[target.endpoint_index].lowest_head
+    gap = served.gaps.find_gap(served.logs.block_number, served.blocks, history_length // MAX_GAP_COUNT)
+    if not (sample_count or new_shapes or edge_blocks or gap):
         return True
 
     audit = _RangeAudit(client, served, target)
     report = AuditReport(sample_count=sample_count)
     try:
-        report.omission = await audit.run(edge_blocks, sample_count > 0, bool(new_shapes))
+        report.omission = await audit.run(edge_blocks, gap, sample_count > 0, bool(new_shapes))
         report.shape = audit.audited_shape
     finally:
         report.has_exact_blooms = audit.reader.has_exact_blooms
         report.call_count = sum(reader.client.call_count for reader in {audit.reader, audit.reference_reader})
         client.report(target.endpoint_index, audit=report)
     return report.omission is None and not audit.has_missing_logs
+
+
+async def audit_contradiction(client: EndpointClient, query: Query, known: LogBatch) -> bool:
+    """Return whether there is a persistent cause why `query` keeps lacking some of the `known` logs."""
+    reader, omission = AuditReader(client, query.log_filter), None
+    if (served := (await reader.send_query(query)).logs) is not None and (
+        missing := find_missing_logs(known, served)
+    ):
+        omission = await diagnose_omission(reader, query, known, missing, is_proven=False)
+    client.report(audit=AuditReport(client.call_count, omission=omission))
+    return omission is not None
 
 
 class _RangeAudit:
@@ -98,20 +115,15 @@ class _RangeAudit:
         self.reader = readers[target.endpoint_index]
         self.reference_reader = random.choice(list(readers.values()))
 
-    async def run(self, edge_blocks: range, is_sampled: bool, is_new_shape: bool) -> Omission | None:
+    async def run(
+        self, edge_blocks: range, gap: range, is_sampled: bool, is_new_shape: bool
+    ) -> Omission | None:
         served, reader = self._served, self.reader
         sample = Sample(self._blocks, LogBatch.empty(), [])
-        if is_sampled or is_new_shape:
-            sample = await self._read_window(is_new_shape)
+        if is_sampled or is_new_shape or gap:
+            sample = await self._read_window(is_new_shape, gap)
         if is_sampled:
             await sample.add_random_block(reader)
-        limits = reader.client.limits
-        for known in filter(None, (limits.highest_reference_log, limits.lowest_reference_log)):
-            if is_new_shape and not sample.logs and known.block_number in self._query.blocks:
-                blocks = range(known.block_number, known.block_number + 1)
-                sample.logs = (
-                    await reader.read_window(build_reference_filter(known), blocks)
-                ).logs or sample.logs
         matching_headers = [
             sampled
             for sampled in await reader.read_headers(edge_blocks)
@@ -157,13 +169,25 @@ class _RangeAudit:
         if result := await check_query_shape(self.reader, Query(query.log_filter, blocks), shape, reference):
             # A dense filter gets no wider range than its result cap allows, so none can be tested.
             self.audited_shape = enlarge_shape(query.shape, 0, limits)
-        else:
-            result = await check_query_shape(self.reader, query, query.shape, reference)
-            # Blocks without any log show nothing, so the next range is audited too while there is credit.
-            self.audited_shape = query.shape if reference or not limits.audit_credit else None
+            return result
+        result = await check_query_shape(self.reader, query, query.shape, reference)
+        known_logs = list(filter(None, (limits.lowest_reference_log, limits.highest_reference_log)))
+        for known in () if result else known_logs:
+            # These blocks have shown no log, so a range of their width is placed at one that is known.
+            start = max(self._start_block, limits.history_start, known.block_number + 1 - len(query.blocks))
+            stop = max(known.block_number, min(start + len(query.blocks) - 1, limits.lowest_head)) + 1
+            blocks = limits.audit.workaround.clip_range(range(start, stop), known.block_number)
+            block = range(known.block_number, known.block_number + 1)
+            logs = (await self.reader.read_window(build_reference_filter(known), block)).logs
+            result = await check_query_shape(
+                self.reader, query._replace(blocks=blocks), query.shape, logs or reference
+            )
+            if isinstance(result, Omission):
+                break
+        self.audited_shape = query.shape if known_logs or not limits.audit_credit else None
         return result
 
-    async def _read_window(self, is_new_shape: bool) -> Sample:
+    async def _read_window(self, is_new_shape: bool, hole: range) -> Sample:
         """Drop both conditions of the filter or, to cover more blocks with one response, one of them."""
         reader, blocks, sent = self.reference_reader, self._blocks, self._query.log_filter
         log_blocks = self._served.logs.slice_blocks(blocks[0], blocks[-1]).block_number
@@ -174,7 +198,7 @@ class _RangeAudit:
         if sent.topics is not None and sent.addresses is not None:
             if not routes:
                 routes.append((LogFilter(None, sent.addresses), own_density))
-            elif not is_new_shape and reader.get_window_width(routes[0][1]) < len(blocks):
+            elif (hole or not is_new_shape) and reader.get_window_width(routes[0][1]) < len(blocks):
                 routes += [
                     (LogFilter(None, sent.addresses), own_density),
                     (LogFilter(sent.topics, None), own_density),
@@ -183,10 +207,14 @@ class _RangeAudit:
             # The other routes have no address condition either, so they would share a fault of scans.
             addresses = pack_addresses(set(map(bytes, self._served.logs.address[:SAMPLE_ADDRESS_COUNT])))
             routes.append((LogFilter(sent.topics, addresses).partition(reader.client.limits)[0], own_density))
+        if len(log_blocks) >= 4 * NARROW_WINDOW_LOG_COUNT and not hole:
+            # All other windows may be so wide that they share a fault of wide ranges.
+            routes.append((sent, own_density * WINDOW_LOG_COUNT / NARROW_WINDOW_LOG_COUNT))
         if not routes:
             return Sample(blocks, LogBatch.empty(), [])
-        gap = find_widest_gap(log_blocks, blocks)
-        chosen = routes if is_new_shape else [random.choice(routes)]
+        gap = hole or find_widest_gap(log_blocks, blocks)
+        self._blocks = hole or blocks
+        chosen = routes if is_new_shape or hole else [random.choice(routes)]
         samples = await asyncio.gather(*(self._read_route(*route, gap) for route in chosen))
         for other in samples[1:]:
             samples[0].logs = unite_logs(samples[0].logs, other.logs)
@@ -197,4 +225,6 @@ class _RangeAudit:
         if len(gap) > len(blocks) // 4 and len(gap) * density > SURPRISING_GAP_SPACINGS:
             blocks = gap[1:] if gap.start == blocks.start and len(gap) > 1 else gap
         window = draw_window(blocks, reader.get_window_width(density))
-        return await read_sample(reader, log_filter, window, density)
+        return await read_sample(
+            reader, log_filter, window, density, blocks if log_filter is UNFILTERED else range(0)
+        )

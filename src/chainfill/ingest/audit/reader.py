@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import random
 from collections.abc import Callable, Sequence
 from dataclasses import replace
 from typing import NamedTuple
@@ -23,6 +24,7 @@ from chainfill.rpc.request_context import Call, CallResult
 from chainfill.rpc.validation import drop_unrequested_logs, is_possibly_truncated, sort_logs
 
 WINDOW_LOG_COUNT = 500
+HASH_ROUTE_SHARE = 0.5
 WINDOW_SHRINKAGE = 16
 MAX_WINDOW_CALLS = 3
 MAX_TRANSACTION_RECEIPTS = 4
@@ -54,6 +56,7 @@ class AuditReader:
         """As of the start of the audit."""
         self.diagnosis_lock = asyncio.Lock()
         self.has_found_omission = False
+        self._max_log_count = 0
         self._log_filter = log_filter
         self._max_range = client.limits.max_range
 
@@ -61,11 +64,19 @@ class AuditReader:
         log_count = min(WINDOW_LOG_COUNT, self.client.limits.max_results / 2)
         return min(log_count / max(log_density, 1e-9), self._max_range or float("inf"))
 
+    def may_be_capped(self, log_count: int) -> bool:
+        limits = self.client.limits
+        return is_possibly_truncated(
+            log_count,
+            msgspec.structs.replace(limits, max_log_count=max(limits.max_log_count, self._max_log_count)),
+        )
+
     async def send_query(self, query: Query) -> CallResult:
         blocks = query.blocks[0], query.blocks[-1]
         [result] = await self.client.call([query.log_filter.build_range_call(*blocks)], is_conclusive)
         if result.logs is None:
             return result
+        self._max_log_count = max(self._max_log_count, len(result.logs))
         return replace(
             result, logs=_merge_copies(drop_unrequested_logs(result.logs, query.log_filter, *blocks))
         )
@@ -107,13 +118,21 @@ class AuditReader:
                     headers.append(SampledHeader(header, hashes))
         return headers
 
-    async def read_block(self, sample: SampledHeader, known_logs: LogBatch) -> BlockReading:
+    async def read_block(
+        self, sample: SampledHeader, known_logs: LogBatch, reads_all: bool = False
+    ) -> BlockReading:
         """Read the block by the routes that need no log index. `known_logs` may be of any blocks."""
         header = sample.header
         reading = BlockReading(header, _select_block(known_logs, header), is_whole=False)
         if self.client.limits.supports_receipts:
             reading = await self._add_block_receipts(reading)
-        if not reading.is_whole or self._has_unexplained_bloom(reading):
+        # Only the hash route shows system logs that both receipts and ranges lack.
+        if (
+            not reading.is_whole
+            or self._has_unexplained_bloom(reading)
+            or reads_all
+            or random.random() < HASH_ROUTE_SHARE
+        ):
             reading = await self._add_unfiltered_logs(reading)
         if not reading.is_whole or self._has_unexplained_bloom(reading):
             reading = await self._add_transaction_receipts(reading, sample.transaction_hashes)
@@ -175,7 +194,7 @@ class AuditReader:
                 lacks_transaction_receipt=is_empty,
             )
             self.client.has_served_receipts |= bool(result.logs)
-            return _add_logs(reading, result.logs)
+            return _add_logs(_drop_void_bloom(reading, result), result.logs)
         if failure.outcome is Outcome.UNSUPPORTED_METHOD:
             self.client.report(lacks_receipts=True, error_signature=failure.signature)
         self.client.has_served_receipts |= failure.outcome is Outcome.PRUNED
@@ -192,7 +211,7 @@ class AuditReader:
             [result] = await self.client.call([call], _is_final)
             if (logs := result.logs) is not None and (not logs or number in logs.block_number):
                 is_whole = reading.is_whole or not is_possibly_truncated(len(logs), self.client.limits)
-                return _add_logs(replace(reading, is_whole=is_whole), logs)
+                return _add_logs(replace(_drop_void_bloom(reading, result), is_whole=is_whole), logs)
             if _has_outcome(Outcome.PRUNED)(result):
                 return replace(reading, is_whole=True)
         return reading
@@ -227,6 +246,12 @@ def unite_logs(logs: LogBatch, other: LogBatch) -> LogBatch:
 def _add_logs(reading: BlockReading, logs: LogBatch | None) -> BlockReading:
     logs = logs and _merge_copies(_select_block(logs, reading.header))
     return replace(reading, logs=unite_logs(reading.logs, logs)) if logs else reading
+
+
+def _drop_void_bloom(reading: BlockReading, result: CallResult) -> BlockReading:
+    """The parser leaves out malformed logs that no source needs, so their bits can't be explained."""
+    header = msgspec.structs.replace(reading.header, logs_bloom=None)
+    return replace(reading, header=header) if result.has_invalid_logs else reading
 
 
 def _merge_copies(logs: LogBatch) -> LogBatch | None:

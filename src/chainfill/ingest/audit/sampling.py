@@ -17,7 +17,9 @@ from chainfill.rpc.log_filter import LogFilter
 from chainfill.rpc.validation import drop_unrequested_logs
 
 SHAPE_GROWTH = 4
+REFERENCE_LOG_COUNT = 10
 SPACING_SAMPLE_COUNT = 16
+GAP_SAMPLE_COUNT = 128
 SURPRISING_GAP_SPACINGS = 10
 """A gap of this many times the distance between the logs after it is not empty by chance."""
 EDGE_SPACINGS = 4
@@ -59,6 +61,39 @@ def find_widest_gap(log_blocks: NDArray[np.int64], blocks: range) -> range:
     return range(int(bounds[index]) + 1, int(bounds[index + 1]))
 
 
+class GapTracker:
+    """Finds where the logs of one filter stop abruptly, as they do at a hole in an index."""
+
+    def __init__(self, first_block: int) -> None:
+        self._recent_blocks = np.empty(0, np.int64)
+        self._reported_block = first_block - 1
+
+    @property
+    def has_logs(self) -> bool:
+        return len(self._recent_blocks) > 0
+
+    def find_gap(self, log_blocks: NDArray[np.int64], blocks: range, min_length: int) -> range:
+        """Return the part of such a gap that lies in `blocks`. Each gap is returned once."""
+        start = int(self._recent_blocks[-1]) + 1 if self.has_logs else blocks.start
+        if blocks.stop - start < min_length:
+            return range(0)
+        gap = find_widest_gap(log_blocks, range(start, blocks.stop))
+        before = np.unique(
+            np.append(self._recent_blocks, log_blocks[log_blocks < gap.start][-GAP_SAMPLE_COUNT:])
+        )
+        if len(gap) < min_length or len(before) < 4 or gap.start <= self._reported_block:
+            return range(0)
+        if len(gap) * (len(before) - 1) < SURPRISING_GAP_SPACINGS * (before[-1] - before[0]):
+            return range(0)
+        self._reported_block = gap.start
+        return range(max(gap.start, blocks.start), gap.stop)
+
+    def record_logs(self, log_blocks: NDArray[np.int64]) -> None:
+        self._recent_blocks = np.append(self._recent_blocks, log_blocks[-GAP_SAMPLE_COUNT:])[
+            -GAP_SAMPLE_COUNT:
+        ]
+
+
 def choose_edge_blocks(log_blocks: NDArray[np.int64], first_block: int, max_count: int) -> range:
     """Return the blocks just below the point where logs begin abruptly, as they do above pruned history.
 
@@ -80,7 +115,7 @@ def choose_reference_logs(logs: LogBatch, query: Query, count: int, prefers_own:
     """Return a log of each of `count` events.
 
     Those with logs in both halves of the range show a cut at either end. Among them come the filter's own if
-    `prefers_own`, and then the rarest, which are least likely to overflow a wide range.
+    `prefers_own`, and then those with enough logs to show a partial loss, but not to overflow a wide range.
     """
     keys = [row.tobytes() for row in np.hstack([logs.address, logs.topics[:, 0]])]
     is_upper = logs.block_number >= query.blocks[len(query.blocks) // 2]
@@ -91,7 +126,12 @@ def choose_reference_logs(logs: LogBatch, query: Query, count: int, prefers_own:
     rows = {key: row for row, key in enumerate(keys) if logs.topic_count[row]}
     ranked = sorted(
         rows,
-        key=lambda key: (key not in upper, key not in lower, prefers_own and key not in own, counts[key]),
+        key=lambda key: (
+            key not in upper,
+            key not in lower,
+            prefers_own and key not in own,
+            abs(math.log(counts[key] / REFERENCE_LOG_COUNT)),
+        ),
     )
     return logs.take(
         np.array(

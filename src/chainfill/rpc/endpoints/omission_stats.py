@@ -14,13 +14,10 @@ ACCEPTED_RISK = 1e-9
 MIN_ANSWERS = 2
 MIN_ANSWERS_AFTER_OMISSION = 6
 MAX_ANSWERS = 64
-ANSWERS_BY_EVIDENCE = ((4, 20), (8, 14), (16, 9), (32, 6), (64, 4), (128, 3))
-"""(evidence below, answers required) for an endpoint with no known omission. Beyond them, 2.
-
-An endpoint that omits in up to 60% of its answers passes that much evidence and then omits in that
-many answers with a probability below 1e-4.
-"""
-EMPTY_ANSWERS_PER_EVIDENCE = 16
+NEW_RESPONSE_COUNT = 64
+ANSWERS_WITHOUT_REFERENCE = 20
+EMPTY_RESPONSES_PER_ANSWER = 100
+"""Where no log is known, no check exposes an omission. The first number then falls by one for the second."""
 RECENT_WEIGHT = 1 / 32
 LAG_MEMORY_SECONDS = 600.0
 
@@ -40,7 +37,6 @@ class EndpointOmissionStats:
     def __init__(self) -> None:
         self.omission_count = 0
         self.has_sent_unrequested_logs = False
-        self.max_anchored_log_count = 0
         self.truncation_count: int | None = None
         self.lowest_log_block: int | None = None
         self.head_block: int | None = None
@@ -61,6 +57,10 @@ class EndpointOmissionStats:
     @property
     def lowest_head(self) -> int:
         return (self.head_block or 0) - self._lag
+
+    @property
+    def is_new(self) -> bool:
+        return self._nonempty_count < NEW_RESPONSE_COUNT
 
     def export_state(self) -> SavedOmissionStats:
         return SavedOmissionStats(
@@ -92,12 +92,8 @@ class EndpointOmissionStats:
 
     def get_required_answers(self) -> int:
         if not self.omission_count:
-            # Only an answer that should have logs can expose an omission. Empty ones count only where
-            # the endpoint has shown no log that could be asked for.
-            evidence = self._nonempty_count
-            if self.lowest_reference_log is None:
-                evidence += self._empty_count // EMPTY_ANSWERS_PER_EVIDENCE
-            return next((answers for limit, answers in ANSWERS_BY_EVIDENCE if evidence < limit), MIN_ANSWERS)
+            unchecked_count = ANSWERS_WITHOUT_REFERENCE - self._empty_count // EMPTY_RESPONSES_PER_ANSWER
+            return MIN_ANSWERS if self.lowest_reference_log else max(MIN_ANSWERS, unchecked_count)
         overall_share = (self.omission_count + 2) / (self.omission_count + self._nonempty_count + 4)
         share = min(0.9, max(overall_share, self._recent_omission_share))
         answers = math.ceil(math.log(ACCEPTED_RISK) / math.log(share))
@@ -121,12 +117,13 @@ class EndpointOmissionStats:
         self.highest_reference_log = report.highest_reference_log or self.highest_reference_log
         if report.audit is not None:
             self.audit.record_audit(report.audit)
+            if report.audit.omission is not None and report.audit.omission.workaround is not None:
+                # The earlier omissions are explained, and their blocks are fetched again.
+                self.omission_count, self._recent_omission_share, self._nonempty_count = 0, 0.0, 0
             if report.audit.history is not None:
                 self.highest_reference_log = report.audit.history.highest_reference_log
         if report.unconfirmed_blocks is not None:
             self.unconfirmed_ranges.add_range(report.unconfirmed_blocks)
-        if report.is_anchored:
-            self.max_anchored_log_count = max(self.max_anchored_log_count, report.log_count)
         if report.lowest_log_block is not None and (
             self.lowest_log_block is None or report.lowest_log_block < self.lowest_log_block
         ):

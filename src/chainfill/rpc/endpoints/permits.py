@@ -35,6 +35,7 @@ class Outcome(IntEnum):
     UNSUPPORTED_METHOD = 14
     UNKNOWN_ERROR = 15
     WRONG_CHAIN = 16
+    INVALID_LOG = 17
 
 
 class Dimension(IntEnum):
@@ -95,6 +96,8 @@ class EndpointLimits(Struct, frozen=True, omit_defaults=True):
 
     required_answers: int = 20
     """Agreeing answers that prove a range empty when no log witnesses it."""
+    is_new: bool = True
+    """Too few of its responses have had logs to rule out a fault that it has always had."""
     has_omitted_logs: bool = False
     has_sent_unrequested_logs: bool = False
     lowest_reference_log: ReferenceLog | None = None
@@ -103,8 +106,6 @@ class EndpointLimits(Struct, frozen=True, omit_defaults=True):
     """A log near the block that was finalized during the last probe."""
     max_log_count: int = 0
     """The most logs seen in one response. No hidden cap lies far below it."""
-    max_anchored_log_count: int = 0
-    """The most logs in a response that provably lacked none at its start."""
     truncation_count: int | None = None
     """The log count of the last response that proved to be truncated."""
     history_start: int = 0
@@ -175,7 +176,6 @@ class CallReport(Struct, omit_defaults=True):
     lowest_reference_log: ReferenceLog | None = None
     reference_log_count: int = 0
     """Known logs that the endpoint has returned again."""
-    is_anchored: bool = False
     is_empty: bool = False
     has_unrequested_logs: bool = False
     omission_count: int = 0

@@ -113,7 +113,7 @@ class EndpointState:
             lowest_reference_log=trust.lowest_reference_log,
             highest_reference_log=trust.highest_reference_log,
             max_log_count=values.max_log_count,
-            max_anchored_log_count=trust.max_anchored_log_count,
+            is_new=trust.is_new,
             truncation_count=trust.truncation_count,
             history_start=self.history_start,
             lowest_log_block=trust.lowest_log_block,

@@ -4,8 +4,9 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from chainfill.ingest.sources.get_logs.gap_checks import Check
-from chainfill.rpc.endpoints.audit_findings import ReferenceLog, Workaround
-from chainfill.rpc.endpoints.permits import Outcome, QueryShape
+from chainfill.ingest.sources.get_logs.range_response import RangeQuery
+from chainfill.rpc.endpoints.audit_findings import ReferenceLog
+from chainfill.rpc.endpoints.permits import EndpointLimits, Outcome
 from chainfill.rpc.errors import InvalidResponseError
 from chainfill.rpc.headers import build_header_call, is_block_missing, parse_header
 from chainfill.rpc.log_filter import LogFilter
@@ -29,21 +30,27 @@ class CheckResult(NamedTuple):
 
 
 class Batch(NamedTuple):
-    log_filter: LogFilter
-    queries: list[QueryShape]
+    queries: list[RangeQuery]
     checks: list[tuple[Check, CheckTarget]]
-    workaround: Workaround
+    is_forward: bool = False
 
-    def build_calls(self) -> list[Call]:
-        calls = [
-            self.log_filter.build_range_call(query.first_block, query.last_block) for query in self.queries
-        ]
+    def build_calls(self, log_filter: LogFilter, limits: EndpointLimits, lowest_block: int) -> list[Call]:
+        calls = [log_filter.build_range_call(*query[:2]) for query in self.queries]
         for _, target in self.checks:
             if isinstance(target, int):
                 calls.append(build_header_call(target))
             else:
-                log_filter = build_reference_filter(target).apply_workaround(self.workaround)
-                calls.append(log_filter.build_range_call(target.block_number, target.block_number))
+                # An endpoint may add the logs of a range's first block to a response that it has cut.
+                block, workaround = target.block_number, limits.audit.workaround
+                first_block = block - (
+                    block > max(lowest_block, limits.history_start) and limits.max_range != 1
+                )
+                first_block = workaround.clip_range(range(first_block, block + 1), block).start
+                calls.append(
+                    build_reference_filter(target)
+                    .apply_workaround(workaround)
+                    .build_range_call(first_block, block)
+                )
         return calls
 
     def evaluate_checks(self, results: Sequence[CallResult]) -> list[CheckResult]:

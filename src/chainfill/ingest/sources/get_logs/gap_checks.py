@@ -1,22 +1,24 @@
-"""How many checks must pass before the votes on a gap are accepted. No I/O and no clock.
+"""How many checks must pass before the confirmations of a gap are accepted. No I/O and no clock.
 
-A fault may begin at any time and hit any share p of the calls, so earlier answers prove nothing. But
-k votes are all wrong while n checks between them all pass with a probability of p^k (1 - p)^n, which is
-small for every p. See journal/sudden-faults.md.
+A fault may begin at any time and hit any share p of the calls, so earlier responses prove nothing. But
+k confirmations are all wrong while n checks between them all pass with a probability of p^k (1 - p)^n, which
+is small for every p. See journal/sudden-faults.md.
 """
 
 import itertools
 import math
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from enum import Enum
 from functools import cache
 from typing import NamedTuple
 
+from chainfill.rpc.endpoints.permits import EndpointLimits
+
 CLEAN_RISK = 1e-3
 """For one gap, given that a fault has begun unnoticed and has the worst share."""
+NEW_RISK = 1e-4
 FAULTY_RISK = 1e-6
-"""For one gap, once an endpoint is known to omit logs."""
-MAX_EXTRA_VOTES = 12
+MAX_EXTRA_CONFIRMATIONS = 12
 
 
 class Check(Enum):
@@ -26,63 +28,50 @@ class Check(Enum):
     """A known log below the gap, which a backend that is pruned or answers `[]` does not return."""
 
 
-class CheckCounts(NamedTuple):
-    passed: int = 0
-    failed: int = 0
+class CheckOutcome(NamedTuple):
+    batch_number: int
+    block_number: int
+    has_passed: bool
 
 
-class CheckInterval(NamedTuple):
-    """The running totals of one kind of check, before and after the batch of a vote."""
-
-    before: CheckCounts = CheckCounts()
-    after: CheckCounts = CheckCounts()
-
-    @property
-    def has_passed(self) -> bool:
-        return self.after.passed > self.before.passed
-
-    @property
-    def has_failed(self) -> bool:
-        return self.after.failed > self.before.failed
-
-    def build_next(self, outcomes: Sequence[bool] = ()) -> "CheckInterval":
-        """`outcomes` tells which checks of the next batch have passed."""
-        passed, failed = self.after
-        return CheckInterval(
-            self.after, CheckCounts(passed + outcomes.count(True), failed + outcomes.count(False))
-        )
-
-
-def count_missing_checks(votes: Sequence[CheckInterval], risk: float, is_fault_known: bool) -> int:
-    """Return how many more checks the batch of the last of `votes` needs. With 0, the votes suffice."""
-    passed_count = votes[-1].after.passed - votes[0].before.passed
-    failed_count = votes[-1].after.failed - votes[0].before.failed
-    # A balancer that keeps each batch on one backend makes a check in the vote's own batch conclusive.
-    required_count = 1
+def count_missing_checks(
+    batch_numbers: Collection[int],
+    confirmation_count: int,
+    outcomes: Sequence[CheckOutcome],
+    risk: float,
+    is_fault_known: bool,
+) -> int:
+    """`outcomes` are of one kind, and no older than the first of the confirmations' `batch_numbers`."""
+    passed = [outcome.batch_number for outcome in outcomes if outcome.has_passed]
+    checked_batches, failed_count = set(passed), len(outcomes) - len(passed)
+    required_count = count_required_checks(confirmation_count, risk)
+    # A balancer may keep a batch on one backend. Its checks then count as one, but vouch for its queries.
+    required_batch_count = int(len(checked_batches) < required_count)
     if failed_count or is_fault_known:
-        share = 1 if is_fault_known else (failed_count + 1) / (failed_count + passed_count + 2)
-        # A batch with a wrong vote and a passed check precedes one with a right vote this often.
-        required_count = math.ceil(math.log(FAULTY_RISK) / math.log(share / (1 + share)))
-    lacks_checked_vote = sum(vote.has_passed for vote in votes) < required_count
-    return max(int(lacks_checked_vote), count_required_checks(len(votes), risk) - passed_count)
+        share = 1 if is_fault_known else (failed_count + 1) / (len(outcomes) + 2)
+        # A batch with a wrong response and a passed check precedes one with a right response this often.
+        required_batch_count = math.ceil(math.log(FAULTY_RISK) / math.log(share / (1 + share)))
+    lacks_checked_batch = len(checked_batches.intersection(batch_numbers)) < required_batch_count
+    return max(int(lacks_checked_batch), required_count - len(passed))
 
 
-def choose_vote_count(gap_count: int, min_vote_count: int, risk: float) -> int:
-    """Return the votes for each of `gap_count` gaps with shared checks that take the fewest calls in all."""
+def choose_confirmation_count(gap_count: int, limits: EndpointLimits) -> int:
+    """Return the confirmations for each of `gap_count` gaps that, with shared checks, take fewest calls."""
+    risk = get_accepted_risk(limits)
     return min(
-        range(min_vote_count, min_vote_count + MAX_EXTRA_VOTES),
+        range(limits.required_answers, limits.required_answers + MAX_EXTRA_CONFIRMATIONS),
         key=lambda count: count * gap_count + len(Check) * count_required_checks(count, risk),
     )
 
 
-def get_accepted_risk(has_omitted_logs: bool) -> float:
-    return FAULTY_RISK if has_omitted_logs else CLEAN_RISK
+def get_accepted_risk(limits: EndpointLimits) -> float:
+    return FAULTY_RISK if limits.has_omitted_logs else NEW_RISK if limits.is_new else CLEAN_RISK
 
 
 @cache
-def count_required_checks(vote_count: int, risk: float) -> int:
+def count_required_checks(confirmation_count: int, risk: float) -> int:
     def compute_worst_risk(check_count: int) -> float:
-        share = vote_count / (vote_count + check_count)
-        return share**vote_count * (1 - share) ** check_count
+        share = confirmation_count / (confirmation_count + check_count)
+        return share**confirmation_count * (1 - share) ** check_count
 
     return next(count for count in itertools.count(1) if compute_worst_risk(count) <= risk)

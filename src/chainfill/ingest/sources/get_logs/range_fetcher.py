@@ -9,6 +9,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from chainfill.ingest.sources.get_logs.filter_cursor import TaskBounds
 from chainfill.ingest.sources.get_logs.filter_stream import FilterRefusedError, FilterStream
 from chainfill.ingest.sources.get_logs.merge_buffer import SpillError
 from chainfill.ingest.sources.get_logs.merge_memory import MergeBudget, MergeReservation
@@ -17,6 +18,7 @@ from chainfill.ingest.sources.get_logs.plan_runner import MemoryContentionError,
 from chainfill.ingest.sources.get_logs.planner import FetchHint, Planner
 from chainfill.ingest.sources.get_logs.plans import Group, Plan
 from chainfill.ingest.sources.get_logs.range_sizer import RangeSizer
+from chainfill.ingest.sources.get_logs.sentinel_events import SentinelEvents
 from chainfill.ingest.timestamps import add_timestamps
 from chainfill.model.logs import LogBatch
 from chainfill.model.matching import Matcher
@@ -225,15 +227,16 @@ class RangeFetcher:
             self.needs_split = split_gain > MIN_SPLIT_CALLS_PER_FILTER * (self._plan.filter_count + 1)
 
     def _create_stream(self, group: Group, log_filter: LogFilter, sizer: RangeSizer) -> FilterStream:
+        start_block = min(source.start_block for source in self._matcher.definition.sources)
         return FilterStream(
             self._client,
             log_filter,
+            SentinelEvents(log_filter, self._planner.statistics.sentinel_events, self._get_limits()),
             sizer,
+            self._numbering,
             self._next_block,
-            lambda: self.last_block,
-            self._head_block,
+            TaskBounds(start_block, lambda: self.last_block, self._head_block),
             is_scan_avoidable=self._pending_discovery_mask != 0 or group.address_count > 0,
-            numbering=self._numbering,
         )
 
     async def _finish_range(self, logs: LogBatch, last_block: int) -> FetchedRange:

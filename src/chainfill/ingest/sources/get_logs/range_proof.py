@@ -2,291 +2,393 @@
 
 A faulty provider returns a contiguous part of the true result: a prefix, a suffix or nothing. So:
 
-- A response proves the *span* from its first log to its last. Spans that share a log join.
+- A response proves the *span* from its first log to its last. Spans that share a log join. They do so if
+  together they have more logs of a block than are known there, which holds in any numbering.
 - About the rest of its range a response only *claims* that there are no logs. A claim that may come from
-  a hidden cap, or whose batch failed a check, counts for nothing. The others are *votes*.
-- A gap needs the endpoint's `required_answers` votes, and checks between them (`gap_checks`).
-  A log after the gap in a vote replaces the upper checks, and a log before it the lower checks.
+  a hidden cap, or whose batch failed a check, counts for nothing. The others are *confirmations*.
+- A gap needs the endpoint's `required_answers` confirmations, and checks between them (`gap_checks`).
+  A log after the gap in a confirmation replaces the upper checks, and a log before it the lower checks.
+  Any response that repeats a known log is a check too.
 - A log inside a claim refutes it, and counts against the endpoint.
 
-See journal/completeness-witnesses.md.
+Position 2b is the start of block b, and 2b + 1 its logs. See journal/completeness-witnesses.md.
 """
 
-from bisect import bisect_left, bisect_right
+from bisect import bisect_left, insort
 from collections import Counter
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
+from itertools import takewhile
+from operator import attrgetter
 from typing import NamedTuple
 
 from chainfill.ingest.sources.get_logs.gap_checks import (
     Check,
-    CheckInterval,
+    CheckOutcome,
     count_missing_checks,
     get_accepted_risk,
 )
-from chainfill.ingest.sources.get_logs.range_response import (
-    RangeResponse,
-    find_inner_rows,
-    is_arbitrary_subset,
-    may_be_truncated,
-    may_lack_start,
-)
-from chainfill.model.logs import LogBatch
+from chainfill.ingest.sources.get_logs.log_buffer import LogBuffer
+from chainfill.ingest.sources.get_logs.range_response import RangeQuery, RangeResponse
 from chainfill.rpc.endpoints.omission_stats import MIN_ANSWERS
 from chainfill.rpc.endpoints.permits import EndpointLimits
 from chainfill.rpc.validation import MIN_HIDDEN_CAP
 
-ABSTENTION_REFUTATION_COUNT = 16
-MAX_CLAIM_COUNT = 1_024
+EXCLUSION_OMISSION_COUNT = 16
+"""An endpoint that omits logs this often at one gap need not confirm it."""
+MAX_CONFIRMATION_COUNT = 512
 
-_BLOCK_SHIFT = 65
-"""A position orders the start of a block before its logs, and its logs by transaction index and log index."""
+_get_start = attrgetter("start")
 
 
-class DetectedOmission(NamedTuple):
+@dataclass(eq=False, slots=True)
+class ResponseSummary:
+    query: RangeQuery
     endpoint_index: int
-    truncation_count: int | None
-    """None if the response was too small to be truncated."""
-    is_prefix: bool
+    batch_number: int
+    log_count: int
+    may_be_truncated: bool
+    is_sequential: bool
+    lowest_log_block: int | None
+    """Of the logs that the endpoint can't have added."""
+    is_fallback: bool
+    """No other healthy endpoint was left to ask."""
+    is_forward: bool
+
+    @property
+    def is_confirmation(self) -> bool:
+        """A cap that begins at any time cuts every repetition of a larger response alike."""
+        return not self.may_be_truncated and self.log_count < MIN_HIDDEN_CAP
 
 
-@dataclass(frozen=True, slots=True)
-class EmptyInterval:
-    """That no log lies strictly between `start` and `end`."""
+class EmptyInterval(NamedTuple):
+    """The claim that the blocks from position `start` to `end` have only `log_count` logs."""
 
     start: int
     end: int
-    is_cap_suspected: bool
-    is_tail: bool
-    """No log of the response, other than a possibly stray one, follows the claim."""
-    answer: RangeResponse
-    """Without its logs."""
     log_count: int
-    lowest_log_block: int | None
-    checks: Mapping[Check, CheckInterval]
+    is_tail: bool
+    """No log of the response, other than a possibly added one, follows it."""
     is_before_known_history: bool
+    response: ResponseSummary
+    is_span: bool = False
+    """It lies between logs of the response. Only its refutation matters."""
 
     @property
-    def is_vote(self) -> bool:
-        """A cap that begins at any time cuts every repetition of a larger response alike."""
-        return not self.is_cap_suspected and self.log_count < MIN_HIDDEN_CAP
+    def is_confirmation(self) -> bool:
+        return self.response.is_confirmation and not self.is_span
+
+
+class Gap(NamedTuple):
+    """Blocks that are not wholly proven."""
+
+    first_block: int
+    last_block: int
+    starts_at_log: bool
+    ends_at_log: bool
+
+
+class _Span(NamedTuple):
+    start: int
+    start_count: int
+    end: int
+    end_count: int
+    """The counts are those of the response's logs in the first and in the last block."""
 
 
 class RangeProof:
     def __init__(
-        self, first_block: int, endpoint_count: int, limits_by_endpoint: Mapping[int, EndpointLimits]
+        self, first_block: int, buffer: LogBuffer, endpoint_count: int, limits: Mapping[int, EndpointLimits]
     ) -> None:
-        """The caller keeps `limits_by_endpoint` up to date."""
-        self._frontier = _get_block_start(first_block)
-        """All logs up to this position are known."""
+        """The caller keeps `buffer` and the `limits` of each endpoint up to date."""
+        self.has_weak_gap = False
+        """A gap was accepted with few confirmations. The caller resets it."""
+        self._frontier = 2 * first_block
+        self._frontier_count = 0
+        self._buffer = buffer
         self._endpoint_count = endpoint_count
-        self._limits = limits_by_endpoint
-        self._spans: list[tuple[int, int]] = []
+        self._limits = limits
+        self._spans: list[_Span] = []
         self._claims: list[EmptyInterval] = []
-        """In the order of their arrival."""
-        self._checks = dict.fromkeys(Check, CheckInterval())
+        """Both are sorted by their start."""
+        self._checks: dict[Check, list[CheckOutcome]] = {check: [] for check in Check}
+        self._batch_number = 0
+        self._failed_checks: set[Check] = set()
         """Of the current batch."""
-        self._refutation_counts: Counter[int] = Counter()
+        self._omission_counts: Counter[int] = Counter()
         """By endpoint, since the frontier last moved."""
 
     @property
     def next_block(self) -> int:
         """The first block that is not complete."""
-        return self._frontier >> _BLOCK_SHIFT
+        return self._frontier // 2
 
     @property
     def anchor_block(self) -> int | None:
         """The block of the last known log at or before the frontier."""
-        ends = [end for _, end in self._spans if end <= self._frontier]
-        return max(ends) >> _BLOCK_SHIFT if ends else None
+        return self._buffer.find_last_block((self._frontier - 1) // 2)
 
     @property
-    def next_log_block(self) -> int | None:
-        """The block of the first known log after the frontier."""
-        starts = [start for start, _ in self._spans if start > self._frontier]
-        return min(starts) >> _BLOCK_SHIFT if starts else None
+    def confirmation_count(self) -> int:
+        return len(self._list_confirmations())
 
     @property
-    def last_claimed_block(self) -> int:
-        return max((claim.end for claim in self._claims), default=self._frontier) - 1 >> _BLOCK_SHIFT
-
-    @property
-    def vote_count(self) -> int:
-        return len(self._list_votes())
-
-    @property
-    def voter_mask(self) -> int:
-        """The endpoints that claim that the gap at the frontier is empty, or that evidently can't tell."""
-        return sum(1 << index for index in self._collect_voters(self._list_votes()))
+    def confirming_endpoints(self) -> int:
+        """The mask of those that claim that the gap at the frontier is empty, or that can't tell."""
+        return sum(1 << index for index in self._collect_endpoints(self._list_confirmations()))
 
     @property
     def needs_other_endpoint(self) -> bool:
-        """Whether all votes come from endpoints that may be pruned at the frontier."""
-        votes = self._list_votes()
-        return bool(votes) and not self._has_history(votes)
+        """Whether all confirmations come from endpoints that may be pruned at the frontier."""
+        confirmations = self._list_confirmations()
+        return bool(confirmations) and not self._has_history(confirmations)
 
-    def count_missing_checks(self, check: Check, vote_count: int) -> int:
-        """Return the checks that the gap at the frontier lacks, if it gets at least `vote_count` votes."""
-        votes = self._list_votes()
-        return self._count_missing_checks(check, votes, max(1, vote_count - len(votes))) if votes else 1
+    @property
+    def has_failed_check(self) -> bool:
+        return not all(outcome.has_passed for outcomes in self._checks.values() for outcome in outcomes)
 
-    def start_batch(self, outcomes: Sequence[tuple[Check, bool]]) -> None:
-        """Record which checks have passed in the batch of the answers that follow."""
-        self._checks = {
-            check: interval.build_next([has_passed for kind, has_passed in outcomes if kind is check])
-            for check, interval in self._checks.items()
-        }
+    def iterate_gaps(self, last_block: int) -> Iterator[Gap]:
+        """Yield those that start at or below `last_block`. A gap may end at a log above it."""
+        position, count = self._frontier, self._frontier_count
+        for span in self._spans:
+            if position // 2 > last_block:
+                return
+            if not self._joins(span, position, count):
+                yield Gap(position // 2, span.start // 2, position % 2 == 1, True)
+            position, count = max((position, count), (span.end, span.end_count))
+        if position // 2 <= last_block:
+            yield Gap(position // 2, last_block, position % 2 == 1, False)
 
-    def add_answer(self, answer: RangeResponse) -> list[DetectedOmission]:
-        logs, limits = answer.logs, self._limits[answer.endpoint_index]
-        inner = find_inner_rows(answer)
-        runs = [rows for rows in (range(inner.start), inner, range(inner.stop, len(logs))) if rows]
-        spans = [(_get_position(logs, rows[0]), _get_position(logs, rows[-1])) for rows in runs]
-        self._claims += [
-            claim
-            for claim in self._build_claims(answer, spans, runs.index(inner) if inner else None)
-            if all(self._replaces_check(claim, check) for check in Check if self._checks[check].has_failed)
-        ]
-        if spans and is_arbitrary_subset(answer, limits):
-            spans = [(position, position) for span in spans for position in span]
-        self._spans += spans
-        refutations = self._remove_refuted_claims()
-        self._refutation_counts.update(refutation.endpoint_index for refutation in refutations)
-        # After an omission the other votes may be as wrong, and only the next permit's limits will say so.
-        self._advance(
-            accepts_votes=all(refutation.truncation_count is not None for refutation in refutations)
+    def is_confirmed_once(self, block_number: int) -> bool:
+        claims = takewhile(lambda claim: claim.start <= 2 * block_number + 1, self._claims)
+        return any(2 * block_number < claim.end and claim.is_confirmation for claim in claims)
+
+    def has_query_from(self, blocks: range) -> bool:
+        return any(claim.response.query.first_block in blocks for claim in self._claims)
+
+    def count_missing_checks(self, check: Check, confirmation_count: int) -> int:
+        """Return the checks that the gap at the frontier lacks, with at least this many confirmations."""
+        claims = self._list_confirmations()
+        return (
+            self._count_missing_checks(check, claims, max(1, confirmation_count - len(claims)))
+            if claims
+            else 0
         )
-        return refutations
 
-    def discard_votes(self, first_block: int, last_block: int) -> None:
-        """Where right answers are refused for their size, only wrong ones would be left to vote."""
-        start, end = _get_block_start(first_block), _get_block_start(last_block + 1)
+    def start_batch(self, outcomes: Sequence[tuple[Check, int, bool]]) -> None:
+        """Record the kind, the block and the success of the checks that came with the next responses."""
+        self._batch_number += 1
+        self._failed_checks = {check for check, _, has_passed in outcomes if not has_passed}
+        for check, block_number, has_passed in outcomes:
+            self._checks[check].append(CheckOutcome(self._batch_number, block_number, has_passed))
+
+    def add_response(
+        self,
+        response: RangeResponse,
+        known_block: int | None,
+        has_new_logs: bool,
+        endpoint_index: int,
+        is_fallback: bool,
+        is_forward: bool,
+    ) -> tuple[ResponseSummary, list[EmptyInterval]]:
+        """Return its summary, and a claim of each response that proves to lack logs.
+
+        `known_block` is the highest block of the query that had a known log before.
+        """
+        limits, blocks, query = self._limits[endpoint_index], response.blocks, response.query
+        runs = response.list_runs(limits)
+        lowest_row = max(runs[1].start, int(blocks.searchsorted(query.first_block + 1)))
+        summary = ResponseSummary(
+            query,
+            endpoint_index,
+            self._batch_number,
+            len(blocks),
+            response.may_be_truncated(limits),
+            response.is_sequential,
+            blocks.item(lowest_row) if lowest_row < runs[1].stop else None,
+            is_fallback,
+            is_forward,
+        )
+        spans = [_build_span(response, rows) for rows in runs if rows]
+        refuted = self._remove_refuted_claims(query) if has_new_logs else []
+        refuted += self._add_claims(summary, spans, runs)[:1]
+        if not response.is_arbitrary_subset(limits):
+            for span in spans:
+                insort(self._spans, span)
+        if known_block is not None and not refuted:
+            outcome = CheckOutcome(self._batch_number, known_block, has_passed=True)
+            self._checks[Check.UPPER].append(outcome)
+            if summary.lowest_log_block is not None and summary.lowest_log_block <= min(
+                self.next_block, known_block
+            ):
+                self._checks[Check.LOWER].append(outcome)
+        self._omission_counts.update(claim.response.endpoint_index for claim in refuted)
+        # After an omission the other claims may be as wrong, and only the next permit's limits will say so.
+        if query.first_block <= self.next_block:
+            self._advance(accepts_gaps=all(claim.response.may_be_truncated for claim in refuted))
+        return summary, refuted
+
+    def accept_blocks(self, last_block: int) -> None:
+        """Record that the blocks from the frontier on were read whole in another way."""
+        self._remove_refuted_claims(RangeQuery(self.next_block, last_block))
+        self._frontier, self._frontier_count = 2 * (last_block + 1), 0
+        self._advance()
+
+    def discard_confirmations(self, query: RangeQuery) -> None:
+        """Where right responses are refused for their size, only wrong ones would be left."""
+        start, end = 2 * query.first_block, 2 * (query.last_block + 1)
         self._claims = [
-            claim for claim in self._claims if not (claim.is_vote and start < claim.end and claim.start < end)
+            claim
+            for claim in self._claims
+            if not (claim.is_confirmation and start < claim.end and claim.start < end)
         ]
 
-    def accept_blocks(self, first_block: int, last_block: int) -> None:
-        """Record that blocks at the frontier were fetched whole in another way."""
-        if first_block == self.next_block:
-            self._frontier = _get_block_start(last_block + 1)
-            self._advance()
-
-    def _build_claims(
-        self, answer: RangeResponse, spans: list[tuple[int, int]], inner_index: int | None
+    def _add_claims(
+        self, summary: ResponseSummary, spans: list[_Span], runs: list[range]
     ) -> list[EmptyInterval]:
-        """Return the claims around `spans`. Only the span at `inner_index` certainly has no stray logs."""
-        limits, log_count = self._limits[answer.endpoint_index], len(answer.logs)
-        starts = [_get_block_start(answer.first_block), *(end for _, end in spans)]
-        ends = [*(start for start, _ in spans), _get_block_start(answer.last_block + 1)]
-        is_before_history = limits.lowest_log_block is None or answer.first_block < limits.lowest_log_block
-        lowest_block = None if inner_index is None else spans[inner_index][0] >> _BLOCK_SHIFT
-        origin = answer._replace(logs=_NO_LOGS), log_count, lowest_block, self._checks
-        claims = []
-        for index, (start, end) in enumerate(zip(starts, ends, strict=True)):
-            is_tail = inner_index is None or index > inner_index
-            may_be_cut = may_be_truncated if is_tail else may_lack_start
-            is_cap_suspected = log_count > 0 and may_be_cut(answer, limits)
-            claims.append(
-                EmptyInterval(
-                    start, end, is_cap_suspected, is_tail, *origin, is_before_history and index == 0
-                )
+        """Return those that known logs refute."""
+        refuted: list[EmptyInterval] = []
+        tail_index = bool(runs[0]) + 1 if runs[1] else 0
+        lacks_logs = self._buffer.count_logs(*summary.query[:2]) > summary.log_count
+        query, lowest_block = summary.query, self._limits[summary.endpoint_index].lowest_log_block
+        starts = [(2 * query.first_block, 0), *((span.end, span.end_count) for span in spans)]
+        ends = [*((span.start, span.start_count) for span in spans), (2 * (query.last_block + 1), 0)]
+        for index, ((start, start_count), (end, end_count)) in enumerate(zip(starts, ends, strict=True)):
+            is_early = index == 0 and (lowest_block is None or query.first_block < lowest_block)
+            claim = EmptyInterval(start, end, start_count + end_count, index >= tail_index, is_early, summary)
+            if lacks_logs and self._is_refuted(claim):
+                refuted.append(claim)
+            elif all(self._replaces_check(claim, check) for check in self._failed_checks):
+                insort(self._claims, claim, key=_get_start)
+        for span, rows in zip(spans, filter(None, runs), strict=True):
+            claim = EmptyInterval(
+                span.start + 1,
+                span.end - 1,
+                len(rows) - span.start_count - span.end_count,
+                False,
+                False,
+                summary,
+                True,
             )
-        return claims
+            if claim.start < claim.end:
+                insort(
+                    refuted if lacks_logs and self._is_refuted(claim) else self._claims, claim, key=_get_start
+                )
+        return refuted
 
-    def _list_votes(self) -> list[EmptyInterval]:
-        return [
-            claim for claim in self._claims if claim.start <= self._frontier < claim.end and claim.is_vote
+    def _remove_refuted_claims(self, query: RangeQuery) -> list[EmptyInterval]:
+        start, end = 2 * query.first_block, 2 * query.last_block + 1
+        refuted = [
+            claim
+            for claim in self._claims
+            if start < claim.end and claim.start <= end and self._is_refuted(claim)
         ]
+        if refuted:
+            self._claims = [claim for claim in self._claims if claim not in refuted]
+        return list({claim.response: claim for claim in reversed(refuted)}.values())
 
-    def _collect_voters(self, votes: list[EmptyInterval]) -> set[int]:
-        counts = self._refutation_counts
-        abstainers = {index for index in counts if counts[index] >= ABSTENTION_REFUTATION_COUNT}
-        return abstainers | {vote.answer.endpoint_index for vote in votes}
+    def _is_refuted(self, claim: EmptyInterval) -> bool:
+        return self._buffer.count_logs(claim.start // 2, (claim.end - 1) // 2) > claim.log_count
 
-    def _has_history(self, votes: list[EmptyInterval]) -> bool:
+    def _list_confirmations(self) -> list[EmptyInterval]:
+        claims = takewhile(lambda claim: claim.start <= self._frontier, self._claims)
+        return [claim for claim in claims if self._frontier < claim.end and claim.is_confirmation]
+
+    def _collect_endpoints(self, claims: list[EmptyInterval]) -> set[int]:
+        excluded = {
+            index for index, count in self._omission_counts.items() if count >= EXCLUSION_OMISSION_COUNT
+        }
+        return excluded | {claim.response.endpoint_index for claim in claims}
+
+    def _has_history(self, claims: list[EmptyInterval]) -> bool:
         """An endpoint that has shown no older log may be pruned here, so then every endpoint must agree."""
-        is_known = any(not vote.is_before_known_history or vote.answer.is_fallback for vote in votes)
-        return is_known or len(self._collect_voters(votes)) == self._endpoint_count
+        is_known = any(not claim.is_before_known_history or claim.response.is_fallback for claim in claims)
+        return is_known or len(self._collect_endpoints(claims)) == self._endpoint_count
 
     def _replaces_check(self, claim: EmptyInterval, check: Check) -> bool:
         """Whether the logs of the claim's own response show what `check` would."""
         if check is Check.UPPER:
             return not claim.is_tail
-        canary = self._limits[claim.answer.endpoint_index].lowest_reference_log
-        retained_block = max(self.next_block, canary.block_number if canary else 0)
-        return claim.lowest_log_block is not None and claim.lowest_log_block <= retained_block
+        lowest, block = (
+            self._limits[claim.response.endpoint_index].lowest_reference_log,
+            claim.response.lowest_log_block,
+        )
+        return block is not None and block <= max(self.next_block, lowest.block_number if lowest else 0)
 
-    def _count_missing_checks(
-        self, check: Check, votes: list[EmptyInterval], future_vote_count: int = 0
-    ) -> int:
-        limits = [self._limits[index] for index in {vote.answer.endpoint_index for vote in votes}]
-        if any(self._replaces_check(vote, check) for vote in votes):
+    def _count_missing_checks(self, check: Check, claims: list[EmptyInterval], future_count: int = 0) -> int:
+        limits = [self._limits[index] for index in {claim.response.endpoint_index for claim in claims}]
+        if any(self._replaces_check(claim, check) for claim in claims):
             return 0
         if check is Check.LOWER and not any(entry.lowest_reference_log for entry in limits):
             return 0
-        intervals = [vote.checks[check] for vote in votes]
-        intervals += [self._checks[check].build_next()] * future_vote_count
-        last_block = min(vote.end for vote in votes) - 1 >> _BLOCK_SHIFT
-        is_within_lag = check is Check.UPPER and any(last_block > entry.lowest_head for entry in limits)
-        risk = get_accepted_risk(any(entry.has_omitted_logs for entry in limits))
-        return count_missing_checks(intervals, risk, is_within_lag)
+        batch_numbers = [claim.response.batch_number for claim in claims]
+        outcomes = self._checks[check]
+        stop = len(outcomes) if future_count else bisect_left(outcomes, (max(batch_numbers) + 1,))
+        outcomes = outcomes[bisect_left(outcomes, (min(batch_numbers),)) : stop]
+        is_within_lag = False
+        if check is Check.UPPER:
+            # Some backends answer `[]` for the whole range if they lack its last block.
+            last_block = min(claim.response.query.last_block for claim in claims)
+            outcomes = [
+                entry for entry in outcomes if entry.block_number >= last_block or not entry.has_passed
+            ]
+            is_within_lag = any(last_block > entry.lowest_head for entry in limits)
+        risk = min(map(get_accepted_risk, limits))
+        return count_missing_checks(batch_numbers, len(claims) + future_count, outcomes, risk, is_within_lag)
 
-    def _remove_refuted_claims(self) -> list[DetectedOmission]:
-        positions = sorted(position for span in self._spans for position in span)
-        refutations: dict[int, DetectedOmission] = {}
-        kept = []
-        for claim in self._claims:
-            if bisect_right(positions, claim.start) < bisect_left(positions, claim.end):
-                truncation_count = claim.log_count if claim.is_cap_suspected else None
-                is_prefix = claim.is_tail and claim.answer.is_sequential
-                refutations[id(claim.answer)] = DetectedOmission(
-                    claim.answer.endpoint_index, truncation_count, is_prefix
-                )
-            else:
-                kept.append(claim)
-        self._claims = kept
-        return list(refutations.values())
+    def _joins(self, span: _Span, position: int, count: int) -> bool:
+        if span.start != position:
+            return span.start < position
+        return count + span.start_count > self._buffer.count_logs(position // 2, position // 2)
 
-    def _advance(self, accepts_votes: bool = True) -> None:
+    def _advance(self, accepts_gaps: bool = True) -> None:
+        start = self._frontier
         while True:
-            frontier = max([self._frontier, *(end for start, end in self._spans if start <= self._frontier)])
-            if frontier == self._frontier and accepts_votes:
-                frontier = self._find_voted_end()
-            if frontier == self._frontier:
+            frontier = previous = self._frontier, self._frontier_count
+            for span in self._spans:
+                if span.start > frontier[0]:
+                    break
+                if self._joins(span, *frontier):
+                    frontier = max(frontier, (span.end, span.end_count))
+            if frontier == previous and accepts_gaps and (end := self._find_confirmed_end()):
+                frontier = end, end % 2 * self._buffer.count_logs(end // 2, end // 2)
+            if frontier == previous:
                 break
-            self._frontier = frontier
-            self._refutation_counts.clear()
-        anchors = [(end, end) for _, end in self._spans if end <= frontier]
-        self._spans = list({span for span in self._spans if span[1] > frontier}) + sorted(anchors)[-1:]
-        self._claims = [claim for claim in self._claims if claim.end > frontier][-MAX_CLAIM_COUNT:]
+            self._frontier, self._frontier_count = frontier
+            self._spans = [span for span in self._spans if span.end > self._frontier]
+        if self._frontier > start:
+            self._omission_counts.clear()
+        self._claims = [claim for claim in self._claims if claim.end > self._frontier]
+        if len(confirmations := self._list_confirmations()) > MAX_CONFIRMATION_COUNT:
+            self._claims.remove(confirmations[0])
+        oldest = min((claim.response.batch_number for claim in self._claims), default=self._batch_number)
+        for outcomes in self._checks.values():
+            del outcomes[: bisect_left(outcomes, (oldest,))]
 
-    def _find_voted_end(self) -> int:
-        """Return the nearest end of the votes at the frontier if they suffice, else the frontier."""
-        votes = [
-            vote
-            for vote in self._list_votes()
-            if self.next_block >= self._limits[vote.answer.endpoint_index].history_start
+    def _find_confirmed_end(self) -> int | None:
+        """Return the nearest end of the confirmations at the frontier, if they suffice."""
+        claims = [
+            claim
+            for claim in self._list_confirmations()
+            if self.next_block >= self._limits[claim.response.endpoint_index].history_start
         ]
         is_sufficient = (
-            sum(map(self._get_vote_weight, votes)) > 0.999
-            and self._has_history(votes)
-            and not any(self._count_missing_checks(check, votes) for check in Check)
+            sum(map(self._get_weight, claims)) > 0.999
+            and not all(claim.response.is_forward for claim in claims)
+            and self._has_history(claims)
+            and not any(self._count_missing_checks(check, claims) for check in Check)
         )
-        return min(vote.end for vote in votes) if is_sufficient else self._frontier
+        self.has_weak_gap |= is_sufficient and len(claims) <= MIN_ANSWERS + 1
+        return min(claim.end for claim in claims) if is_sufficient else None
 
-    def _get_vote_weight(self, vote: EmptyInterval) -> float:
-        limits = self._limits[vote.answer.endpoint_index]
+    def _get_weight(self, claim: EmptyInterval) -> float:
+        limits = self._limits[claim.response.endpoint_index]
         # With a log after the gap, the response is neither a random `[]` nor from a backend that lags.
-        return 1 / (limits.required_answers if vote.is_tail or limits.has_omitted_logs else MIN_ANSWERS)
+        return 1 / (limits.required_answers if claim.is_tail or limits.has_omitted_logs else MIN_ANSWERS)
 
 
-def _get_block_start(block_number: int) -> int:
-    return block_number << _BLOCK_SHIFT
-
-
-def _get_position(logs: LogBatch, row: int) -> int:
-    offset = int(logs.transaction_index[row]) << 32 | int(logs.log_index[row])
-    return _get_block_start(int(logs.block_number[row])) + offset + 1
-
-
-_NO_LOGS = LogBatch.empty()
+def _build_span(response: RangeResponse, rows: range) -> _Span:
+    blocks = response.blocks[rows.start : rows.stop]
+    first_block, last_block = blocks.item(0), blocks.item(-1)
+    start_count, last_row = blocks.searchsorted((first_block + 1, last_block)).tolist()
+    return _Span(2 * first_block + 1, start_count, 2 * last_block + 1, len(blocks) - last_row)

@@ -3,15 +3,19 @@
 import math
 from collections.abc import Callable
 
+import numpy as np
+from numpy.typing import NDArray
+
 from chainfill.ingest.sources.get_logs.density_forecast import DensityForecast
+from chainfill.ingest.sources.get_logs.range_response import RangeQuery
 from chainfill.rpc.endpoints.limits import MAX_RESULTS
-from chainfill.rpc.endpoints.permits import EndpointLimits, Outcome, QueryShape
+from chainfill.rpc.endpoints.permits import EndpointLimits, Outcome
 from chainfill.rpc.failures import Failure
 
 INITIAL_BLOCK_COUNT = 1_000
 TYPICAL_LOG_BYTES = 350.0
 MAX_GROWTH = 64
-WITNESS_LOG_COUNT = 12
+MARGIN_LOG_COUNT = 12
 FAILURES_BEFORE_SHRINKING = 6
 MIN_RESPONSES_PER_MISS = 8
 """Refusals that state no limit, and follow each other sooner than this, are no forecast errors."""
@@ -24,9 +28,9 @@ class RangeSizer:
         """`get_max_bytes` returns the memory that the logs of one response may take."""
         self.forecast = forecast
         self.bytes_per_log = TYPICAL_LOG_BYTES
-        self._get_max_bytes = get_max_bytes
         self.failure_count = 0
-        """Since the last answer, without those for the rate."""
+        """Since the last response, without those for the rate."""
+        self._get_max_bytes = get_max_bytes
         self._cap_share = 1.0
         """Below 1 where responses are refused under the endpoint's result cap: they hit a cap on bytes."""
         self._responses_since_miss = math.inf
@@ -34,43 +38,64 @@ class RangeSizer:
         self._limit_growth = math.inf
         self._refusal_count = 0
         self._last_signature: int | None = None
+        self.log_spacing = 0.0
+        """Within the last response that had several logs."""
 
-    def get_block_count(self, first_block: int, limits: EndpointLimits) -> int:
+    def get_block_count(self, first_block: int, repeated_count: int, limits: EndpointLimits) -> int:
+        """Return how many new blocks fit a response beside `repeated_count` known logs."""
         forecast, max_log_count = self.forecast, self._get_max_log_count()
-        log_count = forecast.choose_log_count(first_block, self._cap_share * limits.max_results)
+        capacity = self._cap_share * limits.max_results
+        log_count = forecast.choose_log_count(first_block, max(capacity - repeated_count, capacity / 4))
         block_count = forecast.estimate_block_count(first_block, min(log_count, max_log_count))
         if block_count is not None and block_count < limits.uncapped_range:
             max_block_count = forecast.estimate_block_count(first_block, max_log_count)
-            block_count = max(block_count, min(limits.uncapped_range, max_block_count or 0))
-        # A range that repeats a known block needs a second one to make progress.
-        block_count = INITIAL_BLOCK_COUNT if block_count is None else max(2.0, block_count)
+            block_count = max(block_count, min(limits.uncapped_range - 2, max_block_count or 0))
+        block_count = INITIAL_BLOCK_COUNT if block_count is None else block_count
         return max(1, int(min(block_count, self._block_limit, limits.max_range or math.inf)))
 
+    def get_read_ahead_count(self) -> float:
+        return 100_000
+
     def is_range_capped(self, limits: EndpointLimits) -> bool:
-        """Whether the next range is `max_range` blocks, whatever the siblings' responses show."""
+        """Whether the next range is `max_range` blocks, whatever the other filters' responses show."""
         density = self.forecast.density or 0.0
         return limits.max_range is not None and density * limits.max_range < limits.max_results / 2
 
-    def get_witness_margin(self) -> int:
+    def get_margin(self) -> int:
         """Return how many blocks very probably hold a log."""
         density = self.forecast.density
-        return math.ceil(WITNESS_LOG_COUNT / density) if density else INITIAL_BLOCK_COUNT
+        return (
+            math.ceil(MARGIN_LOG_COUNT * (self.log_spacing or 1 / density))
+            if density
+            else INITIAL_BLOCK_COUNT
+        )
 
-    def record_answer(self, block_count: int, has_progressed: bool) -> None:
-        self.failure_count = 0
-        if not has_progressed:
-            return
+    def record_response(self, query: RangeQuery, blocks: NDArray[np.int64], may_be_truncated: bool) -> None:
+        first_block, last_block = query[:2]
+        if len(blocks) > 1:
+            self.log_spacing = (blocks.item(-1) - blocks.item(0) + 1) / (len(blocks) - 1)
+            if may_be_truncated and query.block_count / self.log_spacing > len(blocks) + 2 * MARGIN_LOG_COUNT:
+                first_block, last_block = blocks.item(0), blocks.item(-1)  # The rest was probably cut off.
+        self.forecast.record_logs(blocks, first_block, last_block)
         if self._refusal_count == 0:
             self._responses_since_miss += 1
             self._cap_share = min(1.0, self._cap_share * CAP_SHARE_INCREASE)
-        growth_limit = MAX_GROWTH * max(block_count, INITIAL_BLOCK_COUNT)
+        growth_limit = MAX_GROWTH * max(query.block_count, INITIAL_BLOCK_COUNT)
         self._block_limit = min(self._block_limit * self._limit_growth + 1, growth_limit)
         self._refusal_count = 0
         self._last_signature = None
 
-    def record_failure(self, failure: Failure, query: QueryShape) -> bool:
-        """Shrink the next request if that may help. Return whether the failure is about the size."""
-        outcome, block_count = failure.outcome, query.block_count
+    def record_failure(
+        self, failure: Failure, query: RangeQuery, first_new_block: int, is_forward: bool
+    ) -> bool:
+        """Shrink the next forward query if that may help. Return whether the failure is about the size."""
+        block_limit = self._block_limit
+        is_too_large = self._apply_failure(failure, query, first_new_block)
+        self._block_limit = self._block_limit if is_forward else block_limit
+        return is_too_large
+
+    def _apply_failure(self, failure: Failure, query: RangeQuery, first_new_block: int) -> bool:
+        outcome, block_count = failure.outcome, query.last_block + 1 - first_new_block
         is_repeat = failure.signature == self._last_signature
         self._last_signature = failure.signature
         self.failure_count += outcome is not Outcome.RATE_LIMITED
@@ -84,15 +109,15 @@ class RangeSizer:
             if self.failure_count >= FAILURES_BEFORE_SHRINKING:
                 self.limit_block_count(block_count // 2, growth=4.0)
             return False
-        self._shrink_after_refusal(failure, query)
+        self._shrink_after_refusal(failure, query, first_new_block)
         return True
 
     def limit_block_count(self, block_count: int, growth: float = math.inf) -> None:
-        """The limit is multiplied by `growth` after each response that makes progress."""
+        """The limit is multiplied by `growth` after each response to a forward query."""
         self._block_limit = max(1, block_count)
         self._limit_growth = growth
 
-    def _shrink_after_refusal(self, failure: Failure, query: QueryShape) -> None:
+    def _shrink_after_refusal(self, failure: Failure, query: RangeQuery, first_new_block: int) -> None:
         is_near_miss = self._refusal_count == 0 and self.forecast.has_measured
         if is_near_miss and failure.outcome is not Outcome.RANGE_TOO_WIDE and failure.stated_limit is None:
             if self._responses_since_miss < MIN_RESPONSES_PER_MISS:
@@ -102,19 +127,15 @@ class RangeSizer:
         hint = failure.suggested_range
         # A hint may repeat the refused range, or break another cap, so one that has failed is the last.
         if hint and hint[0] == query.first_block <= hint[1] < query.last_block and self._refusal_count == 1:
-            self.limit_block_count(hint[1] - hint[0] + 1)
+            self.limit_block_count(hint[1] + 1 - first_new_block)
         elif (
             failure.outcome is Outcome.RANGE_TOO_WIDE and 0 < (failure.stated_limit or 0) < query.block_count
         ):
             self.limit_block_count(failure.stated_limit or 1)
             self._refusal_count = 0
         else:
-            self.limit_block_count(
-                int(
-                    query.block_count
-                    * (0.7 if self._refusal_count <= 2 and self.forecast.has_measured else 0.3)
-                )
-            )
+            share = 0.7 if self._refusal_count <= 2 and self.forecast.has_measured else 0.3
+            self.limit_block_count(int((query.last_block + 1 - first_new_block) * share))
 
     def _get_max_log_count(self) -> float:
         return min(self._get_max_bytes() / self.bytes_per_log, MAX_RESULTS)

@@ -1,137 +1,137 @@
-"""Widens a quiet filter with a few other contracts' events, so that its ranges come back with logs.
+"""Widens a quiet filter with other contracts' events, so that its ranges come back with logs.
 
-Under a range cap an empty range costs two answers and checks. One with a steady witness costs one answer.
+Under a range cap an empty range costs two queries and checks. One with logs near its end costs one query.
 See journal/completeness-witnesses.md.
 """
 
 from collections import Counter
-from typing import NamedTuple
 
-import numpy as np
+from msgspec import Struct
 
 from chainfill.model.logs import LogBatch
+from chainfill.rpc.calls import Call
 from chainfill.rpc.endpoint_client import EndpointClient, is_conclusive
 from chainfill.rpc.endpoints.permits import EndpointLimits
 from chainfill.rpc.log_filter import UNFILTERED, LogFilter, pack_addresses
-from chainfill.rpc.request_context import Call
 
-MAX_WITNESS_COUNT = 8
-MAX_WITNESS_LOG_COUNT = 1_000
-"""In one response. More would cost the provider and the parser more than the saved calls do."""
-SAMPLE_BLOCKS = (8, 1_024)
-MIN_SAMPLE_LOG_COUNT = 4
-MIN_REMAINING_RANGES = 6
-MIN_SPARSE_ANSWERS = 1
-MAX_SPARSE_ANSWERS = 128
-"""Each sample quadruples the sparse answers that justify the next, since the chain may have no witness."""
-STEADY_RANGE_COUNT = 16
-MIN_STEADY_BLOCK_COUNT = 4
-"""A response with logs in fewer blocks is sparse: resuming at its last log wastes over a quarter of it."""
+MAX_SENTINEL_COUNT = 8
+TARGET_LOG_COUNT = 100
+"""In one response, so that the next query repeats about a hundredth of its blocks."""
+MAX_LOG_COUNT = 1_000
+"""More would cost the provider and the parser more than the saved calls do."""
+MAX_TOLERATED_CALLS = 128
+"""Each sample quadruples the wasted calls that justify the next, since the chain may have no other logs."""
 
 
-class _SentinelEvent(NamedTuple):
+class SentinelEvent(Struct, frozen=True, array_like=True):
+    """With both fields None it stands for all logs."""
+
     address: bytes | None
     topic: bytes | None
-    """None where the filter has no such condition."""
 
 
 class SentinelEvents:
     """No I/O and no clock."""
 
-    def __init__(self, log_filter: LogFilter) -> None:
-        self.query_filter = log_filter
-        """A new object whenever the witnesses change."""
-        self._log_filter = log_filter
-        self._witnesses: list[_SentinelEvent] = []
-        self._sparse_count = 0
-        self._tolerated_count = MIN_SPARSE_ANSWERS
-        self._steady_count = 0
-
-    @property
-    def is_steady(self) -> bool:
-        """The next response will probably have a log, whatever the filter's own density is."""
-        return bool(self._witnesses and self._steady_count)
+    def __init__(self, log_filter: LogFilter, events: list[SentinelEvent], limits: EndpointLimits) -> None:
+        """`events` are those of the last sample of any filter, and get those of this one's samples."""
+        self.query_filter = self._log_filter = log_filter
+        """A new object whenever the events change."""
+        self._shared_events = events
+        self._events: list[SentinelEvent] = []
+        self._wasted_calls = 0.0
+        self._tolerated_calls = 0.5
+        self._set_events(events, limits)
 
     def needs_sample(self) -> bool:
-        return self._sparse_count >= self._tolerated_count
+        return self._wasted_calls > self._tolerated_calls
 
     def record_sample(self, logs: LogBatch, block_count: int, limits: EndpointLimits) -> None:
-        self._sparse_count = 0
-        self._tolerated_count = min(4 * self._tolerated_count, MAX_SPARSE_ANSWERS)
-        if witnesses := self._select_witnesses(logs, (limits.max_range or 1) / block_count, limits):
-            self._set_witnesses(witnesses)
+        self._wasted_calls, self._tolerated_calls = 0.0, min(4 * self._tolerated_calls, MAX_TOLERATED_CALLS)
+        # A change starts a new proof, which pays only if the sample has far more logs than the filter.
+        if len(logs) > 2 * self.query_filter.match(logs).sum() + 2:
+            self._shared_events[:] = self._select_events(logs, (limits.max_range or 1) / block_count, limits)
+            self._set_events(self._shared_events, limits)
 
-    def record_response(self, logs: LogBatch, own_count: int, limits: EndpointLimits) -> None:
-        self._steady_count = 0 if is_sparse(logs) else self._steady_count + 1
-        self._sparse_count += self._steady_count == 0
-        if self._steady_count == STEADY_RANGE_COUNT:
-            self._sparse_count, self._tolerated_count = 0, MIN_SPARSE_ANSWERS
-        if len(logs) - own_count > _get_log_budget(limits):
-            self._set_witnesses(self._select_witnesses(logs, 2, limits))
-        elif own_count > _get_log_budget(limits):
-            self._set_witnesses([])
-
-    def drop_busier_half(self) -> None:
-        self._set_witnesses(self._witnesses[: len(self._witnesses) // 2])
-
-    def _select_witnesses(self, logs: LogBatch, scale: float, limits: EndpointLimits) -> list[_SentinelEvent]:
-        """Return the rarest events of `logs` whose counts, times `scale`, fit one response."""
-        own = self._log_filter
-        others = logs.take(~own.match(logs))
-        counts: Counter[_SentinelEvent] = Counter()
-        for row in range(len(others)):
-            address = None if own.addresses is None else others.address[row].tobytes()
-            for topic in others.get_topics(row)[:1]:
-                counts[_SentinelEvent(address, None if own.topics is None else topic)] += 1
-        prefetch_count = (
-            MAX_WITNESS_COUNT if own.addresses is None else limits.max_addresses - own.address_count
-        )
-        prefetch_count = min(prefetch_count, limits.max_topics - len(own.topics or ()))
-        witnesses: list[_SentinelEvent] = []
-        budget = float(_get_log_budget(limits))
-        for witness in sorted(counts, key=counts.__getitem__)[
-            : max(0, min(prefetch_count, MAX_WITNESS_COUNT))
-        ]:
-            # It was chosen for having a log in the sample, so that log says nothing about its rate.
-            budget -= (counts[witness] - 1) * scale
-            if budget >= 0:
-                witnesses.append(witness)
-        return witnesses
-
-    def _set_witnesses(self, witnesses: list[_SentinelEvent]) -> None:
-        if set(witnesses) == set(self._witnesses):
+    def record_response(
+        self, logs: LogBatch, last_block: int, own_count: int, limits: EndpointLimits
+    ) -> None:
+        if limits.max_range is None:
             return
-        self._witnesses, self._steady_count = witnesses, 0
+        empty_share = (last_block - logs.block_number.item(-1)) / limits.max_range if logs else 1
+        self._wasted_calls = max(0.0, self._wasted_calls + empty_share - 2 / TARGET_LOG_COUNT)
+        if len(logs) - own_count > _get_log_budget(limits):
+            self._set_events(self._select_events(logs, 1, limits), limits)
+
+    def drop_events(self) -> None:
+        self.query_filter, self._events = self._log_filter, []
+
+    def _select_events(self, logs: LogBatch, scale: float, limits: EndpointLimits) -> list[SentinelEvent]:
+        """Return events of `logs` whose counts, times `scale`, come near `TARGET_LOG_COUNT`."""
+        others, max_count = logs.take(~self._log_filter.match(logs)), _get_log_budget(limits) / 2 / scale
+        if len(others) <= min(max_count, 2 * TARGET_LOG_COUNT / scale) and not limits.requires_address:
+            return [SentinelEvent(None, None)]
+        pairs = [
+            SentinelEvent(None if self._log_filter.addresses is None else bytes(others.address[row]), topic)
+            for row in range(len(others))
+            for topic in others.get_topics(row)[:1]
+        ]
+        counts = [(event, count) for event, count in Counter(pairs).most_common() if count - 1 <= max_count]
+        sufficient = [event for event, count in counts if (count - 1) * scale >= TARGET_LOG_COUNT]
+        events = sufficient[-1:]
+        remaining_count = 0.0 if events else min(max_count, TARGET_LOG_COUNT / scale)
+        for event, count in counts[:MAX_SENTINEL_COUNT]:
+            if remaining_count > 0:
+                events.append(event)
+                # It was chosen for having a log in the sample, so that log says nothing about its rate.
+                remaining_count -= count - 1
+        return events
+
+    def _set_events(self, events: list[SentinelEvent], limits: EndpointLimits) -> None:
         topics, addresses = self._log_filter.topics, self._log_filter.addresses
+        if set(events) == set(self._events) or limits.max_range is None:
+            return
+        added_topics, added_addresses = [event.topic for event in events], [event.address for event in events]
         if topics is not None:
-            topics = tuple(sorted({*topics, *(witness.topic for witness in witnesses if witness.topic)}))
+            topics = tuple(sorted({*topics, *filter(None, added_topics)})) if all(added_topics) else None
         if addresses is not None:
-            added = (witness.address for witness in witnesses if witness.address)
-            addresses = pack_addresses({*map(bytes, addresses), *added})
-        self.query_filter = LogFilter(topics, addresses) if witnesses else self._log_filter
+            addresses = (
+                pack_addresses({*map(bytes, addresses), *filter(None, added_addresses)})
+                if all(added_topics)
+                else None
+            )
+        widened = LogFilter(topics, addresses)
+        # An event that was chosen for a scan has no address, and one for a list may be far busier in a scan.
+        is_suitable = not all(added_topics) or all(added_addresses) == (addresses is not None)
+        if (
+            events
+            and is_suitable
+            and not (widened.exceeds(limits) or (addresses is None and limits.requires_address))
+        ):
+            self.query_filter, self._events = widened, list(events)
+        else:
+            self.drop_events()
 
 
 async def fetch_sample(client: EndpointClient, first_block: int) -> tuple[LogBatch, int]:
     """Return all logs of a few blocks from `first_block` on, and the number of those blocks."""
-    if client.limits.requires_address:
-        calls = {1: Call("eth_getBlockReceipts", (hex(first_block),))}
-    else:
-        counts = (min(count, client.limits.max_range or count) for count in SAMPLE_BLOCKS)
-        calls = {count: UNFILTERED.build_range_call(first_block, first_block + count - 1) for count in counts}
-    sample = LogBatch.empty(), 1
-    for block_count, call in calls.items():
-        [result] = await client.call([call], is_conclusive)
-        if result.logs is None:
-            break
-        sample = result.logs, block_count
-        if len(result.logs) >= MIN_SAMPLE_LOG_COUNT:
-            break
-    return sample
-
-
-def is_sparse(logs: LogBatch) -> bool:
-    return bool(np.count_nonzero(np.diff(logs.block_number)) + 1 < MIN_STEADY_BLOCK_COUNT)
+    limits = client.limits
+    block_count = int(
+        min(_get_log_budget(limits) / 4 / (limits.audit.log_density or 1) + 1, limits.max_range or 1)
+    )
+    call = UNFILTERED.build_range_call(first_block, first_block + block_count - 1)
+    if limits.requires_address:
+        call, block_count = Call("eth_getBlockReceipts", (hex(first_block),)), 1
+    [result] = await client.call([call], is_conclusive)
+    logs = result.logs or LogBatch.empty()
+    if result.logs is not None and len(logs) < MAX_SENTINEL_COUNT and not limits.requires_address:
+        wider_count = min(TARGET_LOG_COUNT * block_count, limits.max_range or 1)
+        if wider_count > block_count:
+            call = UNFILTERED.build_range_call(first_block, first_block + wider_count - 1)
+            [result] = await client.call([call], is_conclusive)
+            return result.logs or LogBatch.empty(), wider_count
+    return logs, block_count
 
 
 def _get_log_budget(limits: EndpointLimits) -> int:
-    return min(MAX_WITNESS_LOG_COUNT, (limits.truncation_count or limits.max_results) // 2)
+    return min(MAX_LOG_COUNT, (limits.truncation_count or limits.max_results) // 2)
