@@ -237,6 +237,6 @@ class EndpointStatus(Struct):
     refused_count: int
     error_count: int
     omission_count: int
-    audit_call_count: int
     head_block: int | None
     limits: EndpointLimits
+    audit_call_count: int = 0
