@@ -26,7 +26,7 @@ from chainfill.query.bulk.parallel_scan import ReaderClient
 from chainfill.query.cache_filler import maintain_cache
 from chainfill.query.children import ChildLister
 from chainfill.query.errors import UnavailableError, UnknownChainError
-from chainfill.query.event_counter import EventCount, EventCounter
+from chainfill.query.event_counter import EventCount, EventCounter, OutdatedSnapshotError
 from chainfill.query.scan.scanner import Scanner
 from chainfill.query.snapshots import ChainReader
 from chainfill.runtime.fault_isolation import FaultBoundary
@@ -70,6 +70,7 @@ class Chain:
             "merged index": lambda: self._scanner.maintain_index(self.reader.get_active_snapshot),
             "cache": lambda: maintain_cache(self._blobs, self.reader, process_count),
             "head index": self._index_head,
+            "event count": self._precount_events,
         }
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self.boundary.run_with_restarts(self.reader.run))
@@ -85,6 +86,19 @@ class Chain:
             ):
                 with contextlib.suppress(ObjectStoreError):
                     await self._scanner.index_inline_records(snapshot)
+
+    async def _precount_events(self) -> None:
+        """Count at the start, after a change and along with a pending config, so that no status has to."""
+        counted_version = None
+        while True:
+            state = self.reader.replica.state
+            version = state.feed.epoch, [definition.version for definition in state.query_definitions]
+            if version != counted_version or state.pending_definition is not None:
+                with contextlib.suppress(UnavailableError, OutdatedSnapshotError):
+                    for definition in state.query_definitions:
+                        await self.count_events(state.get_snapshot(definition))
+                    counted_version = version
+            await asyncio.sleep(HEAD_POLL_INTERVAL_SECONDS)
 
     async def wait_for_reported_state(self) -> None:
         await self.reported.wait_for_replica(self.reader.replica)
