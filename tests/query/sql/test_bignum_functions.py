@@ -226,9 +226,10 @@ def test_aggregates_equal_python_or_are_refused(fetch_rows, bit_count):
 
 def test_every_function_treats_bignum_like_hugeint_or_is_refused(fetch_rows):
     a, b = generate_values(3, 70), generate_values(4, 70)
-    # These describe the type, or depend on its hash function.
+    # These describe the type, or depend on its hash function, or show a HUGEINT in two's complement.
     condition = """function_type IN ('scalar', 'macro', 'aggregate', 'window')
-        AND NOT regexp_matches(function_name, 'typeof|get_type|can_cast|^hash$|_distinct$')"""
+        AND NOT regexp_matches(function_name, 'typeof|get_type|can_cast|^hash$|_distinct$')
+        AND NOT regexp_matches(function_name, '^(to_)?(hex|bin)')"""
     differences, compared_count = {}, 0
     for _, _, call in list_calls(condition, ARGUMENT_LISTS + LIST_ARGUMENT_LISTS):
         if (rows := fetch_rows(f"SELECT {call} FROM {format_table(a, b)}")) is not REFUSED:

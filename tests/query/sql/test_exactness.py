@@ -119,3 +119,19 @@ def test_edit_leaves_the_rest_of_a_query_unchanged(query):
 def test_inexact_expression_is_refused(evaluate_expression, expression):
     with pytest.raises(InvalidRequestError, match=r"would round|no cast"):
         evaluate_expression(expression)
+
+
+@pytest.mark.parametrize("value", [0, 1, 16, 255, 256, -1, -256, -4097, 2**64, 2**255 + 9, -(2**200) - 1])
+def test_digits_and_rearranged_lists_keep_the_value(evaluate_expression, value):
+    low, high = str(value), str(value + 1)
+    for expression, expected in [
+        ("[hex(x), to_hex(x), bin(x), to_binary(x)]", [f"{value:{base}}" for base in "XXbb"]),
+        ("list_cat(list_select([y, x], [2]), list_where([x, y], [false, true]))", [low, high]),
+        ("list_resize(list_intersect([x, y], [y]), 2, x)", [high, low]),
+        ("list_append(list_grade_up([y, x]), list_indexof([x, y], y))", [2, 1, 2]),
+        ("list_reduce([x, y], lambda l, r: l + r)", str(2 * value + 1)),
+        ("list_element(element_at(map_from_entries([(x, y), (y, x)]), y), 1)", low),
+        ("struct_insert({low: x}, high := y)", {"low": low, "high": high}),
+    ]:
+        clause = f", (SELECT '{low}'::BIGNUM AS x, '{high}'::BIGNUM AS y)"
+        assert evaluate_expression(expression, clause) == expected, expression

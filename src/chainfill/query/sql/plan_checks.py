@@ -19,6 +19,8 @@ _EXACT_FUNCTION = re.compile(
     r"|map|map_(keys|values|entries|contains|extract|extract_value)|cardinality"
     r"|(list|array)_(value|extract|slice|concat|contains|has|position|sort|reverse_sort|distinct|unique)"
     r"|(list|array)_(filter|transform|apply|aggr|aggregate|zip|has_any|has_all)"
+    r"|(list|array)_(element|cat|indexof|select|where|resize|intersect|grade_up|reduce)"
+    r"|struct_insert|map_from_entries|element_at|hex|to_hex|bin|to_binary"
 )
 _FLOATING_POINT_FUNCTION = re.compile(
     r"/|\*\*|\^|pow(er)?|sqrt|cbrt|exp|ln|log\d*|sign|bar|f?avg|mean|product|corr|sem|mad|skewness"
