@@ -12,6 +12,7 @@ from chainfill.ingest.audit.sampling import (
     choose_reference_logs,
     draw_window,
     find_widest_gap,
+    list_suspect_blocks,
 )
 from chainfill.ingest.audit.verdicts import BlockReading, find_missing_logs
 from chainfill.model.logs import LogBatch
@@ -37,7 +38,7 @@ class Sample:
 
     async def add_random_block(self, reader: AuditReader) -> None:
         """Prefer a block with a log, since most blocks of a quiet chain have no transaction."""
-        number = random.choice(sorted(set(self.logs.block_number.tolist())) or self.blocks)
+        number = random.choice(list_suspect_blocks(self.logs) or self.blocks)
         for sampled in await reader.read_headers([number]):
             if sampled.header.has_transactions:
                 await self.add_block(reader, sampled)

@@ -14,7 +14,7 @@ from chainfill.ingest.audit.comparison import Sample, check_query_shape, read_sa
 from chainfill.ingest.audit.diagnosis import bisect_boundary
 from chainfill.ingest.audit.reader import CONFIRMATION_COUNT, REGION_BLOCK_COUNT, AuditReader, SampledHeader
 from chainfill.ingest.audit.sampling import EDGE_SPACINGS, Query, divide_blocks, draw_window
-from chainfill.ingest.audit.verdicts import Verdict
+from chainfill.ingest.audit.verdicts import MIN_INCOMPLETE_COUNT, Verdict, find_pruned_block
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.calls import Call
 from chainfill.rpc.endpoint_client import EndpointClient, is_conclusive
@@ -150,7 +150,11 @@ class _HistoryAudit:
         return Verdict.COMPLETE in verdicts or Verdict.UNKNOWN in verdicts
 
     async def _has_log(self, log: ReferenceLog) -> bool:
-        query = Query(build_reference_filter(log), range(log.block_number, log.block_number + 1))
+        # A pruned node may still add the logs of a range's first block.
+        blocks = range(log.block_number - (log.block_number > self._blocks.start), log.block_number + 1)
+        query = Query(
+            build_reference_filter(log), self._previous.audit.workaround.clip_range(blocks, log.block_number)
+        )
         query = query._replace(log_filter=query.log_filter.apply_workaround(self._previous.audit.workaround))
         omission_count = 0
         for _ in range(CONFIRMATION_COUNT):
@@ -348,7 +352,27 @@ class _HistoryAudit:
                 omission := await self.reader.search_region(number, self._blocks)
             ):
                 return omission
+            if (
+                verdict is Verdict.INCOMPLETE
+                and number < lowest_log_block
+                and await self._is_prefix_pruned(number)
+            ):
+                return Omission(
+                    number, f"the bloom of block {number} and earlier ones show logs that it does not serve"
+                )
         return None
+
+    async def _is_prefix_pruned(self, incomplete_block: int) -> bool:
+        """Judge the next lower blocks with a bloom, of which a sparse chain has too few in one region."""
+        blocks = range(self._blocks.start, incomplete_block)[-MAX_STATELESS_HEADER_COUNT:]
+        verdicts = [(incomplete_block, Verdict.INCOMPLETE)]
+        while len(verdicts) < MIN_INCOMPLETE_COUNT and (headers := await self._search_blooms(blocks)):
+            for sampled in headers[:MIN_INCOMPLETE_COUNT]:
+                verdicts.append(
+                    (sampled.header.number, await self.reader.judge_repeatedly(sampled, LogBatch.empty()))
+                )
+            blocks = range(blocks.start, verdicts[-1][0])
+        return find_pruned_block(verdicts) is not None
 
     async def _find_history_start(self, omission: Omission) -> int:
         """Return a block from which the endpoint has shown its logs. The next audit starts there."""

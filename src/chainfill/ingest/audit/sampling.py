@@ -17,6 +17,7 @@ from chainfill.rpc.log_filter import LogFilter
 from chainfill.rpc.validation import drop_unrequested_logs
 
 SHAPE_GROWTH = 4
+UNDERFLOW_INDEX = 2**31
 REFERENCE_LOG_COUNT = 10
 SPACING_SAMPLE_COUNT = 16
 GAP_SAMPLE_COUNT = 128
@@ -92,6 +93,19 @@ class GapTracker:
         self._recent_blocks = np.append(self._recent_blocks, log_blocks[-GAP_SAMPLE_COUNT:])[
             -GAP_SAMPLE_COUNT:
         ]
+
+
+def list_suspect_blocks(logs: LogBatch) -> list[int]:
+    """Return the blocks of `logs`, and if possible only those with a gap in their indexes."""
+    blocks = set(logs.block_number.tolist())
+    for column in (logs.log_index, logs.transaction_index):
+        positions = set(zip(logs.block_number.tolist(), column.tolist(), strict=True))
+        counts = Counter(block for block, _ in positions)
+        blocks = (
+            blocks & {block for block, index in positions if counts[block] <= index < UNDERFLOW_INDEX}
+            or blocks
+        )
+    return sorted(blocks)
 
 
 def choose_edge_blocks(log_blocks: NDArray[np.int64], first_block: int, max_count: int) -> range:
