@@ -72,6 +72,9 @@ class ReplicatedLocation:
     local_node: str | None = None
     local_directory: Path | None = None
     """The copies on this node, if it has the storage role."""
+    socket_directory: Path | None = None
+    """Private, with a Unix socket for each of `socket_nodes`, which run on this machine."""
+    socket_nodes: tuple[str, ...] = ()
     zone: str = ""
     garage: S3Location | None = None
     """Where the bundled Garage runs if an earlier start has left segments in it."""

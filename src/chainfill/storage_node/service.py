@@ -17,6 +17,7 @@ from chainfill.model.config.model import Config
 from chainfill.runtime.errors import ChainfillError
 from chainfill.settings import ProcessSettings, ReplicatedLocation
 from chainfill.storage.errors import MissingObjectError, ObjectStoreError
+from chainfill.storage.object_store.replicated.client import get_transfer_timeout, open_socket_address
 from chainfill.storage.object_store.replicated.messages import MISSING_STATUS, Deletion
 from chainfill.storage.object_store.replicated.store import ReplicatedStore
 from chainfill.storage_node.disk import Disk
@@ -25,7 +26,6 @@ logger = logging.getLogger(__name__)
 
 REGISTRATION_INTERVAL_SECONDS = 2.0
 REGISTRATION_RETRY_SECONDS = 0.1
-UPLOAD_IDLE_TIMEOUT_SECONDS = 30.0
 MAX_MESSAGE_BYTES = 16 << 20
 
 _KEY_PATTERN = re.compile(r"([\w-][\w.-]*/)*([\w-][\w.-]*)?")
@@ -49,7 +49,7 @@ class StorageService:
         self._peers = peers
 
     @contextlib.asynccontextmanager
-    async def serve(self, settings: ProcessSettings) -> AsyncIterator[int]:
+    async def serve(self, settings: ProcessSettings, location: ReplicatedLocation) -> AsyncIterator[int]:
         """Yield the port."""
         application = web.Application(middlewares=[self._guard_request], client_max_size=MAX_MESSAGE_BYTES)
         application.add_routes(
@@ -70,7 +70,11 @@ class StorageService:
             await web.TCPSite(
                 runner, settings.bind_host, settings.port, ssl_context=context, backlog=2048
             ).start()
-            yield runner.addresses[0][1]
+            port = runner.addresses[0][1]
+            if settings.node in location.socket_nodes:
+                with open_socket_address(location, settings.node) as address:
+                    await web.UnixSite(runner, address, backlog=2048).start()
+            yield port
         finally:
             await runner.cleanup()
 
@@ -105,10 +109,8 @@ class StorageService:
 
     async def _receive_copy(self, request: web.Request) -> web.Response:
         async def receive_content() -> bytes:
-            chunks = []
-            while chunk := await asyncio.wait_for(request.content.readany(), UPLOAD_IDLE_TIMEOUT_SECONDS):
-                chunks.append(chunk)
-            return b"".join(chunks)
+            async with asyncio.timeout(get_transfer_timeout(blob.size)):
+                return await request.content.read()
 
         blob = ObjectBlob(
             request.match_info["key"], request.content_length or 0, int(request.query["checksum"])
@@ -138,7 +140,7 @@ async def run_storage_node(settings: ProcessSettings, config: Config | None = No
     disk = Disk(location.local_directory)
     async with (
         contextlib.aclosing(ReplicatedStore(location)) as peers,
-        StorageService(disk, peers).serve(settings) as port,
+        StorageService(disk, peers).serve(settings, location) as port,
     ):
         node = StorageNode(
             settings.node,

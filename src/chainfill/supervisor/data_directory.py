@@ -106,6 +106,8 @@ def read_store_locations(data_directory: Path) -> StoreLocations:
         convert(objects["tls"], ClusterTls),
         objects["replication_factor"],
         objects["addresses"],
+        socket_directory=Path(objects["socket_directory"]),
+        socket_nodes=tuple(objects["socket_nodes"]),
         garage=convert(objects["garage"], S3Location),
     )
     return StoreLocations(metadata, location, location.replication_factor)

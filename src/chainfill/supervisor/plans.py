@@ -215,6 +215,10 @@ def _apply_storage_kind(plan: NodePlan, kind: StorageKind, zone: str = "") -> No
         addresses={peer.name: peer.get_address(Service.STORAGE) for peer in plan.storage_peers},
         local_node=plan.name if is_storage_node else None,
         local_directory=directory / "segments" if is_storage_node else None,
+        socket_directory=plan.peer_socket_directory or plan.runtime_directory,
+        socket_nodes=tuple(peer.name for peer in plan.storage_peers)
+        if plan.peer_socket_directory
+        else (plan.name,),
         zone=zone,
         garage=plan.stores.objects,
         has_garage_files=is_storage_node and (directory / "meta").exists(),

@@ -1,8 +1,12 @@
 """Objects as files in a local directory."""
 
 import asyncio
+import contextlib
+import fcntl
+import mmap
 import os
 import secrets
+import sys
 from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import TypeVar
@@ -13,11 +17,40 @@ from chainfill.storage.object_store.interface import ObjectStore
 
 Result = TypeVar("Result")
 
+MIN_DIRECT_WRITE_BYTES = 1 << 20
+DIRECT_WRITE_BYTES = 4 << 20
+
+_aligned_buffers: list[memoryview] = []
+
 
 def _read_file_range(path: Path, start: int, stop: int) -> bytes:
     with path.open("rb") as file:
         file.seek(start)
         return file.read(max(0, min(stop, os.fstat(file.fileno()).st_size) - start))
+
+
+def _write_past_page_cache(descriptor: int, data: bytes) -> int:
+    """Write the whole pages of `data` with O_DIRECT, as far as the file system allows. Return their size.
+
+    Allocating page cache takes most of the CPU time of a write (journal/direct-replication.md).
+    """
+    size, written_size = len(data) - len(data) % mmap.PAGESIZE, 0
+    if sys.platform != "linux" or size < MIN_DIRECT_WRITE_BYTES:
+        return 0
+    flags = fcntl.fcntl(descriptor, fcntl.F_GETFL)
+    try:
+        buffer = _aligned_buffers.pop()
+    except IndexError:
+        buffer = memoryview(mmap.mmap(-1, DIRECT_WRITE_BYTES, mmap.MAP_PRIVATE))
+    # A failure that is not about O_DIRECT recurs when the caller writes the rest.
+    with contextlib.suppress(OSError):
+        fcntl.fcntl(descriptor, fcntl.F_SETFL, flags | os.O_DIRECT)
+        while chunk := memoryview(data)[written_size:size][: len(buffer)]:
+            buffer[: len(chunk)] = chunk
+            written_size += os.write(descriptor, buffer[: len(chunk)])
+    fcntl.fcntl(descriptor, fcntl.F_SETFL, flags)
+    _aligned_buffers.append(buffer)
+    return written_size
 
 
 class DirectoryStore(ObjectStore):
@@ -67,7 +100,7 @@ class DirectoryStore(ObjectStore):
         temporary_path = path.with_name(f"{path.name}.{secrets.token_hex(4)}.tmp")
         try:
             with temporary_path.open("wb") as file:
-                file.write(data)
+                file.write(memoryview(data)[_write_past_page_cache(file.fileno(), data) :])
                 file.flush()
                 os.fsync(file.fileno())
             temporary_path.replace(path)

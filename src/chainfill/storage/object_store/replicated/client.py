@@ -1,6 +1,8 @@
-"""Requests to single storage nodes, over the cluster's mutual TLS."""
+"""Requests to single storage nodes, over the cluster's mutual TLS or, on this machine, a Unix socket."""
 
-from collections.abc import AsyncIterator
+import contextlib
+import os
+from collections.abc import AsyncIterator, Iterator
 from typing import Any
 
 import aiohttp
@@ -8,7 +10,8 @@ import msgspec
 
 from chainfill.metastore.manifest import ObjectBlob
 from chainfill.metastore.storage_nodes import StorageNode
-from chainfill.runtime.tls import ClusterTls
+from chainfill.runtime.files import create_directory
+from chainfill.settings import ReplicatedLocation
 from chainfill.storage.errors import MissingObjectError, ObjectStoreError
 from chainfill.storage.object_store.replicated.messages import MISSING_STATUS, Deletion, Inventory, NodeStatus
 
@@ -26,22 +29,48 @@ async def _split_content(data: bytes) -> AsyncIterator[memoryview]:
         yield memoryview(data)[offset : offset + UPLOAD_CHUNK_BYTES]
 
 
-def _get_transfer_timeout(size: int) -> float:
+def get_transfer_timeout(size: int) -> float:
     return TRANSFER_TIMEOUT_SECONDS + min(size, MAX_TIMED_BYTES) / TRANSFER_TIMEOUT_BYTES_PER_SECOND
+
+
+def _create_session(connector: aiohttp.BaseConnector) -> aiohttp.ClientSession:
+    return aiohttp.ClientSession(
+        connector=connector, cookie_jar=aiohttp.DummyCookieJar(), read_bufsize=1 << 20
+    )
+
+
+@contextlib.contextmanager
+def open_socket_address(location: ReplicatedLocation, node_name: str) -> Iterator[str]:
+    """Yield a path to the node's socket that fits the 107 bytes of a socket address."""
+    assert location.socket_directory is not None
+    create_directory(location.socket_directory)
+    descriptor = os.open(location.socket_directory, os.O_RDONLY)
+    try:
+        yield f"/proc/self/fd/{descriptor}/storage{location.socket_nodes.index(node_name)}"
+    finally:
+        os.close(descriptor)
 
 
 class StorageClient:
     """Raises `MissingObjectError` if the node has no intact copy, and `ObjectStoreError` otherwise."""
 
-    def __init__(self, tls: ClusterTls) -> None:
-        self._session = aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(ssl=tls.create_client_context(), limit=0, keepalive_timeout=60),
-            cookie_jar=aiohttp.DummyCookieJar(),
-            read_bufsize=1 << 20,
-        )
+    def __init__(self, location: ReplicatedLocation) -> None:
+        context = location.tls.create_client_context()
+        self._session = _create_session(aiohttp.TCPConnector(ssl=context, limit=0, keepalive_timeout=60))
+        self._descriptors = contextlib.ExitStack()
+        self._local_sessions = {
+            name: _create_session(
+                aiohttp.UnixConnector(
+                    self._descriptors.enter_context(open_socket_address(location, name)), limit=0
+                )
+            )
+            for name in location.socket_nodes
+        }
 
     async def close(self) -> None:
-        await self._session.close()
+        with self._descriptors:
+            for session in (self._session, *self._local_sessions.values()):
+                await session.close()
 
     async def get_status(self, node: StorageNode, timeout: float = STATUS_TIMEOUT_SECONDS) -> NodeStatus:
         return msgspec.msgpack.decode(
@@ -55,7 +84,7 @@ class StorageClient:
         return msgspec.msgpack.decode(body, type=Inventory)
 
     async def read_copy(self, node: StorageNode, key: str, start: int, stop: int) -> bytes:
-        timeout, parameters = _get_transfer_timeout(stop - start), {"start": start, "stop": stop}
+        timeout, parameters = get_transfer_timeout(stop - start), {"start": start, "stop": stop}
         return await self._request(node, "GET", f"objects/{key}", key, timeout, params=parameters)
 
     async def write_copy(self, node: StorageNode, blob: ObjectBlob, data: bytes) -> None:
@@ -64,19 +93,19 @@ class StorageClient:
             "PUT",
             f"objects/{blob.key}",
             blob.key,
-            _get_transfer_timeout(blob.size),
+            get_transfer_timeout(blob.size),
             params={"checksum": blob.checksum},
             headers={"Content-Length": str(len(data))},
             data=_split_content(data),
         )
 
     async def verify_copy(self, node: StorageNode, blob: ObjectBlob) -> None:
-        timeout = _get_transfer_timeout(blob.size)
+        timeout = get_transfer_timeout(blob.size)
         await self._request(node, "POST", "verify", blob.key, timeout, data=msgspec.msgpack.encode(blob))
 
     async def fetch_copy(self, node: StorageNode, blob: ObjectBlob) -> None:
         """Have `node` copy the object from `blob.disk_ids`, unless its own copy is intact."""
-        timeout = _get_transfer_timeout(blob.size)
+        timeout = get_transfer_timeout(blob.size)
         await self._request(node, "POST", "fetch", blob.key, timeout, data=msgspec.msgpack.encode(blob))
 
     async def delete_copies(self, node: StorageNode, deletion: Deletion) -> None:
@@ -86,9 +115,10 @@ class StorageClient:
     async def _request(
         self, node: StorageNode, method: str, path: str, key: str, timeout: float, **options: Any
     ) -> bytes:
-        url = f"https://{node.address}/{node.disk_id}/{path}"
+        session = self._local_sessions.get(node.name, self._session)
+        url = f"{'https' if session is self._session else 'http'}://{node.address}/{node.disk_id}/{path}"
         try:
-            async with self._session.request(
+            async with session.request(
                 method, url, timeout=aiohttp.ClientTimeout(timeout), **options
             ) as response:
                 body = await response.read()

@@ -34,7 +34,7 @@ MAX_DELETION_KEY_COUNT = 1000
 class ReplicatedStore(ObjectStore):
     def __init__(self, location: ReplicatedLocation) -> None:
         self.replication_factor = location.replication_factor
-        self.client = StorageClient(location.tls)
+        self.client = StorageClient(location)
         self.membership = Membership(location)
         self._location = location
         self._majority = location.replication_factor // 2 + 1
