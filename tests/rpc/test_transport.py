@@ -6,26 +6,22 @@ import socket
 import ssl
 from contextlib import closing
 from dataclasses import replace
-from datetime import datetime
-from functools import partial
 from itertools import pairwise
 from random import Random
 
-import aiohttp
 import msgspec
 import pytest
+import trustme
 import uvloop
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
-from cryptography import x509
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
-from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat
 
 from chainfill.model.config.model import Config, Endpoint
 from chainfill.rpc.endpoints.permits import Outcome
 from chainfill.rpc.errors import ChainIdMismatchError, RpcError
 from chainfill.rpc.preflight import check_endpoints
 from chainfill.rpc.transport import http as transport_module
+from chainfill.rpc.transport import pool as pool_module
 from chainfill.rpc.transport.http import RpcTransport, TransportError
 from tests.model.logs.builders import build_batch, generate_log
 from tests.rpc.fake_provider import API_KEY, FakeProvider, open_client
@@ -109,26 +105,58 @@ async def test_responses_larger_than_the_budget_all_finish(monkeypatch):
     assert [len(response.replies[0].envelope["result"]) for response in responses] == [2_000_000] * 12
 
 
-def create_tls_context(directory):
-    key, name = Ed25519PrivateKey.generate(), x509.Name.from_rfc4514_string("CN=test")
-    builder = x509.CertificateBuilder(
-        name, name, key.public_key(), 1, datetime(2020, 1, 1), datetime(2120, 1, 1)
-    )
-    (directory / "server.pem").write_bytes(
-        builder.sign(key, None).public_bytes(Encoding.PEM)
-        + key.private_bytes(Encoding.PEM, PrivateFormat.PKCS8, NoEncryption())
-    )
-    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
-    context.load_cert_chain(directory / "server.pem")
+def create_tls_context(monkeypatch, host="127.0.0.1"):
+    """Return a server's context, whose authority the transport trusts."""
+    authority, context = trustme.CA(), ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    authority.issue_cert(host).configure_cert(context)
+    client_context = pool_module._get_tls_context.__wrapped__()
+    authority.configure_trust(client_context)
+    monkeypatch.setattr(pool_module, "_get_tls_context", lambda: client_context)
     return context
 
 
+async def post_to_raw_server(message, tls_context=None):
+    async def serve(reader, writer):
+        with closing(writer):
+            await reader.readuntil(b"{}")
+            writer.write(message)
+
+    async with (
+        await asyncio.start_server(serve, "127.0.0.1", ssl=tls_context) as server,
+        RpcTransport() as transport,
+    ):
+        url = f"http{'s' if tls_context else ''}://127.0.0.1:{server.sockets[0].getsockname()[1]}"
+        return await transport.post(Endpoint(url, ""), b"{}", 30)
+
+
+async def test_a_certificate_for_another_host_is_refused(monkeypatch):
+    with pytest.raises(TransportError, match="certificate verify failed"):
+        await post_to_raw_server(b"", create_tls_context(monkeypatch, "example.com"))
+
+
+async def test_an_informational_response_is_skipped():
+    response = await post_to_raw_server(b'HTTP/1.1 103 Early Hints\r\n\r\nHTTP/1.0 200 OK\r\n\r\n{"id":1}')
+    assert (response.status, response.replies[0].envelope) == (200, {"id": 1})
+
+
+@pytest.mark.parametrize(
+    ("message", "cause"),
+    [
+        (b"", "disconnected"),
+        (b"SSH-2.0-OpenSSH\r\n", "not valid HTTP"),
+        (b"HTTP/1.1 200 OK\r\nContent-Length: -1\r\n\r\n", "not valid HTTP"),
+        (b"HTTP/1.1 200 OK\r\n" + b"Name: value\r\n" * 30_000, "bytes of headers"),
+    ],
+    ids=["empty", "other protocol", "negative length", "endless head"],
+)
+async def test_a_bad_head_is_refused(message, cause):
+    with pytest.raises(TransportError, match=cause):
+        await post_to_raw_server(message)
+
+
 @pytest.mark.parametrize(("no_proxy", "tunnel_count"), [("", 1), ("example.com, 127.0.0.1", 0), ("*", 0)])
-async def test_https_proxy_gets_a_tunnel_request_without_secrets(
-    monkeypatch, tmp_path, no_proxy, tunnel_count
-):
-    monkeypatch.setattr(aiohttp, "TCPConnector", partial(aiohttp.TCPConnector, ssl=False))
-    context, tunnel_requests = create_tls_context(tmp_path), []
+async def test_https_proxy_gets_a_tunnel_request_without_secrets(monkeypatch, no_proxy, tunnel_count):
+    context, tunnel_requests = create_tls_context(monkeypatch), []
 
     async def serve_provider(reader, writer):
         with closing(writer):
@@ -175,8 +203,7 @@ def frame_body(framing, body):
 @pytest.mark.parametrize("run", [asyncio.run, uvloop.run], ids=["asyncio", "uvloop"])
 @pytest.mark.parametrize("scheme", ["http", "https"])
 @pytest.mark.parametrize("framing", ["length", "chunked", "close"])
-def test_logs_arrive_in_every_framing_and_a_cut_body_fails(monkeypatch, tmp_path, run, scheme, framing):
-    monkeypatch.setattr(aiohttp, "TCPConnector", partial(aiohttp.TCPConnector, ssl=False))
+def test_logs_arrive_in_every_framing_and_a_cut_body_fails(monkeypatch, run, scheme, framing):
     random = Random(1)
     logs = [generate_log(random) for _ in range(100)] * 40
     message = b"HTTP/1.1 200 OK\r\n" + frame_body(
@@ -194,7 +221,7 @@ def test_logs_arrive_in_every_framing_and_a_cut_body_fails(monkeypatch, tmp_path
             writer.write(message[: len(message) // 2])
 
     async def send_requests():
-        context = create_tls_context(tmp_path) if scheme == "https" else None
+        context = create_tls_context(monkeypatch) if scheme == "https" else None
         async with (
             await asyncio.start_server(serve, "127.0.0.1", ssl=context) as server,
             RpcTransport() as transport,

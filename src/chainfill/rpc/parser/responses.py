@@ -35,6 +35,9 @@ MAX_ENVELOPE_VALUE_COUNT = 2_000_000
 """Bounds the Python objects built for all that is not a log, such as the transaction hashes of headers."""
 MAX_IRREGULAR_COUNT = 100_000
 
+RECEIVE_BYTES = 512 << 10
+MAX_PREFIX_BYTES = 128 << 10
+"""Room before the received bytes, for the text that the previous scan has left."""
 MIN_SCAN_BYTES = 96 << 10
 """A scan costs as much interpreter time as parsing tens of kilobytes."""
 
@@ -62,6 +65,14 @@ class Reply:
     """Left out of `logs`. Pass them to `check_invalid_logs` before relying on those."""
     is_empty_array: bool = field(default=False, compare=False)
     """Unlike an array of receipts without logs."""
+
+
+class ReceiveBuffer:
+    """Where sockets are read to. All responses of a thread share it, so it stays in the CPU's cache."""
+
+    def __init__(self) -> None:
+        self.memory = memoryview(bytearray(MAX_PREFIX_BYTES + RECEIVE_BYTES))
+        self.view = self.memory[MAX_PREFIX_BYTES:]
 
 
 class ResponseParser:
@@ -94,14 +105,26 @@ class ResponseParser:
         """Raises `MalformedResponseError`."""
         self._parts.append(chunk)
         self.size += len(chunk)
-        if self.size - self._cut_size < self._scan_size:
+        if self.size - self._cut_size >= self._scan_size:
+            self._cut_logs(memoryview(b"".join(self._parts)))
+
+    def add_received(self, buffer: ReceiveBuffer, size: int) -> None:
+        """Like `add_chunk(buffer.view[:size])`, but usually without a copy."""
+        prefix_size = self.size - self._cut_size
+        if prefix_size > MAX_PREFIX_BYTES or prefix_size + size < self._scan_size:
+            self.add_chunk(bytes(buffer.view[:size]))
             return
-        text = b"".join(self._parts)
+        self.size += size
+        text = buffer.memory[MAX_PREFIX_BYTES - prefix_size : MAX_PREFIX_BYTES + size]
+        text[:prefix_size] = b"".join(self._parts)
+        self._cut_logs(text.toreadonly())
+
+    def _cut_logs(self, text: memoryview) -> None:
         self._scan_text(text)  # A failure recurs in `finish`, unless its cause is that `text` is incomplete.
         start, end, _, _ = self._output.checkpoint.tolist()
         self._output.checkpoint[CUT_END] = start
         self._collect_irregular(text, self._output.checkpoint.item(CUT_IRREGULAR_COUNT))
-        self._parts = [text[:start], text[end:]]
+        self._parts = [bytes(text[:start]), bytes(text[end:])]
         self._cut_size += end - start
         self._scan_size = max(MIN_SCAN_BYTES, RESCAN_GROWTH * (self.size - self._cut_size))
 
@@ -130,12 +153,12 @@ class ResponseParser:
             first_row, first_element = end_row, cut_count + irregular_count
         return replies
 
-    def _collect_irregular(self, text: bytes, count: int) -> None:
+    def _collect_irregular(self, text: bytes | memoryview, count: int) -> None:
         for start, end, row in self._output.irregular[:count].tolist():
-            self._irregular.append((row, text[start:end]))
+            self._irregular.append((row, bytes(text[start:end])))
             self._irregular_size += end - start
 
-    def _scan_text(self, text: bytes) -> int:
+    def _scan_text(self, text: bytes | memoryview) -> int:
         output = self._output
         row_count = output.checkpoint.item(CUT_ROW_COUNT)
         data_size = output.data_offsets.item(row_count)

@@ -13,17 +13,16 @@ from dataclasses import dataclass, field
 from email.utils import mktime_tz, parsedate_tz
 from typing import Any, Self
 
-import aiohttp
 from isal import isal_zlib
 
 from chainfill.model.config.model import Endpoint
 from chainfill.rpc.endpoints.permits import Outcome
 from chainfill.rpc.failures import MAX_MESSAGE_LENGTH, Failure, classify_http_error
 from chainfill.rpc.limit_probe import LimitProbe
-from chainfill.rpc.parser.responses import MalformedResponseError, Reply, ResponseParser
-from chainfill.rpc.transport.chunk_reader import read_chunks
+from chainfill.rpc.parser.responses import MalformedResponseError, ReceiveBuffer, Reply, ResponseParser
 from chainfill.rpc.transport.compression import SAMPLE_BYTES, EncodingChooser
-from chainfill.rpc.transport.proxy import get_proxy_url
+from chainfill.rpc.transport.connection import Connection
+from chainfill.rpc.transport.pool import ConnectionPool
 from chainfill.runtime.budget import Budget
 from chainfill.runtime.heap import Heap
 from chainfill.runtime.thread_clock import read_idle_seconds
@@ -32,11 +31,8 @@ MAX_RESPONSE_BYTES = 64 << 20
 RECEIVE_BUDGET_BYTES = 48 << 20
 CHUNK_RESERVE_BYTES = 1 << 20
 """Covers the spare rows that the parser needs for one chunk."""
-READ_BUFFER_BYTES = 256 << 10
-"""aiohttp pauses a socket when twice this much is unread."""
 INFLATE_STEP_BYTES = 256 << 10
 ERROR_PREFIX_BYTES = 4 * MAX_MESSAGE_LENGTH
-CONNECT_TIMEOUT = 5.0
 BODY_IDLE_TIMEOUT = 10.0
 
 
@@ -59,7 +55,7 @@ class Response:
 class _Link:
     """What the responses of one URL have shown."""
 
-    proxy_url: str | None
+    connections: ConnectionPool
     encodings: EncodingChooser = field(default_factory=EncodingChooser)
     overcommit_lock: asyncio.Lock = field(default_factory=asyncio.Lock)
     """Its holder may exceed the receive budget, so that slow bodies of one URL cannot block another."""
@@ -103,16 +99,24 @@ class _Reservation:
 class _Body:
     """Inflates and parses the chunks of one response. Its methods raise `TransportError`."""
 
-    def __init__(self, response: aiohttp.ClientResponse, link: _Link, max_size: int) -> None:
-        self._response = response
+    def __init__(self, status: int, headers: dict[str, str], link: _Link, max_size: int) -> None:
+        self._status = status
+        self._headers = headers
         self._link = link
         self._max_size = max_size
-        self._check_size(response.content_length or 0)
-        is_gzip = response.headers.get("Content-Encoding", "").lower() == "gzip"
-        self.parser = ResponseParser(link.body_size if is_gzip else response.content_length or link.body_size)
+        content_length = int(headers.get("content-length", 0))
+        self._check_size(content_length)
+        is_gzip = headers.get("content-encoding", "").lower() == "gzip"
+        self.is_plain_result = status == 200 and not is_gzip
+        self.parser = ResponseParser(link.body_size if is_gzip else content_length or link.body_size)
         self._inflater = isal_zlib.decompressobj(wbits=31) if is_gzip else None
         self._sample_start = read_idle_seconds() if not is_gzip and link.encodings.is_sample_due() else None
         self._prefix = b""
+
+    def add_received(self, buffer: ReceiveBuffer, size: int) -> None:
+        self.parser.add_received(buffer, size)
+        if self._sample_start is not None and self.parser.size >= SAMPLE_BYTES:
+            self._finish_sample()
 
     def add_chunk(self, chunk: bytes) -> None:
         if self._inflater is None:
@@ -138,10 +142,8 @@ class _Body:
             raise TransportError(Failure(Outcome.UNAVAILABLE, "the gzip body is cut short"))
         self._finish_sample()
         self._link.body_size = max(self.parser.size, self._link.body_size * 15 // 16)
-        status = self._response.status
-        retry_after = _parse_retry_after(
-            self._response.headers.get("Retry-After", ""), self._response.headers.get("Date", "")
-        )
+        status = self._status
+        retry_after = _parse_retry_after(self._headers.get("retry-after", ""), self._headers.get("date", ""))
         try:
             return Response(status, retry_after, self.parser.finish())
         except MalformedResponseError as error:
@@ -167,6 +169,71 @@ class _Body:
             raise TransportError(Failure(Outcome.TOO_MANY_RESULTS, message))
 
 
+class _Receiver:
+    """Consumes one response. Beyond the budget, one body per URL goes on and TCP holds back the others."""
+
+    def __init__(self, connection: Connection, link: _Link, reservation: _Reservation, max_size: int) -> None:
+        self._connection = connection
+        self._link = link
+        self._reservation = reservation
+        self._max_size = max_size
+        self._body: _Body | None = None
+        self._error: Exception | None = None
+        self._is_finished = self._is_paused = False
+        self._deadline = 0.0
+        self._wakeup = asyncio.Event()
+
+    async def receive(self, request: bytes, timeout: float) -> _Body:
+        """`timeout` applies to the head, and `BODY_IDLE_TIMEOUT` to each pause in the body."""
+        self._deadline = time.monotonic() + timeout
+        self._connection.send_request(request, self)
+        while not self._is_finished:
+            if self._is_paused and self._body is not None:
+                await self._reservation.extend(self._body.parser.nbytes + CHUNK_RESERVE_BYTES)
+                self._is_paused, self._deadline = False, time.monotonic() + BODY_IDLE_TIMEOUT
+                if not self._is_finished:
+                    self._connection.transport.resume_reading()
+                continue
+            if (delay := self._deadline - time.monotonic()) <= 0:
+                raise TimeoutError
+            self._wakeup.clear()
+            timer = asyncio.get_running_loop().call_later(min(delay, BODY_IDLE_TIMEOUT), self._wakeup.set)
+            try:
+                await self._wakeup.wait()
+            finally:
+                timer.cancel()
+        if self._error is not None:
+            raise self._error
+        assert self._body is not None
+        return self._body
+
+    def start_body(self, status: int, headers: dict[str, str]) -> bool:
+        self._body = _Body(status, headers, self._link, self._max_size)
+        self._deadline = time.monotonic() + BODY_IDLE_TIMEOUT
+        return self._body.is_plain_result
+
+    def add_chunk(self, chunk: bytes) -> None:
+        assert self._body is not None
+        self._body.add_chunk(chunk)
+        self._record_progress(self._body)
+
+    def add_received(self, buffer: ReceiveBuffer, size: int) -> None:
+        assert self._body is not None
+        self._body.add_received(buffer, size)
+        self._record_progress(self._body)
+
+    def finish(self, error: Exception | None) -> None:
+        self._is_finished, self._error = True, error
+        self._wakeup.set()
+
+    def _record_progress(self, body: _Body) -> None:
+        self._deadline = time.monotonic() + BODY_IDLE_TIMEOUT
+        if not (self._is_paused or self._reservation.try_extend(body.parser.nbytes)):
+            self._is_paused = True
+            self._connection.transport.pause_reading()
+            self._wakeup.set()
+
+
 def _parse_retry_after(value: str, server_date: str) -> float:
     """A date is relative to `server_date`, if that is valid, so that the clocks need not agree."""
     with suppress(ValueError, OverflowError):
@@ -184,7 +251,8 @@ class RpcTransport:
     def __init__(self, max_response_bytes: int = MAX_RESPONSE_BYTES) -> None:
         self._max_response_bytes = max_response_bytes
         self._receive_budget = Budget(RECEIVE_BUDGET_BYTES)
-        self._links: dict[str, _Link] = {}
+        self._links: dict[Endpoint, _Link] = {}
+        self._buffer = ReceiveBuffer()
         self._background_tasks: set[asyncio.Task[None]] = set()
         self.limit_probes = defaultdict[Endpoint, LimitProbe](lambda: LimitProbe(self.start_background_task))
 
@@ -194,21 +262,15 @@ class RpcTransport:
 
     async def __aenter__(self) -> Self:
         self._heap = Heap()
-        self._session = aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(limit=0),
-            timeout=aiohttp.ClientTimeout(sock_connect=CONNECT_TIMEOUT),
-            headers={"Content-Type": "application/json", "User-Agent": "chainfill"},
-            cookie_jar=aiohttp.DummyCookieJar(),
-            auto_decompress=False,
-            read_bufsize=READ_BUFFER_BYTES,
-        )
         return self
 
     async def __aexit__(self, *exception_info: object) -> None:
         for task in self._background_tasks:
             task.cancel()
         await asyncio.gather(*self._background_tasks, return_exceptions=True)
-        await self._session.close()
+        for link in self._links.values():
+            link.connections.close()
+        await asyncio.sleep(0)  # The event loop closes the sockets.
 
     def start_background_task(self, coroutine: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
         """Run `coroutine` until it ends or the transport closes."""
@@ -219,49 +281,27 @@ class RpcTransport:
 
     async def post(self, endpoint: Endpoint, body: bytes, timeout: float) -> Response:
         """Raises `TransportError`."""
-        url = endpoint.url
-        link = self._links.get(url) or self._links.setdefault(url, _Link(get_proxy_url(url)))
+        if (link := self._links.get(endpoint)) is None:
+            link = self._links[endpoint] = _Link(ConnectionPool(endpoint, self._buffer))
         try:
-            async with asyncio.timeout(timeout):
-                headers = {
-                    "Accept-Encoding": link.encodings.choose_encoding(),
-                    **dict(endpoint.headers or ()),
-                }
-                response = await self._session.post(
-                    url, data=body, headers=headers, allow_redirects=False, proxy=link.proxy_url
-                )
-            async with response:
-                return await self._receive_body(response, link)
+            received = await self._receive_body(link, body, timeout)
         except TimeoutError:
             raise TransportError(Failure(Outcome.TIMEOUT, "the request timed out")) from None
         except MalformedResponseError as error:
             raise TransportError(classify_http_error(200, str(error), 0.0)) from None
-        except aiohttp.ClientHttpProxyError as error:
-            raise TransportError(
-                Failure(Outcome.UNAVAILABLE, f"the proxy returned HTTP {error.status}")
-            ) from None
-        except (aiohttp.ClientError, OSError) as error:
-            # The text of an aiohttp error may quote the URL, and with it an API key.
-            cause = getattr(error, "strerror", None) or type(error).__name__
+        except OSError as error:
+            cause = error.strerror or type(error).__name__
             raise TransportError(Failure(Outcome.UNAVAILABLE, f"connection failed: {cause}")) from None
+        self._heap.record_parsed_bytes(received.parser.size)
+        return received.finish()
 
-    async def _receive_body(self, response: aiohttp.ClientResponse, link: _Link) -> Response:
-        """Once the budget is spent, one body per URL goes on. TCP holds back the others."""
-        body, loop = _Body(response, link, self._max_response_bytes), asyncio.get_running_loop()
-
-        def consume_chunk(chunk: bytes) -> bool:
-            body.add_chunk(chunk)
-            deadline = loop.time() + BODY_IDLE_TIMEOUT
-            # Setting the timer for each chunk would cost as much as reading the chunk.
-            if deadline - (idle_timer.when() or 0) > BODY_IDLE_TIMEOUT / 20:
-                idle_timer.reschedule(deadline)
-            return response.content.is_eof() or reservation.try_extend(body.parser.nbytes)
-
-        with closing(_Reservation(self._receive_budget, link.overcommit_lock)) as reservation:
-            while not response.content.at_eof():
-                if not response.content.is_eof():
-                    await reservation.extend(body.parser.nbytes + CHUNK_RESERVE_BYTES)
-                async with asyncio.timeout(BODY_IDLE_TIMEOUT) as idle_timer:
-                    await read_chunks(response, consume_chunk)
-        self._heap.record_parsed_bytes(body.parser.size)
-        return body.finish()
+    async def _receive_body(self, link: _Link, body: bytes, timeout: float) -> _Body:
+        request = link.connections.format_request(body, link.encodings.choose_encoding())
+        connection = await link.connections.acquire(timeout)
+        try:
+            with closing(_Reservation(self._receive_budget, link.overcommit_lock)) as reservation:
+                return await _Receiver(connection, link, reservation, self._max_response_bytes).receive(
+                    request, timeout
+                )
+        finally:
+            link.connections.release(connection)
