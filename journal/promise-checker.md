@@ -129,3 +129,36 @@ They and the short runs between them also found:
 | A nearly empty chain under a 200-block cap and 20 calls a second saves little between faults 14 s apart | Its watermark was at 11 to 29% of 2 million blocks after 14 minutes in the first three runs. At cd7bff3 it took 69,000 to 80,000 calls in its last term, where one pass is 10,000. Not solved. |
 
 The recorder itself hung once: in Python 3.11, `asyncio.wait_for` drops a cancellation that arrives with the result.
+
+### The run at cd7bff3
+
+**No violation** in 935 faults, 3,478 reorgs, 217 provider outages and 68 config switches, with the source of commit cd7bff3.
+
+Eleven deployments ran side by side for 14 minutes from their first start, with seeds 850 to 859 and 870. Each had three
+3-core virtual machines and a client machine. Only faults that found something to act on are counted.
+
+| Deployments | Faults | Reorgs | Answers checked | Head reads answered | Reorgs not rolled back in 5 s | Latest request to get an abandoned block |
+|---|---|---|---|---|---|---|
+| 3 live: plain, with two faulty providers, and with six chains of which two were recorded | 171 | 1,171 | 455,782 | 76% | 39 | 3.9 s |
+| 2 with a switch before each fault | 114 | 680 | 176,907 | 23% | 11 | 3.7 s |
+| 3 held in the backfill by a rate limit, under a result cap or a range cap | 165 | 843 | 269,108 | 1% | 0 | 2.9 s |
+| 2 with overlapping faults, one of them with faulty providers | 425 | 535 | 109,663 | 14% | 10 | 3.6 s |
+| 1 with `--audit-crashes`, under power losses, partitions and clock jumps | 60 | 249 | 79,066 | 24% | 4 | 3.5 s |
+
+The first eight had a fault every 14 s, and the next two about every 4 s. Each deployment lost the power of all nodes 3 to 14 s
+after its first start. Every kind of fault hit each role that it applies to in each phase:
+
+| Fault | Backfill | Switch | Live |
+|---|---|---|---|
+| SIGKILL | 74 | 43 | 77 |
+| SIGSTOP | 72 | 47 | 61 |
+| Empty or old disk | 55 | 36 | 47 |
+| Full disk | 19 | 8 | 17 |
+| Flipped bits | 13 | 11 | 17 |
+| Two-way partition | 30 | 11 | 20 |
+| One-way partition | 36 | 8 | 25 |
+| Clock jump | 40 | 26 | 42 |
+| Power loss of one node | 23 | 7 | 21 |
+| Power loss of all nodes | 25 | 8 | 16 |
+
+In the final audit, the slowest deployment finished its backfill in 51 of the 120 s.

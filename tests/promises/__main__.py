@@ -1,4 +1,4 @@
-"""The promise checker's commands. docs/guarantees.md shows how they combine."""
+"""The promise checker's commands. docs/guarantees.md and docs/testing.md show how they combine."""
 
 import asyncio
 import gc

@@ -40,7 +40,7 @@ def remove_fencing():
 
 
 def commit_before_upload():
-    """A worker offers a segment while its upload is still queued."""
+    """A worker submits a segment while its upload is still queued."""
     from chainfill.storage import BlobStore
 
     put_segment, uploads = BlobStore.put_segment, []
@@ -51,7 +51,10 @@ def commit_before_upload():
             await put_segment(blobs, key, segment)
 
         uploads.append(asyncio.create_task(upload()))
-        return await put_segment(mock.Mock(objects=mock.AsyncMock()), key, segment)
+        # Only a real write yields the disk ids that the commit rules require.
+        blob = await put_segment(blobs, key, segment)
+        await blobs.objects.delete([key])
+        return blob
 
     replace("chainfill.storage.BlobStore.put_segment", put_segment_later)
 
@@ -83,10 +86,15 @@ def collect_referenced_objects():
 
 def report_empty_replicas_healthy():
     """A storage node counts as healthy at once, and is not refilled before the next disk is replaced."""
+    from chainfill.api.models import ReplicaHealth
+
     synchronizer = "chainfill.supervisor.garage_synchronization.GarageSynchronizer"
     replace(f"{synchronizer}._synchronize_tables", mock.AsyncMock())
+    driver = "chainfill.coordinator.maintenance.replication.driver.ReplicationDriver"
+    replace(f"{driver}._run_transfer", mock.AsyncMock(return_value=None))
     replace(
-        "chainfill.supervisor.garage_node.GarageNode._list_lagging_nodes", mock.AsyncMock(return_value=[])
+        "chainfill.api.replica_probe.ReplicaHealth",
+        lambda role, address, healthy, node: ReplicaHealth(role, address, healthy or role == "storage", node),
     )
 
 
