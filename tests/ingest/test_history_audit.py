@@ -5,7 +5,7 @@ import random
 import pytest
 
 from chainfill.ingest.audit.verdicts import Verdict, find_pruned_block
-from tests.ingest.faulty_node import FaultyNode, get_block, open_nodes, run_backfill
+from tests.ingest.faulty_node import FaultyNode, StalledError, get_block, open_nodes, run_backfill
 from tests.ingest.test_wrong_answers import wait_for_stall_reason
 
 
@@ -33,6 +33,14 @@ async def test_pruned_history_is_the_stall_reason_as_soon_as_a_request_waits(mon
         task, reason = await wait_for_stall_reason(client, permits)
         task.cancel()
     assert "its log history starts at" in reason
+
+
+async def test_hole_that_all_log_queries_and_receipts_share_stalls():
+    node = FaultyNode(7, 3)
+    node.omits = lambda log, _: 12_000 < get_block(log) < 13_000
+    async with open_nodes(node) as (client, permits):
+        with pytest.raises(StalledError, match="the bloom of block 12"):
+            await run_backfill(client, permits)
 
 
 def test_complete_blocks_above_the_pruned_ones_do_not_dilute_their_share():

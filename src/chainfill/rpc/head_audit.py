@@ -11,7 +11,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from chainfill.model.logs import LogBatch
-from chainfill.rpc.endpoint_client import EndpointClient, is_conclusive
+from chainfill.rpc.endpoint_client import MAX_ATTEMPTS, EndpointClient, is_conclusive
 from chainfill.rpc.endpoints.audit_findings import Workaround
 from chainfill.rpc.endpoints.permits import EndpointLimits
 from chainfill.rpc.endpoints.unconfirmed_ranges import BlockRange
@@ -69,20 +69,27 @@ class HeadAudit:
 async def audit_head_blocks(
     client: EndpointClient, served: dict[int, ServedBlock], log_filter: LogFilter
 ) -> None:
-    """Have the `served` blocks that lack logs fetched again. A failed call skips the comparison."""
+    """Have the `served` blocks that lack logs fetched again. Failed calls skip the comparison."""
     blocks = _choose_blocks(served, client.limits)
+    has_logs = any(block.log_count for number, block in served.items() if number in blocks)
+    for _ in range(MAX_ATTEMPTS if has_logs else 1):
+        if logs := await _read_range(client, blocks, log_filter):
+            break
+    if incomplete := _find_incomplete_blocks(served, logs):
+        client.has_omitted_block_logs, client.supports_block_hash = True, False
+        client.report(omission_count=1, unconfirmed_blocks=(incomplete[0], incomplete[-1]))
+
+
+async def _read_range(client: EndpointClient, blocks: range, log_filter: LogFilter) -> LogBatch:
     parts = log_filter.apply_workaround(client.limits.audit.workaround).partition(client.limits)
     results = await client.call(
         [part.build_range_call(blocks[0], blocks[-1]) for part in parts], is_conclusive
     )
     received = LogBatch.concatenate([result.logs or LogBatch.empty() for result in results])
     try:
-        logs = sort_logs(drop_unrequested_logs(received, log_filter, blocks[0], blocks[-1]))
+        return sort_logs(drop_unrequested_logs(received, log_filter, blocks[0], blocks[-1]))
     except InvalidResponseError:
-        return
-    if incomplete := _find_incomplete_blocks(served, logs):
-        client.has_omitted_block_logs, client.supports_block_hash = True, False
-        client.report(omission_count=1, unconfirmed_blocks=(incomplete[0], incomplete[-1]))
+        return LogBatch.empty()
 
 
 def _choose_blocks(served: dict[int, ServedBlock], limits: EndpointLimits) -> range:

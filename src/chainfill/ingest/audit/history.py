@@ -143,17 +143,23 @@ class _HistoryAudit:
     async def _is_cured(self, omission: Omission) -> bool:
         if omission.block_number not in self._blocks and omission.log is None:
             return True
-        if omission.log is not None:
-            return await self._has_log(omission.log)
+        if (log := omission.log) is not None:
+            # The log may be omitted only if the query has other topics too.
+            wider = LogFilter(None, build_reference_filter(log).addresses)
+            return await self._has_log(log) and await self._has_log(log, wider)
         headers = await self.reader.read_headers([omission.block_number])
         verdicts = [await self.reader.judge_repeatedly(sampled, LogBatch.empty()) for sampled in headers]
         return Verdict.COMPLETE in verdicts or Verdict.UNKNOWN in verdicts
 
-    async def _has_log(self, log: ReferenceLog) -> bool:
+    async def _has_log(self, log: ReferenceLog, log_filter: LogFilter | None = None) -> bool:
         # A pruned node may still add the logs of a range's first block.
-        blocks = range(log.block_number - (log.block_number > self._blocks.start), log.block_number + 1)
+        blocks = range(
+            log.block_number - (log.block_number > self._blocks.start),
+            log.block_number + 1 + (log.block_number + 1 in self._blocks),
+        )
         query = Query(
-            build_reference_filter(log), self._previous.audit.workaround.clip_range(blocks, log.block_number)
+            log_filter or build_reference_filter(log),
+            self._previous.audit.workaround.clip_range(blocks, log.block_number),
         )
         query = query._replace(log_filter=query.log_filter.apply_workaround(self._previous.audit.workaround))
         omission_count = 0

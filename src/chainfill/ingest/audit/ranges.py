@@ -14,6 +14,7 @@ from chainfill.ingest.audit.sampling import (
     GapTracker,
     Query,
     choose_edge_blocks,
+    count_edge_headers,
     draw_window,
     enlarge_shape,
     find_widest_gap,
@@ -28,6 +29,7 @@ from chainfill.rpc.reference_logs import build_reference_filter
 
 MAX_GAP_COUNT = 50
 """A surprising gap is audited even without credit, if at most this many of its length fit the history."""
+EMPTY_GAP_HEADER_COUNT = 16
 SAMPLE_ADDRESS_COUNT = 100
 END_WINDOW_LOG_COUNT = 32
 NARROW_WINDOW_LOG_COUNT = 12
@@ -60,12 +62,13 @@ async def audit_range(client: ChainClient, served: ServedRange) -> bool:
         if not client.limits[entry.endpoint_index].audit.covers(entry.query.shape)
     ]
     target = max(new_shapes or served.queries, key=lambda entry: (entry.is_sampled, len(entry.query.blocks)))
-    edge_blocks = range(0)
+    edge_blocks, credit = range(0), client.limits[target.endpoint_index].audit_credit
     if sample_count or new_shapes or not served.gaps.has_logs:
-        credit = client.limits[target.endpoint_index].audit_credit
         edge_blocks = choose_edge_blocks(served.logs.block_number, served.blocks.start, credit)
     history_length = client.limits[target.endpoint_index].lowest_head
     gap = served.gaps.find_gap(served.logs.block_number, served.blocks, history_length // MAX_GAP_COUNT)
+    # All range queries may share the hole, so that only the blooms show it.
+    edge_blocks = edge_blocks or gap[: count_edge_headers(served.gaps.spacing, credit)]
     if not (sample_count or new_shapes or edge_blocks or gap):
         return True
 
@@ -124,10 +127,22 @@ class _RangeAudit:
             sample = await self._read_window(is_new_shape, gap)
         if is_sampled:
             await sample.add_random_block(reader)
+        # If the logs of all contracts stop at once, any bloom is evidence.
+        expected_count = len(gap) * reader.client.limits.audit.log_density
+        is_empty_gap = (
+            not sample.logs
+            and expected_count > SURPRISING_GAP_SPACINGS
+            and not reader.client.limits.requires_address
+        )
+        if is_empty_gap:
+            edge_blocks = (
+                gap[: count_edge_headers(len(gap) / expected_count, EMPTY_GAP_HEADER_COUNT)] or edge_blocks
+            )
         matching_headers = [
             sampled
             for sampled in await reader.read_headers(edge_blocks)
-            if (bloom := sampled.header.logs_bloom) is not None and served.log_filter.may_match_bloom(bloom)
+            if (bloom := sampled.header.logs_bloom) is not None
+            and (is_empty_gap or served.log_filter.may_match_bloom(bloom))
         ]
         for sampled in matching_headers[-1:]:
             await sample.add_block(reader, sampled)

@@ -68,6 +68,8 @@ class GapTracker:
     def __init__(self, first_block: int) -> None:
         self._recent_blocks = np.empty(0, np.int64)
         self._reported_block = first_block - 1
+        self.spacing = 1.0
+        """The mean distance between the blocks with logs before the last gap."""
 
     @property
     def has_logs(self) -> bool:
@@ -84,7 +86,8 @@ class GapTracker:
         )
         if len(gap) < min_length or len(before) < 4 or gap.start <= self._reported_block:
             return range(0)
-        if len(gap) * (len(before) - 1) < SURPRISING_GAP_SPACINGS * (before[-1] - before[0]):
+        self.spacing = float(before[-1] - before[0]) / (len(before) - 1)
+        if len(gap) < SURPRISING_GAP_SPACINGS * self.spacing:
             return range(0)
         self._reported_block = gap.start
         return range(max(gap.start, blocks.start), gap.stop)
@@ -120,9 +123,14 @@ def choose_edge_blocks(log_blocks: NDArray[np.int64], first_block: int, max_coun
     following = bounds[index : index + SPACING_SAMPLE_COUNT]
     spacing = float(following[-1] - following[0]) / (len(following) - 1)
     edge = int(following[0])
-    if edge - bounds[index - 1] < SURPRISING_GAP_SPACINGS * spacing or spacing > 2 * max_count:
+    if edge - bounds[index - 1] < SURPRISING_GAP_SPACINGS * spacing:
         return range(0)
-    return range(edge - min(math.ceil(EDGE_SPACINGS * spacing), max_count), edge)
+    return range(edge - count_edge_headers(spacing, max_count), edge)
+
+
+def count_edge_headers(spacing: float, max_count: int) -> int:
+    """Return how many adjacent headers to read for a bloom that occurs every `spacing` blocks."""
+    return 0 if spacing > 2 * max_count else min(math.ceil(EDGE_SPACINGS * spacing), max_count)
 
 
 def choose_reference_logs(logs: LogBatch, query: Query, count: int, prefers_own: bool) -> LogBatch:
