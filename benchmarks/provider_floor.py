@@ -42,8 +42,8 @@ def define_bursty_row(modifiers, block_count, event_count, child_count, provider
     return define_row(f"bursty,realistic-latency,{modifiers}", provider=provider, **sizes, **chain)
 
 
-def define_timestamp_row(modifiers):
-    return define_bursty_row(modifiers, 400_000, 1_700_000, 3_000, {"max_results": 1_000})
+def define_timestamp_row(modifiers, **chain):
+    return define_bursty_row(modifiers, 400_000, 1_700_000, 3_000, {"max_results": 1_000}, **chain)
 
 
 BURSTY_ROWS = {
@@ -73,8 +73,8 @@ BURSTY_ROWS = {
         "no-background", 10_000_000, 5_900, 20, {"max_block_range": 1_000}, live_events_per_block=0.1
     ),
     "timestamps-in-logs": define_timestamp_row("irregular-timestamps"),
-    "timestamps-fixed": define_timestamp_row("fixed-timestamps,timestamps-absent"),
-    "timestamps-slots": define_timestamp_row("slot-timestamps,timestamps-absent"),
+    "timestamps-fixed": define_timestamp_row("fixed-timestamps,timestamps-absent", chain_id=8453),
+    "timestamps-slots": define_timestamp_row("slot-timestamps,timestamps-absent", chain_id=1),
     "timestamps-irregular": define_timestamp_row("irregular-timestamps,timestamps-zero"),
 }
 SMOOTH_ROWS = {

@@ -347,9 +347,9 @@ async def test_applied_config_takes_effect_without_interrupting_the_other_chain(
 async def test_page_that_a_reorg_overtakes_is_read_again(server, leader, monkeypatch):
     read_page = Scanner.read_page
 
-    async def read_page_during_reorg(*arguments):
+    async def read_page_during_reorg(*arguments, **options):
         monkeypatch.setattr(Scanner, "read_page", read_page)
-        page = await read_page(*arguments)
+        page = await read_page(*arguments, **options)
         await leader.reorganize(103, length=7)
         await server.wait_for_status(branch_epoch=1)
         return page

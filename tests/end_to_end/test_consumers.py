@@ -53,7 +53,7 @@ def format_source(name="Token", addresses=(FIRST,), events=(PING,), start_block=
 
 
 def add_ping(chain, block_number, address=FIRST):
-    chain.add_log(block_number, build_log(address, "Ping(address)", [WALLET]))
+    return chain.add_log(block_number, build_log(address, "Ping(address)", [WALLET]))
 
 
 def start_indexer(testbed, sources):

@@ -106,19 +106,6 @@ async def test_odd_log_indexes_survive_truncation(testbed, log_index_form):
 
 
 @pytest.mark.parametrize(
-    "profiles", ["timestamps-zero", "timestamps-absent,proxyd", "timestamps-absent,no-batches"]
-)
-async def test_headers_are_fetched_only_for_blocks_with_events(provider, profiles):
-    provider.configure(**get_settings(profiles) | {"requests_per_second": None})
-    blocks = {event["block_number"] for event in provider.control.list_events(to_block=1_500)}
-    async with provider.open_driver() as driver:
-        driver.check_digest(await driver.backfill(0, 1_500), 0, 1_500)
-    counters = provider.control.get("counters")
-    assert len(blocks) <= counters["calls_by_method"]["eth_getBlockByNumber"] < min(len(blocks) + 50, 1_000)
-    assert "no-batches" in profiles or counters["http_requests"] < len(blocks) / 2
-
-
-@pytest.mark.parametrize(
     "settings",
     [
         get_settings("pruned"),

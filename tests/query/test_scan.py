@@ -11,6 +11,7 @@ import pytest
 
 from chainfill.metastore.manifest import RecordKind, RemoveRecords
 from chainfill.model.logs import LogBatch
+from chainfill.query.errors import MissingTimestampsError
 from chainfill.query.filters import InvalidFilterError, build_event_filter
 from chainfill.query.planning import merged_index, spans
 from chainfill.query.positions import ScanRange
@@ -518,7 +519,7 @@ async def test_time_bounds_are_refused_over_blocks_without_timestamps(tmp_path, 
     await chain.add_record(select_logs(entries, 50, 99), 50, 99)
     event_filter = build_event_filter(DEFINITION, from_time=1)
     assert await chain.read_logs(event_filter, ScanRange(50, 99)) == build_batch(select_logs(entries, 50, 99))
-    with pytest.raises(InvalidFilterError, match="without timestamps"):
+    with pytest.raises(MissingTimestampsError):
         await chain.read_logs(event_filter, ScanRange(0, 99))
 
 

@@ -20,7 +20,13 @@ from chainfill.query.bulk.frames import Buffer
 from chainfill.query.bulk.launcher import is_large_chain
 from chainfill.query.bulk.parallel_scan import ParallelScan
 from chainfill.query.bulk.tasks import Partition, ScanTask
-from chainfill.query.errors import InvalidRequestError, QueryError, ReorgError, UnavailableError
+from chainfill.query.errors import (
+    InvalidRequestError,
+    MissingTimestampsError,
+    QueryError,
+    ReorgError,
+    UnavailableError,
+)
 from chainfill.query.export.formats import CONTENT_TYPES, ExportFormat, create_format
 from chainfill.query.filters import EventFilter
 from chainfill.query.positions import Position, get_position
@@ -80,15 +86,23 @@ class _Export:
         self._selection = selection
         self._format = output_format
         self._range_request = range_request
+        self._timestamp_deadline = range_request.deadline
         self._last_sent: tuple[PinnedRange, Position] | None = None
 
     async def send_events(self, pinned: PinnedRange) -> None:
         """Send the range. After a reorg above the last sent event, continue on the new branch."""
         config_version = pinned.snapshot.definition.version
         while pinned.snapshot.definition.version == config_version:
-            with contextlib.suppress(ReorgError):
+            try:
                 if await self._send_range(pinned):
                     return
+            except MissingTimestampsError:
+                if not await self._chain.reader.wait_for_timestamps(
+                    pinned.snapshot, self._timestamp_deadline
+                ):
+                    raise
+            except ReorgError:
+                pass
             range_request = dataclasses.replace(self._range_request, start_time=time.monotonic())
             if self._last_sent is not None:
                 sent_range, position = self._last_sent
@@ -148,6 +162,8 @@ class _Export:
             await self.response.prepare(self._request)
             await self.response.write(self._format.prefix)
         await _write_without_copy(self._request, data)
+        # A response that has begun can no longer be refused, so it goes on while timestamps arrive.
+        self._timestamp_deadline = time.monotonic() + max(self._range_request.timeout, WRITE_TIMEOUT_SECONDS)
 
 
 async def _write_without_copy(request: web.Request, data: Buffer) -> None:

@@ -112,7 +112,9 @@ class LiveFeed:
         event_filter = build_event_filter(snapshot.definition)
         async with self._reader.guard_reads():
             return SharedRead(
-                *await self._scanner.read_page(snapshot, event_filter, scan_range, MAX_SHARED_ROWS)
+                *await self._scanner.read_page(
+                    snapshot, event_filter, scan_range, MAX_SHARED_ROWS, allows_short_page=True
+                )
             )
 
     async def read_shared(self, snapshot: Snapshot, scan_range: ScanRange) -> SharedRead:

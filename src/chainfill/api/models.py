@@ -23,6 +23,7 @@ class ChainStatus(Struct):
     stall_reason: str | None
     head_block: int | None
     discovery_frontier: int | None
+    timestamp_frontier: int | None
     watermark: int | None
     watermark_hash: str | None
     finalized_block: int | None

@@ -143,6 +143,9 @@ def _build_chain_status(
         stall_reason=stall_reason,
         head_block=state.head_report.head_block if state.head_report else None,
         discovery_frontier=snapshot.discovery_frontier if snapshot else None,
+        timestamp_frontier=state.timestamps.get_frontier(watermark)
+        if snapshot and snapshot.definition.block_timestamps
+        else None,
         watermark=watermark,
         watermark_hash=f"0x{watermark_hash.hex()}" if watermark_hash else None,
         finalized_block=state.get_finalized_block(watermark),

@@ -18,6 +18,7 @@ from chainfill.coordinator.maintenance.replication.driver import maintain_copies
 from chainfill.coordinator.maintenance.scrubbing import Scrubber
 from chainfill.coordinator.scheduling.scheduler import ProviderLimits, Scheduler
 from chainfill.coordinator.scheduling.throughput import ThroughputMeter, estimate_remaining_calls
+from chainfill.coordinator.timestamps.driver import TimestampDriver
 from chainfill.metastore.election import Leadership
 from chainfill.metastore.manifest import (
     REORG_REASON,
@@ -30,12 +31,15 @@ from chainfill.metastore.manifest import (
 from chainfill.metastore.operations import (
     ActivateConfig,
     Append,
+    AppendTimestamps,
+    CompactTimestamps,
     InvalidateSources,
     Operation,
     Prune,
     Reorg,
 )
 from chainfill.metastore.progress import ChainProgress
+from chainfill.metastore.repair_requests import RepairRequest
 from chainfill.metastore.replica import ChainReplica
 from chainfill.model.config.model import ChainConfig
 from chainfill.protocol import CommitRequest, LateChild, Task
@@ -97,6 +101,14 @@ class ChainLeader:
         self.repairs = RepairDriver(
             self.state, self.scheduler, self.committer, blobs, fetcher, self._fetch_block_hash
         )
+        self._timestamps = TimestampDriver(
+            replica,
+            self.committer,
+            self._client,
+            blobs,
+            self._head.network_guard.call_when_verified,
+            self._has_backlog,
+        )
         self._backfill_time = self._merge_time = time.monotonic()
         self._failure_time = self._stall_log_time = float("-inf")
         self._throughput = ThroughputMeter()
@@ -113,6 +125,7 @@ class ChainLeader:
             group.create_task(self.committer.run())
             group.create_task(self._head.run())
             group.create_task(self.repairs.run())
+            group.create_task(self._timestamps.run())
             group.create_task(self.collector.run())
             group.create_task(self._scrubber.run())
             group.create_task(
@@ -125,6 +138,13 @@ class ChainLeader:
                 if self.state.pending_definition is not None:
                     await self.committer.commit_operation(ActivateConfig(time.time()))
                 await asyncio.sleep(MAINTENANCE_SECONDS)
+
+    async def update_repair(self, request: RepairRequest) -> bool:
+        """Start the repair if it is new. Return whether it is complete."""
+        is_complete = self._timestamps.update_repair(request) and await self.repairs.update_request(request)
+        if is_complete:
+            self._timestamps.finish_repair(request)
+        return is_complete
 
     def lease_task(self, max_waiting_bytes: int) -> Task | None:
         if (
@@ -231,7 +251,7 @@ class ChainLeader:
                 case Append(record) if record.kind is RecordKind.EVENTS:
                     self._event_count += record.row_count
                     continue
-                case ReportHead():
+                case ReportHead() | AppendTimestamps() | CompactTimestamps():
                     continue
                 case Reorg(ancestor=ancestor, reason=reason):
                     level = logging.INFO if reason == REORG_REASON else logging.ERROR

@@ -129,7 +129,7 @@ class Term:
         chain_keys = {chain.definition.key for chain in self._chains.values()}
         for request in await list_repair_requests(self._store):
             if request.chain_key not in chain_keys or (
-                request.chain_key == leader.key and await leader.repairs.update_request(request)
+                request.chain_key == leader.key and await leader.update_repair(request)
             ):
                 await delete_repair_request(self._store, request)
 

@@ -29,6 +29,7 @@ from chainfill.metastore.manifest import (
     ActivateDefinition,
     AddCheckpoint,
     AddRecord,
+    AddTimestamps,
     AppendBlocks,
     BlockId,
     Change,
@@ -36,6 +37,7 @@ from chainfill.metastore.manifest import (
     DeactivateDefinitions,
     DiscardFetches,
     DiscardSources,
+    DiscardTimestamps,
     FinalityMode,
     InlineBlob,
     ManifestEntry,
@@ -47,8 +49,10 @@ from chainfill.metastore.manifest import (
     RecordKind,
     RemoveRecords,
     ReportHead,
+    RequireTimestamps,
     ResetChildren,
     Rollback,
+    SaveTimestampPage,
     SetBase,
     SetEndBlock,
     SetFinalized,
@@ -59,6 +63,7 @@ from chainfill.metastore.manifest import (
 )
 from chainfill.metastore.object_catalog import ObjectCatalog, ObjectHistory
 from chainfill.metastore.snapshot import PartitionKey, RollbackEntry, Snapshot, find_ancestor, find_records
+from chainfill.metastore.timestamps import TimestampTimeline
 from chainfill.model.config.fingerprints import MatchRule
 from chainfill.model.config.model import MAX_BLOCK, ChainDefinition
 from chainfill.model.config.parts import divide_sources
@@ -93,6 +98,7 @@ class _Checkpoint(Struct):
     """None in format 1."""
     previous_definitions: dict[str, ChainDefinition] = field(default_factory=dict)
     object_history: ObjectHistory = field(default_factory=ObjectHistory)
+    timestamps: TimestampTimeline = field(default_factory=TimestampTimeline)
 
 
 class ChainState:
@@ -105,6 +111,7 @@ class ChainState:
         self.previous_definitions: dict[str, ChainDefinition] = {}
         """The last ones that answered queries, by version. Cursors name them."""
         self.feed = ChangeFeed()
+        self.timestamps = TimestampTimeline()
         self.match_rules: dict[str, MatchRule] = {}
         """By fingerprint, for the parts in use and for earlier ones that still have records."""
         self.header_chain = HeaderChain()
@@ -258,6 +265,7 @@ class ChainState:
             discovery_frontier=self._get_prefix_end(definition, [RecordKind.CHILDREN]),
             branch_epoch=self.branch_epoch,
             rollbacks=self.rollbacks,
+            timestamps=self.timestamps,
             feed_position=FeedPosition(self.feed.epoch, self.finalized_block, self.feed.rewrites),
             partitions={key: tuple(self.partitions[key]) for key in keys},
             row_counts={key: dict(self._row_counts[key]) for key in keys},
@@ -301,6 +309,8 @@ class ChainState:
                 self.end_block = block
             case SetFinalized(block_number, mode):
                 self.finalized_block, self.finality_mode = block_number, max(mode, self.finality_mode)
+            case RequireTimestamps() | AddTimestamps() | SaveTimestampPage() | DiscardTimestamps():
+                self._set_timestamps(self.timestamps.apply_mutation(mutation))
             case PublishChanges(changes):
                 self.feed = self.feed.append_changes(changes, self.finalized_block)
             case MarkRestored(min_epoch):
@@ -337,6 +347,15 @@ class ChainState:
                 self.objects.history.placements.update(disk_ids)
             case SetObjectNamespace(namespace, unix_time, is_store_exclusive):
                 self.objects.set_namespace(namespace, unix_time, is_store_exclusive)
+
+    def _set_timestamps(self, timeline: TimestampTimeline) -> None:
+        if timeline.pages is not self.timestamps.pages:
+            old_pages, new_pages = set(self.timestamps.pages), set(timeline.pages)
+            for page in new_pages - old_pages:
+                self.objects.add_references(page)
+            for page in old_pages - new_pages:
+                self.objects.remove_references(page)
+        self.timestamps = timeline
 
     def _list_unsaved_rows(self) -> list[Change]:
         changes = []
@@ -421,6 +440,7 @@ class ChainState:
                 if record.has_block_counts and record.first_block <= ancestor and rollback.ancestor_hash:
                     self._add_record(record.clip_blocks(BlockId(ancestor, rollback.ancestor_hash)))
         if rollback.ancestor_hash is not None:
+            self._set_timestamps(self.timestamps.truncate(ancestor))
             self.header_chain.roll_back(BlockId(ancestor, rollback.ancestor_hash))
             assert self.backfill_end_block is not None and self.finalized_block is not None
             self.backfill_end_block = min(self.backfill_end_block, ancestor)
@@ -462,6 +482,8 @@ class ChainState:
         state.feed = fields.feed or convert_rollbacks(fields.rollbacks)
         for record in records:
             state._add_record(record)
+        for page in state.timestamps.pages:
+            state.objects.add_references(page)
         return state
 
 

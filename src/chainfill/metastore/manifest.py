@@ -67,7 +67,7 @@ class ManifestEntry(Struct, frozen=True, array_like=True, gc=False):
     """`row_counts` is per block, so a rollback can clip the record instead of dropping it."""
     first_timestamp: int = 0
     last_timestamp: int = 0
-    """Bounds of the rows' timestamps; 0 without rows or timestamps."""
+    """Bounds of the rows' timestamps. The first is 0 if there is no row, or any row has no timestamp."""
     content_digest: int = 0
     """Of the rows of `logs`, whatever their encoding. 0 if unknown."""
     void_row_count: int = 0
@@ -101,6 +101,10 @@ class ManifestEntry(Struct, frozen=True, array_like=True, gc=False):
     def count_source_rows(self, fingerprint: str) -> int:
         bit = self.sources.index(fingerprint)
         return sum(entry.count for entry in self.row_counts if entry.source_mask >> bit & 1)
+
+    @property
+    def lacks_timestamps(self) -> bool:
+        return bool(self.row_counts) and not self.first_timestamp
 
     @property
     def row_count(self) -> int:
@@ -295,6 +299,48 @@ class DeactivateDefinitions(Struct, frozen=True, array_like=True, tag=32):
     """The config no longer has the chain, so none of its sources is in use."""
 
 
+class TimestampPage(Struct, frozen=True, array_like=True, gc=False):
+    first_block: int
+    last_block: int
+    """Timestamps of later blocks in `blob` are void."""
+    blob: Blob
+    """`BlockTimestamps.to_bytes()`."""
+    min_timestamp: int
+    max_timestamp: int
+    is_ordered: bool
+
+    @property
+    def object_blobs(self) -> list[ObjectBlob]:
+        return [self.blob] if isinstance(self.blob, ObjectBlob) else []
+
+
+class RequireTimestamps(Struct, frozen=True, array_like=True, tag=40):
+    """Rows of these block ranges were stored without timestamps."""
+
+    ranges: tuple[tuple[int, int], ...]
+
+
+class AddTimestamps(Struct, frozen=True, array_like=True, tag=41):
+    data: bytes
+    """`BlockTimestamps.to_bytes()`."""
+    first_derived_block: int = MAX_BLOCK
+
+
+class SaveTimestampPage(Struct, frozen=True, array_like=True, tag=42):
+    page: TimestampPage | None
+    """Replaces all timestamps of its blocks."""
+    completed_range: tuple[int, int] | None
+    """Every row of these blocks now has its timestamp."""
+
+
+class DiscardTimestamps(Struct, frozen=True, array_like=True, tag=43):
+    first_block: int
+    last_block: int
+    drops_rule: bool
+
+
+TimestampMutation = RequireTimestamps | AddTimestamps | SaveTimestampPage | DiscardTimestamps
+
 Mutation = (
     AddRecord
     | DeactivateDefinitions
@@ -319,4 +365,5 @@ Mutation = (
     | CountEvents
     | PublishChanges
     | MarkRestored
+    | TimestampMutation
 )

@@ -11,7 +11,9 @@ MAX_SNAPSHOT_AGE_SECONDS = 3600.0
 """An object outlives its record by at least this long, so a reader may use one snapshot for as long."""
 
 # The suffix is that of a temporary file, which a crash of its writer leaves behind.
-_KEY_PATTERN = re.compile(r"([^/]+)/([0-9]{1,18})/[\w-]+\.(?:parquet|children)(?:\.[0-9a-f]{8}\.tmp)?")
+_KEY_PATTERN = re.compile(
+    r"([^/]+)/([0-9]{1,18})/[\w-]+\.(?:parquet|children|timestamps)(?:\.[0-9a-f]{8}\.tmp)?"
+)
 
 
 class ObjectKey(NamedTuple):

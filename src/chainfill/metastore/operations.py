@@ -11,11 +11,13 @@ from msgspec import Struct
 
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.config_changes import find_config_changes
+from chainfill.metastore.coverage import BlockSet
 from chainfill.metastore.manifest import (
     PRUNE_REASON,
     ActivateDefinition,
     AddCheckpoint,
     AddRecord,
+    AddTimestamps,
     AppendBlocks,
     BlockId,
     Change,
@@ -23,6 +25,7 @@ from chainfill.metastore.manifest import (
     DeactivateDefinitions,
     DiscardFetches,
     DiscardSources,
+    DiscardTimestamps,
     FinalityMode,
     ManifestEntry,
     Mutation,
@@ -32,8 +35,10 @@ from chainfill.metastore.manifest import (
     RecordKind,
     RemoveRecords,
     ReportHead,
+    RequireTimestamps,
     ResetChildren,
     Rollback,
+    SaveTimestampPage,
     SetBase,
     SetEndBlock,
     SetFinalized,
@@ -41,7 +46,10 @@ from chainfill.metastore.manifest import (
     SetPlacements,
     SetReplicationFactor,
     SetStallReason,
+    TimestampPage,
 )
+from chainfill.metastore.timestamps import PAGE_BLOCK_COUNT, TimestampTimeline
+from chainfill.model.block_timestamps import BlockTimestamps
 from chainfill.model.config.model import MAX_BLOCK
 
 
@@ -166,6 +174,40 @@ class Finalize:
     """None if the block follows from a depth."""
 
 
+@dataclass(frozen=True)
+class AppendTimestamps:
+    """Add timestamps that were fetched under these epochs."""
+
+    timestamps: BlockTimestamps
+    branch_epoch: int
+    fetch_epoch: int
+    is_derived: bool = False
+
+
+@dataclass(frozen=True)
+class CompactTimestamps:
+    """Move the timestamps of one page into its blob."""
+
+    source: TimestampTimeline
+    page: TimestampPage | None
+    completed_range: tuple[int, int] | None
+    record_ids: frozenset[str]
+    """The records whose rows in `completed_range` all have their timestamps in `page`."""
+
+
+@dataclass(frozen=True)
+class InvalidateTimestamps:
+    """Discard the timestamps of a block range, so that they are fetched again."""
+
+    first_block: int
+    last_block: int
+    are_wrong: bool = False
+    """False if they were only lost."""
+    drops_rule: bool = False
+
+
+TimestampOperation = AppendTimestamps | CompactTimestamps | InvalidateTimestamps
+
 Bookkeeping = (
     AppendBlocks
     | SetBase
@@ -184,7 +226,16 @@ Bookkeeping = (
 """Mutations that add, remove and relabel no row. Each is its own operation."""
 
 Operation = (
-    Append | Compact | Repair | InvalidateSources | Prune | ActivateConfig | Reorg | Finalize | Bookkeeping
+    Append
+    | Compact
+    | Repair
+    | InvalidateSources
+    | Prune
+    | ActivateConfig
+    | Reorg
+    | Finalize
+    | TimestampOperation
+    | Bookkeeping
 )
 
 
@@ -200,6 +251,11 @@ def find_straddling_records(
     ]
 
 
+def list_untimed_records(state: ChainState, first_block: int, last_block: int) -> list[ManifestEntry]:
+    records = (record for kind in RecordKind for record in state.get_records(kind, first_block, last_block))
+    return [record for record in records if record.lacks_timestamps]
+
+
 def list_unclippable_records(state: ChainState, last_block: int) -> list[ManifestEntry]:
     """Return the records that go on after `last_block`, and don't tell their row counts through it."""
     records = (record for kind in RecordKind for record in state.get_records(kind, last_block, last_block))
@@ -209,8 +265,10 @@ def list_unclippable_records(state: ChainState, last_block: int) -> list[Manifes
 def build_mutations(state: ChainState, operation: Operation) -> list[Mutation]:
     """Return the stored form of `operation`, whose preconditions hold in `state`."""
     match operation:
-        case Append(record):
-            return [AddRecord(record)]
+        case Append(record, context):
+            return [AddRecord(record), *_require_timestamps(state, record, context)]
+        case AppendTimestamps() | CompactTimestamps() | InvalidateTimestamps():
+            return _build_timestamp_mutations(state, operation)
         case Compact(record, replaced_ids):
             return [RemoveRecords(replaced_ids), AddRecord(record)]
         case Repair():
@@ -243,7 +301,43 @@ def _build_repair_mutations(state: ChainState, repair: Repair) -> list[Mutation]
         mutations.append(AddRecord(remainder))
     if repair.difference.changes:
         mutations.append(PublishChanges(repair.difference.changes))
-    return mutations
+    return mutations + _require_timestamps(state, repair.record, repair.context)
+
+
+def _require_timestamps(state: ChainState, record: ManifestEntry, context: FetchContext) -> list[Mutation]:
+    if record.lacks_timestamps and any(
+        item.block_timestamps and item.version == context.definition_version for item in state.definitions
+    ):
+        return [RequireTimestamps(((record.first_block, record.last_block),))]
+    return []
+
+
+def _build_timestamp_mutations(state: ChainState, operation: TimestampOperation) -> list[Mutation]:
+    match operation:
+        case AppendTimestamps(timestamps, is_derived=is_derived):
+            return [
+                AddTimestamps(timestamps.to_bytes(), int(timestamps.blocks[0]) if is_derived else MAX_BLOCK)
+            ]
+        case CompactTimestamps(_, page, completed_range):
+            return [SaveTimestampPage(page, completed_range)]
+        case InvalidateTimestamps(first_block, last_block, are_wrong, drops_rule):
+            if drops_rule:
+                first_block = state.timestamps.first_derived_block
+                are_wrong = first_block < MAX_BLOCK
+            page_range = (
+                first_block - first_block % PAGE_BLOCK_COUNT,
+                min(last_block - last_block % PAGE_BLOCK_COUNT + PAGE_BLOCK_COUNT - 1, MAX_BLOCK),
+            )
+            pending = BlockSet(
+                (max(record.first_block, page_range[0]), min(record.last_block, page_range[1]))
+                for record in list_untimed_records(state, *page_range)
+            )
+            change = Change(ChangeReason.REPAIR, first_block - 1, last_block)
+            return [
+                DiscardTimestamps(*page_range, drops_rule),
+                RequireTimestamps(tuple(pending)),
+                *([PublishChanges((change,))] if are_wrong else []),
+            ]
 
 
 def _build_prune_mutations(state: ChainState, prune: Prune) -> list[Mutation]:

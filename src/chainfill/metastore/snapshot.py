@@ -16,6 +16,7 @@ from chainfill.metastore.manifest import (
     ManifestEntry,
     RecordKind,
 )
+from chainfill.metastore.timestamps import TimestampTimeline
 from chainfill.model.config.model import MAX_BLOCK, ChainDefinition, Source
 
 PartitionKey = tuple[RecordKind, tuple[str, ...]]
@@ -81,6 +82,7 @@ class Snapshot:
     branch_epoch: int
     rollbacks: tuple[RollbackEntry, ...]
     feed_position: FeedPosition
+    timestamps: TimestampTimeline
     partitions: Mapping[PartitionKey, tuple[ManifestEntry, ...]]
     """Only partitions that cover a source of `definition`."""
     row_counts: Mapping[PartitionKey, Mapping[int, int]]

@@ -43,6 +43,7 @@ async def narrow_change(
 
 def _restrict_filter(event_filter: EventFilter, change: Change) -> EventFilter:
     """Return a filter for the rows of `event_filter` that `change` describes. The two must intersect."""
+    event_filter = replace(event_filter, from_time=None, to_time=None, needs_timestamps=False)
     if change.sources is not None:
         sources = enumerate(event_filter.definition.sources)
         mask = sum(1 << index for index, source in sources if source.fingerprint in change.sources)

@@ -37,6 +37,7 @@ from chainfill.query.filters import (
 from chainfill.query.positions import Position, ScanRange, get_block_end, get_block_start, get_position
 from chainfill.query.scan.row_filter import match_logs
 from chainfill.query.scan.scanner import Scanner
+from chainfill.query.scan.timestamps import count_timed_rows, create_missing_error
 from chainfill.storage.child_index import ChildIndex
 
 MAX_SCANS_PER_PAGE = 4
@@ -111,7 +112,12 @@ def build_child_filter(
             (rule.event, list_argument_values(rule.event, ArgumentTest(rule.path, "eq", tuple(addresses))))
             for rule in rules
         )
-    log_filter = replace(log_filter, source_mask=source_mask, clauses=(*clauses, *log_filter.clauses))
+    log_filter = replace(
+        log_filter,
+        source_mask=source_mask,
+        clauses=(*clauses, *log_filter.clauses),
+        needs_timestamps=log_filter.has_time_bounds,
+    )
     return ChildFilter(log_filter, tests, address_set)
 
 
@@ -168,8 +174,10 @@ class ChildLister:
         scan_range: ScanRange,
         limit: int,
         index: ChildIndex,
+        *,
+        allows_short_page: bool = False,
     ) -> ChildPage:
-        """Return up to `limit` children, ordered by their first creation logs."""
+        """Return up to `limit` children, ordered by their first creation logs. See `Scanner.read_page`."""
         matcher = await self._get_matcher(snapshot, scan_range.last_block, index)
         descending, after = scan_range.descending, scan_range.after
         get_block_entry, get_block_exit = (get_block_start, get_block_end)[:: -1 if descending else 1]
@@ -186,6 +194,7 @@ class ChildLister:
                 scan_range._replace(after=resume),
                 max(2 * missing_count, 1000) if pages else limit + 1,
                 RecordKind.CHILDREN,
+                allows_short_page=allows_short_page,
             )
             blocks = np.unique(candidates.block_number)
             if resume is not None:
@@ -204,10 +213,15 @@ class ChildLister:
                 pages.append((logs.take(creations["row"]), creations))
                 missing_count -= len(creations)
                 free_bytes -= len(pages[-1][0].data)
-            if resume is None or missing_count == 0 or free_bytes <= 0:
+            if resume is None or missing_count == 0 or free_bytes <= 0 or allows_short_page:
                 break
         creations = np.concatenate([np.empty(0, _CREATION), *(creations for _, creations in pages)])
         logs = LogBatch.concatenate([logs for logs, _ in pages])
+        if (count := count_timed_rows(logs)) < len(logs):
+            if not (count and allows_short_page):
+                raise create_missing_error(snapshot, child_filter.log_filter, logs)
+            logs, creations = logs.slice(0, count), creations[:count]
+            resume = get_position(logs, count - 1)._replace(ordinal=int(creations["ordinal"][-1]))
         logs = replace(logs, source_mask=np.uint64(1) << creations["parent"].astype(np.uint64))
         return ChildPage(logs, _get_addresses(creations), creations["source"].copy(), resume)
 

@@ -3,6 +3,7 @@
 from typing import ClassVar
 
 from chainfill.metastore.manifest import Change
+from chainfill.metastore.timestamp_requests import TimestampRequest
 from chainfill.runtime.errors import ChainfillError
 
 
@@ -48,6 +49,21 @@ class IncompleteRangeError(QueryError):
 
     code = "incomplete_range"
     http_status = 503
+
+
+class MissingTimestampsError(IncompleteRangeError):
+    """The response needs timestamps above the timestamp frontier."""
+
+    def __init__(self, request: TimestampRequest, watermark: int | None) -> None:
+        super().__init__(
+            f"The timestamp of block {request.blocks[0]} is not fetched yet. Retry, raise timeout, "
+            "or set to_block to the status's timestamp_frontier.",
+            watermark=watermark,
+        )
+        self.request = request
+
+    def __reduce__(self) -> tuple[object, ...]:
+        return type(self), (self.request, self.details["watermark"])
 
 
 class StaleHeadError(QueryError):

@@ -73,6 +73,8 @@ class EventFilter:
     to_time: int | None = None
     clauses: tuple[Clause, ...] = ()
     """Every matching row satisfies each of them. The most selective comes first."""
+    needs_timestamps: bool = True
+    """If false, a row that was stored without a timestamp keeps its 0. Not for time bounds."""
 
     @property
     def has_time_bounds(self) -> bool:

@@ -23,6 +23,7 @@ from chainfill.metastore.manifest import ReportHead
 from chainfill.metastore.replica import MAX_REPORT_AGE_SECONDS, ChainReplica
 from chainfill.metastore.snapshot import Snapshot
 from chainfill.metastore.store import MetadataUnavailableError
+from chainfill.metastore.timestamp_requests import TimestampRequest, submit_timestamp_request
 from chainfill.model.config.model import MAX_BLOCK, ChainDefinition
 from chainfill.query.changed_rows import narrow_change
 from chainfill.query.cursor_checks import (
@@ -34,6 +35,7 @@ from chainfill.query.cursor_checks import (
 from chainfill.query.cursors import Cursor, encode_cursor
 from chainfill.query.errors import (
     IncompleteRangeError,
+    MissingTimestampsError,
     QueryError,
     ReorgError,
     StaleHeadError,
@@ -48,6 +50,10 @@ from chainfill.storage import CorruptObjectError, MissingObjectError, ObjectStor
 DEFAULT_TIMEOUT_SECONDS = 2.0
 MAX_READ_ATTEMPTS = 3
 """A read that a rollback overtakes starts again on the new branch."""
+TIMESTAMP_WAIT_SHARE = 0.7
+"""Of its timeout, after which a page ends at the first missing timestamp."""
+TIMESTAMP_RETRY_SECONDS = 0.2
+TIMESTAMP_REQUEST_INTERVAL_SECONDS = 1.0
 LIVE_STALL_SECONDS = 12.0
 BACKFILL_STALL_SECONDS = 30.0
 """A chain without a head report for this long is stalled. Reports are rarer during a backfill."""
@@ -86,6 +92,8 @@ class PinnedRange:
     snapshot: Snapshot
     scan_range: ScanRange
     selection: Selection[Any]
+    is_overdue: bool = False
+    """The timeout is near, so a response should do without the timestamps that are still missing."""
 
     @property
     def last_block(self) -> int:
@@ -128,6 +136,8 @@ class ChainReader:
         self._report_time = time.monotonic()
         self._live_time = float("-inf")
         self._was_ready = False
+        self._requested_blocks: set[tuple[int, int | None, int | None]] = set()
+        self._request_expiry_time = 0.0
 
     @property
     def has_current_config(self) -> bool:
@@ -385,11 +395,35 @@ class ChainReader:
         """Wait until `pinned` may be sent through `block_number`. The caller then sends without awaiting."""
         await self.wait_until_accepted(lambda: self.check_block(pinned, block_number), deadline)
 
+    async def request_timestamps(self, request: TimestampRequest) -> None:
+        if time.monotonic() > self._request_expiry_time:
+            self._requested_blocks.clear()
+            self._request_expiry_time = time.monotonic() + TIMESTAMP_REQUEST_INTERVAL_SECONDS
+        # The leader skips the blocks outside a request's time bounds, so those are part of the key.
+        keys = {(block, request.from_time, request.to_time) for block in request.blocks}
+        if not keys <= self._requested_blocks:
+            self._requested_blocks |= keys
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(TIMESTAMP_REQUEST_INTERVAL_SECONDS):
+                    await submit_timestamp_request(self.replica.store, self.replica.chain_key, request)
+
+    async def wait_for_timestamps(self, snapshot: Snapshot, deadline: float) -> bool:
+        """Wait briefly for more timestamps than `snapshot` has. Return False after `deadline`."""
+        if (remaining_seconds := deadline - time.monotonic()) <= 0:
+            return False
+        end_time = time.monotonic() + min(remaining_seconds, TIMESTAMP_RETRY_SECONDS)
+        while self.replica.state.timestamps is snapshot.timestamps and time.monotonic() < end_time:
+            await self.replica.wait_for_change(end_time - time.monotonic())
+        return True
+
     @contextlib.asynccontextmanager
     async def guard_reads(self) -> AsyncIterator[None]:
-        """Turn object store failures into query errors, and report damaged objects for repair."""
+        """Turn object store failures into query errors, and request repairs and missing timestamps."""
         try:
             yield
+        except MissingTimestampsError as error:
+            await self.request_timestamps(error.request)
+            raise
         except (MissingObjectError, CorruptObjectError) as error:
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(1.0):
@@ -397,6 +431,25 @@ class ChainReader:
             raise UnavailableError(f"{error} Its blocks will be fetched again.") from error
         except ObjectStoreError as error:
             raise UnavailableError("The object store cannot be reached.") from error
+
+    async def _read_with_timestamps(
+        self,
+        request: RangeRequest,
+        selection: Selection[FilterT],
+        read_range: Callable[[PinnedRange], Awaitable[ResultT]],
+    ) -> tuple[PinnedRange, ResultT]:
+        is_overdue = False
+        while True:
+            pinned = await self.pin(request, selection)
+            try:
+                async with self.guard_reads():
+                    return pinned, await read_range(
+                        replace(pinned, is_overdue=True) if is_overdue else pinned
+                    )
+            except MissingTimestampsError:
+                if not await self.wait_for_timestamps(pinned.snapshot, request.deadline) and is_overdue:
+                    raise
+            is_overdue = time.monotonic() >= request.start_time + TIMESTAMP_WAIT_SHARE * request.timeout
 
     async def read(
         self,
@@ -406,9 +459,7 @@ class ChainReader:
     ) -> ResultT:
         """Pin the range, read it, and return the result only if it may be sent now."""
         for _ in range(MAX_READ_ATTEMPTS):
-            pinned = await self.pin(request, selection)
-            async with self.guard_reads():
-                result = await read_range(pinned)
+            pinned, result = await self._read_with_timestamps(request, selection, read_range)
             with contextlib.suppress(ReorgError):
                 await self.confirm(pinned, pinned.last_block, request.deadline)
                 return result

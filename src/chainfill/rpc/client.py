@@ -106,14 +106,17 @@ class ChainClient:
     async def get_finalized_header(self, number: int) -> BlockHeader:
         return (await self.get_finalized_headers([number]))[0]
 
-    async def get_finalized_headers(self, numbers: Sequence[int]) -> list[BlockHeader]:
-        """`numbers` must be ascending."""
+    async def get_finalized_headers(
+        self, numbers: Sequence[int], priority: int | None = None
+    ) -> list[BlockHeader]:
+        """`numbers` must be ascending. The default `priority` is the first of them."""
         headers: dict[int, BlockHeader] = {}
         pending = list(numbers)
         avoided_endpoints = 0
         with StallTracker(self.report) as stall:
             while pending:
                 request = self.build_request(pending[0], pending[-1], len(pending), avoided_endpoints)
+                request.priority = request.priority if priority is None else priority
                 with await self.open_exchange(request) as exchange:
                     batch = pending[: exchange.permit.call_count]
                     timeout = min(

@@ -302,7 +302,7 @@ def resolve_profiles(
     return tuple(
         SimulatedChainSettings(
             name,
-            chain_id,
+            chain_fields.get("chain_id") or chain_id,
             convert_settings(_scale_fields(chain_fields, size), ChainSettings, "chain setting"),
             providers,
         )

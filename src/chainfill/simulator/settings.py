@@ -89,6 +89,8 @@ class ChainSettings(Struct, frozen=True, forbid_unknown_fields=True):
     """Blocks between creations near and above the initial head; 0 for no creations."""
     block_time: Duration = 2
     """Wall-clock seconds per new block; 0 leaves mining to the control API."""
+    chain_id: PositiveCount | None = None
+    """Replaces the profile's id. The indexer knows the timestamp rules of some ids."""
     timestamp_schedule: Literal["by_branch", "fixed", "slots", "irregular"] = "by_branch"
     """`by_branch` is `fixed`, but 1 s later on odd branches. `irregular` has exponential intervals."""
     slot_ms: Annotated[int, Meta(ge=1, le=20_000)] = 2_000

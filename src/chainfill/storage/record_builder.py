@@ -118,7 +118,8 @@ class RecordBuilder:
             self._children.append(children)
         if not len(logs):
             return
-        first_timestamp = self._timestamps[0] if self.row_count else int(logs.block_timestamp.min())
+        lowest = int(logs.block_timestamp.min())
+        first_timestamp = min(lowest, self._timestamps[0]) if self.row_count else lowest
         self._timestamps = (first_timestamp, max(self._timestamps[1], int(logs.block_timestamp.max())))
         self.row_count += len(logs)
         self._counter.add_rows(logs)

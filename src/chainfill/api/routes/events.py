@@ -68,7 +68,11 @@ async def get_events(request: web.Request) -> web.StreamResponse:
         renderer = chain.get_renderer(definition)
         async with context.admit_lookup(request[CLIENT]):
             logs, resume = await context.scanner.read_page(
-                pinned.snapshot, selection.get_filter(definition), pinned.scan_range, limit
+                pinned.snapshot,
+                selection.get_filter(definition),
+                pinned.scan_range,
+                limit,
+                allows_short_page=pinned.is_overdue,
             )
             events = await _render_events(renderer, logs, pinned.finalized_block)
         fields = _describe_page(query, pinned, resume)
@@ -109,7 +113,12 @@ async def get_children(request: web.Request) -> web.Response:
         renderer = chain.get_renderer(definition)
         async with context.admit_lookup(request[CLIENT]):
             page = await context.child_lister.read_page(
-                pinned.snapshot, selection.get_filter(definition), pinned.scan_range, limit, chain.children
+                pinned.snapshot,
+                selection.get_filter(definition),
+                pinned.scan_range,
+                limit,
+                chain.children,
+                allows_short_page=pinned.is_overdue,
             )
             children = await encode_in_slices(
                 len(page.logs), partial(_describe_children, renderer, pinned, page)

@@ -26,6 +26,7 @@ STATUS_GAUGES = {
     "watermark_block": ("watermark", "Block through which all events are saved."),
     "finalized_block": ("finalized_block", "Finalized part of the watermark."),
     "discovery_frontier_block": ("discovery_frontier", "Block through which all children are known."),
+    "timestamp_frontier_block": ("timestamp_frontier", "Every event through this block has its timestamp."),
     "events": ("event_count", "Events at or below the watermark."),
     "saved_events": ("saved_event_count", "Saved events, also those above the watermark."),
     "children": ("child_count", "Discovered child contracts."),

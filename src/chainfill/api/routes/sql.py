@@ -17,6 +17,7 @@ from chainfill.api.responses import create_json_response
 from chainfill.model.config.model import MAX_BLOCK, ChainDefinition
 from chainfill.query.errors import (
     InvalidRequestError,
+    MissingTimestampsError,
     ReorgError,
     StaleHeadError,
     UnavailableError,
@@ -135,12 +136,15 @@ class SqlService:
 
         return Selection(get_table_names, () if is_listing else {table.source for table in tables})
 
-    async def _read(
-        self, body: SqlRequest, selections: dict[Chain, Selection[list[str]]], reads_rows: bool, client: str
-    ) -> SqlResponse:
+    async def _pin_chains(
+        self,
+        body: SqlRequest,
+        selections: dict[Chain, Selection[list[str]]],
+        reads_rows: bool,
+        range_request: RangeRequest,
+    ) -> tuple[dict[Chain, PinnedRange], list[messages.ChainInput]]:
         pins: dict[Chain, PinnedRange] = {}
         inputs = []
-        range_request = RangeRequest(timeout=body.timeout)
         for chain, selection in selections.items():
             if not reads_rows:
                 snapshot = chain.reader.replica.state.get_snapshot(chain.reader.select_definition(selection))
@@ -156,7 +160,21 @@ class SqlService:
             inputs.append(
                 messages.ChainInput(snapshot, last_block, selection.get_filter(snapshot.definition))
             )
-        reply = await self._call_engine(list_query_messages(body.query, inputs), client)
+        return pins, inputs
+
+    async def _read(
+        self, body: SqlRequest, selections: dict[Chain, Selection[list[str]]], reads_rows: bool, client: str
+    ) -> SqlResponse:
+        range_request = RangeRequest(timeout=body.timeout)
+        while True:
+            pins, inputs = await self._pin_chains(body, selections, reads_rows, range_request)
+            reply = await self._call_engine(list_query_messages(body.query, inputs), client)
+            if not isinstance(reply, messages.MissingTimestamps):
+                break
+            chain = next(chain for chain in pins if chain.name == reply.chain)
+            await chain.reader.request_timestamps(reply.request)
+            if not await chain.reader.wait_for_timestamps(pins[chain].snapshot, range_request.deadline):
+                raise MissingTimestampsError(reply.request, pins[chain].snapshot.watermark)
         if isinstance(reply, messages.StoreFailure):
             async with next(chain for chain in pins if chain.name == reply.chain).reader.guard_reads():
                 raise MissingObjectError(reply.key) if reply.is_damaged else ObjectStoreError(reply.key, "")

@@ -108,7 +108,7 @@ class _Subscription:
             return shared.rendered[key], shared.resume
         async with self._context.admit_lookup(self._client), self._chain.reader.guard_reads():
             page = await self._context.scanner.read_page(
-                snapshot, event_filter, scan_range, HISTORY_PAGE_ROWS
+                snapshot, event_filter, scan_range, HISTORY_PAGE_ROWS, allows_short_page=True
             )
             return renderer.render_json(page.logs, pinned.finalized_block, b","), page.resume
 

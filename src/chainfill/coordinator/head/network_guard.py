@@ -45,6 +45,8 @@ class NetworkGuard:
         self._shared_blocks: dict[int, BlockId] = {}
         """By lagging endpoint, a block of the stored branch that it should have."""
         self._callbacks: deque[tuple[float, Callable[[], None]]] = deque()
+        self._urgent_time = -math.inf
+        """A commit waits for checks from this time on, and cannot wait for spare rate."""
         self._change = asyncio.Event()
 
     async def run(self) -> None:
@@ -55,10 +57,12 @@ class NetworkGuard:
                 await asyncio.sleep(MIN_INTERVAL_SECONDS)
                 self._publish_change()
 
-    def call_when_verified(self, callback: Callable[[], None]) -> None:
+    def call_when_verified(self, callback: Callable[[], None], is_urgent: bool = False) -> None:
         """Call `callback` once all earlier responses are known to be from the stored branch, or discarded."""
         self._callbacks.append((time.monotonic(), callback))
-        if len(self._callbacks) == 1:
+        if is_urgent:
+            self._urgent_time = self._callbacks[-1][0]
+        if is_urgent or len(self._callbacks) == 1:
             self._publish_change()
 
     def request_check(self, endpoint_index: int) -> None:
@@ -95,6 +99,7 @@ class NetworkGuard:
         while True:
             call_count = self._permits.describe_endpoints(self._name)[endpoint_index].call_count
             has_spare_rate, now = not self._permits.get_waiting_count(self._name), time.monotonic()
+            has_spare_rate |= network.endpoints[endpoint_index].verified_time < self._urgent_time
             if self._state.tip and network.is_check_due(endpoint_index, call_count, has_spare_rate, now):
                 network.record_start(endpoint_index, call_count, now)
                 await self._check_endpoint(endpoint_index)

@@ -14,16 +14,19 @@ from chainfill.metastore.manifest import SetPlacements
 from chainfill.metastore.operations import (
     ActivateConfig,
     Append,
+    AppendTimestamps,
     Bookkeeping,
     Compact,
+    CompactTimestamps,
     Finalize,
     InvalidateSources,
+    InvalidateTimestamps,
     Operation,
     Prune,
     Reorg,
     Repair,
 )
-from chainfill.metastore.preconditions import branch, placement, records, sources
+from chainfill.metastore.preconditions import branch, placement, records, sources, timestamps
 from chainfill.metastore.preconditions.pending_entry import PendingEntry, Rejection
 
 __all__ = ["PendingEntry", "Rejection", "add_operation", "build_entry"]
@@ -77,6 +80,12 @@ def _check_operation(entry: PendingEntry, operation: Operation) -> Rejection | N
             )
         case SetPlacements():
             return placement.check_placements(entry.state.objects, operation)
+        case AppendTimestamps():
+            return timestamps.check_append(entry, operation)
+        case CompactTimestamps():
+            return timestamps.check_compact(entry, operation)
+        case InvalidateTimestamps():
+            return None  # It removes no row, and queries wait for the new timestamps.
         case Finalize():
             return branch.check_finalize(entry, operation)
     if not isinstance(operation, Bookkeeping):

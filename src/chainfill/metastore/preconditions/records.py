@@ -5,7 +5,7 @@ from collections.abc import Iterable
 from itertools import pairwise
 
 from chainfill.metastore.coverage import get_gate_mask, select_sources
-from chainfill.metastore.manifest import ManifestEntry, RecordKind
+from chainfill.metastore.manifest import ManifestEntry, ObjectBlob, RecordKind
 from chainfill.metastore.operations import Append, Compact, FetchContext, Repair
 from chainfill.metastore.preconditions.pending_entry import PendingEntry, Rejection
 from chainfill.metastore.preconditions.placement import check_majority
@@ -94,13 +94,14 @@ def check_overlap(entry: PendingEntry, record: ManifestEntry) -> Rejection | Non
 
 
 def check_objects(entry: PendingEntry, record: ManifestEntry) -> Rejection | None:
+    return next(filter(None, (check_object(entry, blob) for blob in record.object_blobs)), None)
+
+
+def check_object(entry: PendingEntry, blob: ObjectBlob) -> Rejection | None:
     """The garbage collector deletes unreferenced objects of older generations."""
-    for blob in record.object_blobs:
-        if not entry.state.objects.can_commit(blob.key):
-            return Rejection(f"object {blob.key} is too old to be committed")
-        if rejection := check_majority(entry.state.objects, blob):
-            return rejection
-    return None
+    if not entry.state.objects.can_commit(blob.key):
+        return Rejection(f"object {blob.key} is too old to be committed")
+    return check_majority(entry.state.objects, blob)
 
 
 def check_replaced_range(

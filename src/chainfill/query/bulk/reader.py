@@ -14,6 +14,7 @@ from chainfill.metastore.snapshot import Snapshot
 from chainfill.query.bulk.dispatcher import WorkerChannel
 from chainfill.query.bulk.frames import receive_frame, send_frame
 from chainfill.query.bulk.tasks import Partition, ScanTask
+from chainfill.query.errors import MissingTimestampsError
 from chainfill.query.positions import Position, get_position
 from chainfill.query.scan.scanner import Scanner
 from chainfill.runtime.errors import ChainfillError
@@ -41,16 +42,26 @@ class PartitionReader:
         batches = []
         byte_count = 0
         positions: tuple[Position, Position] | None = None
+        is_complete = False
+        try:
+            async with aclosing(
+                self._scanner.scan(task.snapshot, task.event_filter, task.scan_range)
+            ) as scan:
+                async for logs in scan:
+                    batches.append(encoder.convert_logs(logs, task.finalized_block))
+                    byte_count += batches[-1].nbytes
+                    first_position = positions[0] if positions else get_position(logs, 0)
+                    positions = first_position, get_position(logs, len(logs) - 1)
+                    if byte_count >= MAX_OVERSIZE_FACTOR * encoder.partition_bytes:
+                        break
+                else:
+                    is_complete = True
+        except MissingTimestampsError:
+            if positions is None:
+                raise
         remainder = None
-        async with aclosing(self._scanner.scan(task.snapshot, task.event_filter, task.scan_range)) as scan:
-            async for logs in scan:
-                batches.append(encoder.convert_logs(logs, task.finalized_block))
-                byte_count += batches[-1].nbytes
-                first_position = positions[0] if positions else get_position(logs, 0)
-                positions = first_position, get_position(logs, len(logs) - 1)
-                if byte_count >= MAX_OVERSIZE_FACTOR * encoder.partition_bytes:
-                    remainder = task.scan_range._replace(after=positions[1]).narrow_blocks()
-                    break
+        if positions is not None and not is_complete:
+            remainder = task.scan_range._replace(after=positions[1]).narrow_blocks()
         return Partition(encoder.serialize_batches(batches), positions, byte_count, remainder)
 
     def _refresh_index(self, snapshot: Snapshot) -> None:

@@ -74,7 +74,14 @@ def narrow_snapshot(snapshot: Snapshot, first_block: int, last_block: int) -> Sn
         if key[0] is RecordKind.EVENTS and (overlap := find_overlap(records, first_block, last_block))
     }
     definition = _remove_addresses(snapshot.definition)
-    return replace(snapshot, definition=definition, partitions=partitions, row_counts={}, rollbacks=())
+    return replace(
+        snapshot,
+        definition=definition,
+        partitions=partitions,
+        row_counts={},
+        rollbacks=(),
+        timestamps=snapshot.timestamps.slice_blocks(first_block, last_block),
+    )
 
 
 def _remove_addresses(definition: ChainDefinition) -> ChainDefinition:

@@ -77,5 +77,6 @@ class PartitionCatalog:
         return list(chain.from_iterable(span.records for span in self.spans))
 
     @cached_property
-    def untimed_records(self) -> list[ManifestEntry]:
-        return [record for record in self.records if not (record.first_timestamp and record.last_timestamp)]
+    def timed_records(self) -> list[ManifestEntry]:
+        """Those whose rows are all stored with their timestamps."""
+        return [record for record in self.records if record.first_timestamp]

@@ -4,7 +4,7 @@ import asyncio
 import math
 import time
 from bisect import bisect_left, bisect_right
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
 from operator import attrgetter
 
@@ -18,7 +18,7 @@ from chainfill.query.planning.catalog import PartitionCatalog, find_overlap
 from chainfill.query.planning.merged_index import MergedIndex
 from chainfill.query.planning.spans import Candidate, get_logs
 from chainfill.query.positions import Position, ScanRange, count_rows_through, get_block_end, get_block_start
-from chainfill.query.scan.row_filter import build_timestamp_error, filter_logs
+from chainfill.query.scan.row_filter import filter_logs
 from chainfill.query.scan.source_map import SourceMap
 from chainfill.storage.blob_store import gather_or_cancel
 from chainfill.storage.format.decoder import RowDecoder
@@ -37,6 +37,8 @@ READ_COST = 256
 
 NO_LOGS = LogBatch.empty()
 
+TimestampFiller = Callable[[LogBatch], Awaitable[LogBatch]]
+
 _get_first_timestamp = attrgetter("first_timestamp")
 
 
@@ -44,15 +46,13 @@ def _narrow_by_time(
     catalog: PartitionCatalog, event_filter: EventFilter, first_block: int, last_block: int
 ) -> tuple[int, int]:
     """Return the blocks of the records that can have rows within the filter's time bounds."""
-    if overlap := find_overlap(catalog.untimed_records, first_block, last_block):
-        raise build_timestamp_error(max(first_block, catalog.untimed_records[overlap[0]].first_block))
     # Only first timestamps are ordered: a clipped record keeps the last one of its abandoned rows.
-    records = catalog.records
+    records = catalog.timed_records
     if overlap := find_overlap(records, first_block, last_block):
         start, stop = overlap.start, overlap.stop
         if event_filter.from_time is not None:
             index = bisect_left(records, event_filter.from_time, start, stop, key=_get_first_timestamp)
-            first_block = max(first_block, records[max(index - 1, start)].first_block)
+            first_block = max(first_block, records[index - 1].first_block) if index > start else first_block
         if event_filter.to_time is not None:
             index = bisect_right(records, event_filter.to_time, start, stop, key=_get_first_timestamp)
             last_block = min(last_block, records[index].first_block - 1) if index < stop else last_block
@@ -68,7 +68,9 @@ class PartitionScan:
         sources: SourceMap,
         event_filter: EventFilter,
         scan_range: ScanRange,
+        fill_timestamps: TimestampFiller,
     ) -> None:
+        self._fill_timestamps = fill_timestamps
         self._reader = reader
         self._sources = sources
         self._filter = event_filter
@@ -126,7 +128,9 @@ class PartitionScan:
         else:
             self.progress = position if position < get_block_end(self._last_block) else None
         if decoder.row_count:
-            logs = filter_logs(self._sources.translate(decoder.take_batch()), self._filter)
+            logs = self._sources.translate(decoder.take_batch())
+            logs = await self._fill_timestamps(logs) if self._filter.needs_timestamps else logs
+            logs = filter_logs(logs, self._filter)
             self.logs = logs if self.logs is NO_LOGS else LogBatch.concatenate([self.logs, logs])
 
     async def _decode_rows(self, cost_limit: int) -> Position | None:

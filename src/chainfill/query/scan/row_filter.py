@@ -6,8 +6,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from chainfill.model import abi
+from chainfill.model.block_timestamps import UNKNOWN_TIMESTAMP
 from chainfill.model.logs import LogBatch
-from chainfill.query.filters import EventFilter, InvalidFilterError
+from chainfill.query.filters import EventFilter
 
 
 def _test_events(
@@ -41,10 +42,11 @@ def match_logs(logs: LogBatch, event_filter: EventFilter) -> NDArray[np.uint64]:
         is_match &= logs.topic_count > position
         if values:
             is_match &= values.contains(logs.topics[:, position])
-    if event_filter.has_time_bounds and not logs.block_timestamp.all():
-        raise build_timestamp_error(int(logs.block_number[logs.block_timestamp.argmin()]))
+    # A row without a timestamp passes, and the scanner then waits for it.
     if event_filter.from_time is not None:
-        is_match &= logs.block_timestamp >= event_filter.from_time
+        is_match &= (logs.block_timestamp >= event_filter.from_time) | (
+            logs.block_timestamp == UNKNOWN_TIMESTAMP
+        )
     if event_filter.to_time is not None:
         is_match &= logs.block_timestamp <= event_filter.to_time
     if event_filter.event_tests is not None and is_match.any():
@@ -58,9 +60,3 @@ def filter_logs(logs: LogBatch, event_filter: EventFilter) -> LogBatch:
     masks = match_logs(logs, event_filter)
     logs = replace(logs, source_mask=masks)
     return logs if masks.all() else logs.take(masks != 0)
-
-
-def build_timestamp_error(block_number: int) -> InvalidFilterError:
-    return InvalidFilterError(
-        f"from_time and to_time cannot be applied: block {block_number} was indexed without timestamps"
-    )

@@ -7,6 +7,7 @@ that all of them have passed, which joins the copies of a log that several parti
 import asyncio
 import logging
 from collections.abc import AsyncGenerator, Callable, Sequence
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -16,15 +17,17 @@ from chainfill.metastore.manifest import RecordKind
 from chainfill.metastore.snapshot import PartitionKey, Snapshot
 from chainfill.model.logs import LogBatch
 from chainfill.query.filters import EventFilter
-from chainfill.query.planning.catalog import PartitionCatalog
+from chainfill.query.planning.catalog import PartitionCatalog, find_overlap
 from chainfill.query.planning.merged_index import POLL_INTERVAL_SECONDS, MergedIndex
 from chainfill.query.planning.spans import InlineSpan
 from chainfill.query.positions import Position, ScanRange, get_position, reverse_logs
 from chainfill.query.scan.block_reads import read_blocks
 from chainfill.query.scan.partition_scan import NO_LOGS, READ_COST, PartitionScan
 from chainfill.query.scan.source_map import SourceMap
+from chainfill.query.scan.timestamps import count_timed_rows, create_missing_error, fill_timestamps
 from chainfill.storage import BlobStore
 from chainfill.storage.reader import SegmentReader
+from chainfill.storage.timestamp_reader import TimestampReader
 
 logger = logging.getLogger(__name__)
 
@@ -55,20 +58,9 @@ def build_sort_keys(logs: LogBatch) -> NDArray[np.bytes_]:
 
 
 class _MergedScan:
-    def __init__(
-        self,
-        reader: SegmentReader,
-        index: MergedIndex,
-        partitions: Sequence[RecordPartition],
-        event_filter: EventFilter,
-        scan_range: ScanRange,
-    ) -> None:
+    def __init__(self, scans: Sequence[PartitionScan], scan_range: ScanRange) -> None:
+        self._scans = scans
         self._range = scan_range
-        self._scans = [
-            PartitionScan(reader, index, *partition, event_filter, scan_range)
-            for partition in partitions
-            if partition.sources.source_mask & event_filter.source_mask
-        ]
 
     @property
     def cost(self) -> int:
@@ -105,6 +97,7 @@ class Scanner:
 
     def __init__(self, blobs: BlobStore) -> None:
         self._reader = SegmentReader(blobs)
+        self._timestamps = TimestampReader(blobs)
         self._indexes: dict[str, MergedIndex] = {}
         self._catalogs: dict[tuple[str, PartitionKey], PartitionCatalog] = {}
         self._source_maps: dict[tuple[tuple[str, str], PartitionKey], SourceMap] = {}
@@ -116,9 +109,15 @@ class Scanner:
         scan_range: ScanRange,
         limit: int,
         kind: RecordKind = RecordKind.EVENTS,
+        *,
+        allows_short_page: bool = False,
     ) -> Page:
-        """Return up to `limit` rows. A row's mask has the sources under which it passes the filter."""
-        scan = self._open_scan(snapshot, event_filter, scan_range, kind)
+        """Return up to `limit` rows. A row's mask has the sources under which it passes the filter.
+
+        If a row's timestamp is not fetched yet, raise `MissingTimestampsError`, or with `allows_short_page`
+        return the rows before it, if there are any.
+        """
+        scan = await self._open_scan(snapshot, event_filter, scan_range, kind)
         budget = PAGE_BUDGET + limit * (READ_COST + 1)
         batches: list[LogBatch] = []
         row_count = target_sum = data_size = 0
@@ -141,24 +140,31 @@ class Scanner:
         logs = LogBatch.concatenate(batches) if row_count else NO_LOGS
         if row_count > limit:
             resume = get_position(logs, limit - 1)
-        return Page(logs, resume)
+        if (count := count_timed_rows(logs)) == len(logs):
+            return Page(logs, resume)
+        if count and allows_short_page:
+            return Page(logs.slice(0, count), get_position(logs, count - 1))
+        raise create_missing_error(snapshot, event_filter, logs)
 
     async def scan(
         self, snapshot: Snapshot, event_filter: EventFilter, scan_range: ScanRange
     ) -> AsyncGenerator[LogBatch, None]:
-        """Yield the whole range in non-empty batches."""
-        scan = self._open_scan(snapshot, event_filter, scan_range, RecordKind.EVENTS)
+        """Yield the whole range in non-empty batches, until a row raises `MissingTimestampsError`."""
+        scan = await self._open_scan(snapshot, event_filter, scan_range, RecordKind.EVENTS)
         while scan.progress is not None:
             # The limit makes a sparse result flow before a whole batch has been found.
-            if len(logs := await scan.read_batch(BATCH_ROWS, scan.cost + PAGE_BUDGET)):
-                yield logs
+            logs = await scan.read_batch(BATCH_ROWS, scan.cost + PAGE_BUDGET)
+            if count := count_timed_rows(logs):
+                yield logs if count == len(logs) else logs.slice(0, count)
+            if count < len(logs):
+                raise create_missing_error(snapshot, event_filter, logs)
             await asyncio.sleep(0)
 
     async def read_blocks(self, snapshot: Snapshot, kind: RecordKind, blocks: NDArray[np.int64]) -> LogBatch:
         """Return all rows of the sorted, non-empty `blocks`, in ascending order."""
         partitions = self._get_partitions(snapshot, kind, int(blocks[0]), int(blocks[-1]))
         batches = [await read_blocks(self._reader, *partition, blocks) for partition in partitions]
-        return LogBatch.concatenate(batches).sort_unique()
+        return await fill_timestamps(self._timestamps, snapshot, LogBatch.concatenate(batches).sort_unique())
 
     async def index_inline_records(self, snapshot: Snapshot) -> None:
         """Do what the next lookup would otherwise do first: about 1 ms of work for each new record."""
@@ -192,7 +198,7 @@ class Scanner:
             self._indexes[chain_key].refresh()
         return self._indexes[chain_key]
 
-    def _open_scan(
+    async def _open_scan(
         self, snapshot: Snapshot, event_filter: EventFilter, scan_range: ScanRange, kind: RecordKind
     ) -> _MergedScan:
         if event_filter.definition.version != snapshot.definition.version:
@@ -202,7 +208,34 @@ class Scanner:
             )
         scan_range = scan_range.narrow_blocks()
         partitions = self._get_partitions(snapshot, kind, scan_range.first_block, scan_range.last_block)
-        return _MergedScan(self._reader, self.get_index(snapshot), partitions, event_filter, scan_range)
+        partitions = [item for item in partitions if item.sources.source_mask & event_filter.source_mask]
+        if event_filter.has_time_bounds:
+            scan_range = await self._narrow_by_timeline(snapshot, event_filter, scan_range, partitions)
+        index, fill = self.get_index(snapshot), partial(fill_timestamps, self._timestamps, snapshot)
+        scans = [
+            PartitionScan(self._reader, index, *item, event_filter, scan_range, fill) for item in partitions
+        ]
+        return _MergedScan(scans, scan_range)
+
+    async def _narrow_by_timeline(
+        self,
+        snapshot: Snapshot,
+        event_filter: EventFilter,
+        scan_range: ScanRange,
+        partitions: Sequence[RecordPartition],
+    ) -> ScanRange:
+        timeline, (first_block, last_block) = snapshot.timestamps, scan_range[:2]
+        # Without an order, the timeline says nothing about the rows that have their own timestamps.
+        if not timeline.is_ordered and any(
+            item.catalog.records[index].last_timestamp
+            for item in partitions
+            for index in find_overlap(item.catalog.records, first_block, last_block)
+        ):
+            return scan_range
+        lowest, highest = await self._timestamps.find_block_range(
+            timeline, event_filter.from_time, event_filter.to_time
+        )
+        return scan_range._replace(first_block=max(first_block, lowest), last_block=min(last_block, highest))
 
     def _get_partitions(
         self, snapshot: Snapshot, kind: RecordKind, first_block: int, last_block: int

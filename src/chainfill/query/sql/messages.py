@@ -4,6 +4,7 @@ from msgspec import Struct
 
 from chainfill.metastore.manifest import ManifestEntry
 from chainfill.metastore.snapshot import PartitionKey, Snapshot
+from chainfill.metastore.timestamp_requests import TimestampRequest
 
 MAX_CONCURRENT_QUERIES = 2
 """Per API process."""
@@ -67,5 +68,10 @@ class StoreFailure(Struct, tag=True):
     is_damaged: bool
 
 
+class MissingTimestamps(Struct, tag=True):
+    chain: str
+    request: TimestampRequest
+
+
 Request = ReferencesRequest | PartitionRecords | QueryRequest
-Reply = References | Result | QueryFailure | StoreFailure
+Reply = References | Result | QueryFailure | StoreFailure | MissingTimestamps

@@ -2,7 +2,7 @@
 
 import re
 from collections.abc import Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cached_property
 
 import pyarrow as pa
@@ -84,7 +84,9 @@ class TableDataset(pyarrow.dataset.Dataset):  # type: ignore[misc]
             raise ValueError(f"table {table.name} can only be described by this statement")
         columns = list(columns or table.column_names)
         lookup = plan_lookup(table, self._snapshot.definition, self._last_block, str(filter))
-        task = ScanTask(self._snapshot, *lookup, TableEncoder(table, columns, filter))
+        needs_timestamps = "block_timestamp" in columns or "block_timestamp" in str(filter)
+        event_filter = replace(lookup.event_filter, needs_timestamps=needs_timestamps)
+        task = ScanTask(self._snapshot, event_filter, lookup.scan_range, TableEncoder(table, columns, filter))
         return _TableScan(task, pa.schema(map(self._schema.field, columns)), self._group)
 
 

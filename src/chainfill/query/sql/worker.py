@@ -21,7 +21,7 @@ from chainfill.query.bulk.frames import receive_frame, send_frame
 from chainfill.query.bulk.launcher import count_readers
 from chainfill.query.bulk.parallel_scan import ReaderClient
 from chainfill.query.bulk.sockets import open_connection
-from chainfill.query.errors import InvalidRequestError, UnavailableError
+from chainfill.query.errors import InvalidRequestError, MissingTimestampsError, UnavailableError
 from chainfill.query.sql import messages
 from chainfill.query.sql.engine import QueryEngine
 from chainfill.query.sql.scan import ScanGroup, TableDataset
@@ -100,6 +100,8 @@ def _answer_request(
         if group.failure is None:
             return messages.QueryFailure(_format_error(error))
         chain_name, cause = group.failure
+        if isinstance(cause, MissingTimestampsError):
+            return messages.MissingTimestamps(chain_name, cause.request)
         if isinstance(cause, ObjectStoreError):
             logger.warning("A SQL query failed: %s", cause)
             is_damaged = isinstance(cause, MissingObjectError | CorruptObjectError)

@@ -19,7 +19,6 @@ from chainfill.ingest.sources.get_logs.planner import FetchHint, Planner
 from chainfill.ingest.sources.get_logs.plans import Group, Plan
 from chainfill.ingest.sources.get_logs.range_sizer import RangeSizer
 from chainfill.ingest.sources.get_logs.sentinel_events import SentinelEvents
-from chainfill.ingest.timestamps import add_timestamps
 from chainfill.model.logs import LogBatch
 from chainfill.model.matching import Matcher
 from chainfill.rpc.client import ChainClient
@@ -242,8 +241,6 @@ class RangeFetcher:
     async def _finish_range(self, logs: LogBatch, last_block: int) -> FetchedRange:
         first_block = self._next_block
         self._planner.meter.record_range(logs, last_block - first_block + 1)
-        if self._matcher.definition.block_timestamps:
-            logs = await add_timestamps(self._client, logs)
         self._next_block = last_block + 1
         self._range_count += 1
         if self._range_count < REPLAN_INTERVAL or self._range_count % REPLAN_INTERVAL == 0:

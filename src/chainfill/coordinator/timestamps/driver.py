@@ -1,0 +1,263 @@
+"""Fills a chain's timestamp timeline: first what queries wait for, then page by page behind the backfill."""
+
+import asyncio
+import contextlib
+import logging
+import random
+from collections.abc import AsyncIterator, Callable, Iterator
+from itertools import islice
+
+import numpy as np
+
+from chainfill.coordinator.committer import Committer
+from chainfill.coordinator.timestamps.fetcher import TimestampFetcher
+from chainfill.coordinator.timestamps.rules import choose_search_headers, get_slot_ms
+from chainfill.metastore.manifest import Blob, InlineBlob, ManifestEntry, ObjectBlob, TimestampPage
+from chainfill.metastore.object_keys import build_object_key
+from chainfill.metastore.operations import CompactTimestamps, InvalidateTimestamps, list_untimed_records
+from chainfill.metastore.repair_requests import RepairRequest
+from chainfill.metastore.replica import ChainReplica
+from chainfill.metastore.timestamp_requests import TimestampRequest, receive_timestamp_requests
+from chainfill.metastore.timestamps import PAGE_BLOCK_COUNT
+from chainfill.model.block_timestamps import UNKNOWN_TIMESTAMP, BlockTimestamps, Integers
+from chainfill.rpc.client import ChainClient
+from chainfill.storage import BlobStore, CorruptObjectError, MissingObjectError, ObjectStoreError
+from chainfill.storage.blob_store import gather_or_cancel
+from chainfill.storage.record_builder import create_id
+from chainfill.storage.timestamp_reader import TimestampReader, find_ordered_range, list_time_bounds
+
+logger = logging.getLogger(__name__)
+
+POLL_SECONDS = 0.1
+RETRY_SECONDS = 1.0
+REQUEST_SECONDS = 3.0
+"""How long a request is served. A query that still waits has repeated it by then."""
+MAX_CONCURRENT_REQUESTS = 64
+CONCURRENT_DERIVED_PAGES = 8
+"""Under a rule a page takes many round trips and few calls."""
+MAX_INLINE_PAGE_BYTES = 4 << 10
+MIN_DENSE_ROWS_PER_BLOCK = 0.125
+"""From this density on, deriving all blocks of a page costs less than reading which ones have rows."""
+MAX_RECENT_COUNT = 2 * PAGE_BLOCK_COUNT
+REPAIR_SAMPLE_COUNT = 256
+
+
+class TimestampDriver:
+    def __init__(
+        self,
+        replica: ChainReplica,
+        committer: Committer,
+        client: ChainClient,
+        blobs: BlobStore,
+        call_when_verified: Callable[[Callable[[], None], bool], None],
+        has_backlog: Callable[[], bool],
+    ) -> None:
+        self._replica = replica
+        self._state = replica.state
+        self._committer = committer
+        self._client = client
+        self._blobs = blobs
+        self._has_backlog = has_backlog
+        self._reader = TimestampReader(blobs)
+        self._fetcher = TimestampFetcher(replica.state, committer, client, self._reader, call_when_verified)
+        self._untimed_blocks: dict[str, Integers] = {}
+        """By record id, for the records of the current pages."""
+        self._read_lock = asyncio.Lock()
+        self._requested_blocks: set[int] = set()
+        self._requests: set[TimestampRequest] = set()
+        self._repairs: dict[RepairRequest, asyncio.Task[None]] = {}
+        self._tasks = asyncio.TaskGroup()
+        self._is_running = False
+
+    async def run(self) -> None:
+        async with self._tasks:
+            self._is_running = True
+            self._tasks.create_task(self._fetcher.run())
+            self._tasks.create_task(self._complete_pages())
+            self._tasks.create_task(self._limit_recent_timestamps())
+            async for request in receive_timestamp_requests(self._replica.store, self._replica.chain_key):
+                if request not in self._requests and len(self._requests) < MAX_CONCURRENT_REQUESTS:
+                    self._requests.add(request)
+                    self._tasks.create_task(self._serve_request(request))
+
+    def update_repair(self, request: RepairRequest) -> bool:
+        """Start the repair of the timestamps if it is new. Return whether it is complete."""
+        if request not in self._repairs and self._is_running:
+            self._repairs[request] = self._tasks.create_task(self._repair_timestamps(request))
+        timeline = self._state.timestamps
+        has_timestamps = timeline.pages or timeline.recent_data
+        return not has_timestamps or (request in self._repairs and self._repairs[request].done())
+
+    def finish_repair(self, request: RepairRequest) -> None:
+        self._repairs.pop(request, None)
+
+    @contextlib.asynccontextmanager
+    async def _guard_reads(self) -> AsyncIterator[None]:
+        """End the block at an object store failure, and report a damaged object for repair."""
+        try:
+            yield
+        except ObjectStoreError as error:
+            logger.warning("Cannot update the timestamps of chain %s: %s", self._replica.chain_key, error)
+            if isinstance(error, MissingObjectError | CorruptObjectError):
+                await self._replica.report_corrupt_object(error.key)
+            await asyncio.sleep(RETRY_SECONDS)
+
+    async def _serve_request(self, request: TimestampRequest) -> None:
+        blocks: list[int] = []
+        with contextlib.suppress(TimeoutError):
+            async with self._guard_reads():
+                first_block, last_block = await self._locate_times(request)
+                blocks = [
+                    block
+                    for block in request.blocks
+                    if first_block <= block <= last_block and block not in self._requested_blocks
+                ]
+                self._requested_blocks.update(blocks)
+                async with asyncio.timeout(REQUEST_SECONDS):
+                    await self._fetcher.resolve_blocks(np.array(blocks, np.int64), is_urgent=True)
+        self._requested_blocks.difference_update(blocks)
+        self._requests.remove(request)
+
+    async def _locate_times(self, request: TimestampRequest) -> tuple[int, int]:
+        """Search the pending blocks for the time bounds of `request`, and return the blocks between them."""
+        timeline, known = self._state.timestamps, BlockTimestamps()
+        if timeline.is_ordered and (pending := timeline.pending_ranges):
+            bounds = list_time_bounds(request.from_time, request.to_time)
+            known = known.merge(*[await self._reader.read_neighbors(timeline, bound) for bound in bounds])
+            while known.is_ordered:
+                probes = (
+                    choose_search_headers(known, bound, pending[0][0], pending[-1][1]) for bound in bounds
+                )
+                if not (blocks := sorted(set().union(*probes))):
+                    break
+                known = known.merge(await self._fetcher.fetch_headers(blocks, is_urgent=True))
+        return find_ordered_range(
+            known if known.is_ordered else BlockTimestamps(), request.from_time, request.to_time
+        )
+
+    def _iterate_pending_pages(self) -> Iterator[int]:
+        """Yield the first block of each page that has pending blocks."""
+        next_block = 0
+        for first_block, last_block in self._state.timestamps.pending_ranges:
+            next_block = max(next_block, first_block - first_block % PAGE_BLOCK_COUNT)
+            while next_block <= last_block:
+                yield next_block
+                next_block += PAGE_BLOCK_COUNT
+
+    async def _complete_pages(self) -> None:
+        while True:
+            page_count = CONCURRENT_DERIVED_PAGES if self._fetcher.eras else 1
+            page_starts = list(islice(self._iterate_pending_pages(), page_count))
+            if not page_starts or not self._client.chain.definition.block_timestamps or self._has_backlog():
+                self._untimed_blocks.clear()
+                await asyncio.sleep(POLL_SECONDS)
+                continue
+            cached = self._untimed_blocks.items()
+            self._untimed_blocks = {key: blocks for key, blocks in cached if (blocks >= page_starts[0]).any()}
+            async with self._guard_reads():
+                await gather_or_cancel(map(self._complete_page, page_starts))
+            if next(self._iterate_pending_pages(), None) == page_starts[0]:
+                await asyncio.sleep(POLL_SECONDS)
+
+    async def _complete_page(self, page_start: int) -> None:
+        page_range = page_start, page_start + PAGE_BLOCK_COUNT - 1
+        records = list_untimed_records(self._state, *page_range)
+        blocks = await self._list_needed_blocks(
+            records, page_start, min(page_range[1], self._state.backfill_end_block or 0)
+        )
+        await self._fetcher.resolve_blocks(blocks, is_urgent=False)
+        await self._fetcher.wait_for_commit()
+        await self._save_page(page_start, records, blocks)
+
+    async def _list_needed_blocks(
+        self, records: list[ManifestEntry], first_block: int, last_block: int
+    ) -> Integers:
+        """Return a superset of the blocks in the range in which a row of `records` has no timestamp."""
+        blocks = np.empty(0, np.int64)
+        has_slots = False
+        for record in records:
+            covered = np.arange(max(first_block, record.first_block), min(last_block, record.last_block) + 1)
+            density = record.row_count / (record.last_block + 1 - record.first_block)
+            is_dense = len(covered) and density >= MIN_DENSE_ROWS_PER_BLOCK
+            if is_dense and not has_slots and any(era.slot_ms for era in self._fetcher.eras):
+                header = await self._fetcher.fetch_headers(covered[:1].tolist(), is_urgent=False)
+                has_slots = get_slot_ms(self._fetcher.eras, int(header.timestamps[0])) > 0
+            if not (is_dense and has_slots):
+                covered = covered[np.isin(covered, await self._read_untimed_blocks(record))]
+            blocks = np.union1d(blocks, covered)
+        return blocks
+
+    async def _read_untimed_blocks(self, record: ManifestEntry) -> Integers:
+        assert record.logs is not None
+        async with self._read_lock:
+            if record.id not in self._untimed_blocks:
+                batches = self._blobs.read_logs(record.logs)
+                parts = [np.unique(logs.block_number[logs.block_timestamp == 0]) async for logs in batches]
+                self._untimed_blocks[record.id] = np.concatenate(parts)
+        return self._untimed_blocks[record.id]
+
+    async def _limit_recent_timestamps(self) -> None:
+        """Queries scatter timestamps over pages that may not be complete for hours."""
+        while True:
+            blocks = self._state.timestamps.recent.blocks
+            if len(blocks) > MAX_RECENT_COUNT:
+                indexes, counts = np.unique(blocks // PAGE_BLOCK_COUNT, return_counts=True)
+                async with self._guard_reads():
+                    await self._save_page(int(indexes[counts.argmax()]) * PAGE_BLOCK_COUNT)
+            await asyncio.sleep(POLL_SECONDS if len(blocks) > MAX_RECENT_COUNT else RETRY_SECONDS)
+
+    async def _save_page(
+        self,
+        page_start: int,
+        records: list[ManifestEntry] | None = None,
+        needed_blocks: Integers | None = None,
+    ) -> None:
+        """The page is complete if it has `needed_blocks`, which are those of `records`."""
+        timeline, page_range = self._state.timestamps, (page_start, page_start + PAGE_BLOCK_COUNT - 1)
+        content, page = await self._reader.read_range(timeline, *page_range), None
+        if len(content.blocks):
+            data = await asyncio.to_thread(content.to_bytes)
+            blob: Blob = InlineBlob(data)
+            if len(data) > MAX_INLINE_PAGE_BYTES:
+                objects = self._state.objects
+                key = build_object_key(objects.namespace, objects.generation, create_id(), "timestamps")
+                blob = await self._blobs.put_bytes(key, data)
+            bounds = int(content.timestamps.min()), int(content.timestamps.max())
+            page = TimestampPage(*page_range, blob, *bounds, content.is_ordered)
+        is_complete = needed_blocks is not None and UNKNOWN_TIMESTAMP not in content.get_timestamps(
+            needed_blocks
+        )
+        record_ids = frozenset(record.id for record in records or ())
+        await self._committer.commit_operation(
+            CompactTimestamps(timeline, page, page_range if is_complete else None, record_ids)
+        )
+
+    async def _repair_timestamps(self, request: RepairRequest) -> None:
+        """Discard a lost page. For an operator's repair, compare a sample of the range with its headers."""
+        timeline = self._state.timestamps
+        for page in timeline.pages:
+            if isinstance(page.blob, ObjectBlob) and page.blob.key == request.object_key:
+                await self._committer.commit_operation(
+                    InvalidateTimestamps(page.first_block, page.last_block)
+                )
+        first_block, last_block = (
+            request.first_block,
+            min(request.last_block, self._state.backfill_end_block or 0),
+        )
+        if not request.command_id or first_block > last_block:
+            return
+        async with self._guard_reads():
+            pages = timeline.get_pages(first_block, last_block)
+            contents = [
+                await self._reader.read_page(page)
+                for page in pages[:: len(pages) // CONCURRENT_DERIVED_PAGES + 1]
+            ]
+            stored = timeline.recent.merge(*contents).slice_blocks(first_block, last_block)
+            blocks = sorted(
+                random.sample(stored.blocks.tolist(), min(len(stored.blocks), REPAIR_SAMPLE_COUNT))
+            )
+            fetched = [header.timestamp for header in await self._client.get_finalized_headers(blocks)]
+            if fetched != stored.get_timestamps(np.array(blocks, np.int64)).tolist():
+                invalidation = InvalidateTimestamps(first_block, last_block, are_wrong=True)
+                await self._committer.commit_operation(invalidation)
+                await self._fetcher.drop_rule(f"blocks {first_block} to {last_block} had wrong timestamps")

@@ -1,0 +1,170 @@
+"""Fetches or derives timestamps, and commits them."""
+
+import asyncio
+import contextlib
+import logging
+from collections.abc import Callable, Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from chainfill.coordinator.committer import Committer
+from chainfill.coordinator.timestamps.rules import (
+    ERAS_BY_CHAIN_ID,
+    Era,
+    RuleViolationError,
+    choose_headers,
+    derive_timestamps,
+)
+from chainfill.metastore.chain_state import ChainState
+from chainfill.metastore.operations import AppendTimestamps, InvalidateTimestamps
+from chainfill.model.block_timestamps import UNKNOWN_TIMESTAMP, BlockTimestamps, Integers
+from chainfill.model.config.model import MAX_BLOCK
+from chainfill.rpc.client import ChainClient
+from chainfill.storage.blob_store import gather_or_cancel
+from chainfill.storage.timestamp_reader import TimestampReader
+
+logger = logging.getLogger(__name__)
+
+SAMPLE_COUNT = 4
+FIRST_SAMPLE_COUNT = 16
+"""Derived timestamps that are compared with their headers: in each derivation, and in a term's first."""
+COMMIT_INTERVAL_SECONDS = 2.0
+"""Unless a query or a page waits. Each commit costs a check of the network."""
+
+
+class _Batching(NamedTuple):
+    batch_size: int
+    concurrent_count: int
+
+
+_URGENT = _Batching(16, 64)
+_BACKGROUND = _Batching(16, 24)
+
+
+class TimestampFetcher:
+    """`is_urgent` means that a query waits, so the headers precede those of the backfill."""
+
+    def __init__(
+        self,
+        state: ChainState,
+        committer: Committer,
+        client: ChainClient,
+        reader: TimestampReader,
+        call_when_verified: Callable[[Callable[[], None], bool], None],
+    ) -> None:
+        self._state = state
+        self._committer = committer
+        self._client = client
+        self._reader = reader
+        self._call_when_verified = call_when_verified
+        self._uncommitted: list[AppendTimestamps] = []
+        self._is_awaited = asyncio.Event()
+        self._next_commit = asyncio.Event()
+        self._sample_count = FIRST_SAMPLE_COUNT
+        self._random = np.random.default_rng()
+
+    @property
+    def eras(self) -> Sequence[Era]:
+        chain_id = self._client.chain.definition.chain_id
+        return () if self._state.timestamps.is_rule_dropped else ERAS_BY_CHAIN_ID.get(chain_id, ())
+
+    async def run(self) -> None:
+        """Commit what has been fetched, once its endpoints are known to have served the stored branch."""
+        while True:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(COMMIT_INTERVAL_SECONDS):
+                    await self._is_awaited.wait()
+            self._is_awaited.clear()
+            appends, commit, self._next_commit = list(self._uncommitted), self._next_commit, asyncio.Event()
+            if appends:
+                is_verified = asyncio.Event()
+                self._call_when_verified(is_verified.set, True)
+                await is_verified.wait()
+                for append in _merge_appends(appends):
+                    await self._committer.commit_operation(append)
+                del self._uncommitted[: len(appends)]
+            commit.set()
+
+    async def wait_for_commit(self) -> None:
+        """Return when all that has been fetched is committed or rejected."""
+        if self._uncommitted:
+            self._is_awaited.set()
+            await self._next_commit.wait()
+
+    async def read_known(self, blocks: Integers) -> BlockTimestamps:
+        """Return those of the ascending `blocks` that are committed or about to be."""
+        uncommitted = BlockTimestamps().merge(*(item.timestamps for item in self._uncommitted))
+        committed = await self._reader.read_timestamps(self._state.timestamps, blocks)
+        timestamps = np.maximum(committed, uncommitted.get_timestamps(blocks))
+        return BlockTimestamps(*(column[timestamps != UNKNOWN_TIMESTAMP] for column in (blocks, timestamps)))
+
+    async def fetch_headers(self, blocks: Sequence[int], is_urgent: bool) -> BlockTimestamps:
+        """Fetch `blocks`, the first ones first."""
+        state = self._state
+        batch_size, concurrent_count = _URGENT if is_urgent else _BACKGROUND
+        slots = asyncio.Semaphore(concurrent_count)
+        # A priority is a block number. The backfill asks for none below the first pending block.
+        urgent_priority = min((first for first, _ in state.timestamps.pending_ranges[:1]), default=0)
+        background_priority = (state.backfill_end_block or 0) + _URGENT.concurrent_count
+
+        async def fetch_batch(start: int) -> BlockTimestamps:
+            priority = urgent_priority + start // batch_size if is_urgent else background_priority
+            async with slots:
+                epochs = state.branch_epoch, state.fetch_epoch
+                headers = await self._client.get_finalized_headers(
+                    sorted(blocks[start : start + batch_size]), priority
+                )
+            timestamps = BlockTimestamps.from_pairs((header.number, header.timestamp) for header in headers)
+            self._submit_append(AppendTimestamps(timestamps, *epochs), is_urgent)
+            return timestamps
+
+        return BlockTimestamps().merge(
+            *await gather_or_cancel(map(fetch_batch, range(0, len(blocks), batch_size)))
+        )
+
+    async def resolve_blocks(self, blocks: Integers, is_urgent: bool) -> None:
+        """Submit the timestamps of the unique `blocks` for commit, which a rollback may still prevent."""
+        if not self.eras:
+            step = int(np.prod(_URGENT if is_urgent else _BACKGROUND))
+            for start in range(0, len(blocks), step):
+                batch = blocks[start : start + step]
+                known = await self.read_known(np.sort(batch))
+                await self.fetch_headers(batch[~np.isin(batch, known.blocks)].tolist(), is_urgent)
+            return
+        try:
+            await self._derive_blocks(np.sort(blocks), is_urgent)
+        except RuleViolationError as error:
+            await self.drop_rule(str(error))
+
+    async def drop_rule(self, reason: str) -> None:
+        """Discard what may have been derived, and fetch every header from now on."""
+        invalidation = InvalidateTimestamps(0, MAX_BLOCK, drops_rule=True)
+        if await self._committer.commit(lambda: [invalidation] if self.eras else []):
+            logger.error("Chain %s breaks its timestamp rule: %s", self._client.chain.definition.name, reason)
+
+    async def _derive_blocks(self, blocks: Integers, is_urgent: bool) -> None:
+        eras, epochs = self.eras, (self._state.branch_epoch, self._state.fetch_epoch)
+        known = await self.read_known(blocks)
+        while len(unknown := blocks[derive_timestamps(eras, known, blocks) == UNKNOWN_TIMESTAMP]):
+            known = known.merge(
+                await self.fetch_headers(choose_headers(eras, known, unknown).tolist(), is_urgent)
+            )
+        if len(derived := np.setdiff1d(blocks, known.blocks)):
+            samples = self._random.choice(derived, min(len(derived), self._sample_count), replace=False)
+            known = known.merge(await self.fetch_headers(samples.tolist(), is_urgent))
+            timestamps = BlockTimestamps(derived, derive_timestamps(eras, known, derived))
+            self._sample_count = SAMPLE_COUNT
+            self._submit_append(AppendTimestamps(timestamps, *epochs, is_derived=True), is_urgent)
+
+    def _submit_append(self, append: AppendTimestamps, is_urgent: bool) -> None:
+        self._uncommitted.append(append)
+        if is_urgent:
+            self._is_awaited.set()
+
+
+def _merge_appends(appends: Sequence[AppendTimestamps]) -> list[AppendTimestamps]:
+    groups: dict[tuple[int, int, bool], list[BlockTimestamps]] = {}
+    for item in appends:
+        groups.setdefault((item.branch_epoch, item.fetch_epoch, item.is_derived), []).append(item.timestamps)
+    return [AppendTimestamps(BlockTimestamps().merge(*items), *key) for key, items in groups.items()]

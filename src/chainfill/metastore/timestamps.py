@@ -1,0 +1,112 @@
+"""The timeline of the timestamps that a provider's logs lack. No I/O and no clock.
+
+Such rows are stored with timestamp 0, and never hold the watermark back. The leader commits fetched
+timestamps to the log, and later moves them to a page, which is one blob for an aligned range of blocks.
+"""
+
+from bisect import bisect_left, bisect_right
+from operator import attrgetter
+
+import numpy as np
+from msgspec import Struct
+from msgspec.structs import replace
+
+from chainfill.metastore.coverage import BlockSet
+from chainfill.metastore.manifest import (
+    AddTimestamps,
+    DiscardTimestamps,
+    RequireTimestamps,
+    SaveTimestampPage,
+    TimestampMutation,
+    TimestampPage,
+)
+from chainfill.model.block_timestamps import BlockTimestamps
+from chainfill.model.config.model import MAX_BLOCK
+
+PAGE_BLOCK_COUNT = 32_768
+
+
+class TimestampTimeline(Struct, frozen=True):
+    pending_ranges: tuple[tuple[int, int], ...] = ()
+    """The blocks in which a row may lack its timestamp, in ascending order."""
+    pages: tuple[TimestampPage, ...] = ()
+    recent_data: bytes = b""
+    """The blocks, then the timestamps, that are in no page yet."""
+    is_ordered: bool = True
+    """No block is known to have a lower timestamp than an earlier one."""
+    first_derived_block: int = MAX_BLOCK
+    """The lowest block whose timestamp comes from the chain's rule instead of its header."""
+    is_rule_dropped: bool = False
+
+    @property
+    def recent(self) -> BlockTimestamps:
+        return BlockTimestamps(*np.frombuffer(self.recent_data, "<i8").reshape(2, -1))
+
+    def get_frontier(self, watermark: int | None) -> int | None:
+        """Return the block at or below `watermark` through which every row has its timestamp."""
+        if watermark is None or not self.pending_ranges:
+            return watermark
+        first_block = self.pending_ranges[0][0]
+        return min(watermark, first_block - 1) if first_block else None
+
+    def get_pages(self, first_block: int, last_block: int) -> tuple[TimestampPage, ...]:
+        return self.pages[self._find_pages(first_block, last_block)]
+
+    def slice_blocks(self, first_block: int, last_block: int) -> "TimestampTimeline":
+        """Keep only the timestamps that a scan of these blocks needs."""
+        timeline = self._replace_recent(self.recent.slice_blocks(first_block, last_block))
+        return replace(timeline, pages=self.get_pages(first_block, last_block))
+
+    def truncate(self, last_block: int) -> "TimestampTimeline":
+        timeline = self.slice_blocks(0, last_block)
+        clipped = (replace(page, last_block=min(page.last_block, last_block)) for page in timeline.pages[-1:])
+        timeline = replace(timeline, pages=(*timeline.pages[:-1], *clipped))
+        return timeline._remove_pending(last_block + 1, MAX_BLOCK)
+
+    def apply_mutation(self, mutation: TimestampMutation) -> "TimestampTimeline":
+        match mutation:
+            case RequireTimestamps(ranges):
+                return replace(self, pending_ranges=tuple(BlockSet([*self.pending_ranges, *ranges])))
+            case AddTimestamps(data, first_derived_block):
+                recent = self.recent.merge(BlockTimestamps.from_bytes(data))
+                return replace(
+                    self._replace_recent(recent),
+                    is_ordered=self.is_ordered and recent.is_ordered,
+                    first_derived_block=min(self.first_derived_block, first_derived_block),
+                )
+            case SaveTimestampPage(page, completed_range):
+                timeline = self if page is None else self._add_page(page)
+                return timeline._remove_pending(*completed_range) if completed_range else timeline
+            case DiscardTimestamps(first_block, last_block, drops_rule):
+                timeline = self._replace_pages(first_block, last_block)
+                if drops_rule:
+                    return replace(timeline, is_rule_dropped=True, first_derived_block=MAX_BLOCK)
+                return timeline
+
+    def _find_pages(self, first_block: int, last_block: int) -> slice:
+        start = bisect_left(self.pages, first_block, key=attrgetter("last_block"))
+        return slice(start, bisect_right(self.pages, last_block, key=attrgetter("first_block")))
+
+    def _add_page(self, page: TimestampPage) -> "TimestampTimeline":
+        indexes = self._find_pages(page.first_block, page.last_block)
+        is_ordered = (
+            self.is_ordered
+            and page.is_ordered
+            and all(item.max_timestamp <= page.min_timestamp for item in self.pages[: indexes.start][-1:])
+            and all(page.max_timestamp <= item.min_timestamp for item in self.pages[indexes.stop :][:1])
+        )
+        return replace(self._replace_pages(page.first_block, page.last_block, page), is_ordered=is_ordered)
+
+    def _replace_pages(self, first_block: int, last_block: int, *pages: TimestampPage) -> "TimestampTimeline":
+        indexes, recent = self._find_pages(first_block, last_block), self.recent
+        kept = recent.slice_blocks(0, first_block - 1).merge(recent.slice_blocks(last_block + 1, MAX_BLOCK))
+        pages = (*self.pages[: indexes.start], *pages, *self.pages[indexes.stop :])
+        return replace(self._replace_recent(kept), pages=pages)
+
+    def _replace_recent(self, recent: BlockTimestamps) -> "TimestampTimeline":
+        return replace(self, recent_data=np.array(recent, "<i8").tobytes())
+
+    def _remove_pending(self, first_block: int, last_block: int) -> "TimestampTimeline":
+        pending = BlockSet(self.pending_ranges)
+        pending.remove(first_block, last_block)
+        return replace(self, pending_ranges=tuple(pending))

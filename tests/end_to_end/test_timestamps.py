@@ -1,0 +1,156 @@
+"""Logs without timestamps reach the head at once, and every response still has exact timestamps."""
+
+import pytest
+
+from chainfill.metastore.timestamps import PAGE_BLOCK_COUNT
+from chainfill.testbed.http import HttpError, request_json
+from chainfill.testbed.waiting import wait_until
+from tests.end_to_end.test_consumers import Consumer, add_ping, format_source
+from tests.end_to_end.test_repair import run_repair
+from tests.harness.ground_truth import assert_matches_ground_truth
+
+BASE_CHAIN_ID = 8453
+START_TIME = 1_700_000_000
+
+
+def list_times(events):
+    return [(event["block_number"], event["log_index"], event["block_timestamp"]) for event in events]
+
+
+def wait_for_frontier(indexer):
+    return indexer.wait_for_status(
+        lambda status: status["watermark"] and status["timestamp_frontier"] == status["watermark"],
+        "all timestamps",
+    )
+
+
+def run_sql(indexer, query, **fields):
+    return request_json(f"{indexer.api.url}/v1/sql", body={"query": query, **fields})["rows"]
+
+
+def test_queries_get_exact_timestamps_far_ahead_of_the_frontier(testbed):
+    settings = {"chain.block_count": 70_000, "chain.event_count": 40_000, "chain.block_time": 0}
+    settings |= {"chain.density_ratio": 1, "provider.requests_per_second": 100}
+    simulator = testbed.start_simulator("small,irregular-timestamps,timestamps-zero", settings)
+    chain, indexer = simulator.chain, testbed.start_indexer(simulator.config_path)
+    indexer.wait_for_paused_head(chain)
+    api, expected = indexer.api, chain.list_events(from_block=40_000, to_block=66_000)
+
+    def select_events(first_block, last_block):
+        return [event for event in expected if first_block <= event["block_number"] <= last_block]
+
+    page = api.get("events", to_block=66_000, order="desc", limit=30, timeout=60)
+    assert list_times(page["events"]) == list_times(expected[:-31:-1])
+    exported = api.stream_events(from_block=60_000, to_block=60_300, timeout=60)
+    assert list_times(exported) == list_times(select_events(60_000, 60_300)) != []
+    times = [event["block_timestamp"] for event in select_events(50_000, 50_200)]
+    timed = api.list_events(from_time=times[0], to_time=times[-1], timeout=60)
+    assert list_times(timed) == [item for item in list_times(expected) if times[0] <= item[2] <= times[-1]]
+    [child] = api.get("children", from_block=45_000, to_block=66_000, limit=1, timeout=60)["children"]
+    assert list_times([child])[0] in list_times(expected)
+    short_page = wait_until(
+        lambda: api.get_if_available("events", from_block=40_000, limit=9000, timeout=1), "a page"
+    )
+    assert 0 < len(short_page["events"]) < 9000
+    next_page = api.get("events", from_block=40_000, cursor=short_page["next_cursor"], limit=5, timeout=60)
+    events = short_page["events"] + next_page["events"]
+    assert list_times(events) == list_times(expected[: len(events)])
+    query = "SELECT block_number::INT, log_index::INT, epoch(block_timestamp)::INT FROM V2Pair_Sync"
+    rows = run_sql(indexer, f"{query} WHERE block_number BETWEEN 55000 AND 55200", timeout=60)
+    assert rows and set(map(tuple, rows)) <= set(list_times(expected))
+    assert int(run_sql(indexer, "SELECT count(*) FROM V2Pair_Sync")[0][0]) > 1000
+    with pytest.raises(HttpError, match="incomplete_range"):
+        run_sql(indexer, "SELECT max(block_timestamp) FROM V2Pair_Sync", to_block="finalized", timeout=0)
+    assert (api.get_status()["timestamp_frontier"] or 0) < 40_000
+
+    chain.post("provider", requests_per_second=None)
+    indexer.kill()
+    wait_for_frontier(indexer.start())
+    assert_matches_ground_truth(indexer, chain)
+    block_count = len({event["block_number"] for event in indexer.api.stream_events()})
+    assert chain.get("counters")["calls_by_method"]["eth_getBlockByNumber"] < 1.2 * block_count
+
+    indexer.stop()
+    max(
+        (indexer.data_directory / "objects").rglob("*.timestamps"), key=lambda path: path.stat().st_size
+    ).unlink()
+    indexer.start()
+    for block_number in (PAGE_BLOCK_COUNT - 500, 40_000):
+        page = wait_until(
+            lambda block=block_number: indexer.api.get_if_available("events", from_block=block, limit=9),
+            "a page",
+        )
+    assert list_times(page["events"]) == list_times(expected[: len(page["events"])])
+
+
+@pytest.mark.parametrize(
+    ("profile", "chain_id", "max_header_share"),
+    [
+        ("fixed-timestamps", BASE_CHAIN_ID, 0.01),
+        ("slot-timestamps", 1, 0.1),
+        ("irregular-timestamps", 1, 0.5),
+    ],
+)
+def test_protocol_rule_saves_headers_or_is_dropped(testbed, profile, chain_id, max_header_share):
+    settings = {"chain.block_count": 100_000, "chain.event_count": 20_000, "chain.block_time": 0}
+    simulator = testbed.start_simulator(
+        f"small,{profile},timestamps-absent", settings | {"chain.chain_id": chain_id}
+    )
+    indexer = testbed.start_indexer(simulator.config_path)
+    indexer.wait_for_paused_head(simulator.chain)
+
+    wait_for_frontier(indexer)
+
+    header_count = simulator.chain.get("counters")["calls_by_method"]["eth_getBlockByNumber"]
+    assert header_count < max_header_share * settings["chain.block_count"]
+    assert_matches_ground_truth(indexer, simulator.chain)
+
+
+def start_untimed_chain(testbed, get_timestamp, chain_id=424242):
+    chain = testbed.start_scripted_chain(head_block=3000, finality_depth=10, chain_id=chain_id)
+    chain.get_timestamp = get_timestamp
+    for block_number in range(10, 3000, 10):
+        del add_ping(chain, block_number)["blockTimestamp"]
+    indexer = testbed.start_indexer(testbed.write_config(chain.format_config("main") + format_source()))
+    indexer.wait_for_watermark(3000)
+    wait_for_frontier(indexer)
+    return chain, indexer
+
+
+def assert_exact_timestamps(indexer, chain):
+    events = indexer.api.list_events(to_block=2990, timeout=60)
+    assert events and all(
+        event["block_timestamp"] == chain.get_timestamp(event["block_number"]) for event in events
+    )
+
+
+def test_repair_replaces_wrong_derived_timestamps_and_tells_consumers(testbed):
+    chain, indexer = start_untimed_chain(testbed, lambda number: START_TIME + 2 * number, BASE_CHAIN_ID)
+    consumer = Consumer(indexer)
+    chain.get_timestamp = lambda number: START_TIME + 2 * number + (number == 1500)
+
+    assert run_repair(indexer, "main", 1490, 1510).returncode == 0
+
+    assert {reason for reason, _ in consumer.poll_events()} == {"repair"}
+    assert_exact_timestamps(indexer, chain)
+
+
+def test_decreasing_timestamps_and_a_reorg_below_finality(testbed):
+    chain, indexer = start_untimed_chain(testbed, lambda number: START_TIME + number * 37 % 1000)
+    events = indexer.api.list_events(to_block=2900)
+    expected = [event for event in events if 300 <= event["block_timestamp"] - START_TIME <= 400]
+    assert (
+        indexer.api.list_events(to_block=2900, from_time=START_TIME + 300, to_time=START_TIME + 400)
+        == expected
+    )
+    assert len(expected) > 20
+
+    chain.get_timestamp = lambda number: START_TIME + number * 37 % 1000 + (number > 2905)
+    with chain._lock:
+        chain.reorganize(2905)
+        del add_ping(chain, 2910)["blockTimestamp"]
+    indexer.wait_for_status(
+        lambda status: status["branch_epoch"] and status["watermark"] == 3000, "the new branch"
+    )
+
+    assert_exact_timestamps(indexer, chain)
