@@ -119,6 +119,18 @@ def test_cursors_follow_children_through_config_changes_and_a_repair(testbed):
     )
     assert poll_all() == [[], [("config", 454)], []]
 
+    chain.add_log(520, build_log(WALLET, "Created(address)", [SILENT]))
+    add_ping(chain, 533, SILENT)
+    for addresses, expected in [
+        ([*factories, SILENT], [[], [], []]),
+        ([*factories, SILENT, WALLET], [[("config", 519)], [("config", 532)], []]),
+        (factories[1:], [[("config", 399)], [("config", 399)], []]),
+    ]:
+        apply_config(
+            testbed, indexer, chain.format_config("main") + format_sources(addresses, [PING, PONG]), "--wait"
+        )
+        assert poll_all() == expected
+
 
 def test_repair_after_apply_reaches_consumers_and_keeps_the_watermark(testbed):
     chain, indexer = start_indexer(testbed, format_source())

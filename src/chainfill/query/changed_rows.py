@@ -4,41 +4,102 @@ The definitions alone give the start block of a source. An address that was adde
 until millions of blocks later, and a consumer would read all of them again.
 """
 
+import time
+from collections import defaultdict
 from dataclasses import replace
+from operator import attrgetter
 
 import msgspec
+import numpy as np
 
 from chainfill.metastore.change_feed import Scope
-from chainfill.metastore.manifest import Change
-from chainfill.metastore.snapshot import Snapshot
+from chainfill.metastore.manifest import Change, ManifestEntry
+from chainfill.metastore.snapshot import PartitionKey, Snapshot
+from chainfill.model.config.model import ChainDefinition
 from chainfill.query.filters import EventFilter, ValueSet, build_value_clauses
 from chainfill.query.positions import ScanRange
-from chainfill.query.scan.scanner import Scanner
+from chainfill.query.scan.scanner import Scanner, build_sort_keys
 from chainfill.query.selection import FilterT, Selection
 from chainfill.storage.format import layout
+
+COMPARED_PAGE_ROWS = 16_384
+MAX_COMPARISON_SECONDS = 0.5
+"""After that, the consumer reads the blocks that were not compared again."""
 
 
 async def narrow_change(
     scanner: Scanner, snapshots: list[Snapshot], selection: Selection[FilterT], scope: Scope, change: Change
 ) -> Change:
-    """Raise the ancestor of `change` to the block before its first row in any of `snapshots`."""
-    first_block = max(change.ancestor_block + 1, scope.first_block)
-    last_block = ancestor_block = min(change.last_block, scope.last_block)
-    for snapshot in snapshots:
-        ancestor_block = min(ancestor_block, snapshot.watermark or -1)
-        if ancestor_block < first_block:
-            return change
-        event_filter = _restrict_filter(selection.get_log_filter(snapshot.definition), change)
-        scan_range = ScanRange(first_block, ancestor_block)
-        logs, resume = await scanner.read_page(snapshot, event_filter, scan_range, 1, scope.kind)
-        if len(logs):
-            ancestor_block = logs.block_number.item(0) - 1
-        elif resume is not None:
-            ancestor_block = resume.block_number - 1
-    ancestor_block = (
-        scope.last_block if ancestor_block == last_block else max(ancestor_block, first_block - 1)
+    """Raise the ancestor of `change` to the block before the first row in which `snapshots` differ."""
+    ancestor_block = max(change.ancestor_block, scope.first_block - 1)
+    last_block = min(change.last_block, scope.last_block)
+    saved_block = min(last_block, *(snapshot.watermark or -1 for snapshot in snapshots))
+    old_names, new_names = (_list_names(snapshot.definition, change) for snapshot in snapshots)
+    if keeps_names := old_names == new_names and change.sources is not None:
+        snapshots = _remove_shared_parts(snapshots, change)
+    filters = [_restrict_filter(selection.get_log_filter(item.definition), change) for item in snapshots]
+    deadline = time.monotonic() + MAX_COMPARISON_SECONDS
+    while ancestor_block < saved_block:
+        scan_range, limit = (
+            ScanRange(ancestor_block + 1, saved_block),
+            COMPARED_PAGE_ROWS if keeps_names else 1,
+        )
+        pages = [
+            await scanner.read_page(snapshot, event_filter, scan_range, limit, scope.kind)
+            for snapshot, event_filter in zip(snapshots, filters, strict=True)
+        ]
+        keys = [build_sort_keys(page.logs) for page in pages]
+        changed_blocks = [
+            block
+            for page, own_keys, other_keys in zip(pages, keys, keys[::-1], strict=True)
+            for block in page.logs.block_number[~(np.isin(own_keys, other_keys) & keeps_names)][:1].tolist()
+        ]
+        unread_blocks = [page.resume.block_number for page in pages if page.resume is not None]
+        ancestor_block = max(ancestor_block, min([saved_block + 1, *changed_blocks, *unread_blocks]) - 1)
+        if changed_blocks or ancestor_block < scan_range.first_block or time.monotonic() > deadline:
+            break
+    return msgspec.structs.replace(
+        change, ancestor_block=scope.last_block if ancestor_block == last_block else ancestor_block
     )
-    return msgspec.structs.replace(change, ancestor_block=ancestor_block)
+
+
+def _list_names(definition: ChainDefinition, change: Change) -> list[object]:
+    """Return all that decides how a row of the sources of `change` is rendered."""
+    return [
+        (
+            source.name,
+            source.events,
+            [(definition.sources[rule.parent_index].name, rule.event) for rule in source.factories],
+        )
+        for source in definition.sources
+        if source.fingerprint in (change.sources or ())
+    ]
+
+
+def _remove_shared_parts(snapshots: list[Snapshot], change: Change) -> list[Snapshot]:
+    """Hide the rows that the sources of `change` read from the same records in both snapshots."""
+    old_parts, new_parts = (
+        {
+            (source.name, part.fingerprint)
+            for source in snapshot.definition.sources
+            if source.fingerprint in (change.sources or ())
+            for part in snapshot.definition.list_parts(source)
+        }
+        for snapshot in snapshots
+    )
+    kept = {fingerprint for _, fingerprint in old_parts ^ new_parts}
+
+    def keep_parts(snapshot: Snapshot) -> Snapshot:
+        lists: defaultdict[PartitionKey, list[ManifestEntry]] = defaultdict(list)
+        for (kind, fingerprints), records in snapshot.partitions.items():
+            if not kept.isdisjoint(fingerprints):
+                lists[kind, tuple(item if item in kept else "" for item in fingerprints)] += records
+        partitions = {
+            key: tuple(sorted(items, key=attrgetter("first_block"))) for key, items in lists.items()
+        }
+        return replace(snapshot, partitions=partitions)
+
+    return list(map(keep_parts, snapshots))
 
 
 def _restrict_filter(event_filter: EventFilter, change: Change) -> EventFilter:
