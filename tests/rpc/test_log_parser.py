@@ -229,7 +229,7 @@ def test_very_large_response_of_minimal_logs():
     text = json.dumps(members | {"blockNumber": 0, "logIndex": 0}, separators=(",", ":")).encode()
     (reply,) = parse_response(b'{"result":[' + b",".join([text] * 250_000) + b"]}")
     assert len(reply.logs) == 250_000
-    assert reply.logs.slice(249_999, 250_000) == build_batch([Log()])
+    assert reply.logs.slice(249_999, 250_000) == build_batch([Log(block_timestamp=0)])
 
 
 @pytest.mark.parametrize("template", [b'{"id":1,"result":%b}', b'[{"result":%b},{"result":%b,"id":2}]'])

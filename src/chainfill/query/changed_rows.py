@@ -35,7 +35,7 @@ async def narrow_change(
     last_block = min(change.last_block, scope.last_block)
     saved_block = min(last_block, *(snapshot.watermark or -1 for snapshot in snapshots))
     old_names, new_names = (_list_names(snapshot.definition, change) for snapshot in snapshots)
-    if keeps_names := old_names == new_names and change.sources is not None:
+    if keeps_names := old_names == new_names and len(old_names) == 1:
         snapshots = _remove_shared_parts(snapshots, change)
     filters = [_restrict_filter(selection.get_log_filter(item.definition), change) for item in snapshots]
     deadline = time.monotonic() + MAX_COMPARISON_SECONDS

@@ -17,7 +17,7 @@ class Log:
     data: bytes = b""
     block_hash: bytes = bytes(32)
     transaction_hash: bytes = bytes(32)
-    block_timestamp: int = 1
+    block_timestamp: int = 1_700_000_000
     source_mask: int = 0
 
 

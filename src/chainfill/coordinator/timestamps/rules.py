@@ -71,14 +71,16 @@ def derive_timestamps(eras: Sequence[Era], known: BlockTimestamps, blocks: Integ
 def choose_headers(eras: Sequence[Era], known: BlockTimestamps, blocks: Integers) -> Integers:
     """Return the blocks to fetch next, for the ascending, non-empty `blocks` that are not determined."""
     if not len(known.blocks) or blocks[0] < known.blocks[0] or blocks[-1] > known.blocks[-1]:
-        ends: Integers = blocks[[0, -1]]
+        ends = blocks[[0, -1]]
         return np.unique(ends[np.isin(known.blocks.searchsorted(ends), [0, len(known.blocks)])])
     # The blocks of one second at each end give the fraction that the timestamps omit.
     slot_ms = get_slot_ms(eras, int(known.timestamps[-1]))
     end_count = math.ceil(MS_PER_SECOND / slot_ms) if slot_ms else 0
-    ends = blocks[(blocks < known.blocks[0] + end_count) | (blocks > known.blocks[-1] - end_count)]
-    if len(ends):
-        return ends
+    near_ends: Integers = blocks[
+        (blocks < known.blocks[0] + end_count) | (blocks > known.blocks[-1] - end_count)
+    ]
+    if len(near_ends):
+        return near_ends
     gaps = known.blocks.searchsorted(blocks)
     _, starts, counts = np.unique(gaps, return_index=True, return_counts=True)
     has_no_rule = _find_era_indexes(eras, known.timestamps[gaps]) < 0
