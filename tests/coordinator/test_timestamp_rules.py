@@ -11,7 +11,7 @@ from chainfill.coordinator.timestamps.rules import (
     derive_timestamps,
 )
 from chainfill.metastore.timestamps import PAGE_BLOCK_COUNT
-from chainfill.model.block_timestamps import UNKNOWN_TIMESTAMP, BlockTimestamps
+from chainfill.model.logs.block_timestamps import UNKNOWN_TIMESTAMP, BlockTimestamps
 from chainfill.storage.timestamp_reader import find_ordered_range
 
 START_TIME = 1_700_000_000

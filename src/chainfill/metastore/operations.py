@@ -49,8 +49,8 @@ from chainfill.metastore.manifest import (
     TimestampPage,
 )
 from chainfill.metastore.timestamps import PAGE_BLOCK_COUNT, TimestampTimeline
-from chainfill.model.block_timestamps import BlockTimestamps
 from chainfill.model.config.model import MAX_BLOCK
+from chainfill.model.logs.block_timestamps import BlockTimestamps
 
 
 class ChildSetChange(Struct, frozen=True):

@@ -20,8 +20,8 @@ from chainfill.metastore.manifest import (
     TimestampMutation,
     TimestampPage,
 )
-from chainfill.model.block_timestamps import BlockTimestamps
 from chainfill.model.config.model import MAX_BLOCK
+from chainfill.model.logs.block_timestamps import BlockTimestamps
 
 PAGE_BLOCK_COUNT = 32_768
 

@@ -7,8 +7,8 @@ import numpy as np
 
 from chainfill.metastore.manifest import TimestampPage
 from chainfill.metastore.timestamps import PAGE_BLOCK_COUNT, TimestampTimeline
-from chainfill.model.block_timestamps import UNKNOWN_TIMESTAMP, BlockTimestamps, Integers
 from chainfill.model.config.model import MAX_BLOCK
+from chainfill.model.logs.block_timestamps import UNKNOWN_TIMESTAMP, BlockTimestamps, Integers
 from chainfill.storage.blob_store import BlobStore, gather_or_cancel
 from chainfill.storage.cache.lru import LruCache
 

@@ -19,7 +19,7 @@ from chainfill.metastore.repair_requests import RepairRequest
 from chainfill.metastore.replica import ChainReplica
 from chainfill.metastore.timestamp_requests import TimestampRequest, receive_timestamp_requests
 from chainfill.metastore.timestamps import PAGE_BLOCK_COUNT
-from chainfill.model.block_timestamps import UNKNOWN_TIMESTAMP, BlockTimestamps, Integers
+from chainfill.model.logs.block_timestamps import UNKNOWN_TIMESTAMP, BlockTimestamps, Integers
 from chainfill.rpc.client import ChainClient
 from chainfill.storage import BlobStore, CorruptObjectError, MissingObjectError, ObjectStoreError
 from chainfill.storage.blob_store import gather_or_cancel

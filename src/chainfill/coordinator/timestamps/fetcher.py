@@ -18,8 +18,8 @@ from chainfill.coordinator.timestamps.rules import (
 )
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.operations import AppendTimestamps, InvalidateTimestamps
-from chainfill.model.block_timestamps import UNKNOWN_TIMESTAMP, BlockTimestamps, Integers
 from chainfill.model.config.model import MAX_BLOCK
+from chainfill.model.logs.block_timestamps import UNKNOWN_TIMESTAMP, BlockTimestamps, Integers
 from chainfill.rpc.client import ChainClient
 from chainfill.storage.blob_store import gather_or_cancel
 from chainfill.storage.timestamp_reader import TimestampReader

@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from chainfill.model.block_timestamps import BlockTimestamps, Integers
+from chainfill.model.logs.block_timestamps import BlockTimestamps, Integers
 from chainfill.runtime.errors import ChainfillError
 from chainfill.storage.timestamp_reader import ORDER_MARGIN_BLOCKS, select_neighbors
 

@@ -6,8 +6,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from chainfill.model import abi
-from chainfill.model.block_timestamps import UNKNOWN_TIMESTAMP
 from chainfill.model.logs import LogBatch
+from chainfill.model.logs.block_timestamps import UNKNOWN_TIMESTAMP
 from chainfill.query.filters import EventFilter
 
 

@@ -6,8 +6,8 @@ import numpy as np
 
 from chainfill.metastore.snapshot import Snapshot
 from chainfill.metastore.timestamp_requests import MAX_REQUESTED_BLOCKS, TimestampRequest
-from chainfill.model.block_timestamps import UNKNOWN_TIMESTAMP
 from chainfill.model.logs import LogBatch
+from chainfill.model.logs.block_timestamps import UNKNOWN_TIMESTAMP
 from chainfill.query.errors import MissingTimestampsError
 from chainfill.query.filters import EventFilter
 from chainfill.storage.timestamp_reader import TimestampReader
