@@ -43,6 +43,15 @@ async def test_hole_that_all_log_queries_and_receipts_share_stalls():
             await run_backfill(client, permits)
 
 
+@pytest.mark.parametrize("settings", [{}, {"max_range": 500}, {"state_start": 20_000}], ids=str)
+async def test_pruned_prefix_of_a_sparse_chain_without_state_roots_stalls(settings):
+    node = FaultyNode(300, head_block=60_000)
+    vars(node).update(settings, has_state_roots=False, omits=lambda log, _: get_block(log) < 20_000)
+    async with open_nodes(node) as (client, permits):
+        with pytest.raises(StalledError, match="the bloom of block"):
+            await run_backfill(client, permits, 60_000)
+
+
 def test_complete_blocks_above_the_pruned_ones_do_not_dilute_their_share():
     verdicts = [
         (block, Verdict.INCOMPLETE if block < 64 and block % 4 == 0 else Verdict.COMPLETE)

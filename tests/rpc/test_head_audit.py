@@ -51,3 +51,11 @@ async def test_block_with_a_round_log_count_is_served_without_receipts():
     provider.receipts_refusal, provider.has_transaction_receipts = "method not found", False
     async with open_client(provider) as (client, _):
         assert await fetch_keys(client, 50, 50) == provider.list_keys(50, 50)
+
+
+async def test_malformed_logs_count_towards_a_hidden_cap():
+    provider = FakeProvider([50], head_block=100, other_blocks=[50] * 200)
+    provider.corrupt_block = lambda logs: [log | {"data": "0x1"} for log in logs[1:10]] + logs[10:101]
+    async with open_client(provider) as (client, _):
+        client.report(log_count=5_000)
+        assert await fetch_keys(client, 50, 50) == provider.list_keys(50, 50)

@@ -141,14 +141,15 @@ async def _fetch_untruncated(
             if len(partial) >= MIN_HIDDEN_CAP:
                 earlier_block = client.peak_counts.record_count(header.number, len(partial))
             is_suspect = earlier_block is not None or len(partial) >= suspect_count
-            counts = len(partial), len(result.logs)
+            counts = len(partial), result.raw_log_count
             if not (is_suspect or any(is_possibly_truncated(count, client.limits) for count in counts)):
                 client.report(log_count=len(partial))
                 return partial
 
     routes = [_read_receipts, _read_transactions] if may_use_receipts else []
     # A filter that is only too long costs less in partitions than the receipts do.
-    routes.insert(0 if log_filter.exceeds(client.limits) else 1, _read_narrower)
+    is_too_long = log_filter.exceeds(client.limits) and not client.limits.audit.workaround.reads_blocks
+    routes.insert(0 if is_too_long else 1, _read_narrower)
     for read_logs in routes:
         if (complete := await read_logs(client, header, log_filter, partial)) is None:
             continue

@@ -118,10 +118,12 @@ async def _fetch_all_logs(client: EndpointClient, header: BlockHeader) -> LogBat
     """Return None if the endpoint shows no log of the block and has no method for receipts."""
     # Logs cost less than receipts, but without a bloom there may be none.
     if not client.limits.requires_address and (header.logs_bloom or not client.limits.supports_receipts):
-        received = (await _request_logs(client, header, UNFILTERED)).logs or LogBatch.empty()
-        logs = validate_block_logs(client, received, header, UNFILTERED)
+        result = await _request_logs(client, header, UNFILTERED)
+        logs = validate_block_logs(client, result.logs or LogBatch.empty(), header, UNFILTERED)
         client.report(log_count=len(logs))
-        if logs and not any(is_possibly_truncated(len(batch), client.limits) for batch in (logs, received)):
+        if logs and not any(
+            is_possibly_truncated(count, client.limits) for count in (len(logs), result.raw_log_count)
+        ):
             return logs
     receipt_logs = await fetch_receipt_logs(client, header)
     return await fetch_transaction_logs(client, header) if receipt_logs is None else receipt_logs

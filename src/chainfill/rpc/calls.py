@@ -20,5 +20,10 @@ class CallResult:
     """Set instead of `value` when the result is an array of logs or of receipts."""
     failure: Failure | None = None
     is_empty_array: bool = False
-    has_invalid_logs: bool = False
+    invalid_log_count: int = 0
     """`logs` lacks malformed logs that no source needs, so they may not explain a block's bloom."""
+
+    @property
+    def raw_log_count(self) -> int:
+        """The count that a hidden cap applies to."""
+        return len(self.logs or ()) + self.invalid_log_count

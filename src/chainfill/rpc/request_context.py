@@ -248,5 +248,5 @@ def _interpret_reply(reply: Reply, response: Response, call: Call, sources: Sequ
         envelope["result"],
         reply.logs,
         is_empty_array=reply.is_empty_array,
-        has_invalid_logs=bool(reply.invalid_logs),
+        invalid_log_count=len(reply.invalid_logs),
     )

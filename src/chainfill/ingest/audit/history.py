@@ -40,7 +40,7 @@ PREFIX_HEADER_COUNT = 10
 SEARCHED_SPACINGS = 30
 MAX_SEARCHED_HEADER_COUNT = 10_000
 STATELESS_SPACINGS = 7
-MAX_STATELESS_HEADER_COUNT = 1_024
+MAX_STATELESS_HEADER_COUNT = 4_096
 BISECTION_STEPS = 12
 
 
@@ -270,9 +270,8 @@ class _HistoryAudit:
         if not candidates and headers[0].header.state_root != headers[-1].header.state_root:
             candidates = await self._find_state_change(headers[0], headers[-1])
         is_idle = headers[0].header.state_root == headers[-1].header.state_root != self._recent_state_root
-        has_state = False
         if not (candidates or is_idle):
-            has_state, candidates = await self._search_below_logs(blocks)
+            candidates = await self._search_below_logs(blocks)
         if not (candidates or is_idle):
             # Near the start block, the blocks below it may be all that is missing.
             stops = [
@@ -288,7 +287,7 @@ class _HistoryAudit:
             drawn = await self.reader.read_headers(numbers)
             candidates = [sampled for sampled in (headers[0], *drawn) if sampled.header.has_transactions]
             candidates.sort(key=lambda sampled: sampled.header.logs_bloom is None)
-        if not (candidates or is_idle or has_state):
+        if not (candidates or is_idle):
             candidates = await self._search_blooms(_choose_stateless_blocks(blocks, samples))
         for sampled in {entry.header.number: entry for entry in (headers[0], *candidates[:1])}.values():
             await sample.add_block(self.reader, sampled)
@@ -299,19 +298,16 @@ class _HistoryAudit:
             ]
         return sample
 
-    async def _search_below_logs(self, blocks: range) -> tuple[bool, list[SampledHeader]]:
-        """Read many headers, but only if a contract was deployed long before the chain's lowest log.
-
-        Also return whether the endpoint has the state of `blocks`.
-        """
+    async def _search_below_logs(self, blocks: range) -> list[SampledHeader]:
+        """Read many headers, but only if a contract was deployed long before the chain's lowest log."""
         spacing = math.ceil(1 / self._log_density)
         if not (earlier := blocks[: -EDGE_SPACINGS * spacing]):
-            return False, []
+            return []
         deployments = await self._read_deployments(self._addresses, earlier[-1])
         deployed = [address for address, has_code in deployments.items() if has_code]
         if all((await self._read_deployments(deployed[:1], blocks.start)).values()):
-            return bool(deployments), []
-        return True, await self._search_blooms(
+            return []
+        return await self._search_blooms(
             blocks[-min(SEARCHED_SPACINGS * spacing, MAX_SEARCHED_HEADER_COUNT) :]
         )
 
@@ -411,12 +407,21 @@ class _HistoryAudit:
 
 
 def _choose_stateless_blocks(blocks: range, samples: list[Sample]) -> range:
-    """Return the last of `blocks`, enough to hold a log if they are pruned, unless those are too many.
+    """Return enough of `blocks` to hold a log if they are pruned, unless those are too many.
 
     Without state, only headers tell a chain that was idle from one that is pruned.
     """
-    log_blocks = [np.unique(sample.logs.block_number) for sample in samples]
-    distances = np.concatenate([np.diff(numbers) for numbers in log_blocks])
-    count = math.ceil(STATELESS_SPACINGS * distances.mean()) if len(distances) else 0
-    is_useful = 2 * PREFIX_HEADER_COUNT < count <= min(len(blocks), MAX_STATELESS_HEADER_COUNT)
-    return blocks[-count:] if is_useful else range(0)
+    sampled_count = sum(
+        len(range(max(blocks.stop, sample.blocks.start), sample.blocks.stop)) for sample in samples
+    )
+    log_block_count = sum(len(np.unique(sample.logs.block_number)) for sample in samples)
+    spacing = sampled_count / log_block_count if log_block_count else math.inf
+    count = min(len(blocks), STATELESS_SPACINGS * spacing)
+    if (
+        len(blocks) < EDGE_SPACINGS * spacing
+        or not 2 * PREFIX_HEADER_COUNT < count <= MAX_STATELESS_HEADER_COUNT
+    ):
+        return range(0)
+    edge = blocks[-math.ceil(count) :]
+    # Blocks that no window has covered may have logs that the endpoint serves.
+    return edge if any(edge.start in sample.blocks for sample in samples) else blocks[: len(edge)]

@@ -251,7 +251,7 @@ def _add_logs(reading: BlockReading, logs: LogBatch | None) -> BlockReading:
 def _drop_void_bloom(reading: BlockReading, result: CallResult) -> BlockReading:
     """The parser leaves out malformed logs that no source needs, so their bits can't be explained."""
     header = msgspec.structs.replace(reading.header, logs_bloom=None)
-    return replace(reading, header=header) if result.has_invalid_logs else reading
+    return replace(reading, header=header) if result.invalid_log_count else reading
 
 
 def _merge_copies(logs: LogBatch) -> LogBatch | None:
