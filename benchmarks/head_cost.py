@@ -28,7 +28,7 @@ SCENARIOS = {
     "fast": {"chain.block_time": 0.2},
     "fast-quiet": {"chain.block_time": 0.2},
     "window": {"chain.block_time": 0.2, "chain.finality_depth": 6_000},
-    "dense": {"chain.block_time": 0.01, "chain.live_events_per_block": 1_000, "provider.max_results": 10_000},
+    "dense": {"chain.block_time": 0.01, "chain.live_events_per_block": 1_000, "chain.finality_depth": 2_000},
 }
 QUIET_SOURCE = f'[sources.Quiet]\nevents = ["Ping()"]\nchains.sim = {{ addresses = ["0x{"12" * 20}"] }}\n'
 

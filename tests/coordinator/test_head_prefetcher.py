@@ -32,9 +32,14 @@ async def open_prefetcher(simulator):
             yield driver, prefetcher
 
 
+async def fetch_branch(driver, prefetcher, head):
+    prefetcher.add_head(head, 0)
+    numbers = range(driver.head_block - TIP_DEPTH + 1, head.number)
+    return [*await prefetcher.fetch_ancestors(numbers, head, 0), head]
+
+
 async def prefetch_blocks(driver, prefetcher, head):
-    prefetcher.add_header(head)
-    branch = await prefetcher.fetch_branch(head, 0)
+    branch = await fetch_branch(driver, prefetcher, head)
     await prefetcher.prefetch_logs([driver.chain.definition], branch, 0)
     return branch
 
@@ -80,19 +85,19 @@ async def test_the_ancestors_of_an_abandoned_head_are_not_all_requested_again(si
         head = await driver.client.get_header("latest", 0)
         simulator.chain.run_action("reorg", depth=3)
         simulator.chain.post("counters/reset")
-        assert await prefetcher.fetch_branch(head, 0) == [head]
+        assert (await fetch_branch(driver, prefetcher, head))[-2].hash != head.parent_hash
         assert simulator.chain.get("counters")["calls"] < 2 * TIP_DEPTH
 
 
 async def test_a_failed_prefetch_is_raised_once(simulator):
     async with open_prefetcher(simulator) as (driver, prefetcher):
-        branch = await prefetcher.fetch_branch(await driver.client.get_header("latest", 0), 0)
+        branch = await fetch_branch(driver, prefetcher, await driver.client.get_header("latest", 0))
         simulator.chain.post("provider", outage="http")
         await prefetcher.prefetch_logs([driver.chain.definition], branch[:1], 0)
         simulator.chain.post("provider", outage="none")
         with pytest.raises(RpcError):
             await check_logs(driver, prefetcher, branch)
-        prefetcher.discard_logs()
+        prefetcher.discard_stored()
         await check_logs(driver, prefetcher, branch)
 
 

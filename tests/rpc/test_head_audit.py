@@ -31,9 +31,11 @@ async def test_workaround_of_the_backfill_applies_to_the_head_and_to_its_earlier
     node = FaultyNode(0.25, head_block=300)
     node.omits = lambda log, query: "topics" in (query or {}) and get_index(log) % 2
     async with open_nodes(node) as (client, permits):
-        assert await fetch_keys(client, 290, 293) != node.list_keys(290, 293)
+        keys = [key for number in range(290, 294) for key in await fetch_keys(client, number, number)]
+        assert keys != node.list_keys(290, 293)
         await run_backfill(client, permits, 200)
-        assert await fetch_keys(client, 294, 297) == node.list_keys(294, 297)
+        for blocks in [*((number, number) for number in range(294, 298)), (294, 297), (250, 297)]:
+            assert await fetch_keys(client, *blocks) == node.list_keys(*blocks)
         assert (290, 293) in permits.list_trust_states("test")[0].list_suspect_ranges()
 
 

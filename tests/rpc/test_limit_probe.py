@@ -99,8 +99,8 @@ async def test_the_head_learns_the_limit_without_receipts(field, status, message
     provider = create_provider(field, status, message)
     provider.receipts_refusal, provider.has_transaction_receipts = "method not found", False
     async with open_client(provider, WIDE_DEFINITION) as (client, permits):
-        for block in (300, 303):
-            assert await fetch_head_keys(client, block, block + 2) == provider.list_keys(block, block + 2)
+        for blocks in [(300, 300), (300, 302), (303, 305), (306, 340)]:
+            assert await fetch_head_keys(client, *blocks) == provider.list_keys(*blocks)
         assert get_learned_limits(permits) == {field: LIMITS[field]}
 
 

@@ -1,23 +1,19 @@
-"""The complete logs of blocks with known hashes, whatever the endpoint's caps."""
+"""The complete logs of one block with a known hash, whatever the endpoint's caps."""
 
-import asyncio
 import math
-from collections.abc import Sequence
 from dataclasses import replace
 
 import numpy as np
 
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.block_query import (
-    check_block_hash_support,
     fetch_receipt_logs,
     fetch_transaction_logs,
     query_block,
     validate_block_logs,
 )
 from chainfill.rpc.endpoint_client import EndpointClient
-from chainfill.rpc.endpoints.permits import Outcome
-from chainfill.rpc.errors import InvalidResponseError, OversizedBlockError, RpcError
+from chainfill.rpc.errors import InvalidResponseError, OversizedBlockError
 from chainfill.rpc.headers import BlockHeader
 from chainfill.rpc.log_comparison import merge_responses
 from chainfill.rpc.log_filter import LogFilter
@@ -25,90 +21,10 @@ from chainfill.rpc.validation import (
     MIN_HIDDEN_CAP,
     drop_unrequested_logs,
     is_possibly_truncated,
-    is_sequential,
     is_suspicious_count,
-    sort_logs,
 )
 
-CONCURRENT_BLOCK_COUNT = 32
-MIN_RANGE_QUERY_BLOCKS = 6
 CAP_TEST_BLOCKS = 256
-
-
-async def fetch_block_logs(
-    client: EndpointClient, headers: Sequence[BlockHeader], log_filter: LogFilter
-) -> LogBatch:
-    """Return the sorted logs of consecutive `headers`, with timestamps. Raises `RpcError`."""
-    await check_block_hash_support(client)
-    if (logs := await _fetch_witnessed_blocks(client, headers, log_filter)) is None:
-        halves = headers[: len(headers) // 2], headers[len(headers) // 2 :]
-        return LogBatch.concatenate([await fetch_block_logs(client, half, log_filter) for half in halves])
-    # Its first and last blocks may be cut, so they are fetched again.
-    proven = range(logs.block_number[0] + 1, logs.block_number[-1]) if logs else range(0)
-    headers = [header for header in headers if header.number not in proven]
-    batches = []
-    for start in range(0, len(headers), CONCURRENT_BLOCK_COUNT):
-        batches += await _fetch_each_block(
-            client, headers[start : start + CONCURRENT_BLOCK_COUNT], log_filter
-        )
-    is_proven = (logs.block_number >= proven.start) & (logs.block_number < proven.stop)
-    others = merge_responses(sort_logs(LogBatch.concatenate(batches)), sort_logs(logs.take(~is_proven)))
-    return sort_logs(LogBatch.concatenate([logs.take(is_proven), others]))
-
-
-async def _fetch_each_block(
-    client: EndpointClient, headers: Sequence[BlockHeader], log_filter: LogFilter
-) -> list[LogBatch]:
-    """Retry the blocks that fail while others succeed, or a few lagging backends would fail every group."""
-    results = await asyncio.gather(
-        *(fetch_whole_block(client, header, log_filter) for header in headers), return_exceptions=True
-    )
-    batches = [result for result in results if isinstance(result, LogBatch)]
-    failed_headers = []
-    for header, result in zip(headers, results, strict=True):
-        if isinstance(result, BaseException):
-            if not batches or not isinstance(result, RpcError):
-                raise result
-            failed_headers.append(header)
-    if failed_headers:
-        batches += await _fetch_each_block(client, failed_headers, log_filter)
-    return batches
-
-
-async def _fetch_witnessed_blocks(
-    client: EndpointClient, headers: Sequence[BlockHeader], log_filter: LogFilter
-) -> LogBatch | None:
-    """Try one range query for many blocks. Return no logs unless it proves all between its first and last.
-
-    A log with the hash of its header shows that the node was on this branch up to that block.
-    None means that the query has too many results.
-    """
-    block_count = min(len(headers), client.limits.max_range or len(headers))
-    workaround = client.limits.audit.workaround
-    if (
-        block_count < MIN_RANGE_QUERY_BLOCKS
-        or workaround.reads_blocks
-        or not _is_filter_allowed(client, log_filter)
-    ):
-        return LogBatch.empty()
-    first_block, last_block = headers[0].number, headers[block_count - 1].number
-    [result] = await client.call(
-        [log_filter.apply_workaround(workaround).build_range_call(first_block, last_block)]
-    )
-    if result.failure is not None and result.failure.outcome is Outcome.TOO_MANY_RESULTS:
-        return None
-    received = result.logs or LogBatch.empty()
-    requested = drop_unrequested_logs(received, log_filter, first_block, last_block)
-    indexes = requested.block_number - first_block
-    hashes = np.frombuffer(b"".join(header.hash for header in headers), np.uint8).reshape(-1, 32)
-    if not is_sequential(received, requested, client.limits):
-        return LogBatch.empty()
-    is_other_branch = (requested.block_hash != hashes[indexes]).any(axis=1)
-    fork_block = int(requested.block_number[is_other_branch].min(initial=last_block + 1))
-    timestamps = np.array([header.timestamp for header in headers], np.int64)
-    logs = replace(requested, block_timestamp=timestamps[indexes])
-    # An endpoint may cut the start of a response, and still add logs of the range's first block.
-    return logs.slice_blocks(first_block + 1, fork_block - 1)
 
 
 async def fetch_whole_block(

@@ -49,7 +49,7 @@ async def query_block(client: EndpointClient, header: BlockHeader, log_filter: L
     if header.logs_bloom is None and not header.has_transactions:
         # Some chains add logs outside of transactions, which neither the bloom nor receipts show.
         return await _repeat_query(
-            client, header, log_filter, ANSWERS_WITHOUT_RECEIPTS if _has_omitted_logs(client) else 1
+            client, header, log_filter, ANSWERS_WITHOUT_RECEIPTS if has_omitted_logs(client) else 1
         )
     result = await _request_logs(client, header, log_filter)
     is_ruled_out = header.logs_bloom is not None and not log_filter.may_match_bloom(header.logs_bloom)
@@ -59,7 +59,7 @@ async def query_block(client: EndpointClient, header: BlockHeader, log_filter: L
         result = CallResult(logs=_select_logs(all_logs, header, log_filter))
     else:
         result = await _repeat_query(
-            client, header, log_filter, ANSWERS_WITHOUT_RECEIPTS * (1 + _has_omitted_logs(client))
+            client, header, log_filter, ANSWERS_WITHOUT_RECEIPTS * (1 + has_omitted_logs(client))
         )
     client.has_omitted_block_logs |= bool(result.logs)
     return result
@@ -82,7 +82,7 @@ async def fetch_receipt_logs(client: EndpointClient, header: BlockHeader) -> Log
     if (logs := result.logs) is None:
         return None
     client.has_served_receipts |= bool(logs)
-    is_doubtful = result.is_empty_array or header.logs_bloom or _has_omitted_logs(client)
+    is_doubtful = result.is_empty_array or header.logs_bloom or has_omitted_logs(client)
     if not logs and header.has_transactions and is_doubtful:
         logs = await fetch_transaction_logs(client, header) or logs
     return validate_block_logs(client, logs, header, UNFILTERED)
@@ -134,7 +134,7 @@ async def fetch_transaction_logs(client: EndpointClient, header: BlockHeader) ->
     if header.is_skipped:
         return LogBatch.empty()
     [block] = await _call_until_found(client, [build_header_call(header.number)])
-    if _has_hash(block.value, "hash", header):
+    if has_hash(block.value, "hash", header):
         hashes = block.value.get("transactions")
         hashes = hashes if isinstance(hashes, list) else []
         results = await _call_until_found(
@@ -145,7 +145,7 @@ async def fetch_transaction_logs(client: EndpointClient, header: BlockHeader) ->
         may_lack_method = not client.has_served_receipts and header.logs_bloom is None
         if may_lack_method or all(_has_outcome(result, *_PARAMETER_REFUSALS) for result in results):
             return None
-        if all(_has_hash(result.value, "blockHash", header) for result in results):
+        if all(has_hash(result.value, "blockHash", header) for result in results):
             with contextlib.suppress(MalformedResponseError):
                 [reply] = parse_response(
                     msgspec.json.encode({"result": [result.value for result in results]})
@@ -178,7 +178,7 @@ async def _repeat_query(
             client.supports_block_hash = False
         elif other.logs and len(_select_logs(other.logs, header, log_filter)):
             return other
-        elif other.logs is not None or _has_hash(other.value, "hash", header):
+        elif other.logs is not None or has_hash(other.value, "hash", header):
             answer_count -= 1
         if not answer_count:
             return result
@@ -212,7 +212,7 @@ def _check_logs_result(client: EndpointClient, result: CallResult, header: Block
         client.report(requires_address=True)
 
 
-def _has_omitted_logs(client: EndpointClient) -> bool:
+def has_omitted_logs(client: EndpointClient) -> bool:
     return client.has_omitted_block_logs or client.limits.has_omitted_logs
 
 
@@ -224,7 +224,7 @@ def _select_logs(logs: LogBatch, header: BlockHeader, log_filter: LogFilter) -> 
     return drop_unrequested_logs(logs, log_filter, header.number, header.number)
 
 
-def _has_hash(value: object, key: str, header: BlockHeader) -> bool:
+def has_hash(value: object, key: str, header: BlockHeader) -> bool:
     return isinstance(value, dict) and str(value.get(key)).lower() == f"0x{header.hash.hex()}"
 
 

@@ -7,7 +7,6 @@ from typing import Any, Literal
 
 from chainfill.model.config.model import DEFAULT_FINALITY_DEPTH, ChainConfig
 from chainfill.model.logs import LogBatch
-from chainfill.rpc.block_logs import fetch_block_logs
 from chainfill.rpc.endpoint_client import BLOCK_INDEPENDENT_OUTCOMES, EndpointClient
 from chainfill.rpc.endpoints.audit_findings import AuditReport
 from chainfill.rpc.endpoints.permits import (
@@ -23,6 +22,7 @@ from chainfill.rpc.endpoints.permits import (
 from chainfill.rpc.errors import InvalidResponseError, RpcError
 from chainfill.rpc.failures import Failure
 from chainfill.rpc.head_audit import HeadAudit, audit_head_blocks
+from chainfill.rpc.head_logs import HeadLogReader
 from chainfill.rpc.headers import BlockHeader, build_header_call, parse_header
 from chainfill.rpc.log_filter import LogFilter
 from chainfill.rpc.request_context import RequestContext, wait_before_retry
@@ -53,6 +53,7 @@ class ChainClient:
         self._head_clients = [
             self.select_endpoint(index, HEAD_PRIORITY) for index in range(len(chain.endpoints))
         ]
+        self._log_readers = [HeadLogReader(client) for client in self._head_clients]
         self._head_audits = [HeadAudit() for _ in chain.endpoints]
 
     async def check_chain_id(self, endpoint_index: int) -> None:
@@ -93,7 +94,7 @@ class ChainClient:
         workaround = None
         while workaround != client.limits.audit.workaround:
             workaround = client.limits.audit.workaround
-            logs = await fetch_block_logs(client, headers, log_filter)
+            logs = await self._log_readers[endpoint_index].fetch_logs(headers, log_filter)
         self._report_outdated_blocks(endpoint_index)
         audit.record_blocks(headers, log_filter, logs)
         return logs

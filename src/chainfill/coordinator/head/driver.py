@@ -19,13 +19,14 @@ from chainfill.coordinator.head.commands import (
     IndexBlocks,
     Observation,
     ReadAcceptedHash,
+    require_headers,
 )
 from chainfill.coordinator.head.finality import FinalityCheck
 from chainfill.coordinator.head.follower import HeadFollower
 from chainfill.coordinator.head.indexer import build_head_records
 from chainfill.coordinator.head.network_guard import NetworkGuard
-from chainfill.coordinator.head.poll_schedule import MAX_LIVE_POLL_SECONDS, ROUND_TRIPS_PER_POLL, PollSchedule
-from chainfill.coordinator.head.prefetcher import MAX_HEADER_COUNT, HeadPrefetcher
+from chainfill.coordinator.head.poll_schedule import MAX_LIVE_POLL_SECONDS, PollSchedule
+from chainfill.coordinator.head.prefetcher import HeadPrefetcher
 from chainfill.coordinator.record_prefixes import add_reorg_prefixes
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.manifest import DiscardFetches, ManifestEntry, RecordKind, ReportHead
@@ -52,10 +53,8 @@ FAILING_POLL_SECONDS = 60.0
 Each of its steps holds up the other endpoints, and its head may outrank theirs in every poll.
 """
 STALL_SECONDS = 5.0
-CHAIN_ID_SECONDS = 1.0
+CHAIN_ID_SECONDS = 4.0
 """New blocks need a chain id this recent: a fork of the chain may continue the stored branch."""
-MAX_PREFETCH_SECONDS = 8.0
-"""Under a rate limit, more headers at once would delay the head report until readers see a stall."""
 MAX_INLINE_BLOB_BYTES = 256 << 10
 MAX_INLINE_CHAIN_BYTES = 32 << 20
 """Past it, head records go to the object store until merges have made room."""
@@ -234,13 +233,16 @@ class HeadDriver:
     ) -> None:
         schedule = self._schedules[endpoint_index]
         is_overlapping = schedule.pending_count > 1 and schedule.sequence == self._state.sequence
-        if is_overlapping or (self._needs_confirmation() and not self._is_following()):
+        is_infrequent = schedule.block_timer.is_slow if self._is_following() else self._needs_confirmation()
+        if is_overlapping or is_infrequent:
             await self._committer.commit(self._repeat_head_report)
         sequence, epoch = self._state.sequence, self._state.branch_epoch
         schedule.sequence = sequence
         # A check that ends later may show the finality of a branch that has replaced this poll's.
         check = self._finality_checks.get(endpoint_index)
         head = await self._fetch_head(endpoint_index)
+        if head is not None:
+            schedule.block_timer.record_head(head.number, start_time)
         if finality_task is not None:
             await finality_task
             check = self._finality_checks.get(endpoint_index)
@@ -281,13 +283,12 @@ class HeadDriver:
                 endpoint_index, head, sequence, epoch, time.monotonic(), time.time(), finality
             )
             has_failed = not await self._handle_observation(observation, branch) or head is None
-            self._prefetcher.discard_logs()
+            self._prefetcher.discard_stored()
             # An unanswered poll holds nobody up, so it never delays the next one.
             schedule.failure_count = 1 if head is None else (schedule.failure_count + 1) * has_failed
             if head is not None:
-                # Fewer blocks would not shorten the round trips.
                 seconds = time.monotonic() - observation.monotonic_time
-                self._follower.record_step(seconds - ROUND_TRIPS_PER_POLL * schedule.latency, has_failed)
+                self._follower.record_step(schedule.subtract_latency(seconds), has_failed)
             schedule.is_behind = self._follower.is_behind and not has_failed
             return schedule.is_behind and self._state.branch_epoch > epoch
 
@@ -333,20 +334,26 @@ class HeadDriver:
     async def _prefetch_blocks(
         self, head: BlockHeader, finality: FinalityCheck | None, endpoint_index: int
     ) -> list[BlockHeader]:
-        """Return the hash-linked headers that end with `head`, once their logs are fetched too."""
-        self._prefetcher.add_header(head)
-        if not self._is_following() or not self._follower.list_current_definitions(head.number):
-            return [head]
-        if self._follower.views[endpoint_index].rejection_reason:
-            return [head]
-        if finality and finality.header and self._follower.is_far_behind(finality.header.number):
-            return [head]
-        max_block_count = min(MAX_HEADER_COUNT, MAX_PREFETCH_SECONDS * self._get_rate(endpoint_index))
-        if head.number - self._state.blocks[-1].number > max_block_count:
-            return [head]
-        branch = await self._prefetcher.fetch_branch(head, endpoint_index)
-        definitions = self._follower.list_current_definitions(head.number)
-        await self._prefetcher.prefetch_logs(definitions, branch, endpoint_index)
+        """Fetch what the follower's step will ask for, if that reaches `head`. Return the headers."""
+        follower, prefetcher = self._follower, self._prefetcher
+        if not self._is_following() or follower.views[endpoint_index].rejection_reason:
+            return []
+        if finality and finality.header and follower.is_far_behind(finality.header.number):
+            return []
+        blocks, definitions = (
+            follower.list_new_blocks(head.number),
+            follower.list_current_definitions(head.number),
+        )
+        if head.number not in blocks or not definitions:
+            return []
+        prefetcher.add_head(head, endpoint_index)
+        try:
+            ancestors = await prefetcher.fetch_ancestors(blocks[:-1], head, endpoint_index)
+            branch = [*require_headers(blocks, ancestors), head]
+        except RpcError:
+            return []
+        if new_headers := [header for header in branch if header.number > self._state.blocks[-1].number]:
+            await prefetcher.prefetch_logs(definitions, new_headers, endpoint_index)
         return branch
 
     async def _handle_observation(self, observation: Observation, branch: list[BlockHeader]) -> bool:
@@ -399,7 +406,8 @@ class HeadDriver:
                 headers = {header.number: header for header in branch}
                 if all(number in headers for number in blocks):
                     return [headers[number] for number in blocks]
-                return await self._prefetcher.fetch_headers(blocks, endpoint_index)
+                assert observation.head is not None
+                return await self._prefetcher.fetch_ancestors(blocks, observation.head, endpoint_index)
             case IndexBlocks():
                 try:
                     return await self._index_blocks(command, observation)
@@ -417,7 +425,10 @@ class HeadDriver:
 
     async def _index_blocks(self, command: IndexBlocks, observation: Observation) -> list[ManifestEntry]:
         state, definition, gap = self._state, command.definition, command.gap
+        start_time = time.monotonic()
         logs = await self._prefetcher.fetch_logs(definition, command.headers, observation.endpoint_index)
+        seconds = self._schedules[observation.endpoint_index].subtract_latency(time.monotonic() - start_time)
+        self._follower.record_log_fetch(len(command.headers), len(logs.logs), seconds)
         await self._load_children()
         if self._children.coverage.get_frontier(definition, -1) < gap.first_block - 1:
             raise StaleDecisionError

@@ -50,6 +50,11 @@ from chainfill.rpc.headers import BlockHeader
 INITIAL_BLOCKS_PER_STEP = 16
 """Only a failure makes a step smaller, since each step costs about five calls besides its headers."""
 MAX_BLOCKS_PER_STEP = 512
+MAX_LIVE_BLOCKS_PER_STEP = 128
+MAX_BLOCKS_PER_LOG_STEP = 2_048
+MAX_LOGS_PER_STEP = 100_000
+MAX_LOG_STEP_GROWTH = 8
+"""A range of logs costs the same calls whatever its length, so a catch-up fetches them in longer steps."""
 STEP_SECONDS = 1.0
 """A step commits all of its blocks or none, and no reorg is seen during it, so it has to be short."""
 CATCH_UP_SPEED = 4
@@ -69,6 +74,9 @@ class HeadFollower:
         self.finality = FinalityResolver(state, len(self.views))
         self._state = state
         self._step_size = INITIAL_BLOCKS_PER_STEP
+        self._log_step_size = 0
+        self._deferred_headers: list[BlockHeader] = []
+        """Of appended blocks whose logs are not fetched yet."""
         self._links = LinkVerifier(state)
         self._reorgs = ReorgPlanner(state, self.views)
 
@@ -96,13 +104,26 @@ class HeadFollower:
         lag_limit = self._get_lag_limit() if is_following else MAX_BACKFILL_LAG_BLOCKS
         return last_block > self._state.blocks[-1].number + lag_limit
 
+    def list_new_blocks(self, head_block: int) -> range:
+        """Return the blocks that the next step appends, if they continue the stored branch."""
+        first_block = self._state.blocks[-1].number + 1
+        return range(first_block, min(head_block, self._get_end_block()) + 1)[: self._step_size]
+
+    def record_log_fetch(self, block_count: int, log_count: int, seconds: float) -> None:
+        growth = min(
+            MAX_LOG_STEP_GROWTH, MAX_LOGS_PER_STEP / max(1, log_count), STEP_SECONDS / max(1e-3, seconds)
+        )
+        self._log_step_size = min(MAX_BLOCKS_PER_LOG_STEP, int(block_count * growth))
+
     def record_step(self, seconds: float, has_failed: bool) -> None:
+        if has_failed:
+            self._log_step_size = 0
         if has_failed or seconds > 2 * STEP_SECONDS:
             self._step_size = max(1 if has_failed else INITIAL_BLOCKS_PER_STEP, self._step_size // 2)
         elif seconds < STEP_SECONDS and (self.is_behind or self._step_size < INITIAL_BLOCKS_PER_STEP):
             self._step_size = min(MAX_BLOCKS_PER_STEP, 2 * self._step_size)
         elif not self.is_behind:
-            self._step_size = min(self._step_size, 4 * INITIAL_BLOCKS_PER_STEP)
+            self._step_size = min(self._step_size, MAX_LIVE_BLOCKS_PER_STEP)
 
     def handle_observation(self, observation: Observation, is_following: bool) -> Steps[None]:
         state, head = self._state, observation.head
@@ -232,11 +253,10 @@ class HeadFollower:
         return operations + self._finalize_blocks(head, finality, {base.number: base.hash})
 
     def _fetch_new_headers(self, head: BlockHeader) -> Steps[list[BlockHeader]]:
-        first_block = self._state.blocks[-1].number + 1
-        last_block = min(head.number, self._get_end_block(), first_block + self._step_size - 1)
-        numbers = range(first_block, min(last_block + 1, head.number))
+        blocks = self.list_new_blocks(head.number)
+        numbers = range(blocks.start, min(blocks.stop, head.number))
         headers = require_headers(numbers, (yield FetchAncestors(numbers))) if numbers else []
-        return [*headers, head] if first_block <= last_block == head.number else headers
+        return [*headers, head] if head.number in blocks else headers
 
     def _extend(
         self, observation: Observation, headers: list[BlockHeader], finality: Finality | None
@@ -250,7 +270,10 @@ class HeadFollower:
         operations.append(ReportHead(observation.head.number, tip_number, observation.after_sequence))
         failure = None
         work = self._find_gap(tip_number)
-        if work is not None:
+        has_more_headers = tip_number < min(observation.head.number, self._get_end_block())
+        if work is not None and has_more_headers and self._can_defer(work[1], tip_number, finality):
+            self._deferred_headers += headers
+        elif work is not None:
             try:
                 operations += yield from self._index_gap(*work, headers)
             except RpcError as error:
@@ -263,8 +286,12 @@ class HeadFollower:
             work = self._find_gap(tip_number, len(headers))
             if work is not None and work[0] is state.pending_definition:
                 yield Commit((yield from self._index_gap(*work, [])))
-        has_more_headers = tip_number < min(observation.head.number, self._get_end_block())
         self.is_behind = has_more_headers or self._find_gap(tip_number) is not None
+
+    def _can_defer(self, gap: Gap, tip_number: int, finality: Finality | None) -> bool:
+        """Whether the logs of `gap` can wait for those of the next headers."""
+        finalized_block = finality.backfill_end_block if finality else self._state.finalized_block or 0
+        return finalized_block < gap.first_block and tip_number + 1 - gap.first_block < self._log_step_size
 
     def _find_gap(self, tip_number: int, new_block_count: int = 0) -> tuple[ChainDefinition, Gap] | None:
         state = self._state
@@ -272,7 +299,7 @@ class HeadFollower:
         for definition in filter(self.can_index, state.definitions):
             timelines = list_timelines(definition, RecordKind, [state.coverage])
             first_block = self._find_first_missing(definition)
-            step_size = self._step_size
+            step_size = max(self._step_size, self._log_step_size)
             if definition is state.pending_definition:
                 step_size = min(step_size, PENDING_BLOCKS_PER_STEP) + new_block_count
             last_block = min(tip_number, first_block + step_size - 1, _get_end_block(definition))
@@ -292,14 +319,18 @@ class HeadFollower:
     ) -> Steps[list[Operation]]:
         state = self._state
         context = FetchContext(definition.version, state.branch_epoch, gap.last_block)
-        stored = yield from fetch_headers(
-            range(gap.first_block, min(gap.last_block, state.blocks[-1].number) + 1)
-        )
+        numbers = range(gap.first_block, gap.last_block + 1)
+        known = {
+            header.number: header
+            for header in self._deferred_headers
+            if header.hash == state.get_block_hash(header.number)
+        } | {header.number: header for header in new_headers}
+        self._deferred_headers = [header for header in known.values() if header.number > gap.last_block]
+        stored = yield from fetch_headers([number for number in numbers if number not in known])
         if any(header.hash != state.get_block_hash(header.number) for header in stored):
             raise InconsistentEndpointError(f"blocks from {gap.first_block} changed during the poll")
-        headers = stored + [
-            header for header in new_headers if gap.first_block <= header.number <= gap.last_block
-        ]
+        known |= {header.number: header for header in stored}
+        headers = [known[number] for number in numbers]
         records: list[ManifestEntry] = yield IndexBlocks(definition, gap, headers)
         return [Append(record, context, is_head=True) for record in records]
 

@@ -1,12 +1,16 @@
 """When to poll one endpoint for its head and its finalized block. No I/O and no clock."""
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
-LIVE_POLL_SECONDS = 0.3
+from chainfill.coordinator.head.block_timer import LIVE_POLL_SECONDS, BlockTimer
+
+OVERLAPPING_POLL_SECONDS = 0.3
+CONFIRMATION_POLL_SECONDS = 2.9
+"""While no block is due. Readers accept a confirmation for 4 s, and overestimate its age by up to 0.5 s."""
 MAX_LIVE_POLL_SECONDS = 0.9
 """With several endpoints each is polled less often, but one alone must still keep the head fresh."""
-FINALITY_INTERVAL_SECONDS = 2.0
+FINALITY_INTERVAL_SECONDS = 3.0
 BACKFILL_FINALITY_INTERVAL_SECONDS = 30.0
 CALLS_PER_FINALITY_CHECK = 30
 SLOW_LATENCY_SECONDS = 0.25
@@ -31,12 +35,21 @@ class PollSchedule:
     failure_count: int = 0
     """Consecutive failed polls."""
     is_behind: bool = False
+    block_timer: BlockTimer = field(default_factory=BlockTimer)
 
     def get_live_interval(self, endpoint_count: int) -> float:
-        is_slow = self.latency >= SLOW_LATENCY_SECONDS
-        return (
-            LIVE_POLL_SECONDS if is_slow else min(LIVE_POLL_SECONDS * endpoint_count, MAX_LIVE_POLL_SECONDS)
-        )
+        interval = min(LIVE_POLL_SECONDS * endpoint_count, MAX_LIVE_POLL_SECONDS)
+        if self.latency >= SLOW_LATENCY_SECONDS:
+            interval = OVERLAPPING_POLL_SECONDS
+        idle_seconds = self.block_timer.due_time - self.start_time
+        max_interval = CONFIRMATION_POLL_SECONDS - ROUND_TRIPS_PER_POLL * self.latency
+        if self.failure_count or not self.block_timer.is_slow or min(idle_seconds, max_interval) <= interval:
+            return interval
+        return max(interval, idle_seconds / math.ceil(idle_seconds / max_interval))
+
+    def subtract_latency(self, seconds: float) -> float:
+        """Return the part of a step's duration that fewer blocks would shorten."""
+        return seconds - ROUND_TRIPS_PER_POLL * self.latency
 
     def get_next_time(self, interval: float, is_following: bool, calls_per_second: float) -> float:
         paced_interval = 1 / (MAX_RATE_SHARE * calls_per_second)
@@ -50,7 +63,9 @@ class PollSchedule:
         return self.start_time + max(interval, paced_interval)
 
     def is_finality_due(self, is_following: bool, calls_per_second: float) -> bool:
-        interval = FINALITY_INTERVAL_SECONDS if is_following else BACKFILL_FINALITY_INTERVAL_SECONDS
+        interval = BACKFILL_FINALITY_INTERVAL_SECONDS
+        if is_following:
+            interval = min(interval, max(FINALITY_INTERVAL_SECONDS, 2 * self.block_timer.idle_seconds))
         return self.start_time - self.finality_time >= max(
             interval, CALLS_PER_FINALITY_CHECK / calls_per_second
         )

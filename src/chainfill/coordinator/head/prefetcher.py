@@ -1,25 +1,23 @@
-"""Fetches the blocks above the tip before the follower asks for them.
+"""Shares the requests for new headers and their logs among polls.
 
-The follower handles one poll at a time. With the headers and logs at hand, its step needs no round trip, so
-the requests of consecutive polls overlap. Both are kept by block hash, so no reorg makes an entry wrong.
+The follower handles one poll at a time. If what it will ask for is fetched first, its step needs no round
+trip, and the requests of consecutive polls overlap. No reorg makes an entry wrong: logs are kept by block
+hash, and a header is reused only if it links to the poll's head.
 """
 
 import asyncio
+import contextlib
 from collections.abc import Coroutine, Sequence
-from itertools import groupby
+from itertools import groupby, pairwise
 from typing import Any, NamedTuple, TypeVar
 
 from chainfill.metastore.chain_state import ChainState
 from chainfill.model.config.model import ChainDefinition
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.client import BlockHeader, ChainClient
+from chainfill.rpc.errors import RpcError
 from chainfill.rpc.invalid_logs import InvalidLogScope
 from chainfill.rpc.log_filter import build_head_filter
-
-MAX_HEADER_COUNT = 128
-"""With more blocks to go, the follower's timed steps bound the memory of their logs."""
-REFETCH_DEPTHS = (1, 8, 8, MAX_HEADER_COUNT)
-"""Cached headers that each round requests again, from the broken link down. Most reorgs are shallow."""
 
 Result = TypeVar("Result")
 
@@ -39,9 +37,8 @@ class HeadPrefetcher:
     def __init__(self, state: ChainState, client: ChainClient) -> None:
         self._state = state
         self._client = client
-        self._headers: dict[bytes, BlockHeader] = {}
-        self._header_tasks: dict[tuple[int, int], asyncio.Task[None]] = {}
-        """By endpoint index and block number."""
+        self._headers: dict[tuple[int, int], asyncio.Future[dict[int, BlockHeader | None]]] = {}
+        """By endpoint index and block number, the last request that included the block."""
         self._log_tasks: dict[_LogKey, asyncio.Task[BlockLogs]] = {}
         self._tasks: set[asyncio.Task[Any]] = set()
 
@@ -49,42 +46,33 @@ class HeadPrefetcher:
         for task in self._tasks:
             task.cancel()
 
-    def add_header(self, header: BlockHeader) -> None:
-        self._headers[header.hash] = header
-        if len(self._headers) > 2 * MAX_HEADER_COUNT:
-            del self._headers[next(iter(self._headers))]
+    def add_head(self, head: BlockHeader, endpoint_index: int) -> None:
+        future = self._headers[endpoint_index, head.number] = asyncio.get_running_loop().create_future()
+        future.set_result({head.number: head})
 
     async def fetch_headers(self, numbers: Sequence[int], endpoint_index: int) -> list[BlockHeader | None]:
-        """Ask the endpoint, and keep its answers for `fetch_branch`. Raises `RpcError`."""
-        headers = await self._client.get_headers(numbers, endpoint_index)
-        for header in filter(None, headers):
-            self.add_header(header)
-        return headers
+        """Ask the endpoint, and keep its answers for `fetch_ancestors`. Raises `RpcError`."""
+        self._request_headers(numbers, endpoint_index)
+        return await self._wait_for_headers(numbers, endpoint_index)
 
-    async def fetch_branch(self, head: BlockHeader, endpoint_index: int) -> list[BlockHeader]:
-        """Return `head` after its ancestors above the tip, as far down as the endpoint serves them."""
-        for depth in REFETCH_DEPTHS:
-            missing = range(self._state.blocks[-1].number + 1, self._list_branch(head)[0].number)
-            if not missing:
-                break
-            # A header that an earlier poll has seen is probably on this branch too.
-            known = {header.number for header in self._headers.values()}.difference(missing[-depth:])
-            keys = [(endpoint_index, number) for number in missing if number not in known]
-            if numbers := [key[1] for key in keys if key not in self._header_tasks]:
-                task = self._start_task(self._run_header_task(numbers, endpoint_index))
-                self._header_tasks.update({(endpoint_index, number): task for number in numbers})
-            done, _ = await asyncio.wait({self._header_tasks[key] for key in keys})
-            # The first round may share an earlier poll's request. Later ones see the current branch.
-            is_abandoned = depth > 1 and self._list_branch(head)[0].number == missing.stop
-            if is_abandoned or any(task.exception() for task in done):
-                break
-        return self._list_branch(head)
+    async def fetch_ancestors(
+        self, numbers: Sequence[int], head: BlockHeader, endpoint_index: int
+    ) -> list[BlockHeader | None]:
+        """Like `fetch_headers`, but reuse earlier answers if they link to `head`."""
+        missing = [number for number in numbers if (endpoint_index, number) not in self._headers]
+        if len(missing) < len(numbers) and numbers[-1] == head.number - 1:
+            self._request_headers(missing, endpoint_index)
+            with contextlib.suppress(RpcError):
+                headers = await self._wait_for_headers(numbers, endpoint_index)
+                if _are_linked([*headers, head]):
+                    return headers
+        return await self.fetch_headers(numbers, endpoint_index)
 
     async def prefetch_logs(
         self, definitions: Sequence[ChainDefinition], branch: Sequence[BlockHeader], endpoint_index: int
     ) -> None:
         """Wait for the logs of `branch`, if it extends the tip. `fetch_logs` raises the failures."""
-        if branch[0].parent_hash != self._state.blocks[-1].hash or len(branch) > MAX_HEADER_COUNT:
+        if branch[0].parent_hash != self._state.blocks[-1].hash or not _are_linked(branch):
             return
         tasks = {
             task
@@ -107,30 +95,29 @@ class HeadPrefetcher:
             scopes += fetched.scopes
         return BlockLogs(LogBatch.concatenate(batches), scopes)
 
-    def discard_logs(self) -> None:
-        """Forget failures and the logs of stored blocks, so that a retry or a repair asks again."""
+    def discard_stored(self) -> None:
+        """Forget failures and the stored blocks, so that a retry or a repair asks again."""
         tip_number = self._state.blocks[-1].number if self._state.blocks else 0
+        self._headers = {key: future for key, future in self._headers.items() if key[1] > tip_number}
         self._log_tasks = {
             key: task
             for key, task in self._log_tasks.items()
             if key.block_number > tip_number and not _has_failed(task)
         }
 
-    def _list_branch(self, head: BlockHeader) -> list[BlockHeader]:
-        branch = [head]
-        for number in range(head.number - 1, self._state.blocks[-1].number, -1):
-            parent = self._headers.get(branch[-1].parent_hash)
-            if parent is None or parent.number != number:
-                break
-            branch.append(parent)
-        return branch[::-1]
+    def _request_headers(self, numbers: Sequence[int], endpoint_index: int) -> None:
+        async def fetch_by_number() -> dict[int, BlockHeader | None]:
+            return dict(zip(numbers, await self._client.get_headers(numbers, endpoint_index), strict=True))
 
-    async def _run_header_task(self, numbers: list[int], endpoint_index: int) -> None:
-        try:
-            await self.fetch_headers(numbers, endpoint_index)
-        finally:
-            for number in numbers:
-                del self._header_tasks[endpoint_index, number]
+        if numbers:
+            task = self._start_task(fetch_by_number())
+            self._headers.update({(endpoint_index, number): task for number in numbers})
+
+    async def _wait_for_headers(
+        self, numbers: Sequence[int], endpoint_index: int
+    ) -> list[BlockHeader | None]:
+        futures = [(number, self._headers[endpoint_index, number]) for number in numbers]
+        return [(await future)[number] for number, future in futures]
 
     async def _run_log_task(
         self, definition: ChainDefinition, headers: Sequence[BlockHeader], endpoint_index: int
@@ -164,6 +151,10 @@ class HeadPrefetcher:
         self._tasks.remove(task)
         if not task.cancelled():
             task.exception()  # Marks it as retrieved: no step asks for the logs of an abandoned block.
+
+
+def _are_linked(headers: Sequence[BlockHeader | None]) -> bool:
+    return all(parent and child and parent.hash == child.parent_hash for parent, child in pairwise(headers))
 
 
 def _has_failed(task: asyncio.Task[BlockLogs]) -> bool:

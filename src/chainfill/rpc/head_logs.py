@@ -1,0 +1,314 @@
+"""The complete logs of consecutive blocks with known headers, usually from one range query."""
+
+import asyncio
+import math
+from collections import Counter
+from collections.abc import Sequence
+from dataclasses import replace
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+
+from chainfill.model.logs import LogBatch
+from chainfill.rpc.block_logs import fetch_whole_block
+from chainfill.rpc.block_query import check_block_hash_support, fetch_receipt_logs, has_hash, has_omitted_logs
+from chainfill.rpc.endpoint_client import EndpointClient
+from chainfill.rpc.endpoints.permits import Outcome
+from chainfill.rpc.errors import InvalidResponseError, RpcError
+from chainfill.rpc.headers import BlockHeader, build_header_call
+from chainfill.rpc.log_comparison import merge_responses
+from chainfill.rpc.log_filter import UNFILTERED, LogFilter
+from chainfill.rpc.range_evidence import (
+    find_unproven_blocks,
+    has_other_branch,
+    list_outer_blocks,
+    may_have_logs,
+)
+from chainfill.rpc.validation import (
+    MIN_HIDDEN_CAP,
+    drop_unrequested_logs,
+    is_possibly_truncated,
+    is_sequential,
+    sort_logs,
+)
+
+CONCURRENT_REQUEST_COUNT = 32
+RESULT_CAP_SHARE = 0.6
+"""Of the result cap that a range aims at. Nearer to the cap, responses would need a check for truncation."""
+MAX_UNFILTERED_BLOCKS = 16
+MAX_UNFILTERED_LOGS = 2_000
+"""Up to these sizes a range is read without a filter, since the logs of other contracts prove it complete."""
+CALLS_PER_SENTINEL_CHECK = 2
+RESPONSES_PER_CAP_CHECK = 16
+"""Of those whose only sign of a hidden cap is that they repeat the log count of an earlier one."""
+
+
+class _RangeResult(NamedTuple):
+    logs: LogBatch
+    unproven_blocks: set[int]
+
+
+class _RangeTooLargeError(Exception):
+    """The endpoint has refused a range, or has omitted some of its logs."""
+
+
+class HeadLogReader:
+    """Reads from one endpoint. What a range query leaves unproven is read block by block."""
+
+    def __init__(self, client: EndpointClient) -> None:
+        self._client = client
+        self._slots = asyncio.Semaphore(CONCURRENT_REQUEST_COUNT)
+        self._densities: dict[int, float] = {}
+        """Logs per block in the last response, by filter checksum."""
+        self._has_blooms = False
+        self._max_unfiltered_count = 0
+        self._peak_blocks: dict[int, int] = {}
+        """By log count that no later response has exceeded, the first block of the first such response."""
+        self._unchecked_count = RESPONSES_PER_CAP_CHECK
+
+    async def fetch_logs(self, headers: Sequence[BlockHeader], log_filter: LogFilter) -> LogBatch:
+        """Return the sorted logs of consecutive `headers`, with timestamps. Raises `RpcError`."""
+        await check_block_hash_support(self._client)
+        self._has_blooms |= any(header.logs_bloom for header in headers)
+        logs = await self._fetch_ranges(headers, log_filter, len(headers))
+        timestamps = np.array([header.timestamp for header in headers], np.int64)
+        return replace(logs, block_timestamp=timestamps[logs.block_number - headers[0].number])
+
+    async def _fetch_ranges(
+        self, headers: Sequence[BlockHeader], log_filter: LogFilter, max_size: int
+    ) -> LogBatch:
+        limits = self._client.limits
+        max_results = min(limits.max_results, limits.truncation_count or limits.max_results)
+        density = self._densities.get(log_filter.checksum)
+        size = min(
+            max_size,
+            limits.max_range or max_size,
+            RESULT_CAP_SHARE * max_results / density if density else max_size,
+        )
+        size = math.ceil(len(headers) / math.ceil(len(headers) / max(1, int(size))))
+        ranges = [headers[start : start + size] for start in range(0, len(headers), size)]
+        return LogBatch.concatenate(await self._fetch_concurrently(ranges, log_filter))
+
+    async def _fetch_concurrently(
+        self, ranges: Sequence[Sequence[BlockHeader]], log_filter: LogFilter
+    ) -> list[LogBatch]:
+        """Retry the ranges that fail while others succeed, or a lagging backend would fail every step."""
+        batches: dict[int, LogBatch] = {}
+        while pending := [index for index in range(len(ranges)) if index not in batches][
+            :CONCURRENT_REQUEST_COUNT
+        ]:
+            results = await asyncio.gather(
+                *(self._fetch_range(ranges[index], log_filter) for index in pending), return_exceptions=True
+            )
+            has_progressed = any(isinstance(result, LogBatch) for result in results)
+            for index, result in zip(pending, results, strict=True):
+                if isinstance(result, LogBatch):
+                    batches[index] = result
+                elif not (has_progressed and isinstance(result, RpcError)):
+                    raise result
+        return [batches[index] for index in range(len(ranges))]
+
+    async def _fetch_range(self, headers: Sequence[BlockHeader], log_filter: LogFilter) -> LogBatch:
+        if len(headers) == 1:
+            async with self._slots:
+                logs = await fetch_whole_block(self._client, headers[0], log_filter)
+            self._densities[log_filter.checksum] = (
+                self._densities.get(log_filter.checksum, 0) + len(logs)
+            ) / 2
+            return logs
+        queries = self._choose_filters(log_filter, len(headers))
+        try:
+            results = [await self._query_range(headers, query) for query in queries]
+        except _RangeTooLargeError:
+            is_unfiltered = queries == [UNFILTERED]
+            density = self._client.limits.max_results / len(headers)
+            self._densities[(UNFILTERED if is_unfiltered else log_filter).checksum] = density
+            return await self._fetch_ranges(headers, log_filter, len(headers) // 2)
+        logs = sort_logs(*(result.logs for result in results))
+        logs = drop_unrequested_logs(logs, log_filter, headers[0].number, headers[-1].number)
+        unproven = [
+            [header]
+            for header in headers
+            if not results or any(header.number in result.unproven_blocks for result in results)
+        ]
+        if unproven:
+            block_logs = LogBatch.concatenate(await self._fetch_concurrently(unproven, log_filter))
+            is_unproven = np.isin(logs.block_number, [header.number for [header] in unproven])
+            block_logs = merge_responses(block_logs, logs.take(is_unproven))
+            if len(block_logs) > is_unproven.sum() and len(results) == 1 and results[0].logs:
+                self._report_truncation(len(results[0].logs), headers[0].number)
+            logs = sort_logs(logs.take(~is_unproven), block_logs)
+        self._densities[log_filter.checksum] = len(logs) / len(headers)
+        return logs
+
+    def _choose_filters(self, log_filter: LogFilter, block_count: int) -> list[LogFilter]:
+        """Return the filters of the range queries, or none if the endpoint answers no such query."""
+        limits = self._client.limits
+        query = log_filter.apply_workaround(limits.audit.workaround)
+        if limits.audit.workaround.reads_blocks or (limits.requires_address and query.addresses is None):
+            return []
+        # The estimate decays, so that a chain that was too dense for a moment is measured again.
+        density = self._densities[UNFILTERED.checksum] = 0.99 * self._densities.get(UNFILTERED.checksum, 0)
+        log_count = block_count * max(density, self._densities.get(log_filter.checksum, 0))
+        max_count = min(
+            MAX_UNFILTERED_LOGS, RESULT_CAP_SHARE * (limits.truncation_count or limits.max_results)
+        )
+        if block_count <= MAX_UNFILTERED_BLOCKS and log_count <= max_count and not limits.requires_address:
+            return [UNFILTERED]
+        if not query.exceeds(limits):
+            return [query]
+        # Each partition leaves room for a sentinel.
+        return query.partition(
+            msgspec.structs.replace(limits, max_addresses=max(1, limits.max_addresses - 1))
+        )
+
+    async def _query_range(self, headers: Sequence[BlockHeader], query: LogFilter) -> _RangeResult:
+        workaround = self._client.limits.audit.workaround
+        has_omitted = has_omitted_logs(self._client) or workaround.drops_addresses or workaround.drops_topics
+        candidates = {
+            header.number for header in headers if may_have_logs(header, query, self._has_blooms, has_omitted)
+        }
+        logs, has_last_header = await self._request_logs(
+            headers, query, headers[0].number, checks_last_header=headers[-1].number not in candidates
+        )
+        if logs is None:
+            return _RangeResult(LogBatch.empty(), {header.number for header in headers})
+        if query is UNFILTERED:
+            self._densities[query.checksum] = len(logs) / len(headers)
+        unproven = find_unproven_blocks(headers, query, logs, candidates, has_last_header)
+        if self._needs_cap_check(query, len(logs), headers[0].number) and not await self._is_below_cap(
+            headers, query, logs
+        ):
+            return _RangeResult(logs, unproven | list_outer_blocks(headers, logs))
+        # A long run without logs is confirmed even if blooms rule them out, since system logs are in none.
+        outer = list_outer_blocks(headers, logs)
+        is_worthwhile = len(unproven) > CALLS_PER_SENTINEL_CHECK or len(outer) > MAX_UNFILTERED_BLOCKS
+        if is_worthwhile and query is not UNFILTERED:
+            proven_block = await self._confirm_by_sentinel(headers, query, logs)
+            unproven = {number for number in unproven if number > proven_block}
+        return _RangeResult(logs, unproven)
+
+    async def _request_logs(
+        self,
+        headers: Sequence[BlockHeader],
+        query: LogFilter,
+        first_block: int,
+        checks_last_header: bool = False,
+    ) -> tuple[LogBatch | None, bool]:
+        """Return the logs from `first_block` through `headers`, or None if the response proves nothing.
+
+        The second value tells whether the same batch has shown the last header.
+        """
+        client, last = self._client, headers[-1]
+        calls = [query.build_range_call(first_block, last.number)]
+        *checks, result = await client.call([build_header_call(last.number)] * checks_last_header + calls)
+        if result.failure and result.failure.outcome in (Outcome.TOO_MANY_RESULTS, Outcome.RANGE_TOO_WIDE):
+            raise _RangeTooLargeError
+        if result.logs is None:
+            return None, False
+        logs = drop_unrequested_logs(result.logs, query, first_block, last.number)
+        if not is_sequential(result.logs, logs, client.limits):
+            return None, False
+        if has_other_branch(logs.slice_blocks(headers[0].number, last.number), headers):
+            return None, False
+        try:
+            return sort_logs(logs), any(has_hash(check.value, "hash", last) for check in checks)
+        except InvalidResponseError:
+            return None, False
+
+    async def _request_superset(
+        self, headers: Sequence[BlockHeader], query: LogFilter, first_block: int
+    ) -> LogBatch:
+        try:
+            return (await self._request_logs(headers, query, first_block))[0] or LogBatch.empty()
+        except _RangeTooLargeError:
+            return LogBatch.empty()
+
+    def _needs_cap_check(self, query: LogFilter, log_count: int, first_block: int) -> bool:
+        is_suspect = is_possibly_truncated(log_count, self._client.limits)
+        # Some nodes cap only the queries without an address.
+        is_suspect |= query is UNFILTERED and log_count >= max(1, self._max_unfiltered_count)
+        self._unchecked_count += 1
+        if log_count >= MIN_HIDDEN_CAP:
+            is_suspect |= log_count in self._peak_blocks and self._unchecked_count >= RESPONSES_PER_CAP_CHECK
+            self._record_log_count(log_count)
+            self._peak_blocks.setdefault(log_count, first_block)
+        return is_suspect
+
+    def _record_log_count(self, log_count: int) -> None:
+        self._peak_blocks = {count: block for count, block in self._peak_blocks.items() if count >= log_count}
+        self._client.report(log_count=log_count)
+
+    async def _is_below_cap(self, headers: Sequence[BlockHeader], query: LogFilter, logs: LogBatch) -> bool:
+        """Tell whether a range that starts earlier has more logs, and no others in these blocks."""
+        limits, first_block = self._client.limits, headers[0].number
+        extra_count = min(
+            max(len(headers), MAX_UNFILTERED_BLOCKS),
+            (limits.max_range or math.inf) - len(headers),
+            len(headers) * (0.9 * limits.max_results / len(logs) - 1),
+            first_block,
+        )
+        if extra_count < 1:
+            return False
+        wider = await self._request_superset(headers, query, first_block - int(extra_count))
+        if not len(wider) > len(wider.slice_blocks(first_block, headers[-1].number)) == len(logs):
+            return False
+        self._record_log_count(len(wider))
+        self._unchecked_count = 0
+        if query is UNFILTERED:
+            self._max_unfiltered_count = max(self._max_unfiltered_count, len(wider))
+        return True
+
+    def _report_truncation(self, log_count: int, first_block: int) -> None:
+        """A response of `log_count` logs lacked some. So did earlier ones with that count, if it is a cap."""
+        earlier_block = self._peak_blocks.get(log_count, first_block)
+        if earlier_block < first_block:
+            del self._peak_blocks[log_count]
+            blocks = earlier_block, first_block - 1
+            is_known = self._client.limits.truncation_count == log_count
+            self._client.report(truncation_count=log_count)
+            if not is_known:
+                self._client.report(omission_count=1, unconfirmed_blocks=blocks)
+
+    async def _confirm_by_sentinel(
+        self, headers: Sequence[BlockHeader], query: LogFilter, logs: LogBatch
+    ) -> int:
+        """Ask again, also for a rare log of the last blocks. Return the last proven block, or -1."""
+        sample = await self._fetch_sample(headers)
+        sample = sample.take((sample.topic_count > 0) & ~query.match(sample))
+        if not sample:
+            return -1
+        keys = [row.tobytes() for row in (sample.topics[:, 0] if query.addresses is None else sample.address)]
+        counts, block_number = Counter(keys), int(sample.block_number[-1])
+        row = min(
+            np.flatnonzero(sample.block_number == block_number).tolist(), key=lambda row: counts[keys[row]]
+        )
+        extended = LogFilter(
+            query.topics and tuple(sorted({*query.topics, sample.topics[row, 0].tobytes()})),
+            None
+            if query.addresses is None
+            else np.unique(np.vstack([query.addresses, sample.address[row]]), axis=0),
+        )
+        if extended.exceeds(self._client.limits):
+            return -1
+        wider = await self._request_superset(headers, extended, headers[0].number)
+        is_own = query.match(wider)
+        if is_own.sum() > len(logs):
+            self._client.has_omitted_block_logs = True
+            raise _RangeTooLargeError
+        is_confirmed = is_own.sum() == len(logs) and block_number in wider.block_number[~is_own]
+        return block_number if is_confirmed else -1
+
+    async def _fetch_sample(self, headers: Sequence[BlockHeader]) -> LogBatch:
+        if self._client.limits.requires_address:
+            return await fetch_receipt_logs(self._client, headers[-1]) or LogBatch.empty()
+        density = max(1, self._densities.get(UNFILTERED.checksum, 0))
+        max_count = min(MAX_UNFILTERED_BLOCKS, self._client.limits.max_range or MAX_UNFILTERED_BLOCKS)
+        headers = headers[-min(max_count, math.ceil(MAX_UNFILTERED_LOGS / density)) :]
+        try:
+            sample = (await self._request_logs(headers, UNFILTERED, headers[0].number))[0] or LogBatch.empty()
+        except _RangeTooLargeError:
+            return await self._fetch_sample(headers[-1:]) if len(headers) > 1 else LogBatch.empty()
+        self._densities[UNFILTERED.checksum] = len(sample) / len(headers)
+        return sample

@@ -1,0 +1,35 @@
+"""Polls follow the block time, without delaying a block or letting a confirmation expire."""
+
+import random
+from bisect import bisect_left, bisect_right
+from itertools import accumulate, pairwise
+
+import pytest
+
+from chainfill.coordinator.head.poll_schedule import PollSchedule
+
+BLOCK_COUNT = 1_000
+ARRIVALS = {
+    "regular": lambda generator: [12 * slot for slot in range(BLOCK_COUNT)],
+    "missed slots": lambda generator: [12 * slot for slot in range(BLOCK_COUNT) if generator.random() > 0.01],
+    "jitter": lambda generator: [12 * slot + generator.uniform(0, 3) for slot in range(BLOCK_COUNT)],
+    "random": lambda generator: list(accumulate(generator.expovariate(1 / 12) for _ in range(BLOCK_COUNT))),
+    "faster": lambda generator: list(accumulate([12] * 100 + [2] * BLOCK_COUNT)),
+}
+
+
+@pytest.mark.parametrize(
+    ("name", "max_polls_per_second"),
+    [("regular", 0.65), ("missed slots", 0.65), ("jitter", 1.1), ("random", 1.7), ("faster", 1.4)],
+)
+def test_blocks_are_seen_promptly_with_few_polls(name, max_polls_per_second):
+    arrivals = ARRIVALS[name](random.Random(1))
+    schedule, poll_times = PollSchedule(start_time=0.17, latency=0.03), []
+    while not poll_times or poll_times[-1] < arrivals[-1]:
+        poll_times.append(schedule.start_time)
+        schedule.block_timer.record_head(bisect_right(arrivals, schedule.start_time), schedule.start_time)
+        schedule.start_time += schedule.get_live_interval(1) + 0.003
+    delays = sorted(poll_times[bisect_left(poll_times, arrival)] - arrival for arrival in arrivals)
+    assert delays[int(0.99 * len(delays))] < 0.8
+    assert max(later - earlier for earlier, later in pairwise(poll_times)) < 2.9
+    assert len(poll_times) / poll_times[-1] < max_polls_per_second

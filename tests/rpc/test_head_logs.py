@@ -1,0 +1,88 @@
+"""Consecutive head blocks take one range query, and lose no log whatever that query returns."""
+
+import contextlib
+import random
+from collections import Counter
+
+import msgspec
+import pytest
+
+from chainfill.rpc.errors import RpcError
+from chainfill.rpc.log_filter import build_head_filter
+from tests.rpc.fake_provider import DEFINITION, FakeProvider, format_hash, list_batch_keys, open_client
+
+LOG_FILTER = build_head_filter(DEFINITION.sources)
+FAULTS = {
+    "empty": lambda logs, generator: [] if generator.random() < 0.4 else logs,
+    "prefix": lambda logs, generator: logs[:37],
+    "suffix": lambda logs, generator: logs[-37:],
+    "lag": lambda logs, generator: [log for log in logs if log["blockHash"] != logs[-1]["blockHash"]],
+    "other branch": lambda logs, generator: [log | {"blockHash": format_hash(10**6)} for log in logs[::2]],
+    "shuffled": lambda logs, generator: generator.sample(logs, len(logs)),
+}
+
+
+class CountingProvider(FakeProvider):
+    def __init__(self, *arguments, **options):
+        super().__init__(*arguments, **options)
+        self.method_counts = Counter()
+
+    def _get_result(self, method, *parameters):
+        self.method_counts[method] += 1
+        return super()._get_result(method, *parameters)
+
+
+async def fetch_keys(client, headers):
+    for _ in range(10):
+        with contextlib.suppress(RpcError):
+            return list_batch_keys(await client.get_block_logs(headers, LOG_FILTER, 0))
+    return None
+
+
+async def test_quiet_filter_takes_about_one_call_per_poll_although_every_bloom_matches():
+    provider = CountingProvider(range(0, 700, 50), 700, other_blocks=range(700))
+    async with open_client(provider) as (client, _):
+        headers = await client.get_headers(range(100, 700), 0)
+        provider.method_counts.clear()
+        keys = [
+            key for start in range(0, 600, 3) for key in await fetch_keys(client, headers[start : start + 3])
+        ]
+    assert keys == provider.list_keys(100, 699)
+    assert provider.method_counts.total() < 1.15 * 200
+
+
+async def test_long_quiet_range_takes_a_few_calls():
+    provider = CountingProvider([500], 2_000, other_blocks=range(2_000))
+    async with open_client(provider) as (client, _):
+        assert await fetch_keys(client, await client.get_headers(range(2_000), 0)) == [(500, 0)]
+    assert provider.method_counts["eth_getLogs"] <= 5
+
+
+@pytest.mark.parametrize("has_blooms", [True, False])
+@pytest.mark.parametrize("own_count", [30, 3_000])
+@pytest.mark.parametrize("fault", FAULTS)
+async def test_faulty_range_queries_lose_no_log(fault, own_count, has_blooms):
+    generator = random.Random(5)
+    own_blocks, other_blocks = (generator.choices(range(600), k=count) for count in (own_count, 1_500))
+    provider = FakeProvider(own_blocks, 600, other_blocks=other_blocks)
+    provider.corrupt = lambda logs, *_: FAULTS[fault](logs, generator)
+    async with open_client(provider) as (client, _):
+        headers = await client.get_headers(range(50, 600), 0)
+        if not has_blooms:
+            headers = [msgspec.structs.replace(header, logs_bloom=None) for header in headers]
+        while headers:
+            block_count = generator.choice([2, 3, 3, 5, 12, 40])
+            step, headers = headers[:block_count], headers[block_count:]
+            assert await fetch_keys(client, step) == provider.list_keys(step[0].number, step[-1].number)
+
+
+async def test_cap_that_starts_within_the_last_block_is_found_and_its_blocks_become_suspect():
+    provider = FakeProvider([*range(400)] * 10, 400)
+    async with open_client(provider) as (client, permits):
+        headers = await client.get_headers(range(400), 0)
+        await fetch_keys(client, headers[100:104])
+        provider.corrupt = lambda logs, *_: logs[:37]
+        for start in range(104, 200, 4):
+            keys = await fetch_keys(client, headers[start : start + 4])
+        assert keys == provider.list_keys(196, 199)
+        assert permits.list_trust_states("test")[0].list_suspect_ranges()[0][0] == 104
