@@ -82,7 +82,7 @@ async def test_cap_that_starts_within_the_last_block_is_found_and_its_blocks_bec
         headers = await client.get_headers(range(400), 0)
         await fetch_keys(client, headers[100:104])
         provider.corrupt = lambda logs, *_: logs[:37]
-        for start in range(104, 200, 4):
+        for start in range(104, 300, 4):
             keys = await fetch_keys(client, headers[start : start + 4])
-        assert keys == provider.list_keys(196, 199)
+        assert keys == provider.list_keys(296, 299)
         assert permits.list_trust_states("test")[0].list_suspect_ranges()[0][0] == 104

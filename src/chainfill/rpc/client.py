@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 from collections.abc import Awaitable, Callable, Sequence
 from typing import Any, Literal
 
@@ -85,16 +86,20 @@ class ChainClient:
         return await self._head_clients[endpoint_index].get_headers(numbers, raises_if_pruned=False)
 
     async def get_block_logs(
-        self, headers: Sequence[BlockHeader], log_filter: LogFilter, endpoint_index: int
+        self,
+        headers: Sequence[BlockHeader],
+        log_filter: LogFilter,
+        endpoint_index: int,
+        max_log_count: float = math.inf,
     ) -> LogBatch:
-        """Return the complete, sorted logs of consecutive blocks, with timestamps."""
+        """Return all logs of consecutive blocks, sorted and with timestamps. Fails past `max_log_count`."""
         client, audit = self._head_clients[endpoint_index], self._head_audits[endpoint_index]
         if served := audit.pop_due_blocks(log_filter, client.has_omitted_block_logs):
             self.transport.start_background_task(audit_head_blocks(client, served, log_filter))
         workaround = None
         while workaround != client.limits.audit.workaround:
             workaround = client.limits.audit.workaround
-            logs = await self._log_readers[endpoint_index].fetch_logs(headers, log_filter)
+            logs = await self._log_readers[endpoint_index].fetch_logs(headers, log_filter, max_log_count)
         self._report_outdated_blocks(endpoint_index)
         audit.record_blocks(headers, log_filter, logs)
         return logs

@@ -1,10 +1,11 @@
 """The complete logs of consecutive blocks with known headers, usually from one range query."""
 
 import asyncio
+import contextlib
 import math
 from collections import Counter
 from collections.abc import Sequence
-from dataclasses import replace
+from dataclasses import dataclass, replace
 from typing import NamedTuple
 
 import msgspec
@@ -34,19 +35,33 @@ from chainfill.rpc.validation import (
 )
 
 CONCURRENT_REQUEST_COUNT = 32
-RESULT_CAP_SHARE = 0.6
-"""Of the result cap that a range aims at. Nearer to the cap, responses would need a check for truncation."""
+RESULT_CAP_SHARE = 0.5
+"""Of the result cap that a range aims at. The rest is for blocks with more logs than the average."""
 MAX_UNFILTERED_BLOCKS = 16
 MAX_UNFILTERED_LOGS = 2_000
 """Up to these sizes a range is read without a filter, since the logs of other contracts prove it complete."""
+DENSITY_WEIGHT = 0.15
 CALLS_PER_SENTINEL_CHECK = 2
-RESPONSES_PER_CAP_CHECK = 16
+RESPONSES_PER_CAP_CHECK = 32
 """Of those whose only sign of a hidden cap is that they repeat the log count of an earlier one."""
+
+
+@dataclass
+class _Request:
+    log_filter: LogFilter
+    remaining_log_count: float
 
 
 class _RangeResult(NamedTuple):
     logs: LogBatch
     unproven_blocks: set[int]
+
+
+class _Response(NamedTuple):
+    logs: LogBatch
+    is_sequential: bool = False
+    has_last_header: bool = False
+    """The same batch has shown the header of the range's last block."""
 
 
 class _RangeTooLargeError(Exception):
@@ -60,27 +75,30 @@ class HeadLogReader:
         self._client = client
         self._slots = asyncio.Semaphore(CONCURRENT_REQUEST_COUNT)
         self._densities: dict[int, float] = {}
-        """Logs per block in the last response, by filter checksum."""
+        """Moving averages of the logs per block, by filter checksum."""
         self._has_blooms = False
-        self._max_unfiltered_count = 0
+        self._has_cut_response = False
+        self._max_log_count = self._max_unfiltered_count = 0
         self._peak_blocks: dict[int, int] = {}
         """By log count that no later response has exceeded, the first block of the first such response."""
         self._unchecked_count = RESPONSES_PER_CAP_CHECK
 
-    async def fetch_logs(self, headers: Sequence[BlockHeader], log_filter: LogFilter) -> LogBatch:
+    async def fetch_logs(
+        self, headers: Sequence[BlockHeader], log_filter: LogFilter, max_log_count: float
+    ) -> LogBatch:
         """Return the sorted logs of consecutive `headers`, with timestamps. Raises `RpcError`."""
         await check_block_hash_support(self._client)
         self._has_blooms |= any(header.logs_bloom for header in headers)
-        logs = await self._fetch_ranges(headers, log_filter, len(headers))
+        logs = await self._fetch_ranges(headers, _Request(log_filter, max_log_count), len(headers))
         timestamps = np.array([header.timestamp for header in headers], np.int64)
         return replace(logs, block_timestamp=timestamps[logs.block_number - headers[0].number])
 
     async def _fetch_ranges(
-        self, headers: Sequence[BlockHeader], log_filter: LogFilter, max_size: int
+        self, headers: Sequence[BlockHeader], request: _Request, max_size: int
     ) -> LogBatch:
         limits = self._client.limits
         max_results = min(limits.max_results, limits.truncation_count or limits.max_results)
-        density = self._densities.get(log_filter.checksum)
+        density = self._densities.get(request.log_filter.checksum)
         size = min(
             max_size,
             limits.max_range or max_size,
@@ -88,10 +106,10 @@ class HeadLogReader:
         )
         size = math.ceil(len(headers) / math.ceil(len(headers) / max(1, int(size))))
         ranges = [headers[start : start + size] for start in range(0, len(headers), size)]
-        return LogBatch.concatenate(await self._fetch_concurrently(ranges, log_filter))
+        return LogBatch.concatenate(await self._fetch_concurrently(ranges, request))
 
     async def _fetch_concurrently(
-        self, ranges: Sequence[Sequence[BlockHeader]], log_filter: LogFilter
+        self, ranges: Sequence[Sequence[BlockHeader]], request: _Request
     ) -> list[LogBatch]:
         """Retry the ranges that fail while others succeed, or a lagging backend would fail every step."""
         batches: dict[int, LogBatch] = {}
@@ -99,7 +117,7 @@ class HeadLogReader:
             :CONCURRENT_REQUEST_COUNT
         ]:
             results = await asyncio.gather(
-                *(self._fetch_range(ranges[index], log_filter) for index in pending), return_exceptions=True
+                *(self._fetch_range(ranges[index], request) for index in pending), return_exceptions=True
             )
             has_progressed = any(isinstance(result, LogBatch) for result in results)
             for index, result in zip(pending, results, strict=True):
@@ -109,13 +127,15 @@ class HeadLogReader:
                     raise result
         return [batches[index] for index in range(len(ranges))]
 
-    async def _fetch_range(self, headers: Sequence[BlockHeader], log_filter: LogFilter) -> LogBatch:
+    async def _fetch_range(self, headers: Sequence[BlockHeader], request: _Request) -> LogBatch:
+        log_filter = request.log_filter
+        if request.remaining_log_count < 0:
+            raise RpcError(f"the blocks up to {headers[-1].number} have too many logs for one step")
         if len(headers) == 1:
             async with self._slots:
                 logs = await fetch_whole_block(self._client, headers[0], log_filter)
-            self._densities[log_filter.checksum] = (
-                self._densities.get(log_filter.checksum, 0) + len(logs)
-            ) / 2
+            request.remaining_log_count -= len(logs)
+            self._record_density(log_filter, len(logs))
             return logs
         queries = self._choose_filters(log_filter, len(headers))
         try:
@@ -124,7 +144,7 @@ class HeadLogReader:
             is_unfiltered = queries == [UNFILTERED]
             density = self._client.limits.max_results / len(headers)
             self._densities[(UNFILTERED if is_unfiltered else log_filter).checksum] = density
-            return await self._fetch_ranges(headers, log_filter, len(headers) // 2)
+            return await self._fetch_ranges(headers, request, len(headers) // 2)
         logs = sort_logs(*(result.logs for result in results))
         logs = drop_unrequested_logs(logs, log_filter, headers[0].number, headers[-1].number)
         unproven = [
@@ -133,14 +153,19 @@ class HeadLogReader:
             if not results or any(header.number in result.unproven_blocks for result in results)
         ]
         if unproven:
-            block_logs = LogBatch.concatenate(await self._fetch_concurrently(unproven, log_filter))
+            block_logs = LogBatch.concatenate(await self._fetch_concurrently(unproven, request))
             is_unproven = np.isin(logs.block_number, [header.number for [header] in unproven])
             block_logs = merge_responses(block_logs, logs.take(is_unproven))
             if len(block_logs) > is_unproven.sum() and len(results) == 1 and results[0].logs:
                 self._report_truncation(len(results[0].logs), headers[0].number)
             logs = sort_logs(logs.take(~is_unproven), block_logs)
-        self._densities[log_filter.checksum] = len(logs) / len(headers)
+        request.remaining_log_count -= len(logs)
+        self._record_density(log_filter, len(logs) / len(headers))
         return logs
+
+    def _record_density(self, log_filter: LogFilter, density: float) -> None:
+        previous = self._densities.get(log_filter.checksum, density)
+        self._densities[log_filter.checksum] = previous + DENSITY_WEIGHT * (density - previous)
 
     def _choose_filters(self, log_filter: LogFilter, block_count: int) -> list[LogFilter]:
         """Return the filters of the range queries, or none if the endpoint answers no such query."""
@@ -169,14 +194,14 @@ class HeadLogReader:
         candidates = {
             header.number for header in headers if may_have_logs(header, query, self._has_blooms, has_omitted)
         }
-        logs, has_last_header = await self._request_logs(
+        logs, is_in_order, has_last_header = await self._request_logs(
             headers, query, headers[0].number, checks_last_header=headers[-1].number not in candidates
         )
-        if logs is None:
-            return _RangeResult(LogBatch.empty(), {header.number for header in headers})
         if query is UNFILTERED:
             self._densities[query.checksum] = len(logs) / len(headers)
-        unproven = find_unproven_blocks(headers, query, logs, candidates, has_last_header)
+        unproven = {header.number for header in headers}
+        if is_in_order:
+            unproven = find_unproven_blocks(headers, query, logs, candidates, has_last_header)
         if self._needs_cap_check(query, len(logs), headers[0].number) and not await self._is_below_cap(
             headers, query, logs
         ):
@@ -195,38 +220,37 @@ class HeadLogReader:
         query: LogFilter,
         first_block: int,
         checks_last_header: bool = False,
-    ) -> tuple[LogBatch | None, bool]:
-        """Return the logs from `first_block` through `headers`, or None if the response proves nothing.
-
-        The second value tells whether the same batch has shown the last header.
-        """
+    ) -> _Response:
+        """Return the sorted logs from `first_block` through `headers`, or none if they are unusable."""
         client, last = self._client, headers[-1]
         calls = [query.build_range_call(first_block, last.number)]
         *checks, result = await client.call([build_header_call(last.number)] * checks_last_header + calls)
         if result.failure and result.failure.outcome in (Outcome.TOO_MANY_RESULTS, Outcome.RANGE_TOO_WIDE):
             raise _RangeTooLargeError
-        if result.logs is None:
-            return None, False
-        logs = drop_unrequested_logs(result.logs, query, first_block, last.number)
-        if not is_sequential(result.logs, logs, client.limits):
-            return None, False
-        if has_other_branch(logs.slice_blocks(headers[0].number, last.number), headers):
-            return None, False
-        try:
-            return sort_logs(logs), any(has_hash(check.value, "hash", last) for check in checks)
-        except InvalidResponseError:
-            return None, False
+        received = result.logs or LogBatch.empty()
+        logs = drop_unrequested_logs(received, query, first_block, last.number)
+        is_usable = len(logs) == len(received) and not client.limits.has_sent_unrequested_logs
+        if result.logs is not None and is_usable and not has_other_branch(logs, headers):
+            has_last_header = any(has_hash(check.value, "hash", last) for check in checks)
+            with contextlib.suppress(InvalidResponseError):
+                return _Response(sort_logs(logs), is_sequential(logs, logs, client.limits), has_last_header)
+        return _Response(LogBatch.empty())
 
     async def _request_superset(
         self, headers: Sequence[BlockHeader], query: LogFilter, first_block: int
     ) -> LogBatch:
         try:
-            return (await self._request_logs(headers, query, first_block))[0] or LogBatch.empty()
+            return (await self._request_logs(headers, query, first_block)).logs
         except _RangeTooLargeError:
             return LogBatch.empty()
 
     def _needs_cap_check(self, query: LogFilter, log_count: int, first_block: int) -> bool:
-        is_suspect = is_possibly_truncated(log_count, self._client.limits)
+        limits = self._client.limits
+        limits = msgspec.structs.replace(limits, max_log_count=max(limits.max_log_count, self._max_log_count))
+        # Only an endpoint that is known to cut responses may cut them at varying counts.
+        is_faulty = self._has_cut_response or limits.truncation_count or has_omitted_logs(self._client)
+        is_suspect = is_possibly_truncated(log_count, limits, margin=0)
+        is_suspect |= bool(is_faulty) and is_possibly_truncated(log_count, limits)
         # Some nodes cap only the queries without an address.
         is_suspect |= query is UNFILTERED and log_count >= max(1, self._max_unfiltered_count)
         self._unchecked_count += 1
@@ -238,6 +262,7 @@ class HeadLogReader:
 
     def _record_log_count(self, log_count: int) -> None:
         self._peak_blocks = {count: block for count, block in self._peak_blocks.items() if count >= log_count}
+        self._max_log_count = max(self._max_log_count, log_count)
         self._client.report(log_count=log_count)
 
     async def _is_below_cap(self, headers: Sequence[BlockHeader], query: LogFilter, logs: LogBatch) -> bool:
@@ -262,6 +287,7 @@ class HeadLogReader:
 
     def _report_truncation(self, log_count: int, first_block: int) -> None:
         """A response of `log_count` logs lacked some. So did earlier ones with that count, if it is a cap."""
+        self._has_cut_response = True
         earlier_block = self._peak_blocks.get(log_count, first_block)
         if earlier_block < first_block:
             del self._peak_blocks[log_count]
@@ -307,7 +333,7 @@ class HeadLogReader:
         max_count = min(MAX_UNFILTERED_BLOCKS, self._client.limits.max_range or MAX_UNFILTERED_BLOCKS)
         headers = headers[-min(max_count, math.ceil(MAX_UNFILTERED_LOGS / density)) :]
         try:
-            sample = (await self._request_logs(headers, UNFILTERED, headers[0].number))[0] or LogBatch.empty()
+            sample = (await self._request_logs(headers, UNFILTERED, headers[0].number)).logs
         except _RangeTooLargeError:
             return await self._fetch_sample(headers[-1:]) if len(headers) > 1 else LogBatch.empty()
         self._densities[UNFILTERED.checksum] = len(sample) / len(headers)

@@ -20,7 +20,8 @@ from chainfill.rpc.log_filter import UNFILTERED, LogFilter
 
 def has_other_branch(logs: LogBatch, headers: Sequence[BlockHeader]) -> bool:
     hashes = np.frombuffer(b"".join(header.hash for header in headers), np.uint8).reshape(-1, 32)
-    return bool((logs.block_hash != hashes[logs.block_number - headers[0].number]).any())
+    indexes = logs.block_number - headers[0].number
+    return bool(((logs.block_hash != hashes[np.maximum(indexes, 0)]).any(axis=1) & (indexes >= 0)).any())
 
 
 def may_have_logs(

@@ -19,6 +19,9 @@ from chainfill.rpc.errors import RpcError
 from chainfill.rpc.invalid_logs import InvalidLogScope
 from chainfill.rpc.log_filter import build_head_filter
 
+MAX_LOG_COUNT = 750_000
+"""Bounds the memory of a step that meets a sudden rise in density. The next step is shorter."""
+
 Result = TypeVar("Result")
 
 
@@ -124,7 +127,8 @@ class HeadPrefetcher:
     ) -> BlockLogs:
         scope, log_filter = InvalidLogScope(definition.sources, {}), build_head_filter(definition.sources)
         with scope.activate():
-            return BlockLogs(await self._client.get_block_logs(headers, log_filter, endpoint_index), [scope])
+            logs = await self._client.get_block_logs(headers, log_filter, endpoint_index, MAX_LOG_COUNT)
+        return BlockLogs(logs, [scope])
 
     def _request_logs(
         self, definition: ChainDefinition, headers: Sequence[BlockHeader], endpoint_index: int
