@@ -2,6 +2,9 @@
 
 import asyncio
 
+import pytest
+
+from chainfill.rpc.errors import RpcError
 from chainfill.rpc.log_filter import build_head_filter
 from tests.ingest.faulty_node import FaultyNode, get_block, get_index, open_nodes, run_backfill
 from tests.rpc.fake_provider import DEFINITION, FakeProvider, list_batch_keys, open_client
@@ -61,3 +64,17 @@ async def test_malformed_logs_count_towards_a_hidden_cap():
     async with open_client(provider) as (client, _):
         client.report(log_count=5_000)
         assert await fetch_keys(client, 50, 50) == provider.list_keys(50, 50)
+
+
+async def test_receipts_do_not_replace_an_empty_response_on_a_chain_with_system_logs():
+    node = FaultyNode(1, head_block=100)
+    node.blocks = sorted([*range(100)] * 2)
+    node.omits = lambda log, query: query is None and get_index(log) % 2
+    async with open_nodes(node) as (client, _):
+        assert await fetch_keys(client, 50, 50) == node.list_keys(50, 50)
+        handlers = node.corrupt, node.corrupt_block
+        node.corrupt = node.corrupt_block = lambda *_: []
+        with pytest.raises(RpcError, match="no logs of block 51"):
+            await fetch_keys(client, 51, 51)
+        node.corrupt, node.corrupt_block = handlers
+        assert await fetch_keys(client, 51, 51) == node.list_keys(51, 51)

@@ -5,6 +5,7 @@ answer needs the header's bloom, other logs with the block's hash, or the receip
 """
 
 import contextlib
+from collections.abc import Sequence
 
 import msgspec
 
@@ -46,6 +47,8 @@ async def query_block(client: EndpointClient, header: BlockHeader, log_filter: L
     """Return logs for `validate_block_logs`, or a refusal of the filter. Raises `RpcError`."""
     if header.is_skipped:
         return CallResult(logs=LogBatch.empty())
+    if client.has_system_logs and (result := await _query_system_logs(client, header, log_filter)):
+        return result
     if header.logs_bloom is None and not header.has_transactions:
         # Some chains add logs outside of transactions, which neither the bloom nor receipts show.
         return await _repeat_query(
@@ -63,6 +66,46 @@ async def query_block(client: EndpointClient, header: BlockHeader, log_filter: L
         )
     client.has_omitted_block_logs |= bool(result.logs)
     return result
+
+
+def has_system_logs(logs: LogBatch, headers: Sequence[BlockHeader]) -> bool:
+    """Return whether one of the sorted `logs` has a transaction index beyond its header's list."""
+    last_indexes = dict(zip(logs.block_number.tolist(), logs.transaction_index.tolist(), strict=True))
+    return any(
+        header.transaction_count is not None
+        and last_indexes.get(header.number, -1) >= header.transaction_count
+        for header in headers
+    )
+
+
+async def _query_system_logs(
+    client: EndpointClient, header: BlockHeader, log_filter: LogFilter
+) -> CallResult | None:
+    """Query until `eth_getLogs` shows a log of the block. Return None if it has none. Raises `RpcError`."""
+    result = await _request_logs(client, header, log_filter)
+    if result.logs is None or _select_logs(result.logs, header, log_filter):
+        return result
+    query = log_filter if client.limits.requires_address else UNFILTERED
+    is_doubtful = header.logs_bloom is not None or has_omitted_logs(client)
+    result = await _repeat_query(client, header, query, 2 * ANSWERS_WITHOUT_RECEIPTS if is_doubtful else 1)
+    if result.logs and not is_possibly_truncated(result.raw_log_count, client.limits):
+        logs = _select_logs(validate_block_logs(client, result.logs, header, query), header, log_filter)
+        client.has_omitted_block_logs |= bool(logs)
+        return CallResult(logs=logs)
+    if result.logs is None or result.logs:  # The block is too large to be read without a filter.
+        result = await _repeat_query(
+            client, header, log_filter, ANSWERS_WITHOUT_RECEIPTS if has_omitted_logs(client) else 1
+        )
+        return result if result.logs else None
+    receipt_logs = await fetch_receipt_logs(client, header)
+    if (
+        receipt_logs
+        and _select_logs(receipt_logs, header, query)
+        and not client.limits.audit.workaround.reads_blocks
+    ):
+        client.has_omitted_block_logs = True
+        raise MissingLogsError(f"{client.endpoint.label}: eth_getLogs has no logs of block {header.number}")
+    return None
 
 
 async def fetch_receipt_logs(client: EndpointClient, header: BlockHeader) -> LogBatch | None:

@@ -8,6 +8,7 @@ from typing import Any, Literal
 
 from chainfill.model.config.model import DEFAULT_FINALITY_DEPTH, ChainConfig
 from chainfill.model.logs import LogBatch
+from chainfill.rpc.block_query import has_system_logs
 from chainfill.rpc.endpoint_client import BLOCK_INDEPENDENT_OUTCOMES, EndpointClient
 from chainfill.rpc.endpoints.audit_findings import AuditReport
 from chainfill.rpc.endpoints.permits import (
@@ -96,10 +97,10 @@ class ChainClient:
         client, audit = self._head_clients[endpoint_index], self._head_audits[endpoint_index]
         if served := audit.pop_due_blocks(log_filter, client.has_omitted_block_logs):
             self.transport.start_background_task(audit_head_blocks(client, served, log_filter))
-        workaround = None
-        while workaround != client.limits.audit.workaround:
-            workaround = client.limits.audit.workaround
+        findings = None
+        while findings != (findings := (client.limits.audit.workaround, client.has_system_logs)):
             logs = await self._log_readers[endpoint_index].fetch_logs(headers, log_filter, max_log_count)
+            client.has_system_logs |= has_system_logs(logs, headers)
         self._report_outdated_blocks(endpoint_index)
         audit.record_blocks(headers, log_filter, logs)
         return logs

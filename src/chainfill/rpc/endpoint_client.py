@@ -74,6 +74,8 @@ class EndpointClient:
         """Whether `blockHash` filters work. None until `block_query` has checked."""
         self.has_omitted_block_logs = False
         """Logs that trail a new header say nothing about finalized ranges, so the pool is not told."""
+        self.has_system_logs = False
+        """The chain has logs outside of its transactions, which neither blooms nor receipts show."""
         self.has_served_receipts = False
         self.peak_counts = PeakCounts()
         self._first_header_failures: dict[int, Failure] = {}

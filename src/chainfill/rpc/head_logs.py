@@ -191,6 +191,7 @@ class HeadLogReader:
     async def _query_range(self, headers: Sequence[BlockHeader], query: LogFilter) -> _RangeResult:
         workaround = self._client.limits.audit.workaround
         has_omitted = has_omitted_logs(self._client) or workaround.drops_addresses or workaround.drops_topics
+        has_omitted |= self._client.has_system_logs and query is not UNFILTERED
         candidates = {
             header.number for header in headers if may_have_logs(header, query, self._has_blooms, has_omitted)
         }

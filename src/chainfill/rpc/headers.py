@@ -37,6 +37,7 @@ class BlockHeader(Struct, frozen=True):
     """None when it is absent, all zeros or all ones: some chains send those whatever the block holds."""
     has_transactions: bool = True
     state_root: str = ""
+    transaction_count: int | None = None
     is_skipped: bool = False
     """The chain has no block with this number. Both hashes are then that of the last block below it."""
     has_empty_bloom: bool = False
@@ -74,6 +75,7 @@ def parse_header(value: Any, block: BlockReference) -> BlockHeader:
             _parse_bloom(value.get("logsBloom")),
             value.get("transactions") != [],
             str(value.get("stateRoot")),
+            len(hashes) if isinstance(hashes := value.get("transactions"), list) else None,
             has_empty_bloom=value.get("logsBloom") == _EMPTY_BLOOM,
         )
     except (AttributeError, KeyError, TypeError, ValueError) as error:
