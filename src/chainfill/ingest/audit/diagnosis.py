@@ -142,6 +142,11 @@ class _Diagnosis:
             return True
 
         if max(address_count, topic_count) > 1 and await accepts_counts(1, 1):
+            if await accepts_counts(address_count, topic_count):
+                # The cause is not the lengths of the lists, but the other logs that they match.
+                one_address = LogFilter(log_filter.topics, self._log.address if address_count else None)
+                is_served = await self._is_served(Query(one_address, blocks))
+                return Workaround(max_addresses=1) if is_served else Workaround(max_topics=1)
             if await accepts_counts(1, topic_count):
                 count = await bisect_boundary(
                     1, address_count, lambda count: accepts_counts(count, topic_count)
