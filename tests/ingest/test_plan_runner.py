@@ -10,6 +10,7 @@ import pytest
 from chainfill.ingest.sources.get_logs.log_statistics import LogStatistics
 from chainfill.ingest.sources.get_logs.merge_buffer import MergeBuffer, SpillError
 from chainfill.ingest.sources.get_logs.merge_memory import MergeBudget, MergeReservation
+from chainfill.ingest.sources.get_logs.numbering import Numbering
 from chainfill.ingest.sources.get_logs.plan_runner import PlanRunner
 from chainfill.ingest.sources.get_logs.planner import PlannedFilter
 from chainfill.ingest.sources.get_logs.plans import Group, Plan
@@ -41,6 +42,7 @@ async def test_a_last_response_that_fails_to_be_buffered_between_two_advances_is
         Plan((Group((), 2, False),)),
         planner,
         MergeReservation(MergeBudget(), "chain", 0),
+        Numbering(2),
         first_block=0,
         get_last_block=lambda: 99,
         get_limits=lambda: EndpointLimits(max_range=100),

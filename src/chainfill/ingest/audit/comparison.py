@@ -54,7 +54,7 @@ async def read_sample(
     blocks, logs = await reader.read_window(log_filter, blocks)
     if logs is None:
         return Sample(blocks, LogBatch.empty(), [])
-    if 8 * len(logs) < len(blocks) * log_density and len(bounds) > 2 * len(blocks):
+    if 32 * len(logs) < len(blocks) * log_density and len(bounds) > 2 * len(blocks):
         width = min(reader.get_window_width((len(logs) + 1) / len(blocks)), len(bounds))
         start = min(blocks.start, bounds.stop - int(width))
         if width > 2 * len(blocks):

@@ -4,7 +4,7 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from chainfill.ingest.sources.get_logs.gap_checks import Check
-from chainfill.ingest.sources.get_logs.range_response import RangeQuery
+from chainfill.ingest.sources.get_logs.range_response import MIN_PADDED_BLOCKS, RangeQuery
 from chainfill.rpc.endpoints.audit_findings import ReferenceLog
 from chainfill.rpc.endpoints.permits import EndpointLimits, Outcome
 from chainfill.rpc.errors import InvalidResponseError
@@ -40,17 +40,15 @@ class Batch(NamedTuple):
             if isinstance(target, int):
                 calls.append(build_header_call(target))
             else:
-                # An endpoint may add the logs of a range's first block to a response that it has cut.
+                # An endpoint may add logs of a range's first block to a cut response, or exclude its last.
                 block, workaround = target.block_number, limits.audit.workaround
-                first_block = block - (
-                    block > max(lowest_block, limits.history_start) and limits.max_range != 1
+                padding = (limits.max_range or MIN_PADDED_BLOCKS) >= MIN_PADDED_BLOCKS
+                start = block - (padding and block > max(lowest_block, limits.history_start))
+                blocks = workaround.clip_range(
+                    range(start, block + 1 + (padding and block < limits.lowest_head)), block
                 )
-                first_block = workaround.clip_range(range(first_block, block + 1), block).start
-                calls.append(
-                    build_reference_filter(target)
-                    .apply_workaround(workaround)
-                    .build_range_call(first_block, block)
-                )
+                log_filter = build_reference_filter(target).apply_workaround(workaround)
+                calls.append(log_filter.build_range_call(blocks[0], blocks[-1]))
         return calls
 
     def evaluate_checks(self, results: Sequence[CallResult]) -> list[CheckResult]:

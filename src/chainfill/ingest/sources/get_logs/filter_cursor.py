@@ -45,8 +45,8 @@ from chainfill.rpc.validation import MIN_HIDDEN_CAP
 
 PADDING_INTERVAL_BLOCKS = 256
 """Narrower ranges of an endpoint without known faults are padded only once in this many blocks."""
-MARGIN_GROWTH = 16
-MAX_MARGIN_ATTEMPTS = 2
+MARGIN_GROWTH = 6
+MAX_MARGIN_ATTEMPTS = 3
 """The blocks of a margin that shows no log may be the very cause of an empty response."""
 MAX_WINDOW_QUERIES = 320
 MIN_SHARING_QUERIES = 12
@@ -65,6 +65,8 @@ class TaskBounds(NamedTuple):
     """No query reaches below it, since that history is not audited and may be pruned."""
     get_last_block: Callable[[], int]
     head_block: int
+    get_max_log_count: Callable[[], int]
+    """Of a window."""
 
 
 class _GapQuery(NamedTuple):
@@ -91,15 +93,15 @@ class FilterCursor:
         self._bounds = bounds
         self._sizer = sizer
         self._limits = limits
-        self._first_block = self._forward_block = first_block
+        self._first_block = self.forward_block = first_block
         """The first block that no forward query has covered."""
-        self._padded_block = -PADDING_INTERVAL_BLOCKS
         self._oversized_blocks: set[int] = set()
         """No range with one of these blocks gets a response that is known to be whole."""
         self._window_count = 0
         """The forward queries since there was last no gap below them."""
         self._unanchored_count = 0
         """The last forward queries in a row that have repeated no log."""
+        self._anchored_count = 0
         self._repeated_count = 0
         """The queries of the window that confirm a gap and have yet to be repeated."""
         self._checked_count = 0
@@ -168,10 +170,11 @@ class FilterCursor:
             self._sizer.record_response(query, blocks, summary.may_be_truncated)
             self._window_count += 1
             self._unanchored_count = self._unanchored_count + 1 if known_block is None else 0
+            self._anchored_count = 0 if known_block is None else self._anchored_count + 1
             # What follows a possible cut needs another query, unless that was this one.
             is_covered = summary.is_confirmation or query.last_block == blocks[-1]
-            self._forward_block = max(
-                self._forward_block, query.last_block + 1 if is_covered else blocks.item(-1) + 1
+            self.forward_block = max(
+                self.forward_block, query.last_block + 1 if is_covered else blocks.item(-1) + 1
             )
         self._sizer.failure_count = 0
         if not (summary.is_confirmation or has_progressed) and query.first_block <= start_block:
@@ -182,7 +185,7 @@ class FilterCursor:
             elif not insertion.new_count and (blocks[0] == blocks[-1] or not is_unusable or new_count <= 2):
                 self._oversized_blocks.add(blocks.item(0))
             if is_unusable:
-                self._forward_block, self._window_count, self._has_retreated = start_block, 0, True
+                self.forward_block, self._window_count, self._has_retreated = start_block, 0, True
                 self._sizer.limit_block_count(new_count // 2)
         self._record_progress(start_block)
         return insertion, refuted
@@ -191,17 +194,17 @@ class FilterCursor:
         """Return whether the failure of the first query is about its size."""
         query = batch.queries[0]
         first_new_block = max(
-            query.first_block, self._forward_block if batch.is_forward else self.proof.next_block
+            query.first_block, self.forward_block if batch.is_forward else self.proof.next_block
         )
         is_too_large = self._sizer.record_failure(failure, query, first_new_block, batch.is_forward)
         self.has_missed_block |= failure.outcome is Outcome.UNKNOWN_BLOCK
         if not batch.is_forward and (is_too_large or self._sizer.failure_count >= FAILURES_BEFORE_SHRINKING):
-            self._gap_block_limit = max(1, query.block_count // 2)
+            hint = failure.suggested_range or (0, 0)
+            has_hint = hint[0] == query.first_block <= hint[1] < query.last_block
+            self._gap_block_limit = hint[1] + 1 - hint[0] if has_hint else max(1, query.block_count // 2)
+            self._attempt_count -= is_too_large
         if is_too_large and failure.outcome is not Outcome.RANGE_TOO_WIDE:
-            if not batch.is_forward:
-                self.proof.discard_confirmations(
-                    query._replace(last_block=min(query.last_block, self._bounds.get_last_block()))
-                )
+            self.record_refusal(query, failure)
             if query.last_block <= first_new_block:
                 # The query can't be narrower, so the repeated block or the new one must be left out.
                 anchor_block = self.buffer.find_last_block(query.last_block - 1)
@@ -211,13 +214,22 @@ class FilterCursor:
             self._window_count = MAX_WINDOW_QUERIES  # The blocks below a failing range must not wait for it.
         return is_too_large
 
+    def record_refusal(self, query: RangeQuery, failure: Failure) -> None:
+        """Where right responses are refused for their size, only wrong ones would be left to confirm."""
+        hint = failure.suggested_range or (0, 0)
+        has_hint = hint[0] == query.first_block <= hint[1] < query.last_block
+        self.proof.discard_confirmations(query._replace(first_block=hint[1] + 1) if has_hint else query)
+
     def record_overdue_batch(self, batch: Batch, overdue_count: int) -> None:
         self.record_checks(batch, (), is_rate_limited=False)
         if overdue_count > 1 and batch.queries:
             self._gap_block_limit = max(1, batch.queries[0].block_count // 2)
             self._sizer.limit_block_count(self._gap_block_limit)
-            self._window_count = self._window_count and MAX_WINDOW_QUERIES
+            self.close_window()
             self._unanchored_count = 0
+
+    def close_window(self) -> None:
+        self._window_count = self._window_count and MAX_WINDOW_QUERIES
 
     def record_blocks(self, last_block: int, logs: LogBatch) -> Insertion:
         """`logs` are all from the frontier through `last_block`. Raises `InvalidResponseError`."""
@@ -242,16 +254,16 @@ class FilterCursor:
     def _record_progress(self, start_block: int) -> None:
         if (next_block := self.proof.next_block) == start_block:
             return
-        self._forward_block = max(self._forward_block, next_block)
+        self.forward_block = max(self.forward_block, next_block)
         self._attempt_count, self._repeated_count = 0, max(0, self._repeated_count - 1)
         self._error_counts.clear()
         self._has_retreated = False
         self._gap_block_limit = min(4 * self._gap_block_limit, MAX_BLOCK)
-        if next_block >= self._forward_block or next_block == self.buffer.find_last_block(MAX_BLOCK):
+        if next_block >= self.forward_block or next_block == self.buffer.find_last_block(MAX_BLOCK):
             self._window_count = self._repeated_count = 0
 
     def _is_moving_forward(self, limits: EndpointLimits) -> bool:
-        block = self._forward_block
+        block = self.forward_block
         if block > self._bounds.get_last_block() or any(
             self.proof.next_block <= oversized <= block for oversized in self._oversized_blocks
         ):
@@ -264,7 +276,7 @@ class FilterCursor:
             return not gap.ends_at_log and block - gap.first_block < (limits.max_range or math.inf)
         if (
             self._window_count >= MAX_WINDOW_QUERIES
-            or self.buffer.log_count > self._sizer.get_read_ahead_count()
+            or self.buffer.log_count > self._bounds.get_max_log_count()
         ):
             return False
         # A gap that needs no checks gains nothing from waiting.
@@ -279,37 +291,40 @@ class FilterCursor:
         return min(1 + self._unanchored_count // 4, MAX_BATCH_QUERIES) if is_capped else 1
 
     def _choose_forward_query(self, limits: EndpointLimits) -> RangeQuery:
-        block, max_range = self._forward_block, limits.max_range or MAX_BLOCK
+        block, max_range = self.forward_block, limits.max_range or MAX_BLOCK
         anchor_block = self.buffer.find_last_block(block - (block > self.proof.next_block))
+        if limits.has_sent_unrequested_logs and anchor_block == block - 1:
+            # The logs of the last query's last block may have been added to it.
+            anchor_block = self.buffer.find_last_block(block - 2) or anchor_block
         repeated_count = 0 if anchor_block is None else self.buffer.count_logs(anchor_block, anchor_block)
         block_count = self._sizer.get_block_count(block, repeated_count, limits)
-        is_padded = block_count >= MIN_PADDED_BLOCKS - 2 and max_range >= MIN_PADDED_BLOCKS
-        is_padded &= (
-            needs_padding(limits) or block + block_count - self._padded_block >= PADDING_INTERVAL_BLOCKS
-        )
         first_block = block
         if anchor_block is not None and 2 * (block - anchor_block) <= max_range:
-            first_block = anchor_block - is_padded
-            self._padded_block = block + block_count if is_padded else self._padded_block
+            width = min(block + block_count - anchor_block, max_range)
+            first_block = anchor_block - self._choose_padding(anchor_block, width, limits)
         elif anchor_block is None and block == self.proof.next_block:
             first_block -= min(
                 self._sizer.get_margin() + 1, block_count // (2 if block_count == max_range else 8)
             )
         last_block = min(block + block_count, first_block + max_range) - 1
-        last_block = min(last_block, self._extend_task_end(limits, 0))
+        last_block = min(
+            last_block, self._extend_task_end(limits, max(self._sizer.get_margin(), block - first_block))
+        )
         query = self._clip_query(first_block, max(block, last_block), block, limits)
         return query._replace(is_padded=anchor_block is not None and query.first_block == anchor_block - 1)
 
-    def _extend_task_end(self, limits: EndpointLimits, attempt_count: int) -> int:
-        """Return a block that probably has a log between the task's end and itself."""
+    def _choose_padding(self, anchor_block: int, block_count: int, limits: EndpointLimits) -> int:
+        """Return 1 if a range should start below its anchor, whose logs then can't be added ones."""
+        is_free = limits.max_range is None and not self.buffer.count_logs(anchor_block - 1, anchor_block - 1)
+        is_due = needs_padding(limits) or anchor_block % PADDING_INTERVAL_BLOCKS < block_count
+        return int(is_free or (is_due and block_count >= MIN_PADDED_BLOCKS - 1))
+
+    def _extend_task_end(self, limits: EndpointLimits, margin: int) -> int:
         task_end = self._bounds.get_last_block()
-        if self.has_missed_block or attempt_count > MAX_MARGIN_ATTEMPTS:
-            return task_end
         ceiling = min(
             self._bounds.head_block, limits.lowest_head if task_end < limits.lowest_head else MAX_BLOCK
         )
-        margin: int = self._sizer.get_margin() * MARGIN_GROWTH**attempt_count
-        return max(task_end, min(task_end + margin, ceiling))
+        return task_end if self.has_missed_block else max(task_end, min(task_end + margin, ceiling))
 
     def _clip_query(
         self, first_block: int, last_block: int, kept_block: int, limits: EndpointLimits
@@ -324,7 +339,7 @@ class FilterCursor:
         return RangeQuery(blocks[0], blocks[-1])
 
     def _plan_gap_batch(self, limits: EndpointLimits, call_count: int) -> Batch | None:
-        last_block = min(max(self._forward_block - 1, self.proof.next_block), self._bounds.get_last_block())
+        last_block = min(max(self.forward_block - 1, self.proof.next_block), self._bounds.get_last_block())
         planned = self._iterate_gap_queries(limits, last_block)
         entries = list(islice(planned, MAX_BATCH_QUERIES) if self._repeated_count else planned)
         if (first_query := entries[0].query) is None:
@@ -352,9 +367,10 @@ class FilterCursor:
         if is_shared and self._checked_count < count_required_checks(
             confirmation_count, get_accepted_risk(limits)
         ):
-            return Batch(
-                [], list(self._choose_targets(max(last_block, self._forward_block - 1), limits).items())
-            )
+            targets = self._choose_targets(max(last_block, self.forward_block - 1), limits)
+            if self._checked_count < self._anchored_count - 1:
+                del targets[Check.UPPER]  # The responses above the last gap have repeated known logs.
+            return Batch([], list(targets.items()))
         # Any response may show a log that makes further checks unnecessary.
         batch_count = max(1, confirmation_count - self.proof.confirmation_count)
         max_count = max(1, (call_count - 1) // len(Check))
@@ -362,9 +378,17 @@ class FilterCursor:
         query_count = 1 if self.has_missed_block else max(1, call_count - sum(counts.values()))
         # Only the first query's failure changes the plan, so none that guesses beyond the task may follow it.
         later = [
-            query for query, _ in entries[1:] if query is not None and query.last_block < self._forward_block
+            query for query, _ in entries[1:] if query is not None and query.last_block < self.forward_block
         ]
-        queries = [first_query, *later][:query_count]
+        # A faulty endpoint needs many repetitions, which must not repeat large responses.
+        queries = [
+            first_query,
+            *(
+                query
+                for query in later
+                if not limits.has_omitted_logs or self.buffer.count_logs(*query[:2]) < MIN_HIDDEN_CAP
+            ),
+        ][:query_count]
         targets = self._choose_targets(max(query.last_block for query in queries), limits)
         checks = [(check, targets[check]) for check in Check for _ in range(counts[check])]
         return Batch(queries, checks)
@@ -414,6 +438,12 @@ class FilterCursor:
                     gap.first_block - 1 <= oversized <= gap.last_block + 1
                     for oversized in self._oversized_blocks
                 )
+                is_short |= (
+                    limits.has_omitted_logs
+                    and MAX_READ_GAP_BLOCKS * (gap.last_block + 1 - gap.first_block)
+                    <= limits.required_answers
+                    and gap.ends_at_log
+                )
                 is_read = block in self._oversized_blocks or query.last_block < block or is_short
                 if (
                     block == gap.first_block
@@ -423,22 +453,24 @@ class FilterCursor:
                     yield from self._probe_gap(gap, query)
                 yield _GapQuery(None if is_read else query)
                 block = block + 1 if is_read else query.last_block + 1
-                covered_position = 2 * block
+                covered_position, max_count = 2 * block, min(2 * max_count, limits.max_range or MAX_BLOCK)
             attempt_count = 0
 
     def _bridge_gap(
         self, gap: Gap, max_count: int, attempt_count: int, limits: EndpointLimits
     ) -> RangeQuery | None:
         """Return a query with a log on both sides of `gap`. Beyond the task's ends that is a guess."""
-        padding = int(needs_padding(limits))
         anchor_block = self.buffer.find_last_block(gap.first_block - (not gap.starts_at_log))
+        padding = int(needs_padding(limits) or gap.last_block - (anchor_block or 0) + 1 < max_count)
         first_block = gap.first_block if anchor_block is None else anchor_block - padding
         last_block = gap.last_block + gap.ends_at_log * limits.has_sent_unrequested_logs
         spare_count = max_count - (last_block - first_block + 1)
-        margin = self._sizer.get_margin() * MARGIN_GROWTH ** (attempt_count + 1)
+        margin = max(self._sizer.get_margin(), last_block - first_block) * MARGIN_GROWTH ** (
+            attempt_count + 1
+        )
         is_guess = anchor_block is None or not gap.ends_at_log
         if spare_count < 0 or (
-            is_guess and (attempt_count >= MAX_MARGIN_ATTEMPTS or spare_count < max_count // 4)
+            is_guess and (attempt_count >= MAX_MARGIN_ATTEMPTS or spare_count < (limits.max_range or 0) // 4)
         ):
             return None
         if anchor_block is None:
@@ -446,9 +478,7 @@ class FilterCursor:
         if not gap.ends_at_log:
             is_task_end = gap.last_block == self._bounds.get_last_block()
             last_block = (
-                min(self._extend_task_end(limits, attempt_count + 1), first_block + max_count - 1)
-                if is_task_end
-                else 0
+                min(self._extend_task_end(limits, margin), first_block + max_count - 1) if is_task_end else 0
             )
         elif limits.max_range and not attempt_count:
             # It may bridge further gaps.

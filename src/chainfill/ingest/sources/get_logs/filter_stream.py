@@ -18,6 +18,7 @@ from chainfill.ingest.sources.get_logs.range_sizer import RangeSizer
 from chainfill.ingest.sources.get_logs.sentinel_events import SentinelEvents, fetch_sample
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.block_logs import fetch_whole_block
+from chainfill.rpc.block_query import fetch_receipt_logs
 from chainfill.rpc.calls import CallResult
 from chainfill.rpc.client import ChainClient
 from chainfill.rpc.endpoint_client import EndpointClient
@@ -78,7 +79,7 @@ class FilterStream:
         self._endpoint_index = 0
         """Of the last response."""
         self._failed_endpoints = 0
-        self._has_mixed_numbering = self._has_audited_span = False
+        self._has_mixed_numbering = self._has_audited_span = self._has_read_failed = False
         self._gaps = GapTracker(first_block)
         self._hedge_time = math.inf
         self._hedge_count = self._omission_count = self._contradiction_count = self._idle_count = 0
@@ -163,12 +164,20 @@ class FilterStream:
             self._record_failure(exchange, batch, "no response")
 
     async def _update_sentinels(self) -> None:
-        if self._sentinels.needs_sample() and not self._cursor.has_read_ahead:
+        if self._sentinels.needs_sample():
             client = self._select_endpoint(self._endpoint_index)
-            range_count = (self._bounds.get_last_block() - self.next_block) / (client.limits.max_range or 1)
+            range_count = (self._bounds.get_last_block() - self._cursor.forward_block) / (
+                client.limits.max_range or 1
+            )
             if self.sizer.is_range_capped(client.limits) and range_count >= MIN_SAMPLED_RANGES:
-                first_block = self.next_block + (client.limits.max_range or 0) // 2
-                self._sentinels.record_sample(*await fetch_sample(client, first_block), client.limits)
+                self._sentinels.record_sample(
+                    *await fetch_sample(client, self._cursor.forward_block), client.limits
+                )
+        if self._conditions[0] is not self._sentinels.query_filter:
+            if self._cursor.has_read_ahead:
+                self._cursor.close_window()
+            else:
+                self._restart()
 
     async def _make_attempt(self) -> None:
         limits = self._client.limits.get(self._endpoint_index) or EndpointLimits()
@@ -182,14 +191,19 @@ class FilterStream:
         audit = partial(audit_history, log_filter=self.log_filter)
         with await self._client.open_exchange(request, audit) as exchange:
             limits, batch, should_wait = exchange.limits, None, False
+            self._has_read_failed = False
             self._has_mixed_numbering |= limits.has_mixed_numbering
-            if self._conditions != (self._sentinels.query_filter, self._combine_workarounds()):
+            if self._conditions[1] != self._combine_workarounds():
                 self._restart()
             if self._cursor.proof.next_block < (first_block := limits.audit.workaround.first_block):
                 self._cursor.record_blocks(first_block - 1, LogBatch.empty())
                 return
             if not self._needs_receipts(limits):
                 batch = self._cursor.plan_batch(limits, exchange.permit.call_count)
+            if batch is not None and len(batch.queries) > 1:
+                # The limit on addresses may stand for one on the size of a request.
+                max_count = max(1, limits.max_addresses // (self._query_filter.address_count + 64))
+                batch = batch._replace(queries=batch.queries[:max_count])
             if batch is not None:
                 is_avoided = request.avoided_endpoints >> exchange.permit.endpoint_index & 1
                 is_fallback = bool(is_avoided) and self._cursor.proof.needs_other_endpoint
@@ -206,7 +220,7 @@ class FilterStream:
         proof = self._cursor.proof
         if len(self._client.chain.endpoints) == 1:
             return 0
-        if proof.needs_other_endpoint:
+        if proof.needs_other_endpoint and not self._has_read_failed:
             return proof.confirming_endpoints
         if self._has_mixed_numbering and self._numbering.endpoint_index is not None:
             return self._failed_endpoints or ~(1 << self._numbering.endpoint_index)
@@ -224,7 +238,7 @@ class FilterStream:
         is_scan_refused = self.log_filter.addresses is None and limits.requires_address
         if self.log_filter.exceeds(limits) or (is_scan_refused and self._is_scan_avoidable):
             raise FilterRefusedError(is_scan_refused)
-        widened = self._sentinels.query_filter
+        widened = self._conditions[0]
         if widened is not self.log_filter and (
             widened.exceeds(limits) or (widened.addresses is None and limits.requires_address)
         ):
@@ -251,6 +265,9 @@ class FilterStream:
         if batch.queries and results[0].failure is not None:
             return self._handle_failure(exchange, batch, results[0].failure)
         self._hedge_count = 0  # Otherwise the hedges of a gap's many confirmations would shrink its range.
+        for query, result in zip(batch.queries, results, strict=False):
+            if result.failure is not None and result.failure.outcome is Outcome.TOO_MANY_RESULTS:
+                cursor.record_refusal(query, result.failure)
         if report.outcome in (*_FILTER_REFUSALS, Outcome.UNKNOWN_ERROR):
             report.query = None  # Another call drew the error, so no cap may be inferred.
         try:
@@ -408,6 +425,7 @@ class FilterStream:
             failure.outcome in _FILTER_REFUSALS or self.sizer.failure_count > 1
         ):
             self._sentinels.drop_events()
+            self._restart()
             return True
         is_too_large = self._cursor.record_failure(batch, failure)
         if failure.outcome is Outcome.UNKNOWN_BLOCK:
@@ -441,6 +459,8 @@ class FilterStream:
                     )
                 )
             )
+            for header in headers if self._numbering.is_shared and len(logs) >= suspect_count else ():
+                self._numbering.record_receipts(await fetch_receipt_logs(client, header), logs)
             if cursor is not self._cursor or cursor.proof.next_block not in numbers[:1]:
                 return
             if len(logs) < cursor.buffer.count_logs(numbers[0], numbers[-1]):
@@ -457,6 +477,7 @@ class FilterStream:
                 self._sentinels.drop_events()
                 self._restart()
             self._record_failure(exchange, None, str(error).removeprefix(f"{exchange.endpoint.label}: "))
+            self._has_read_failed = True
             await wait_before_retry(self._stall.failure_count)
         else:
             self._record_insertion(insertion._replace(is_renumbered=False), exchange.permit.endpoint_index)

@@ -74,8 +74,6 @@ class LogMeter:
         statistics = self.statistics = statistics.select_source_filters(demands)
         if statistics.range_count > MEASUREMENT_LIFETIME:
             statistics.decoy_ratios, statistics.range_count = {}, 0
-            errors = statistics.errors
-            errors.from_siblings = min(errors.from_siblings, errors.extrapolated / 2)
         self._demands = demands
         self._ungated_demands = [
             demand for demand in demands if pending_discovery_mask >> demand.source_index & 1

@@ -8,10 +8,10 @@ from dataclasses import dataclass, replace
 import numpy as np
 
 from chainfill.ingest.sources.get_logs.density_forecast import DensityForecast
-from chainfill.ingest.sources.get_logs.density_profile import DensityProfile
 from chainfill.ingest.sources.get_logs.filter_stream import FilterStream
 from chainfill.ingest.sources.get_logs.merge_buffer import MergeBuffer
 from chainfill.ingest.sources.get_logs.merge_memory import MergeReservation, get_filter_memory
+from chainfill.ingest.sources.get_logs.numbering import Numbering
 from chainfill.ingest.sources.get_logs.planner import Planner
 from chainfill.ingest.sources.get_logs.plans import Group, Plan
 from chainfill.ingest.sources.get_logs.range_sizer import TYPICAL_LOG_BYTES, RangeSizer
@@ -57,6 +57,7 @@ class PlanRunner:
         plan: Plan,
         planner: Planner,
         reservation: MergeReservation,
+        numbering: Numbering,
         first_block: int,
         get_last_block: Callable[[], int],
         get_limits: Callable[[], EndpointLimits],
@@ -64,6 +65,7 @@ class PlanRunner:
     ) -> None:
         self.concurrent_share = CONCURRENT_FILTER_SHARE
         self._plan = plan
+        self._numbering = numbering
         self._planner = planner
         self._reservation = reservation
         self._next_block = first_block
@@ -125,7 +127,7 @@ class PlanRunner:
         parts = [
             part for state in self._filters for part in state.buffer.read_blocks(first_block, last_block)
         ]
-        logs = sort_logs(*parts, drops_unmatched=True)
+        logs = sort_logs(*self._numbering.align_logs(parts, last_block), drops_unmatched=True)
         if len(logs) and last_block < self._get_last_block():
             last_block = int(logs.block_number[-1])
         for state in self._filters:
@@ -135,13 +137,15 @@ class PlanRunner:
 
     def _build_filters(self, group: Group) -> list[_FilterState]:
         first_block = self._next_block
-        profile = DensityProfile(
-            first_block, self._planner.statistics.estimate_density(group), group.filter_count
-        )
+        statistics = self._planner.statistics
+        density = statistics.estimate_density(group)
+        partitions: list[DensityForecast] = []
         filters: list[_FilterState] = []
         for log_filter, share, share_error in self._planner.build_filters(group):
-            forecast = DensityForecast(profile, self._planner.statistics.errors, share, share_error)
-            sizer = RangeSizer(forecast, lambda: TYPICAL_LOG_BYTES * self._response_limit)
+            forecast = DensityForecast(
+                partitions, statistics.errors, first_block, density, share, share_error
+            )
+            sizer = RangeSizer(forecast, statistics.errors, lambda: TYPICAL_LOG_BYTES * self._response_limit)
             stream = self._create_stream(group, log_filter, sizer)
             buffer = MergeBuffer(self._reservation.spill_directory)
             filters.append(

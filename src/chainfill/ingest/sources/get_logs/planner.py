@@ -13,7 +13,6 @@ from msgspec import Struct, field
 from numpy.typing import NDArray
 
 from chainfill.ingest.source_filters import SourceFilter, build_source_filters
-from chainfill.ingest.sources.get_logs.density_forecast import estimate_call_ratio
 from chainfill.ingest.sources.get_logs.log_statistics import LogMeter, LogStatistics
 from chainfill.ingest.sources.get_logs.merge_memory import MergeReservation, get_filter_memory
 from chainfill.ingest.sources.get_logs.plans import Group, Plan, build_plan, divide_group
@@ -27,6 +26,9 @@ SCAN_PENALTY = 1.05
 """At equal calls a list is better, since it moves fewer bytes."""
 DISCOVERY_PENALTY = 1.1
 """A separate discovery pass also adds tasks, and its lists may meet a cap that is not known yet."""
+MIN_CALL_RATIO = 1.1
+EXTRAPOLATION_CALL_RATIO = 0.25
+"""Calls per full response. Each of n equal filters extrapolates over an nth of its range."""
 PARTIAL_RESPONSE_CALLS = 0.5
 SIBLING_FILTER_CALLS = 0.9
 """Each further filter starts with a guessed share and ends with a partial response."""
@@ -124,7 +126,9 @@ class Planner:
             list_density = (self.statistics.estimate_density(group) or 0.0) / group.list_count
             shares = [topic_set.share for topic_set in group.topic_sets] or [1.0]
             # Filters with unequal shares cover less of each other's ranges than equal ones.
-            call_ratio = self._estimate_call_ratio(group.list_count * sum(map(math.sqrt, shares)) ** 2)
+            call_ratio = MIN_CALL_RATIO + EXTRAPOLATION_CALL_RATIO / (
+                group.list_count * sum(map(math.sqrt, shares)) ** 2
+            )
             group_calls = PARTIAL_RESPONSE_CALLS + (group.filter_count - 1) * SIBLING_FILTER_CALLS
             for share in shares:
                 density = share * list_density
@@ -198,12 +202,6 @@ class Planner:
         scan_counts = range(1 if limits.requires_address else len(optional) + 1)
         for scan_count in scan_counts[-1:] if limits.audit.workaround.drops_addresses else scan_counts:
             yield build_plan(required + optional[:scan_count], optional[scan_count:], limits)
-
-    def _estimate_call_ratio(self, filter_count: float) -> float:
-        """Of `filter_count` equal filters, each extrapolates over `1 / filter_count` of its range."""
-        sibling_ratio = estimate_call_ratio(self.statistics.errors.from_siblings)
-        extrapolation_ratio = estimate_call_ratio(self.statistics.errors.extrapolated)
-        return sibling_ratio + (extrapolation_ratio - sibling_ratio) / filter_count
 
     def _add_siblings(self, plan: Plan, limits: EndpointLimits) -> Iterator[Plan]:
         """Yield `plan` with one of its groups divided into more filters, as far as memory allows."""

@@ -14,9 +14,9 @@ from chainfill.ingest.source_filters import SourceFilter
 from chainfill.rpc.endpoints.permits import EndpointLimits
 from chainfill.rpc.log_filter import collect_topics, partition_topics
 
-MAX_SIBLING_COUNT = 6
+MAX_SIBLING_COUNT = 8
 """A group is divided into at most this many filters for the sake of its forecast."""
-MIN_SIBLING_SHARE = 0.04
+MIN_SIBLING_SHARE = 0.03
 MIN_SIBLING_ADDRESS_COUNT = 40
 
 

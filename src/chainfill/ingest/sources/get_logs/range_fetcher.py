@@ -191,6 +191,7 @@ class RangeFetcher:
             plan,
             self._planner,
             self._reservation,
+            self._numbering,
             self._next_block,
             lambda: self.last_block,
             self._get_limits,
@@ -234,7 +235,12 @@ class RangeFetcher:
             sizer,
             self._numbering,
             self._next_block,
-            TaskBounds(start_block, lambda: self.last_block, self._head_block),
+            TaskBounds(
+                start_block,
+                lambda: self.last_block,
+                self._head_block,
+                lambda: self._reservation.get_fair_logs() // self._plan.filter_count,
+            ),
             is_scan_avoidable=self._pending_discovery_mask != 0 or group.address_count > 0,
         )
 

@@ -235,7 +235,6 @@ class RangeProof:
         self._advance()
 
     def discard_confirmations(self, query: RangeQuery) -> None:
-        """Where right responses are refused for their size, only wrong ones would be left."""
         start, end = 2 * query.first_block, 2 * (query.last_block + 1)
         self._claims = [
             claim

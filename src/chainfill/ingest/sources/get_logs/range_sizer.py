@@ -6,7 +6,7 @@ from collections.abc import Callable
 import numpy as np
 from numpy.typing import NDArray
 
-from chainfill.ingest.sources.get_logs.density_forecast import DensityForecast
+from chainfill.ingest.sources.get_logs.density_forecast import DensityForecast, ForecastErrors
 from chainfill.ingest.sources.get_logs.range_response import RangeQuery
 from chainfill.rpc.endpoints.limits import MAX_RESULTS
 from chainfill.rpc.endpoints.permits import EndpointLimits, Outcome
@@ -15,7 +15,7 @@ from chainfill.rpc.failures import Failure
 INITIAL_BLOCK_COUNT = 1_000
 TYPICAL_LOG_BYTES = 350.0
 MAX_GROWTH = 64
-MARGIN_LOG_COUNT = 12
+MARGIN_LOG_COUNT = 10
 FAILURES_BEFORE_SHRINKING = 6
 MIN_RESPONSES_PER_MISS = 8
 """Refusals that state no limit, and follow each other sooner than this, are no forecast errors."""
@@ -24,12 +24,15 @@ CAP_SHARE_INCREASE = 1.002
 
 
 class RangeSizer:
-    def __init__(self, forecast: DensityForecast, get_max_bytes: Callable[[], float]) -> None:
+    def __init__(
+        self, forecast: DensityForecast, errors: ForecastErrors, get_max_bytes: Callable[[], float]
+    ) -> None:
         """`get_max_bytes` returns the memory that the logs of one response may take."""
         self.forecast = forecast
         self.bytes_per_log = TYPICAL_LOG_BYTES
         self.failure_count = 0
         """Since the last response, without those for the rate."""
+        self._errors = errors
         self._get_max_bytes = get_max_bytes
         self._cap_share = 1.0
         """Below 1 where responses are refused under the endpoint's result cap: they hit a cap on bytes."""
@@ -38,6 +41,9 @@ class RangeSizer:
         self._limit_growth = math.inf
         self._refusal_count = 0
         self._last_signature: int | None = None
+        self._refused_block = -1
+        self._refused_count = 0
+        """The logs that responses have shown of the last refused range, which ends at `_refused_block`."""
         self.log_spacing = 0.0
         """Within the last response that had several logs."""
 
@@ -45,16 +51,23 @@ class RangeSizer:
         """Return how many new blocks fit a response beside `repeated_count` known logs."""
         forecast, max_log_count = self.forecast, self._get_max_log_count()
         capacity = self._cap_share * limits.max_results
-        log_count = forecast.choose_log_count(first_block, max(capacity - repeated_count, capacity / 4))
-        block_count = forecast.estimate_block_count(first_block, min(log_count, max_log_count))
+        capacity = max(capacity - repeated_count, capacity / 4)
+        block_count = forecast.choose_block_count(
+            first_block, min(capacity, max_log_count), capacity <= max_log_count
+        )
         if block_count is not None and block_count < limits.uncapped_range:
-            max_block_count = forecast.estimate_block_count(first_block, max_log_count)
+            max_block_count = forecast.choose_block_count(first_block, max_log_count, is_cap=False)
             block_count = max(block_count, min(limits.uncapped_range - 2, max_block_count or 0))
         block_count = INITIAL_BLOCK_COUNT if block_count is None else block_count
+        remaining_count = self._refused_block + 1 - first_block
+        if (
+            not self._refusal_count
+            and self._refused_count < capacity / 2
+            and 0 < remaining_count <= block_count
+        ):
+            # The rest of the refused range holds over half a response, whatever the forecast is.
+            block_count = remaining_count / 2
         return max(1, int(min(block_count, self._block_limit, limits.max_range or math.inf)))
-
-    def get_read_ahead_count(self) -> float:
-        return 100_000
 
     def is_range_capped(self, limits: EndpointLimits) -> bool:
         """Whether the next range is `max_range` blocks, whatever the other filters' responses show."""
@@ -76,6 +89,7 @@ class RangeSizer:
             self.log_spacing = (blocks.item(-1) - blocks.item(0) + 1) / (len(blocks) - 1)
             if may_be_truncated and query.block_count / self.log_spacing > len(blocks) + 2 * MARGIN_LOG_COUNT:
                 first_block, last_block = blocks.item(0), blocks.item(-1)  # The rest was probably cut off.
+        self._refused_count += len(blocks)
         self.forecast.record_logs(blocks, first_block, last_block)
         if self._refusal_count == 0:
             self._responses_since_miss += 1
@@ -126,7 +140,12 @@ class RangeSizer:
         self._refusal_count += 1
         hint = failure.suggested_range
         # A hint may repeat the refused range, or break another cap, so one that has failed is the last.
-        if hint and hint[0] == query.first_block <= hint[1] < query.last_block and self._refusal_count == 1:
+        has_hint = bool(
+            hint and hint[0] == query.first_block <= hint[1] < query.last_block and self._refusal_count == 1
+        )
+        if failure.outcome is Outcome.TOO_MANY_RESULTS:
+            self._refused_block, self._refused_count, self._errors.has_hints = query.last_block, 0, has_hint
+        if hint and has_hint:
             self.limit_block_count(hint[1] + 1 - first_new_block)
         elif (
             failure.outcome is Outcome.RANGE_TOO_WIDE and 0 < (failure.stated_limit or 0) < query.block_count

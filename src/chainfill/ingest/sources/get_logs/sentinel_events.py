@@ -6,6 +6,7 @@ See journal/completeness-witnesses.md.
 
 from collections import Counter
 
+import numpy as np
 from msgspec import Struct
 
 from chainfill.model.logs import LogBatch
@@ -48,8 +49,9 @@ class SentinelEvents:
 
     def record_sample(self, logs: LogBatch, block_count: int, limits: EndpointLimits) -> None:
         self._wasted_calls, self._tolerated_calls = 0.0, min(4 * self._tolerated_calls, MAX_TOLERATED_CALLS)
-        # A change starts a new proof, which pays only if the sample has far more logs than the filter.
-        if len(logs) > 2 * self.query_filter.match(logs).sum() + 2:
+        # A change starts a new proof, which pays only if the sample has logs in clearly more blocks.
+        blocks = logs.block_number
+        if len(np.unique(blocks)) > 1.2 * len(np.unique(blocks[self.query_filter.match(logs)])) + 2:
             self._shared_events[:] = self._select_events(logs, (limits.max_range or 1) / block_count, limits)
             self._set_events(self._shared_events, limits)
 
