@@ -7,6 +7,7 @@ from typer.testing import CliRunner
 
 from chainfill.cli.main import app
 from tests.harness.irregular_chain import (
+    LOG_INTERVAL,
     IrregularChain,
     assert_follows_chain,
     list_event_keys,
@@ -26,7 +27,7 @@ OTHER_NETWORKS = {
 
 def start_other_network(testbed, name):
     ancestor_block, head_block, chain_id = OTHER_NETWORKS[name]
-    other = IrregularChain()
+    other = IrregularChain(log_interval=5 if ancestor_block < 0 else LOG_INTERVAL)
     testbed.call_on_exit(other.close)
     other.replace_branch(ancestor_block, head_block, chain_id=chain_id)
     return other

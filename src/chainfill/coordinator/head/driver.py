@@ -305,7 +305,10 @@ class HeadDriver:
             self._chain_id_times.pop(endpoint_index, None)
             self._follower.views[endpoint_index].head = None
             self.network_guard.request_check(endpoint_index)
-            raise ChainIdMismatchError(f"{error}. {WRONG_NETWORK_ADVICE}") from None
+            reason = f"{error}. {WRONG_NETWORK_ADVICE}"
+            label = self._chain.endpoints[endpoint_index].label
+            self.network_guard.set_head_conflict(endpoint_index, reason.removeprefix(f"{label}: "))
+            raise ChainIdMismatchError(reason) from None
         self._chain_id_times[endpoint_index] = start_time
 
     async def _recheck_chain_id(self, head: BlockHeader, endpoint_index: int) -> bool:
@@ -380,6 +383,7 @@ class HeadDriver:
             self._last_error, self._success_time = None, time.monotonic()
         elif observation.head is not None and view.rejection_reason:
             self._last_error = f"cannot follow the head: {view.label}: {view.rejection_reason}"
+            self.network_guard.request_check(observation.endpoint_index)
         self._log_finality_warning()
         return True
 

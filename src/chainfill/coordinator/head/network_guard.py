@@ -15,6 +15,7 @@ from chainfill.metastore.preconditions.branch import WRONG_NETWORK_ADVICE
 from chainfill.model.config.model import DEFAULT_FINALITY_DEPTH
 from chainfill.rpc.client import ChainClient
 from chainfill.rpc.endpoints.local_permits import LocalPermitSource
+from chainfill.rpc.endpoints.omission_stats import SavedOmissionStats
 from chainfill.rpc.endpoints.permits import STALL_SECONDS
 from chainfill.rpc.errors import ChainIdMismatchError, RpcError
 
@@ -44,6 +45,7 @@ class NetworkGuard:
         self._head_conflicts: dict[int, str | None] = {}
         self._shared_blocks: dict[int, BlockId] = {}
         """By lagging endpoint, a block of the stored branch that it should have."""
+        self._verified_findings: dict[int, SavedOmissionStats] = {}
         self._callbacks: deque[tuple[float, Callable[[], None]]] = deque()
         self._urgent_time = -math.inf
         """A commit waits for checks from this time on, and cannot wait for spare rate."""
@@ -109,12 +111,18 @@ class NetworkGuard:
 
     async def _check_endpoint(self, endpoint_index: int) -> None:
         network, label = self._network, self._labels[endpoint_index]
+        findings = self._permits.copy_findings(self._name, endpoint_index)
         try:
             mismatch = await self._find_mismatch(endpoint_index)
         except RpcError as error:
             network.record_failure(endpoint_index, str(error).removeprefix(f"{label}: "))
             return
+        if mismatch or network.endpoints[endpoint_index].mismatch:
+            # The right network would seem to omit the other's logs.
+            findings = self._verified_findings.setdefault(endpoint_index, findings)
+            self._permits.restore_findings(self._name, endpoint_index, findings)
         if mismatch is None:
+            self._verified_findings[endpoint_index] = findings
             network.record_pass(endpoint_index)
             return
         is_new = network.endpoints[endpoint_index].mismatch is None

@@ -5,7 +5,7 @@ import math
 from collections.abc import Callable, Mapping
 
 from chainfill.model.config.model import ChainConfig
-from chainfill.rpc.endpoints.omission_stats import EndpointOmissionStats
+from chainfill.rpc.endpoints.omission_stats import EndpointOmissionStats, SavedOmissionStats
 from chainfill.rpc.endpoints.permits import (
     CallReport,
     EndpointStatus,
@@ -63,6 +63,13 @@ class LocalPermitSource:
         """Keep the backfill off an endpoint, or with `reason` None allow it again."""
         self._pool.set_endpoint_excluded(chain, endpoint_index, reason)
         self._request_dispatch()
+
+    def copy_findings(self, chain: str, endpoint_index: int) -> SavedOmissionStats:
+        return self._pool.copy_findings(chain, endpoint_index)
+
+    def restore_findings(self, chain: str, endpoint_index: int, saved: SavedOmissionStats) -> None:
+        """Forget what an endpoint's responses have shown about its logs since `copy_findings`."""
+        self._pool.restore_findings(chain, endpoint_index, saved)
 
     def get_waiting_count(self, chain: str) -> int:
         """Count the backfill requests that wait for a permit."""

@@ -5,6 +5,7 @@ endpoint can serve does not block the others. Head requests go first, chains tha
 turns, and within a chain the lowest block goes first.
 """
 
+import copy
 import heapq
 import itertools
 import math
@@ -187,6 +188,15 @@ class EndpointPool:
             state.exclusion_reason = reason
             self._chains[chain_name].limits_epoch += 1
             self._requeue_time = -math.inf
+
+    def copy_findings(self, chain_name: str, endpoint_index: int) -> SavedOmissionStats:
+        return copy.deepcopy(self._chains[chain_name].endpoints[endpoint_index].trust.export_state())
+
+    def restore_findings(self, chain_name: str, endpoint_index: int, saved: SavedOmissionStats) -> None:
+        state = self._chains[chain_name].endpoints[endpoint_index]
+        state.trust, state.is_audited = EndpointOmissionStats(), False
+        state.trust.import_state(copy.deepcopy(saved))
+        self._chains[chain_name].limits_epoch += 1
 
     def get_waiting_count(self, chain_name: str) -> int:
         return self._chains[chain_name].backfill_count
