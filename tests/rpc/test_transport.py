@@ -51,6 +51,22 @@ async def test_gzip_is_inflated():
     assert response.retry_after == 2
 
 
+async def test_gzip_members_may_be_cut_into_chunks_anywhere():
+    body = gzip.compress(b'{"id":') + gzip.compress(b"1}")
+
+    async def respond(request):
+        response = web.StreamResponse(headers={"Content-Encoding": "gzip"})
+        await response.prepare(request)
+        for byte in body:
+            await response.write(bytes([byte]))
+            await asyncio.sleep(0.002)
+        return response
+
+    async with RawTestServer(respond) as server, RpcTransport() as transport:
+        response = await transport.post(Endpoint(str(server.make_url("/")), ""), b"{}", 30)
+    assert response.replies[0].envelope == {"id": 1}
+
+
 async def test_every_gzip_member_is_inflated():
     body = build_body(3_000_000)
     members = [gzip.compress(body[start:stop]) for start, stop in pairwise([0, 5, 5, 1 << 20, 2 << 20, None])]
@@ -87,11 +103,12 @@ async def test_headers_reach_the_endpoint_and_no_redirect_target():
         (build_body(2_000_000), "identity", Outcome.TOO_MANY_RESULTS),
         (gzip.compress(build_body(20_000_000)), "gzip", Outcome.TOO_MANY_RESULTS),
         (gzip.compress(build_body(1_000))[:-9], "gzip", Outcome.UNAVAILABLE),
+        (gzip.compress(b"{}")[:-8] + b"\0\0\0\0\2\0\0\0", "gzip", Outcome.UNAVAILABLE),
         (b"not gzip at all", "gzip", Outcome.UNAVAILABLE),
         (build_body(1_000)[:-1], "identity", Outcome.UNAVAILABLE),
         (b"", "identity", Outcome.UNAVAILABLE),
     ],
-    ids=["large", "bomb", "cut gzip", "corrupt gzip", "cut JSON", "empty"],
+    ids=["large", "bomb", "cut gzip", "wrong CRC", "corrupt gzip", "cut JSON", "empty"],
 )
 async def test_a_bad_body_is_refused(body, encoding, outcome):
     with pytest.raises(TransportError) as error:

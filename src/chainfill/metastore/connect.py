@@ -1,6 +1,5 @@
 """Opens the metadata store that a location names."""
 
-from chainfill.metastore.backends.etcd.store import EtcdStore
 from chainfill.metastore.backends.sqlite import SqliteStore
 from chainfill.metastore.manifest import FORMAT_VERSION
 from chainfill.metastore.store import MetadataStore
@@ -18,7 +17,12 @@ class FormatVersionError(ChainfillError):
 
 def create_metadata_store(location: MetadataLocation) -> MetadataStore:
     """Return a client without contacting the store."""
-    return SqliteStore(location.path) if isinstance(location, SqliteLocation) else EtcdStore(location)
+    if isinstance(location, SqliteLocation):
+        return SqliteStore(location.path)
+    # Deferred: `chainfill run` starts sooner without gRPC.
+    from chainfill.metastore.backends.etcd.store import EtcdStore
+
+    return EtcdStore(location)
 
 
 async def open_metadata_store(location: MetadataLocation, must_exist: bool = False) -> MetadataStore:

@@ -32,6 +32,7 @@ ROW_COLUMNS: dict[str, ColumnType] = {
 """The columns that have one fixed-size value per log, in the order of the fields of `LogBatch`."""
 ROW_SIZES = tuple(np.dtype(dtype).itemsize * math.prod(shape) for dtype, shape in ROW_COLUMNS.values())
 
+_ROW_BYTES = sum(ROW_SIZES) + 8
 _FORMAT_TAG = b"CFL1"
 _COLUMN_TYPES: list[ColumnType] = [*ROW_COLUMNS.values(), (np.int64, ()), (np.uint8, ())]
 _get_row_columns = attrgetter(*ROW_COLUMNS)
@@ -41,7 +42,8 @@ class ConflictingLogsError(ChainfillError):
     """Two different logs have the same block number, transaction index and log index."""
 
 
-@dataclass(frozen=True, slots=True, eq=False)
+# Not frozen, which would triple the cost of each of the dozens of batches that a response leads to.
+@dataclass(slots=True, eq=False)
 class LogBatch:
     """C-contiguous columns with one row per log. Derived batches may share memory with their origin."""
 
@@ -66,15 +68,21 @@ class LogBatch:
         return len(self.block_number)
 
     def __eq__(self, other: object) -> bool:
-        return isinstance(other, LogBatch) and all(
-            map(np.array_equal, self._get_columns(), other._get_columns())
+        return (
+            isinstance(other, LogBatch)
+            and len(self) == len(other)
+            and all(
+                left.tobytes() == right.tobytes()
+                for left, right in zip(self._get_columns(), other._get_columns(), strict=True)
+            )
         )
 
     @property
     def nbytes(self) -> int:
-        return len(self) * (sum(ROW_SIZES) + 8) + 8 + int(self.data_offsets[-1])
+        return len(self) * _ROW_BYTES + 8 + self.data_offsets.item(-1)
 
     @staticmethod
+    @cache
     def empty() -> "LogBatch":
         return LogBatch(*_allocate_columns(np.zeros(1, np.int64)))
 
@@ -102,21 +110,36 @@ class LogBatch:
 
     def slice(self, start: int, stop: int) -> "LogBatch":
         """Return a view of the rows `[start:stop]`."""
-        start, stop, _ = slice(start, stop).indices(len(self))
-        stop = max(start, stop)
-        if stop - start == len(self):
+        start, stop, _ = slice(start, stop).indices(row_count := len(self.block_number))
+        if stop - start == row_count:
             return self
-        columns = [column[start:stop] for column in _get_row_columns(self)]
-        offsets = self.data_offsets[start : stop + 1]
+        if stop <= start:
+            return LogBatch.empty()
+        rows, offsets = slice(start, stop), self.data_offsets[start : stop + 1]
         data_start = offsets.item(0)
-        columns += [offsets - data_start, self.data[data_start : offsets.item(-1)]]
-        return LogBatch(*columns)
+        return LogBatch(
+            self.block_number[rows],
+            self.block_timestamp[rows],
+            self.transaction_index[rows],
+            self.log_index[rows],
+            self.block_hash[rows],
+            self.transaction_hash[rows],
+            self.address[rows],
+            self.topic_count[rows],
+            self.topics[rows],
+            self.source_mask[rows],
+            offsets - data_start if data_start else offsets,
+            self.data[data_start : offsets.item(-1)],
+        )
 
     def slice_blocks(self, first_block: int, last_block: int) -> "LogBatch":
         """Return a view of the rows from `first_block` through `last_block`. The batch must be sorted."""
-        start = self.block_number.searchsorted(first_block, "left")
-        stop = self.block_number.searchsorted(last_block, "right")
-        return self.slice(int(start), int(stop))
+        blocks = self.block_number
+        if not len(blocks):
+            return self
+        start = 0 if first_block <= blocks.item(0) else int(blocks.searchsorted(first_block, "left"))
+        stop = len(blocks) if last_block >= blocks.item(-1) else int(blocks.searchsorted(last_block, "right"))
+        return self.slice(start, stop)
 
     def select(self, source_mask: NDArray[np.uint64]) -> "LogBatch":
         """Return the rows where `source_mask` is non-zero, with that mask."""

@@ -18,7 +18,6 @@ from chainfill.rpc.parser import json_syntax as json
 from chainfill.rpc.parser.irregular import InvalidLog, insert_irregular_logs
 from chainfill.rpc.parser.scanner import (
     CUT_END,
-    CUT_IRREGULAR_COUNT,
     CUT_ROW_COUNT,
     IRREGULAR_COUNT,
     PREDICTION_COUNT,
@@ -48,7 +47,15 @@ _TYPICAL_DATA_SIZE = 128
 RESCAN_GROWTH = 4
 """Text that a scan could not cut is scanned again only once it has grown by this factor."""
 _SIZE_MARGIN = 1.05
+_MAX_UNUSED_SHARE = 0.25
+_ROW_SIZE = sum(ROW_SIZES)
 _ROW_WIDTHS = {name: math.prod(shape) for name, (_, shape) in ROW_COLUMNS.items() if name in Output._fields}
+_NO_COLUMNS: dict[str, Any] = {
+    **{name: np.empty(0, ROW_COLUMNS[name][0]) for name in _ROW_WIDTHS},
+    "data_offsets": np.zeros(1, np.int64),
+    "data": np.empty(0, np.uint8),
+    "irregular": np.empty((0, 3), np.int64),
+}
 
 
 class MalformedResponseError(ChainfillError):
@@ -89,7 +96,7 @@ class ResponseParser:
         self._parts: list[bytes] = []
         self._cut_size = 0
         self._scan_size = MIN_SCAN_BYTES
-        self._column_bytes = 0
+        self._column_bytes = expected_size * (_ROW_SIZE + _TYPICAL_DATA_SIZE) // _TYPICAL_LOG_SIZE
         self._output = _create_output()
         self._irregular: list[tuple[int, bytes]] = []
         """The row that follows each irregular element, and its text."""
@@ -98,8 +105,7 @@ class ResponseParser:
     @property
     def nbytes(self) -> int:
         """The memory held, or about to be allocated for `expected_size`."""
-        expected_bytes = self._expected_size * (sum(ROW_SIZES) + _TYPICAL_DATA_SIZE) // _TYPICAL_LOG_SIZE
-        return (self._column_bytes or expected_bytes) + self.size - self._cut_size + self._irregular_size
+        return self._column_bytes + self.size - self._cut_size + self._irregular_size
 
     def add_chunk(self, chunk: bytes) -> None:
         """Raises `MalformedResponseError`."""
@@ -121,10 +127,12 @@ class ResponseParser:
 
     def _cut_logs(self, text: memoryview) -> None:
         self._scan_text(text)  # A failure recurs in `finish`, unless its cause is that `text` is incomplete.
-        start, end, _, _ = self._output.checkpoint.tolist()
-        self._output.checkpoint[CUT_END] = start
-        self._collect_irregular(text, self._output.checkpoint.item(CUT_IRREGULAR_COUNT))
-        self._parts = [bytes(text[:start]), bytes(text[end:])]
+        checkpoint = self._output.checkpoint
+        start, end, _, irregular_count = checkpoint.tolist()
+        checkpoint[CUT_END] = start
+        if irregular_count:
+            self._collect_irregular(text, irregular_count)
+        self._parts = [b"".join((text[:start], text[end:]))]
         self._cut_size += end - start
         self._scan_size = max(MIN_SCAN_BYTES, RESCAN_GROWTH * (self.size - self._cut_size))
 
@@ -159,27 +167,41 @@ class ResponseParser:
             self._irregular_size += end - start
 
     def _scan_text(self, text: bytes | memoryview) -> int:
+        """A log that overflows the columns counts as irregular, so their capacity is checked only then."""
         output = self._output
-        row_count = output.checkpoint.item(CUT_ROW_COUNT)
-        data_size = output.data_offsets.item(row_count)
-        if row_count + len(text) // _MIN_LOG_SIZE >= len(output.block_number):
-            capacity = self._extrapolate_count(row_count, 1) + len(text) // _MIN_LOG_SIZE + 1
-            lengths = {name: (row_count * width, capacity * width) for name, width in _ROW_WIDTHS.items()}
-            self._grow_columns(**lengths, data_offsets=(row_count + 1, capacity + 1))
-        if data_size + len(text) // 2 > len(output.data):
-            capacity = self._extrapolate_count(data_size, _TYPICAL_DATA_SIZE) + len(text) // 2
-            self._grow_columns(data=(data_size, capacity))
-        checkpoint = output.checkpoint.copy()
+        if not len(output.block_number) and len(text) >= _MIN_LOG_SIZE:
+            capacity = self._extrapolate_count(0, 1) + 1
+            self._grow_rows(0, capacity)
+            self._grow_columns(data=(0, capacity * _TYPICAL_DATA_SIZE))
+        checkpoint = output.checkpoint.tolist()
         position = scan_response(np.frombuffer(text, np.uint8), self._output)
         irregular_count = output.counts.item(IRREGULAR_COUNT)
+        if irregular_count and self._ensure_capacity(checkpoint[CUT_ROW_COUNT], len(text), irregular_count):
+            output.checkpoint[:] = checkpoint
+            return self._scan_text(text)
+        return position
+
+    def _ensure_capacity(self, row_count: int, text_size: int, irregular_count: int) -> bool:
+        """Make room for all that `text_size` bytes can hold. Return whether an array had to grow."""
+        output = self._output
+        data_size = output.data_offsets.item(row_count)
+        if row_count + text_size // _MIN_LOG_SIZE >= len(output.block_number):
+            self._grow_rows(row_count, self._extrapolate_count(row_count, 1) + text_size // _MIN_LOG_SIZE + 1)
+        if data_size + text_size // 2 > len(output.data):
+            self._grow_columns(
+                data=(data_size, self._extrapolate_count(data_size, _TYPICAL_DATA_SIZE) + text_size // 2)
+            )
+        if self._output is not output:
+            return True
         if len(self._irregular) + irregular_count > MAX_IRREGULAR_COUNT:
             raise MalformedResponseError(f"response has more than {MAX_IRREGULAR_COUNT} irregular logs")
-        if irregular_count <= len(output.irregular):
-            return position
-        self._output = self._output._replace(
-            checkpoint=checkpoint, irregular=np.empty((2 * irregular_count, 3), np.int64)
-        )
-        return self._scan_text(text)
+        if irregular_count > len(output.irregular):
+            self._output = output._replace(irregular=np.empty((2 * irregular_count, 3), np.int64))
+        return self._output is not output
+
+    def _grow_rows(self, row_count: int, capacity: int) -> None:
+        lengths = {name: (row_count * width, capacity * width) for name, width in _ROW_WIDTHS.items()}
+        self._grow_columns(**lengths, data_offsets=(row_count + 1, capacity + 1))
 
     def _extrapolate_count(self, count: int, typical_count: int) -> int:
         """Scale `count` in the text cut so far to the whole body. `typical_count` is that of one log."""
@@ -197,16 +219,18 @@ class ResponseParser:
             columns[name] = np.empty(length, column.dtype)
             if used_length:
                 columns[name][:used_length] = column[:used_length]
-            self._column_bytes += columns[name].nbytes - column.nbytes
-        self._output = self._output._replace(**columns)
+        output = self._output = self._output._replace(**columns)
+        self._column_bytes = _ROW_SIZE * len(output.block_number) + len(output.data)
 
     def _shrink_columns(self) -> None:
-        """Free the spare capacity in place. No view of a column exists yet."""
+        """Free unused capacity in place, if there is much. No view of a column exists yet."""
         output = self._output
         row_count = output.counts.item(ROW_COUNT)
-        for name, width in _ROW_WIDTHS.items():
-            getattr(output, name).resize(row_count * width, refcheck=False)
-        output.data.resize(output.data_offsets.item(row_count), refcheck=False)
+        if row_count < (1 - _MAX_UNUSED_SHARE) * len(output.block_number):
+            for name, width in _ROW_WIDTHS.items():
+                getattr(output, name).resize(row_count * width, refcheck=False)
+        if (data_size := output.data_offsets.item(row_count)) < (1 - _MAX_UNUSED_SHARE) * len(output.data):
+            output.data.resize(data_size, refcheck=False)
 
     def _get_rows(self, start: int, stop: int) -> LogBatch:
         output = self._output
@@ -240,16 +264,12 @@ def _build_reply(envelope: dict[str, Any], logs: LogBatch | None, elements: list
 
 
 def _create_output() -> Output:
-    columns: dict[str, Any] = {name: np.empty(0, ROW_COLUMNS[name][0]) for name in _ROW_WIDTHS}
     return Output(
-        **columns,
-        data_offsets=np.zeros(1, np.int64),
-        data=np.empty(0, np.uint8),
+        **_NO_COLUMNS,
         counts=np.zeros(3, np.int64),
         checkpoint=np.zeros(4, np.int64),
         results=np.empty((MAX_REPLY_COUNT, 4), np.int64),
-        irregular=np.empty((0, 3), np.int64),
-        predictions=np.zeros((PREDICTION_COUNT, 3), np.int64),
+        predictions=np.empty((PREDICTION_COUNT, 3), np.int64),
     )
 
 

@@ -41,9 +41,7 @@ _SKIPPED_VALUE = 1 << len(json.KEY_NAMES)
 """Added to a key that is unknown or whose value is null."""
 _MAX_INDEX = 0xFFFFFFFF
 
-_PREFETCH_DISTANCE = 2048
-_PREFETCHED_LINE_COUNT = 11
-"""The cache lines of a typical log."""
+_PREFETCH_BYTES = 1024
 
 PREDICTION_COUNT = 32
 _OFFSET, _LENGTH, _KEY = range(3)
@@ -119,6 +117,17 @@ def _read_topics(text: Span, position: int, topics: Span, row: int) -> tuple[int
 
 
 @kernel_part
+def _prefetch_columns(output: Output, row: int, data_offset: int) -> None:
+    """The text has just been received, so it is in the cache. The columns are not."""
+    for offset in (_PREFETCH_BYTES, _PREFETCH_BYTES + 64):
+        prefetch_byte(get_span(output.topics), 32 * MAX_TOPIC_COUNT * row + offset)
+        prefetch_byte(get_span(output.data), data_offset + offset)
+    prefetch_byte(get_span(output.block_hash), 32 * row + _PREFETCH_BYTES)
+    prefetch_byte(get_span(output.transaction_hash), 32 * row + _PREFETCH_BYTES)
+    prefetch_byte(get_span(output.address), 20 * row + _PREFETCH_BYTES)
+
+
+@kernel_part
 def _read_log(text: Span, position: int, depth: int, required_keys: int, output: Output) -> int:
     """Append the log at `position`, unless it is removed. `depth` counts the containers around it."""
     row = output.counts[ROW_COUNT]
@@ -129,6 +138,7 @@ def _read_log(text: Span, position: int, depth: int, required_keys: int, output:
     output.transaction_index[row] = 0
     output.topic_count[row] = 0
     data_offset = output.data_offsets[row]
+    _prefetch_columns(output, row, data_offset)
     clear_32_bytes(get_span(output.transaction_hash), 32 * row)
     for topic_index in range(MAX_TOPIC_COUNT):
         clear_32_bytes(get_span(output.topics), 32 * (MAX_TOPIC_COUNT * row + topic_index))
@@ -245,8 +255,6 @@ def _read_element(text: Span, position: int, depth: int, is_receipt: bool, outpu
         position, has_log = _open_receipt(text, position, depth)
         required_keys |= _TRANSACTION_KEYS  # `irregular` takes them from the receipt.
     while has_log:
-        for line in range(_PREFETCHED_LINE_COUNT):
-            prefetch_byte(text, position + _PREFETCH_DISTANCE + 64 * line)
         position = _read_log(text, position, depth + 2 * is_receipt, required_keys, output)
         if not is_receipt:
             return position

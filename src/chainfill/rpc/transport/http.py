@@ -13,13 +13,19 @@ from dataclasses import dataclass, field
 from email.utils import mktime_tz, parsedate_tz
 from typing import Any, Self
 
-from isal import isal_zlib
+from isal.igzip_lib import DECOMP_GZIP, IgzipDecompressor, IsalError
 
 from chainfill.model.config.model import Endpoint
 from chainfill.rpc.endpoints.permits import Outcome
 from chainfill.rpc.failures import MAX_MESSAGE_LENGTH, Failure, classify_http_error
 from chainfill.rpc.limit_probe import LimitProbe
-from chainfill.rpc.parser.responses import MalformedResponseError, ReceiveBuffer, Reply, ResponseParser
+from chainfill.rpc.parser.responses import (
+    RECEIVE_BYTES,
+    MalformedResponseError,
+    ReceiveBuffer,
+    Reply,
+    ResponseParser,
+)
 from chainfill.rpc.transport.compression import SAMPLE_BYTES, EncodingChooser
 from chainfill.rpc.transport.connection import Connection
 from chainfill.rpc.transport.pool import ConnectionPool
@@ -31,7 +37,6 @@ MAX_RESPONSE_BYTES = 64 << 20
 RECEIVE_BUDGET_BYTES = 48 << 20
 CHUNK_RESERVE_BYTES = 1 << 20
 """Covers the spare rows that the parser needs for one chunk."""
-INFLATE_STEP_BYTES = 256 << 10
 ERROR_PREFIX_BYTES = 4 * MAX_MESSAGE_LENGTH
 BODY_IDLE_TIMEOUT = 10.0
 
@@ -109,7 +114,7 @@ class _Body:
         is_gzip = headers.get("content-encoding", "").lower() == "gzip"
         self.is_plain_result = status == 200 and not is_gzip
         self.parser = ResponseParser(link.body_size if is_gzip else content_length or link.body_size)
-        self._inflater = isal_zlib.decompressobj(wbits=31) if is_gzip else None
+        self._inflater = IgzipDecompressor(DECOMP_GZIP) if is_gzip else None
         self._sample_start = read_idle_seconds() if not is_gzip and link.encodings.is_sample_due() else None
         self._prefix = b""
 
@@ -125,16 +130,12 @@ class _Body:
                 self._finish_sample()
             return
         try:
-            while chunk:
+            while chunk or not (self._inflater.eof or self._inflater.needs_input):
                 if self._inflater.eof:  # A gzip stream may have several members.
-                    self._inflater = isal_zlib.decompressobj(wbits=31)
-                while not self._inflater.eof and (
-                    text := self._inflater.decompress(chunk, INFLATE_STEP_BYTES)
-                ):
-                    self._add_text(text)
-                    chunk = self._inflater.unconsumed_tail
+                    self._inflater = IgzipDecompressor(DECOMP_GZIP)
+                self._add_text(self._inflater.decompress(chunk, RECEIVE_BYTES))
                 chunk = self._inflater.unused_data
-        except isal_zlib.error as error:  # type: ignore[misc]
+        except IsalError as error:  # type: ignore[misc]
             raise TransportError(Failure(Outcome.UNAVAILABLE, f"corrupt gzip body: {error}")) from None
 
     def finish(self) -> Response:
@@ -154,7 +155,9 @@ class _Body:
         self._check_size(self.parser.size + len(text))
         if len(self._prefix) < ERROR_PREFIX_BYTES:
             self._prefix += text[: ERROR_PREFIX_BYTES - len(self._prefix)]
-        self.parser.add_chunk(text)
+        buffer = self._link.connections.buffer
+        buffer.view[: len(text)] = text
+        self.parser.add_received(buffer, len(text))
 
     def _finish_sample(self) -> None:
         if self._sample_start is not None:

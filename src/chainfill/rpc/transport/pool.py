@@ -27,7 +27,7 @@ class ConnectionPool:
     def __init__(self, endpoint: Endpoint, buffer: ReceiveBuffer) -> None:
         self._url = url = URL(endpoint.url)
         self._proxy_url = get_proxy_url(endpoint.url)
-        self._buffer = buffer
+        self.buffer = buffer
         self._idle: deque[tuple[float, Connection]] = deque()
         headers = [
             ("Host", url.host_port_subcomponent or ""),
@@ -80,7 +80,7 @@ class ConnectionPool:
         addresses = await loop.getaddrinfo(url.raw_host, url.port, type=socket.SOCK_STREAM)
         is_tls = url.scheme == "https"
         _, connection = await loop.create_connection(
-            lambda: Connection(self._buffer),
+            lambda: Connection(self.buffer),
             sock=await aiohappyeyeballs.start_connection(
                 addresses, happy_eyeballs_delay=HAPPY_EYEBALLS_DELAY
             ),
