@@ -145,6 +145,16 @@ def test_a_probed_limit_replaces_the_guesses_from_the_same_error_and_expires():
     assert driver.acquire(HEAD_PRIORITY, endpoint_index=0).limits.max_topics == default_limits.max_topics
 
 
+def test_probes_are_not_paced_until_the_endpoint_limits_the_rate():
+    driver = Driver(build_chain())
+    permits = [driver.acquire(endpoint_index=0) for _ in range(10)]
+    assert driver.now == 0
+    driver.finish(permits[-1], Outcome.RATE_LIMITED, refused_count=1, retry_after=1)
+    for _ in range(5):
+        driver.acquire(endpoint_index=0)
+    assert driver.now > 1.4
+
+
 def test_a_failure_beside_successes_leaves_the_endpoint_healthy():
     driver = Driver(build_chain())
     for _ in range(10):

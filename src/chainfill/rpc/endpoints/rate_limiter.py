@@ -16,6 +16,7 @@ import math
 from typing import NamedTuple
 
 INITIAL_RATE = 20.0
+PROBE_BURST_CALLS = 12
 RESTART_RATE = 4.0
 MIN_RATE = 0.2
 MAX_RATE = 1e6
@@ -75,6 +76,10 @@ class RateLimiter:
     def get_ready_time(self, is_head: bool) -> float:
         """A head call does not wait for the debt of a backfill batch, but adds to it."""
         return max(self._resume_time, self._next_head_time if is_head else self._next_time)
+
+    def get_probe_lead(self) -> float:
+        """Return how far probes may run ahead of the rate. They are few, and a start waits for each."""
+        return 0.0 if self.has_limit or self._resume_time > -math.inf else PROBE_BURST_CALLS / self.rate
 
     def get_idle_share(self, now: float) -> float:
         """Return the share of the rate that has recently gone unused."""

@@ -77,7 +77,9 @@ class EndpointState:
         ready_time = min(
             self.limiter.get_ready_time(is_head), self.limiter.get_ready_time(False) + IDLE_SECONDS
         )
-        return ready_time if is_pinned or self.is_healthy else max(ready_time, self._retry_time)
+        if is_pinned:
+            return ready_time - self.limiter.get_probe_lead()
+        return ready_time if self.is_healthy else max(ready_time, self._retry_time)
 
     def get_backoff(self) -> float:
         exponent = min(self._failure_count - UNHEALTHY_FAILURE_COUNT, 16)
