@@ -7,9 +7,9 @@ import pytest
 from chainfill.ingest.verification import compare_logs
 from chainfill.rpc.errors import InvalidResponseError
 from chainfill.rpc.log_comparison import merge_responses, subtract_logs
-from chainfill.rpc.log_filter import build_head_filter
+from chainfill.rpc.log_filter import UNFILTERED, build_head_filter
 from tests.model.logs.builders import Log, build_batch
-from tests.rpc.fake_provider import DEFINITION, FakeProvider, open_client
+from tests.rpc.fake_provider import DEFINITION, FakeProvider, RefusalError, open_client
 
 # One transaction emits the same log twice.
 LOGS = [Log(5, 0, 0, data=b"a"), Log(5, 0, 1, data=b"a"), Log(5, 0, 2, data=b"b"), Log(6, 0, 0, data=b"a")]
@@ -99,3 +99,18 @@ def test_responses_that_differ_in_transaction_hashes_are_not_united():
         [replace(log, transaction_hash=b"x" * 32, transaction_index=1) for log in LOGS[:2]]
     )
     assert merge_responses(rehashed, build_batch(LOGS)) == build_batch(LOGS)
+
+
+async def test_oversized_block_is_numbered_by_eth_getlogs_where_its_addresses_allow_a_split():
+    class Provider(FakeProvider):
+        def _get_result(self, method, *parameters):
+            result = super()._get_result(method, *parameters)
+            if method == "eth_getLogs" and len(result) > 60:
+                raise RefusalError("query returned more than 60 results")
+            for log in result[0]["logs"] if method == "eth_getBlockReceipts" else ():
+                log["transactionIndex"] = "0x5"
+            return result
+
+    async with open_client(Provider([7] * 45, head_block=10, other_blocks=[7] * 45)) as (client, _):
+        logs = await client.get_block_logs(await client.get_headers([7], 0), UNFILTERED, 0)
+    assert logs.transaction_index.tolist() == [0] * 90

@@ -1,5 +1,6 @@
 """The complete logs of one block with a known hash, whatever the endpoint's caps."""
 
+import contextlib
 import math
 from dataclasses import replace
 
@@ -15,7 +16,7 @@ from chainfill.rpc.block_query import (
 from chainfill.rpc.endpoint_client import EndpointClient
 from chainfill.rpc.errors import InvalidResponseError, OversizedBlockError
 from chainfill.rpc.headers import BlockHeader
-from chainfill.rpc.log_comparison import merge_responses
+from chainfill.rpc.log_comparison import find_renumbered, match_logs, merge_responses
 from chainfill.rpc.log_filter import LogFilter
 from chainfill.rpc.validation import (
     MIN_HIDDEN_CAP,
@@ -81,8 +82,30 @@ async def _fetch_untruncated(
             client.report(log_count=len(partial), truncation_count=len(partial) if is_truncated else None)
         if earlier_block is not None and is_truncated:
             client.report(omission_count=1, unconfirmed_blocks=(earlier_block, earlier_block))
+        if is_truncated and read_logs is not _read_narrower:
+            return await _renumber_receipt_logs(client, header, log_filter, logs)
         return logs
     raise OversizedBlockError(f"{client.endpoint.label}: block {header.number} has no receipts, and {cause}")
+
+
+async def _renumber_receipt_logs(
+    client: EndpointClient, header: BlockHeader, log_filter: LogFilter, logs: LogBatch
+) -> LogBatch:
+    """Return `logs` as `eth_getLogs` numbers them, since other filters may have read the block that way."""
+    if client.limits.audit.workaround.reads_blocks or client.limits.requires_address:
+        return logs
+    addresses, rows, counts = np.unique(logs.address, axis=0, return_index=True, return_counts=True)
+    row = int(rows[counts.argmin()])
+    narrowest = LogFilter(tuple(logs.get_topics(row)[:1]) or None, logs.address[row : row + 1])
+    sample = (await query_block(client, header, narrowest)).logs or LogBatch.empty()
+    if len(find_renumbered(sample, logs, match_logs(sample, logs))):
+        # The receipts have shown the addresses, by which the filter can be split further.
+        with contextlib.suppress(OversizedBlockError, InvalidResponseError):
+            by_address = LogFilter(log_filter.topics, addresses)
+            return merge_responses(
+                await _fetch_untruncated(client, header, by_address, MIN_HIDDEN_CAP, False), logs
+            )
+    return logs
 
 
 async def _read_receipts(

@@ -15,12 +15,14 @@ from chainfill.rpc.endpoints.permits import Outcome
 from chainfill.rpc.errors import RpcError
 from chainfill.rpc.headers import BlockHeader, build_header_call
 from chainfill.rpc.invalid_logs import check_invalid_logs
+from chainfill.rpc.log_comparison import merge_responses
 from chainfill.rpc.log_filter import UNFILTERED, LogFilter, pack_addresses
 from chainfill.rpc.parser.responses import MalformedResponseError, parse_response
 from chainfill.rpc.request_context import Call, CallResult
 from chainfill.rpc.validation import drop_unrequested_logs, is_possibly_truncated, sort_logs
 
 ANSWERS_WITHOUT_RECEIPTS = 5
+RENUMBERING_ANSWERS = 3
 ATTEMPTS_PER_ANSWER = 4
 
 _UNKNOWN_HASH = bytes(range(32))
@@ -59,7 +61,13 @@ async def query_block(client: EndpointClient, header: BlockHeader, log_filter: L
     if result.logs is None or is_ruled_out or len(_select_logs(result.logs, header, log_filter)):
         return result
     if (all_logs := await _fetch_all_logs(client, header)) is not None:
-        result = CallResult(logs=_select_logs(all_logs, header, log_filter))
+        if logs := validate_block_logs(client, all_logs, header, log_filter):
+            # They may be from receipts. Other filters read the block in the numbering of `eth_getLogs`.
+            with contextlib.suppress(RpcError):
+                repeated = await _repeat_query(client, header, log_filter, RENUMBERING_ANSWERS)
+                preferred = validate_block_logs(client, repeated.logs or LogBatch.empty(), header, log_filter)
+                logs = merge_responses(preferred, logs)
+        result = CallResult(logs=logs)
     else:
         result = await _repeat_query(
             client, header, log_filter, ANSWERS_WITHOUT_RECEIPTS * (1 + has_omitted_logs(client))
