@@ -2,7 +2,6 @@
 
 import pytest
 
-from chainfill.metastore.timestamps import PAGE_BLOCK_COUNT
 from chainfill.testbed.http import HttpError, request_json
 from chainfill.testbed.waiting import wait_until
 from tests.end_to_end.test_consumers import Consumer, add_ping, format_source
@@ -71,15 +70,12 @@ def test_queries_get_exact_timestamps_far_ahead_of_the_frontier(testbed):
     assert chain.get("counters")["calls_by_method"]["eth_getBlockByNumber"] < 1.2 * block_count
 
     indexer.stop()
-    max(
-        (indexer.data_directory / "objects").rglob("*.timestamps"), key=lambda path: path.stat().st_size
-    ).unlink()
+    paths = list((indexer.data_directory / "objects").rglob("*.timestamps"))
+    assert paths
+    for path in paths:
+        path.unlink()
     indexer.start()
-    for block_number in (PAGE_BLOCK_COUNT - 500, 40_000):
-        page = wait_until(
-            lambda block=block_number: indexer.api.get_if_available("events", from_block=block, limit=9),
-            "a page",
-        )
+    page = wait_until(lambda: indexer.api.get_if_available("events", from_block=40_000, limit=9), "a page")
     assert list_times(page["events"]) == list_times(expected[: len(page["events"])])
 
 

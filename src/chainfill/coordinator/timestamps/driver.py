@@ -19,7 +19,7 @@ from chainfill.metastore.repair_requests import RepairRequest
 from chainfill.metastore.replica import ChainReplica
 from chainfill.metastore.timestamp_requests import TimestampRequest, receive_timestamp_requests
 from chainfill.metastore.timestamps import PAGE_BLOCK_COUNT
-from chainfill.model.logs.block_timestamps import UNKNOWN_TIMESTAMP, BlockTimestamps, Integers
+from chainfill.model.logs.block_timestamps import BlockTimestamps, Integers
 from chainfill.rpc.client import ChainClient
 from chainfill.storage import BlobStore, CorruptObjectError, MissingObjectError, ObjectStoreError
 from chainfill.storage.blob_store import gather_or_cancel
@@ -35,6 +35,8 @@ REQUEST_SECONDS = 3.0
 MAX_CONCURRENT_REQUESTS = 64
 CONCURRENT_DERIVED_PAGES = 8
 """Under a rule a page takes many round trips and few calls."""
+STEP_HEADER_COUNT = 4096
+"""Without a rule, the frontier advances after this many headers."""
 MAX_INLINE_PAGE_BYTES = 4 << 10
 MIN_DENSE_ROWS_PER_BLOCK = 0.125
 """From this density on, deriving all blocks of a page costs less than reading which ones have rows."""
@@ -165,7 +167,12 @@ class TimestampDriver:
         blocks = await self._list_needed_blocks(
             records, page_start, min(page_range[1], self._state.backfill_end_block or 0)
         )
-        await self._fetcher.resolve_blocks(blocks, is_urgent=False)
+        step_blocks = blocks
+        if not self._fetcher.eras:
+            step_blocks = np.setdiff1d(blocks, (await self._fetcher.read_known(blocks)).blocks)[
+                :STEP_HEADER_COUNT
+            ]
+        await self._fetcher.resolve_blocks(step_blocks, is_urgent=False)
         await self._fetcher.wait_for_commit()
         await self._save_page(page_start, records, blocks)
 
@@ -212,7 +219,7 @@ class TimestampDriver:
         records: list[ManifestEntry] | None = None,
         needed_blocks: Integers | None = None,
     ) -> None:
-        """The page is complete if it has `needed_blocks`, which are those of `records`."""
+        """The page is complete below the first of `needed_blocks`, those of `records`, that it lacks."""
         timeline, page_range = self._state.timestamps, (page_start, page_start + PAGE_BLOCK_COUNT - 1)
         content, page = await self._reader.read_range(timeline, *page_range), None
         if len(content.blocks):
@@ -224,13 +231,12 @@ class TimestampDriver:
                 blob = await self._blobs.put_bytes(key, data)
             bounds = int(content.timestamps.min()), int(content.timestamps.max())
             page = TimestampPage(*page_range, blob, *bounds, content.is_ordered)
-        is_complete = needed_blocks is not None and UNKNOWN_TIMESTAMP not in content.get_timestamps(
-            needed_blocks
-        )
+        completed_range = None
+        if needed_blocks is not None:
+            first_missing = int(np.setdiff1d(needed_blocks, content.blocks).min(initial=page_range[1] + 1))
+            completed_range = (page_start, first_missing - 1) if first_missing > page_start else None
         record_ids = frozenset(record.id for record in records or ())
-        await self._committer.commit_operation(
-            CompactTimestamps(timeline, page, page_range if is_complete else None, record_ids)
-        )
+        await self._committer.commit_operation(CompactTimestamps(timeline, page, completed_range, record_ids))
 
     async def _repair_timestamps(self, request: RepairRequest) -> None:
         """Discard a lost page. For an operator's repair, compare a sample of the range with its headers."""

@@ -126,11 +126,8 @@ class TimestampFetcher:
     async def resolve_blocks(self, blocks: Integers, is_urgent: bool) -> None:
         """Submit the timestamps of the unique `blocks` for commit, which a rollback may still prevent."""
         if not self.eras:
-            step = int(np.prod(_URGENT if is_urgent else _BACKGROUND))
-            for start in range(0, len(blocks), step):
-                batch = blocks[start : start + step]
-                known = await self.read_known(np.sort(batch))
-                await self.fetch_headers(batch[~np.isin(batch, known.blocks)].tolist(), is_urgent)
+            known = await self.read_known(np.sort(blocks))
+            await self.fetch_headers(blocks[~np.isin(blocks, known.blocks)].tolist(), is_urgent)
             return
         try:
             await self._derive_blocks(np.sort(blocks), is_urgent)
@@ -152,9 +149,9 @@ class TimestampFetcher:
             )
         if len(derived := np.setdiff1d(blocks, known.blocks)):
             samples = self._random.choice(derived, min(len(derived), self._sample_count), replace=False)
+            self._sample_count = SAMPLE_COUNT
             known = known.merge(await self.fetch_headers(samples.tolist(), is_urgent))
             timestamps = BlockTimestamps(derived, derive_timestamps(eras, known, derived))
-            self._sample_count = SAMPLE_COUNT
             self._submit_append(AppendTimestamps(timestamps, *epochs, is_derived=True), is_urgent)
 
     def _submit_append(self, append: AppendTimestamps, is_urgent: bool) -> None:
