@@ -1,6 +1,6 @@
 """Time writes and small reads of the replicated store alone, on a local cluster of three nodes.
 
-    python benchmarks/object_store.py [--storage direct] [--gigabytes 1] [--cores 0-3]
+    python benchmarks/object_store.py [--gigabytes 1] [--cores 0-3]
 
 CPU time is that of this client and all storage processes. Every read is compared with what was written.
 """
@@ -65,13 +65,12 @@ async def measure_store(location, processes, total_bytes):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("--storage", choices=["direct", "garage"], default="direct")
     parser.add_argument("--gigabytes", type=float, default=1)
     parser.add_argument("--cores", type=parse_cores, default=[], help="pin the client and the servers")
     options = parser.parse_args()
     if options.cores:
         os.sched_setaffinity(0, options.cores)
-    arguments = ["--stores-only", "--storage", options.storage]
+    arguments = ["--stores-only"]
     with (
         tempfile.TemporaryDirectory() as directory,
         Simulator(Path(directory), "tiny") as simulator,

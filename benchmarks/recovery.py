@@ -96,7 +96,7 @@ async def lose_node(scenario: Scenario, kind: str, index: int) -> None:
 
 
 def count_stored_bytes(directory: Path, index: int) -> int:
-    blocks = directory.glob(f"n{index}/disk/data/storage/data/*/*/*")
+    blocks = directory.glob(f"n{index}/disk/data/storage/segments/*/*/*.parquet")
     return sum(path.stat().st_size for path in blocks)
 
 

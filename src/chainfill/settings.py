@@ -44,17 +44,11 @@ class DirectoryLocation:
 @dataclass(frozen=True)
 class S3Location:
     endpoints: tuple[str, ...]
-    """Equivalent gateways, nearest first. Empty means the default AWS endpoint."""
+    """Equivalent gateways. Empty means the default AWS endpoint."""
     bucket: str
     region: str
     access_key_id: str | None = None
     secret_access_key: str | None = field(default=None, repr=False)
-    has_local_gateway: bool = False
-    """The first endpoint is on this machine. Otherwise requests are spread over all of them."""
-    node_names: dict[str, str] = field(default_factory=dict, hash=False)
-    """By endpoint, for the bundled Garage."""
-    report_urls: dict[str, str] = field(default_factory=dict, hash=False)
-    """By endpoint, where the bundled Garage's supervisor lists the nodes that may lack copies."""
 
 
 MetadataLocation = SqliteLocation | EtcdLocation
@@ -77,7 +71,7 @@ class ReplicatedLocation:
     socket_nodes: tuple[str, ...] = ()
     zone: str = ""
     garage: S3Location | None = None
-    """Where the bundled Garage runs if an earlier start has left segments in it."""
+    """Where Garage runs on the nodes in which release 0.1.0 has left segments."""
     has_garage_files: bool = False
 
 

@@ -3,24 +3,18 @@
 import shutil
 import signal
 
-import pytest
-
 from chainfill.testbed.http import request_json
 from chainfill.testbed.verification import digest_range
 from chainfill.testbed.waiting import wait_until
 from tests.harness.ground_truth import assert_matches_ground_truth
 
 SETTINGS = {"chain.block_count": 1_000_000, "chain.event_count": 200_000, "chain.block_time": 0}
-FILE_PATTERNS = {"garage": "data/*/*/" + "?" * 64, "direct": "segments/*/*/*"}
 NODES = ["node0", "node1", "node2"]
 
 
-@pytest.mark.parametrize("storage", FILE_PATTERNS)
-def test_rolling_disk_replacement_that_waits_for_health_loses_no_event(testbed, storage):
+def test_rolling_disk_replacement_that_waits_for_health_loses_no_event(testbed):
     simulator = testbed.start_simulator("small", SETTINGS)
-    indexer = testbed.start_indexer(
-        simulator.config_path, "cluster", worker_count=2, arguments=["--storage", storage]
-    )
+    indexer = testbed.start_indexer(simulator.config_path, "cluster", worker_count=2)
     assert_matches_ground_truth(indexer, simulator.chain)
     last_block = indexer.api.get_status()["finalized_block"]
     expected = simulator.chain.get("truth", to_block=last_block)
@@ -37,9 +31,7 @@ def test_rolling_disk_replacement_that_waits_for_health_loses_no_event(testbed, 
         return [replica["node"] for replica in cluster["replicas"] if not replica["healthy"]]
 
     def list_files(node):
-        return {
-            path.name for path in (indexer.data_directory / node / "storage").glob(FILE_PATTERNS[storage])
-        }
+        return {path.name for path in (indexer.data_directory / node / "storage").glob("segments/*/*/*")}
 
     for node in NODES:
         file_names = list_files(node)

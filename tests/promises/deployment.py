@@ -18,7 +18,7 @@ PLANTED_BUGS_DIRECTORY = Path(__file__).with_name("planted_bugs")
 REPOSITORY_DIRECTORY = Path(__file__).parents[2]
 SECRET = "promise-checker-cluster-secret-0123456789"
 START_TIMEOUT_SECONDS = 300
-"""Includes the first compilation of the kernels and the installation of etcd and Garage."""
+"""Includes the first compilation of the kernels and the installation of etcd."""
 SUBNET = "192.168.231"
 UNUSED_LINK_ADDRESS = "02:00:00:00:00:ff"
 

@@ -245,7 +245,7 @@ class Node:
     def flip_bits(self, role, seed):
         """Damage two stored or cached files. The same `seed` picks the same files on every node."""
         if role == "storage":
-            paths = self._list_files("storage", "data/*/*/*") + self._list_files("storage", "segments/*/*/*")
+            paths = self._list_files("storage", "segments/*/*/*")
         else:
             paths = self._list_files("api", "objects/*") + self._list_files("api", "index/*/*.*")
         checksums = sorted((zlib.crc32(f"{seed} {path.name}".encode()), path) for path in paths)

@@ -51,6 +51,17 @@ async def test_replaced_disk_is_unhealthy_until_it_has_every_copy(cluster, disk)
     assert await cluster.get_health() == (set(), 0)
 
 
+@pytest.mark.parametrize("content", [b"", b"damaged"])
+async def test_copies_on_a_disk_with_a_damaged_id_are_taken_over(cluster, content):
+    await cluster.commit_objects(3)
+    await cluster.run_until_stable()
+    for name in "abc":
+        await cluster.stop_node(name)
+        (cluster.directory / name / "disk-id").write_bytes(content)
+    await cluster.start_nodes("abc")
+    assert await cluster.run_until_stable() == [set("abc")] * 3
+
+
 async def test_write_needs_a_majority_and_the_leader_adds_the_rest(cluster):
     await cluster.stop_node("c")
     (blob,) = await cluster.commit_objects(1)

@@ -23,7 +23,7 @@ from tests.harness.waiting import wait_until_async
 
 SECRET = "a secret that only the tests use"
 START_TIMEOUT = 300
-"""Includes the first installation of etcd and Garage."""
+"""Includes the first installation of etcd."""
 
 STORE_ONLY_CONFIG = """
 [chains.unused]

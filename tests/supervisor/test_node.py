@@ -1,8 +1,8 @@
 """`chainfill node`: machines with different roles, existing stores, and closed internal ports."""
 
 import dataclasses
+import re
 import ssl
-import subprocess
 import urllib.error
 import urllib.request
 
@@ -12,11 +12,11 @@ import pytest
 from chainfill.metastore.connect import create_metadata_store
 from chainfill.metastore.store import MetadataUnavailableError
 from chainfill.protocol import WORKER_PATH
-from chainfill.supervisor.binaries import find_program
 from chainfill.supervisor.topology import Service
 from chainfill.testbed.api_client import ApiClient
 from chainfill.testbed.verification import split_blocks, verify_ranges
 from chainfill.testbed.waiting import wait_until
+from tests.storage.garage import run_garage
 from tests.supervisor.nodes import (
     START_TIMEOUT,
     NodeCluster,
@@ -60,11 +60,15 @@ def test_worker_and_api_machines_join_a_running_cluster(testbed):
     assert_indexes_chain(api_node, simulator.chain)
 
 
-async def test_existing_etcd_with_a_login_and_existing_bucket(testbed):
+@pytest.fixture
+def bucket(tmp_path):
+    with run_garage(tmp_path) as location:
+        yield location
+
+
+async def test_existing_etcd_with_a_login_and_existing_bucket(testbed, bucket):
     simulator = testbed.start_simulator("small", scale=0.1)
-    cluster = NodeCluster(testbed, peer_count=1, roles="metadata,storage", config_path=simulator.config_path)
-    cluster.start().peers[0].wait_for_log("Garage on n0 is ready")
-    bucket = cluster.peers[0].stores.objects
+    cluster = NodeCluster(testbed, peer_count=0, config_path=simulator.config_path)
     url = await start_etcd_with_login(testbed, cluster.first_port + 190, "pass:word")
 
     cluster.arguments = [f"--etcd={url}", "--etcd-prefix=indexer", f"--s3-bucket={bucket.bucket}"]
@@ -103,12 +107,13 @@ def request_status(url, context=None):
 async def test_no_internal_port_is_usable_without_credentials(testbed):
     cluster = NodeCluster(testbed, peer_count=1, roles="metadata,storage,coordinator")
     node = cluster.start().peers[0]
-    node.wait_for_log("Garage on n0 is ready")
+    node.wait_for_log("Storage on n0 is ready")
     node.wait_for_log("leads term")
     pids = [node.process.pid, *(entry["pid"] for entry in node.list_processes())]
     connections = [connection for pid in pids for connection in psutil.Process(pid).net_connections()]
     listeners = {connection.laddr for connection in connections if connection.status == psutil.CONN_LISTEN}
-    assert listeners == {("127.0.0.1", node.port + service) for service in Service if service != Service.API}
+    services = set(Service) - {Service.API, Service.GARAGE_S3, Service.GARAGE_RPC}
+    assert listeners == {("127.0.0.1", node.port + service) for service in services}
 
     unauthorized = cluster.add_node("worker")
     unauthorized.environment["CHAINFILL_SECRET"] = "the secret of another cluster"
@@ -123,6 +128,8 @@ async def test_no_internal_port_is_usable_without_credentials(testbed):
 
     paths = {Service.SUPERVISOR: "n0/metadata", Service.ETCD_CLIENT: "version", Service.ETCD_PEER: "members"}
     paths[Service.COORDINATOR] = WORKER_PATH.removeprefix("/")
+    disk_id = re.search("with disk ([0-9]+)", node.read_log())[1]
+    paths[Service.STORAGE] = f"{disk_id}/status"
     for service, path in paths.items():
         address = f"127.0.0.1:{node.port + service}/{path}"
         statuses = [
@@ -132,9 +139,3 @@ async def test_no_internal_port_is_usable_without_credentials(testbed):
         # The request has no protocol version, which the coordinator requires.
         assert statuses == [409 if service == Service.COORDINATOR else 200, None, None]
         assert request_status(f"http://{address}") in (None, 400)
-    assert request_status(f"http://127.0.0.1:{node.port + Service.GARAGE_S3}/chainfill") == 403
-    command = [await find_program("garage"), "--config", node.directory / "runtime" / "garage.toml"]
-    assert subprocess.run([*command, "status"], capture_output=True).returncode == 0
-    assert (
-        subprocess.run([*command, "--rpc-secret", "00" * 32, "status"], capture_output=True).returncode == 1
-    )

@@ -28,15 +28,8 @@ class ReplicaProbe:
         self._etcd = EtcdClient(metadata) if isinstance(metadata, EtcdLocation) else None
         self._etcd_urls = sorted(metadata.urls) if isinstance(metadata, EtcdLocation) else []
         self._gateway_urls = sorted(objects.endpoints) if isinstance(objects, S3Location) else []
-        self._report_urls = objects.report_urls if isinstance(objects, S3Location) else {}
-        self._node_names = {
-            **(metadata.node_names if isinstance(metadata, EtcdLocation) else {}),
-            **(objects.node_names if isinstance(objects, S3Location) else {}),
-        }
-        self._session = aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(ssl=not self._report_urls or settings.tls.create_client_context()),
-            timeout=aiohttp.ClientTimeout(PROBE_TIMEOUT_SECONDS),
-        )
+        self._node_names = metadata.node_names if isinstance(metadata, EtcdLocation) else {}
+        self._session = aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(PROBE_TIMEOUT_SECONDS))
 
     async def close(self) -> None:
         await self._session.close()
@@ -47,7 +40,7 @@ class ReplicaProbe:
         """Return all replicas, and the number of objects in `catalogs` that may lack a copy."""
         members, (replicas, under_replicated_count) = await asyncio.gather(
             asyncio.gather(*map(self._probe_member, self._etcd_urls)),
-            self._probe_gateways(catalogs)
+            self._probe_gateways()
             if self._replicated is None
             else _probe_storage_nodes(self._replicated, catalogs),
         )
@@ -62,34 +55,18 @@ class ReplicaProbe:
             is_healthy = False
         return ReplicaHealth("metadata", urlsplit(url).netloc, is_healthy, self._node_names.get(url))
 
-    async def _probe_gateways(self, catalogs: Mapping[str, ObjectCatalog]) -> tuple[list[ReplicaHealth], int]:
-        reports = await asyncio.gather(*map(self._fetch_lagging_nodes, self._gateway_urls))
-        lagging_nodes = {node for report in reports for node in report or ()}
-        replicas = []
-        for url, report in zip(self._gateway_urls, reports, strict=True):
-            node = self._node_names.get(url)
-            is_healthy = report is not None and node not in lagging_nodes
-            replicas.append(ReplicaHealth("storage", urlsplit(url).netloc, is_healthy, node))
-        # A node that is not in --storage-peers is known only by its id in Garage.
-        unlisted_ids = sorted(lagging_nodes - {replica.node for replica in replicas})
-        replicas += [ReplicaHealth("storage", node_id, False, None) for node_id in unlisted_ids]
-        # Garage spreads the blocks of one object over all nodes, so any object may be affected.
-        is_degraded = self._report_urls and not all(replica.healthy for replica in replicas)
-        return replicas, sum(len(catalog.blobs) for catalog in catalogs.values()) if is_degraded else 0
+    async def _probe_gateways(self) -> tuple[list[ReplicaHealth], int]:
+        """The copies within an existing bucket cannot be seen."""
+        return await asyncio.gather(*map(self._probe_gateway, self._gateway_urls)), 0
 
-    async def _fetch_lagging_nodes(self, gateway_url: str) -> list[str] | None:
-        """Return the nodes that may lack copies as far as this one knows, or None if it is down."""
+    async def _probe_gateway(self, url: str) -> ReplicaHealth:
         try:
-            async with self._session.head(gateway_url) as response:
+            async with self._session.head(url) as response:
                 # A gateway that is up refuses the unsigned request with a 4xx status.
-                if response.status >= 500:
-                    return None
-            if gateway_url not in self._report_urls:
-                return []
-            async with self._session.get(self._report_urls[gateway_url], raise_for_status=True) as response:
-                return list(await response.json(content_type=None))
+                is_healthy = response.status < 500
         except (aiohttp.ClientError, TimeoutError):
-            return None
+            is_healthy = False
+        return ReplicaHealth("storage", urlsplit(url).netloc, is_healthy, None)
 
 
 async def _probe_storage_nodes(

@@ -44,7 +44,7 @@ def run_steps(
     with contextlib.ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="chainfill-demo-")))
         _print_heading(f"1. Simulated chain (seed {seed})")
-        console.print("The first start compiles kernels and installs etcd and Garage.")
+        console.print("The first start compiles kernels and installs etcd.")
         with _compile_kernels():
             simulator = stack.enter_context(
                 Simulator(directory, "demo", seed=seed, scale=scale, node_count=2)

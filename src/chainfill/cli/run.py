@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from chainfill.supervisor.topology import LOOPBACK_HOST, MAX_LOCAL_NODE_COUNT, StorageKind
+from chainfill.supervisor.topology import LOOPBACK_HOST, MAX_LOCAL_NODE_COUNT
 
 if TYPE_CHECKING:
     from chainfill.supervisor.plans import CommonOptions, Deployment
@@ -50,16 +50,9 @@ CacheOption = Annotated[
     ),
 ]
 LogFormatOption = Annotated[LogFormat, typer.Option("--log-format", help="Format of the log on stderr.")]
-StorageOption = Annotated[
-    StorageKind,
-    typer.Option(
-        "--storage",
-        envvar="CHAINFILL_STORAGE",
-        help="Keep the segments in Garage, or directly on the nodes' disks.",
-    ),
-]
 StoresOnlyOption = Annotated[
-    bool, typer.Option("--stores-only", help="Start only etcd and Garage, for `chainfill restore`.")
+    bool,
+    typer.Option("--stores-only", help="Start only etcd and the storage nodes, for `chainfill restore`."),
 ]
 
 
@@ -95,13 +88,12 @@ def run_cluster(
     cache_gib: CacheOption = None,
     log_format: LogFormatOption = LogFormat.TEXT,
     stores_only: StoresOnlyOption = False,
-    storage: StorageOption = StorageKind.GARAGE,
 ) -> None:
-    """Run a whole replicated cluster on this machine, with etcd and Garage."""
+    """Run a whole replicated cluster on this machine."""
     from chainfill.supervisor.plans import CommonOptions, plan_local_cluster
 
     options = CommonOptions(
-        data_directory.absolute(), port, worker_count, api_process_count, api_bind_host, cache_gib, storage
+        data_directory.absolute(), port, worker_count, api_process_count, api_bind_host, cache_gib
     )
     _supervise_deployment(
         config_path, options, lambda: plan_local_cluster(options, node_count), log_format, stores_only
@@ -120,7 +112,7 @@ def run_node(
         ),
     ] = "",
     storage_peers: Annotated[
-        str, typer.Option(metavar="LIST", help="The first Garage nodes.", show_default="--peers")
+        str, typer.Option(metavar="LIST", help="The first storage nodes.", show_default="--peers")
     ] = "",
     roles: Annotated[
         str | None,
@@ -163,7 +155,6 @@ def run_node(
     cache_gib: CacheOption = None,
     log_format: LogFormatOption = LogFormat.TEXT,
     stores_only: StoresOnlyOption = False,
-    storage: StorageOption = StorageKind.GARAGE,
     zone: Annotated[
         str,
         typer.Option(
@@ -251,7 +242,6 @@ def run_node(
         api_process_count,
         api_bind_host or bind_host,
         cache_gib,
-        storage,
     )
     deployment = plan_node(options, node)
     _supervise_deployment(config_path, options, lambda: deployment, log_format, stores_only)

@@ -23,7 +23,7 @@ class StorageNode(Struct, frozen=True):
     zone: str = ""
     is_draining: bool = False
     has_garage_files: bool = False
-    """An earlier start has left segments in Garage."""
+    """Release 0.1.0 has left segments in Garage."""
 
     @property
     def failure_domain(self) -> str:

@@ -10,6 +10,7 @@ from weakref import WeakValueDictionary
 
 from chainfill.metastore.manifest import ObjectBlob
 from chainfill.runtime.files import write_file
+from chainfill.runtime.key_derivation import derive_key
 from chainfill.storage.errors import CorruptObjectError, MissingObjectError, ObjectStoreError
 from chainfill.storage.format.layout import compute_checksum
 from chainfill.storage.object_store.local import DirectoryStore
@@ -26,11 +27,12 @@ RESERVED_SHARE = 0.02
 
 
 class Disk:
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directory: Path, node_name: str) -> None:
+        self._node_name = node_name
         self._directory = directory
         self._id_path = directory / DISK_ID_FILE
         if not self._read_id():
-            write_file(self._id_path, secrets.token_bytes(DISK_ID_BYTES))
+            write_file(self._id_path, secrets.token_hex(16).encode())
         self.id = self._read_id()
         self.files = DirectoryStore(directory)
         self._incarnation = secrets.token_hex(8)
@@ -110,8 +112,9 @@ class Disk:
         return self._locks.setdefault(key, asyncio.Lock())
 
     def _read_id(self) -> int:
-        """A damaged file gives another id. The leader then verifies the copies and takes them over."""
+        """A damaged file, or a clone on another node, gives another id. Its copies are then verified."""
         try:
-            return int.from_bytes(self._id_path.read_bytes()[:DISK_ID_BYTES])
+            content = self._id_path.read_bytes()
         except FileNotFoundError:
             return 0
+        return int.from_bytes(derive_key(content.hex(), self._node_name)[:DISK_ID_BYTES])

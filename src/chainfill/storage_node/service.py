@@ -137,7 +137,7 @@ async def run_storage_node(settings: ProcessSettings, config: Config | None = No
     """Serve until cancelled. The metadata store may be empty, since `chainfill restore` needs this node."""
     location = settings.objects
     assert isinstance(location, ReplicatedLocation) and location.local_directory is not None
-    disk = Disk(location.local_directory)
+    disk = Disk(location.local_directory, settings.node)
     async with (
         contextlib.aclosing(ReplicatedStore(location)) as peers,
         StorageService(disk, peers).serve(settings, location) as port,

@@ -1,1 +1,1 @@
-"""The process supervisor, and the bundled etcd and Garage."""
+"""The process supervisor, and the bundled etcd."""

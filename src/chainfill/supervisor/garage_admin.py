@@ -9,7 +9,6 @@ import os
 import subprocess
 from functools import partial
 from pathlib import Path
-from typing import Any
 
 import msgspec
 
@@ -20,7 +19,7 @@ CALL_TIMEOUT_SECONDS = 10.0
 
 
 class GarageError(ChainfillError):
-    """Garage failed an admin call, or is not in the state that the next step needs."""
+    """Garage failed an admin call."""
 
 
 class GarageAdmin:
@@ -28,12 +27,11 @@ class GarageAdmin:
         """`node_locator` is `<node id>@<RPC address>`."""
         self._command = (str(program), "--config", str(config_path), "--rpc-host", node_locator, "json-api")
 
-    async def call(self, endpoint: str, request: object = None) -> Any:
-        """Return the reply, or None if the bucket or key that `request` names does not exist."""
+    async def call(self, endpoint: str, request: object) -> None:
         process = await asyncio.create_subprocess_exec(
             *(*self._command, endpoint, "-"),
             stdin=subprocess.PIPE,
-            stdout=subprocess.PIPE,
+            stdout=subprocess.DEVNULL,
             stderr=subprocess.PIPE,
             env=get_server_environment({"TOKIO_WORKER_THREADS": "1", "RUST_LOG": "off"}),
             # The command never exits if its server dies during the call.
@@ -41,22 +39,12 @@ class GarageAdmin:
         )
         try:
             async with asyncio.timeout(CALL_TIMEOUT_SECONDS):
-                output, error_output = await process.communicate(msgspec.json.encode(request))
+                _, error_output = await process.communicate(msgspec.json.encode(request))
         except TimeoutError as error:
             raise GarageError(f"{endpoint}: no reply in {CALL_TIMEOUT_SECONDS:g} s") from error
         finally:
             with contextlib.suppress(ProcessLookupError):
                 process.kill()
             await process.wait()
-        if process.returncode == 0:
-            return msgspec.json.decode(output)
-        if error_output.startswith((b"Error: NoSuchBucket", b"Error: NoSuchAccessKey")):
-            return None
-        raise GarageError(f"{endpoint}: {' '.join(error_output.decode(errors='replace').split())}")
-
-    async def call_node(self, node_id: str, endpoint: str, request: object) -> dict[str, Any]:
-        """Call an endpoint that acts on one node, or with `*` on each. Return the replies by node id."""
-        reply = await self.call(endpoint, {"node": node_id, "body": request})
-        if reply["error"]:
-            raise GarageError(f"{endpoint}: {reply['error']}")
-        return dict(reply["success"])
+        if process.returncode != 0:
+            raise GarageError(f"{endpoint}: {' '.join(error_output.decode(errors='replace').split())}")

@@ -1,4 +1,4 @@
-"""Supervisors tell each other the state of their etcd and Garage, which cannot do so without a quorum."""
+"""Supervisors tell each other the state of their etcd members, which cannot do so without a quorum."""
 
 import asyncio
 import contextlib

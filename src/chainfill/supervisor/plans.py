@@ -15,13 +15,11 @@ from chainfill.settings import EtcdLocation, ReplicatedLocation, S3Location, cou
 from chainfill.supervisor.credentials import derive_s3_credentials
 from chainfill.supervisor.data_directory import get_embedded_locations, load_local_secret
 from chainfill.supervisor.topology import (
-    LAGGING_NODES_REPORT,
     LOOPBACK_HOST,
     NodePlan,
     Peer,
     Role,
     Service,
-    StorageKind,
     StoreLocations,
     check_base_port,
     check_node_name,
@@ -44,7 +42,6 @@ class CommonOptions:
     api_process_count: int | None
     api_bind_host: str
     cache_gib: float | None
-    storage: StorageKind = StorageKind.GARAGE
 
     @property
     def cache_bytes(self) -> int | None:
@@ -118,14 +115,16 @@ def plan_local_cluster(options: CommonOptions, node_count: int) -> Deployment:
     secret = load_local_secret(options.data_directory)
     peers = tuple(Peer(f"node{index}", LOOPBACK_HOST, options.port + index) for index in range(node_count))
     worker_count = _get_local_worker_count(options, get_default_worker_count())
-    plans = []
+    plans, socket_directory = [], options.data_directory / "sockets"
     for index, peer in enumerate(peers):
         directory = options.data_directory / peer.name
-        stores = StoreLocations(
-            _locate_bundled_etcd(peers, peer, directory),
-            _locate_bundled_garage(peers, peer, secret),
-            min(node_count, MAX_REPLICATION_FACTOR),
+        metadata = _locate_bundled_etcd(peers, peer, directory)
+        objects = replace(
+            _locate_storage_nodes(metadata, peers, directory, secret, peer.name),
+            socket_directory=socket_directory,
+            socket_nodes=tuple(item.name for item in peers),
         )
+        stores = StoreLocations(metadata, objects, objects.replication_factor)
         plan = NodePlan(
             peer=peer,
             directory=directory,
@@ -140,9 +139,9 @@ def plan_local_cluster(options: CommonOptions, node_count: int) -> Deployment:
             api_bind_host=_resolve_host("--api-bind", options.api_bind_host),
             metadata_peers=peers,
             storage_peers=peers,
-            peer_socket_directory=options.data_directory / "sockets",
+            peer_socket_directory=socket_directory,
         )
-        plans.append(_apply_storage_kind(plan, options.storage))
+        plans.append(plan)
     identity = {"command": "`chainfill cluster`", "--nodes": str(node_count)}
     return Deployment(tuple(plans), identity, is_self_contained=True)
 
@@ -158,13 +157,16 @@ def plan_node(options: CommonOptions, node: NodeOptions) -> Deployment:
     bind_host = _resolve_host("--bind", node.bind_host)
     peer = _identify_node(node, options.port, (*metadata_peers, *storage_peers), bind_host, roles)
     local = Peer(node.name, get_connect_host(bind_host), peer.base_port)
-    gateway = local if Role.STORAGE in roles else None
-    stores = StoreLocations(
-        node.external_etcd or _locate_bundled_etcd(metadata_peers, local, options.data_directory),
-        node.external_bucket or _locate_bundled_garage(storage_peers, gateway, node.secret),
+    metadata = node.external_etcd or _locate_bundled_etcd(metadata_peers, local, options.data_directory)
+    if node.external_bucket:
         # Replication in an external bucket is its operator's matter, and one copy is all that is known.
-        min(len(storage_peers), MAX_REPLICATION_FACTOR) or 1,
-    )
+        stores = StoreLocations(metadata, node.external_bucket, 1)
+    else:
+        local_node = node.name if Role.STORAGE in roles else None
+        objects = _locate_storage_nodes(
+            metadata, storage_peers, options.data_directory, node.secret, local_node
+        )
+        stores = StoreLocations(metadata, replace(objects, zone=node.zone), objects.replication_factor)
     plan = NodePlan(
         peer=peer,
         directory=options.data_directory,
@@ -192,38 +194,26 @@ def plan_node(options: CommonOptions, node: NodeOptions) -> Deployment:
     if Role.STORAGE in roles:
         identity["a replication factor of"] = str(stores.replication_factor)
         identity["a secret with fingerprint"] = derive_key(node.secret, "fingerprint")[:4].hex()
-    if node.zone and (options.storage != StorageKind.DIRECT or node.external_bucket):
-        raise ChainfillError("--zone needs --storage direct, and no --s3-bucket")
-    if not node.external_bucket:
-        plan = _apply_storage_kind(plan, options.storage, node.zone)
     return Deployment((plan,), identity, is_self_contained=False)
 
 
-def _apply_storage_kind(plan: NodePlan, kind: StorageKind, zone: str = "") -> NodePlan:
-    """Under direct replication, the bundled Garage of `plan` only serves what earlier starts left in it."""
-    directory = plan.directory / "storage"
-    if kind == StorageKind.GARAGE:
-        if (directory / "segments").exists():
-            raise ChainfillError(f"{directory} was last used with --storage direct. Start it as before.")
-        return plan
-    assert isinstance(plan.stores.objects, S3Location)
-    is_storage_node = Role.STORAGE in plan.roles
-    objects = ReplicatedLocation(
-        metadata=plan.stores.metadata,
-        tls=plan.tls,
-        replication_factor=plan.stores.replication_factor,
-        addresses={peer.name: peer.get_address(Service.STORAGE) for peer in plan.storage_peers},
-        local_node=plan.name if is_storage_node else None,
-        local_directory=directory / "segments" if is_storage_node else None,
-        socket_directory=plan.peer_socket_directory or plan.runtime_directory,
-        socket_nodes=tuple(peer.name for peer in plan.storage_peers)
-        if plan.peer_socket_directory
-        else (plan.name,),
-        zone=zone,
-        garage=plan.stores.objects,
-        has_garage_files=is_storage_node and (directory / "meta").exists(),
+def _locate_storage_nodes(
+    metadata: EtcdLocation, peers: Sequence[Peer], directory: Path, secret: str, local_node: str | None
+) -> ReplicatedLocation:
+    """`local_node` is the name of the node in `directory`, if it has the storage role."""
+    garage_endpoints = tuple(f"http://{peer.get_address(Service.GARAGE_S3)}" for peer in peers)
+    return ReplicatedLocation(
+        metadata=metadata,
+        tls=ClusterTls(directory / "runtime"),
+        replication_factor=min(len(peers), MAX_REPLICATION_FACTOR),
+        addresses={peer.name: peer.get_address(Service.STORAGE) for peer in peers},
+        local_node=local_node,
+        local_directory=directory / "storage" / "segments" if local_node else None,
+        socket_directory=directory / "runtime",
+        socket_nodes=(local_node,) if local_node else (),
+        garage=S3Location(garage_endpoints, "chainfill", "garage", *derive_s3_credentials(secret)),
+        has_garage_files=bool(local_node) and (directory / "storage" / "meta").exists(),
     )
-    return replace(plan, stores=replace(plan.stores, objects=objects))
 
 
 def _get_local_worker_count(options: CommonOptions, default_count: int) -> int:
@@ -316,21 +306,4 @@ def _locate_bundled_etcd(peers: Sequence[Peer], local: Peer, directory: Path) ->
     node_names = {url: peer.name for url, peer in zip(urls, ordered, strict=True)}
     return EtcdLocation(
         urls, node_names=node_names, ca_file=files.ca_file, certificate_file=files.certificate_file
-    )
-
-
-def _locate_bundled_garage(peers: Sequence[Peer], local_gateway: Peer | None, secret: str) -> S3Location:
-    if local_gateway is not None:
-        peers = [local_gateway, *(peer for peer in peers if peer.name != local_gateway.name)]
-    gateways = {f"http://{peer.get_address(Service.GARAGE_S3)}": peer for peer in peers}
-    return S3Location(
-        tuple(gateways),
-        "chainfill",
-        "garage",
-        *derive_s3_credentials(secret),
-        node_names={url: peer.name for url, peer in gateways.items()},
-        report_urls={
-            url: f"https://{peer.get_address(Service.SUPERVISOR)}/{peer.name}/{LAGGING_NODES_REPORT}"
-            for url, peer in gateways.items()
-        },
     )

@@ -17,7 +17,7 @@ from typing import TYPE_CHECKING, Any
 from chainfill.metastore.store import MetadataUnavailableError
 from chainfill.rpc.transport.proxy import NO_PROXY_VARIABLE
 from chainfill.runtime.errors import ChainfillError, get_first_error
-from chainfill.settings import ProcessSettings, S3Location, SqliteLocation
+from chainfill.settings import ProcessSettings, SqliteLocation
 from chainfill.supervisor.credentials import derive_config_key
 from chainfill.supervisor.data_directory import (
     DataDirectoryError,
@@ -120,20 +120,21 @@ async def _run_deployment(options: SupervisorOptions, plan_deployment: Callable[
             for plan in plans:
                 write_certificates(plan)
         if not isinstance(plans[0].stores.metadata, SqliteLocation):
-            from chainfill.supervisor.store_servers import create_store_servers
+            from chainfill.supervisor.store_servers import create_etcd_members, create_garage_nodes
 
             with _explain_os_errors(directory):
-                servers = await create_store_servers(plans, cleanup)
-            specs = [server.spec for server in servers]
-            storage_plans = [plan for plan in plans if plan.runs_storage_node]
+                members = await create_etcd_members(plans, cleanup)
+                garage_nodes = await create_garage_nodes(plans)
+            specs = [member.spec for member in members] + [node.spec for node in garage_nodes]
+            storage_plans = [plan for plan in plans if Role.STORAGE in plan.roles]
             specs += [
                 _create_indexer_spec(plan, Role.STORAGE, "storage", forks, "") for plan in storage_plans
             ]
             await cleanup.enter_async_context(_run_processes(specs, registry))
             # Later, a node has to serve while the others make up for one of its stores.
             if deployment.is_self_contained and not is_resumed:
-                for server in servers:
-                    await server.is_ready.wait()
+                for member in members:
+                    await member.is_ready.wait()
         if options.stores_only:
             await asyncio.Future()
         await _join_cluster(deployment, forks.config)
@@ -190,8 +191,7 @@ async def _check_ports(plan: NodePlan) -> None:
         Role.COORDINATOR: [Service.COORDINATOR] if plan.coordinator_port else [],
         Role.METADATA: [Service.SUPERVISOR, Service.ETCD_CLIENT]
         + ([] if plan.peer_socket_directory else [Service.ETCD_PEER]),
-        Role.STORAGE: [Service.SUPERVISOR]
-        + ([Service.STORAGE] if plan.runs_storage_node else [])
+        Role.STORAGE: [Service.STORAGE]
         + ([Service.GARAGE_S3, Service.GARAGE_RPC] if plan.runs_garage else []),
     }
     deadline = time.monotonic() + PORT_RELEASE_SECONDS
@@ -250,14 +250,11 @@ def _list_indexer_processes(plan: NodePlan, forks: ForkClient, local_api_key: st
 def _create_indexer_spec(
     plan: NodePlan, role: Role, name: str, forks: ForkClient, local_api_key: str
 ) -> ProcessSpec:
-    objects = plan.stores.objects
-    if isinstance(objects, S3Location):
-        objects = dataclasses.replace(objects, has_local_gateway=Role.STORAGE in plan.roles)
     settings = ProcessSettings(
         node=plan.name,
         name=f"{plan.name}/{name}",
         metadata=plan.stores.metadata,
-        objects=objects,
+        objects=plan.stores.objects,
         replication_factor=plan.stores.replication_factor,
         cache_directory=plan.cache_directory,
         scratch_directory=plan.directory / "scratch" / name,

@@ -12,7 +12,6 @@ from chainfill.settings import MetadataLocation, ObjectStoreLocation, Replicated
 LOOPBACK_HOST = "127.0.0.1"
 MAX_LOCAL_NODE_COUNT = 20
 """The spacing of `Service` offsets: nodes on one machine have consecutive base ports."""
-LAGGING_NODES_REPORT = "lagging-nodes"
 
 _NAME_PATTERN = r"[A-Za-z0-9][A-Za-z0-9_.-]*"
 _PEER_PATTERN = re.compile(rf"(?:({_NAME_PATTERN})=)?({_NAME_PATTERN})(?::([0-9]{{1,5}}))?")
@@ -24,11 +23,6 @@ class Role(StrEnum):
     COORDINATOR = "coordinator"
     WORKER = "worker"
     API = "api"
-
-
-class StorageKind(StrEnum):
-    GARAGE = "garage"
-    DIRECT = "direct"
 
 
 class Service(IntEnum):
@@ -102,17 +96,8 @@ class NodePlan:
         return ClusterTls(self.runtime_directory)
 
     @property
-    def runs_storage_node(self) -> bool:
-        return Role.STORAGE in self.roles and isinstance(self.stores.objects, ReplicatedLocation)
-
-    @property
     def runs_garage(self) -> bool:
-        objects = self.stores.objects
-        return (
-            objects.has_garage_files
-            if isinstance(objects, ReplicatedLocation)
-            else Role.STORAGE in self.roles
-        )
+        return isinstance(self.stores.objects, ReplicatedLocation) and self.stores.objects.has_garage_files
 
     def get_bind_address(self, service: Service) -> str:
         return f"{self.bind_host}:{self.peer.get_port(service)}"

@@ -18,7 +18,7 @@ Mode = Literal["run", "cluster"]
 
 CLUSTER_NODE_COUNT = 3
 START_TIMEOUT_SECONDS = 300
-"""Includes the first installation of etcd and Garage."""
+"""Includes the first installation of etcd."""
 
 
 class Indexer:

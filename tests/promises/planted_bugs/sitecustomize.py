@@ -88,8 +88,6 @@ def report_empty_replicas_healthy():
     """A storage node counts as healthy at once, and is not refilled before the next disk is replaced."""
     from chainfill.api.models import ReplicaHealth
 
-    synchronizer = "chainfill.supervisor.garage_synchronization.GarageSynchronizer"
-    replace(f"{synchronizer}._synchronize_tables", mock.AsyncMock())
     driver = "chainfill.coordinator.maintenance.replication.driver.ReplicationDriver"
     replace(f"{driver}._run_transfer", mock.AsyncMock(return_value=None))
     replace(

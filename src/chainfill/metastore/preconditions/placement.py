@@ -8,10 +8,9 @@ from chainfill.metastore.preconditions.pending_entry import Rejection
 def check_majority(catalog: ObjectCatalog, blob: ObjectBlob) -> Rejection | None:
     copy_count, replication_factor = len(set(blob.disk_ids)), catalog.history.replication_factor
     if replication_factor and 2 * copy_count <= replication_factor:
-        reason = (
-            f"an object has {copy_count} of {replication_factor} copies; give all nodes the same --storage"
+        return Rejection(
+            f"object {blob.key} has {copy_count} of {replication_factor} copies", stalls_chain=True
         )
-        return Rejection(reason, stalls_chain=True)
     return None
 
 

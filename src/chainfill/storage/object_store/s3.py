@@ -83,14 +83,14 @@ def _connect_gateway(location: S3Location, endpoint: str | None, max_retries: in
 
 
 class S3Store(ObjectStore):
+    is_exclusive = False
+
     def __init__(self, location: S3Location) -> None:
         self._writers = [_connect_gateway(location, endpoint) for endpoint in location.endpoints or [None]]
         self._gateways = self._writers
         # With another gateway at hand, moving on is quicker than a retry.
         if len(self._writers) == 1:
             self._gateways = [_connect_gateway(location, next(iter(location.endpoints), None), max_retries=3)]
-        self.is_exclusive = bool(location.node_names)
-        self._has_local_gateway = location.has_local_gateway
         self._write_timeout_factor = 1.0
         self._turns = itertools.count()
         self._avoid_until = [0.0] * len(self._gateways)
@@ -182,13 +182,11 @@ class S3Store(ObjectStore):
             ) from None
 
     def _choose_gateways(self) -> list[int]:
-        """Without a local gateway, requests take turns: one can't carry the reads of an API server."""
+        """Requests take turns: one can't carry the reads of an API server."""
         now, count = time.monotonic(), len(self._gateways)
         turn = next(self._turns)
         indexes = [(turn + offset) % count for offset in range(count)]
-        indexes.sort(
-            key=lambda index: (self._avoid_until[index] > now, index > 0 and self._has_local_gateway)
-        )
+        indexes.sort(key=lambda index: self._avoid_until[index] > now)
         return indexes[:MAX_ATTEMPTS]
 
     async def _retry_while_busy(

@@ -34,8 +34,9 @@ def get_transfer_timeout(size: int) -> float:
 
 
 def _create_session(connector: aiohttp.BaseConnector) -> aiohttp.ClientSession:
+    """Reading never pauses, because uvloop logs an error when a paused TLS connection is closed."""
     return aiohttp.ClientSession(
-        connector=connector, cookie_jar=aiohttp.DummyCookieJar(), read_bufsize=1 << 20
+        connector=connector, cookie_jar=aiohttp.DummyCookieJar(), read_bufsize=MAX_TIMED_BYTES
     )
 
 
