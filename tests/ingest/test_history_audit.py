@@ -4,9 +4,11 @@ import random
 
 import pytest
 
+from chainfill.ingest.audit.diagnosis import bisect_boundary
 from chainfill.ingest.audit.verdicts import Verdict, find_pruned_block
-from tests.ingest.faulty_node import FaultyNode, StalledError, get_block, open_nodes, run_backfill
+from tests.ingest.faulty_node import FaultyNode, StalledError, get_block, get_range, open_nodes, run_backfill
 from tests.ingest.test_wrong_answers import wait_for_stall_reason
+from tests.rpc.fake_provider import list_batch_keys
 
 
 @pytest.fixture(autouse=True)
@@ -50,6 +52,31 @@ async def test_pruned_prefix_of_a_sparse_chain_without_state_roots_stalls(settin
     async with open_nodes(node) as (client, permits):
         with pytest.raises(StalledError, match="the bloom of block"):
             await run_backfill(client, permits, 60_000)
+
+
+async def test_pruned_contract_that_shares_no_block_with_the_others_stalls():
+    node = FaultyNode(1_000)
+    node.blocks, node.other_blocks = list(range(2, 30_000, 3)), list(range(1, 30_000, 3))
+    node.omits = lambda log, _: get_block(log) % 3 == 2 and get_block(log) < 29_000
+    async with open_nodes(node) as (client, permits):
+        with pytest.raises(StalledError, match="the bloom of block"):
+            await run_backfill(client, permits, 20_000)
+
+
+async def test_bisection_recovers_from_a_trial_that_failed_by_chance():
+    results = iter([False])
+
+    async def is_good(value):
+        return next(results, value <= 70)
+
+    assert await bisect_boundary(0, 100, is_good) == 70
+
+
+async def test_wide_ranges_that_lose_some_blocks_are_avoided_for_a_sparse_filter():
+    node = FaultyNode(300, 3, head_block=3_000)
+    node.omits = lambda log, query: len(get_range(query)) > 100 and get_block(log) % 2
+    async with open_nodes(node) as (client, permits):
+        assert list_batch_keys(await run_backfill(client, permits, 3_000)) == node.list_keys(0, 3_000)
 
 
 def test_complete_blocks_above_the_pruned_ones_do_not_dilute_their_share():

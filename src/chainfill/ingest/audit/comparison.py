@@ -36,9 +36,21 @@ class Sample:
         self.readings.append((sampled, reading))
         self.logs = unite_logs(self.logs, reading.logs)
 
-    async def add_random_block(self, reader: AuditReader) -> None:
-        """Prefer a block with a log, since most blocks of a quiet chain have no transaction."""
-        number = random.choice(list_suspect_blocks(self.logs) or self.blocks)
+    async def add_random_block(self, reader: AuditReader, empty_block_count: int = 2) -> None:
+        """Prefer a block that seems to lack a log. On a sparse chain it has a bloom and no logs."""
+        suspect_blocks, log_blocks = list_suspect_blocks(self.logs), set(self.logs.block_number.tolist())
+        is_gap_unusual = 0 < 2 * len(suspect_blocks) < len(log_blocks)
+        if not is_gap_unusual and 0 < 2 * len(log_blocks) < len(self.blocks):
+            drawn = random.sample(self.blocks, min(len(self.blocks), 4 * empty_block_count))
+            headers = await reader.read_headers(
+                [block for block in drawn if block not in log_blocks][:empty_block_count]
+            )
+            for sampled in [sampled for sampled in headers if sampled.header.logs_bloom][:1]:
+                await self.add_block(reader, sampled)
+            if reader.has_exact_blooms or reader.has_read_log_block:
+                return
+        reader.has_read_log_block |= bool(log_blocks)
+        number = random.choice(suspect_blocks or sorted(log_blocks) or self.blocks)
         for sampled in await reader.read_headers([number]):
             if sampled.header.has_transactions:
                 await self.add_block(reader, sampled)

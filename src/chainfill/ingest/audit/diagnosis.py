@@ -19,9 +19,13 @@ TRIAL_ATTEMPT_COUNT = 4
 
 async def bisect_boundary(good: int, bad: int, is_good: Callable[[int], Awaitable[bool]]) -> int:
     """Return the good value that is nearest to `bad`."""
+    known_bad = bad
     while abs(good - bad) > 1:
         middle = (good + bad) // 2
         good, bad = (middle, bad) if await is_good(middle) else (good, middle)
+        # A trial may fail by chance, and a misplaced boundary would still lose logs.
+        if abs(good - bad) == 1 and bad != known_bad and await is_good(bad):
+            good, bad = bad, known_bad
     return good
 
 
@@ -122,7 +126,8 @@ class _Diagnosis:
     async def _is_served(self, query: Query) -> bool:
         has_passed = False
         self._log_count = 0
-        for _ in range(CONFIRMATION_COUNT if self._is_intermittent else TRIAL_ATTEMPT_COUNT):
+        is_unreliable = self._is_intermittent or self._reader.client.limits.has_omitted_logs
+        for _ in range(CONFIRMATION_COUNT if is_unreliable else TRIAL_ATTEMPT_COUNT):
             if (logs := await self._fetch_logs(query)) is not None:
                 has_passed = not find_missing_logs(self._expected, logs)
                 if has_passed != self._is_intermittent:

@@ -11,10 +11,15 @@ import numpy as np
 from msgspec.structs import replace
 
 from chainfill.ingest.audit.comparison import Sample, check_query_shape, read_sample
-from chainfill.ingest.audit.diagnosis import bisect_boundary
+from chainfill.ingest.audit.diagnosis import bisect_boundary, diagnose_omission
 from chainfill.ingest.audit.reader import CONFIRMATION_COUNT, REGION_BLOCK_COUNT, AuditReader, SampledHeader
 from chainfill.ingest.audit.sampling import EDGE_SPACINGS, Query, divide_blocks, draw_window
-from chainfill.ingest.audit.verdicts import MIN_INCOMPLETE_COUNT, Verdict, find_pruned_block
+from chainfill.ingest.audit.verdicts import (
+    MIN_INCOMPLETE_COUNT,
+    Verdict,
+    find_missing_logs,
+    find_pruned_block,
+)
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.calls import Call
 from chainfill.rpc.endpoint_client import EndpointClient, is_conclusive
@@ -36,6 +41,9 @@ logger = logging.getLogger(__name__)
 STRATUM_COUNT = 4
 RECENT_WINDOW_WIDTHS = (8, 256, 8_192)
 MIN_RECENT_LOG_COUNT = 4
+EMPTY_BLOCK_COUNT = 8
+NARROW_WINDOW_COUNT = 2
+NARROW_WINDOW_WIDTH = 64
 PREFIX_HEADER_COUNT = 10
 SEARCHED_SPACINGS = 30
 MAX_SEARCHED_HEADER_COUNT = 10_000
@@ -204,6 +212,10 @@ class _HistoryAudit:
         windows = [strata[0][: max(1, int(min(width, len(strata[0]))))]]
         windows += [draw_window(stratum, width) for stratum in strata[1:]]
         samples = await asyncio.gather(*map(self._read_sample, windows, strata))
+        if omission := await self._check_scan_cap(
+            max((*samples, recent), key=lambda sample: len(sample.logs))
+        ):
+            return omission
         lowest_block = min(
             (int(sample.logs.block_number.min()) for sample in (*samples, recent) if sample.logs),
             default=self._blocks.stop,
@@ -211,16 +223,16 @@ class _HistoryAudit:
         prefix, *omissions = await asyncio.gather(
             self._read_prefix(range(max(1, self._blocks.start), lowest_block), samples),
             *map(self._check_filter, samples),
+            *map(self._check_width, samples[-NARROW_WINDOW_COUNT:]),
         )
         assert isinstance(prefix, Sample)
         samples = [prefix, *samples, recent]
-        if omission := await self._find_pruning(samples, lowest_block):
+        pruned = (entry for entry in omissions[::-1] if isinstance(entry, Omission) and not entry.workaround)
+        if omission := next(pruned, None) or await self._find_pruning(samples, lowest_block):
             return omission
         for omission in (*omissions, await self._check_filter(prefix)):  # type: ignore[assignment]
             if omission is not None:
                 return omission
-        if omission := await self._check_scan_cap(max(samples[1:], key=lambda sample: len(sample.logs))):
-            return omission
         if logs := LogBatch.concatenate([sample.logs for sample in samples]):
             lowest = build_reference_log(logs, int(logs.block_number.argmin()))
             reader.client.report(lowest_reference_log=lowest, lowest_log_block=lowest.block_number)
@@ -228,7 +240,8 @@ class _HistoryAudit:
 
     async def _read_sample(self, blocks: range, bounds: range = range(0)) -> Sample:
         sample = await read_sample(self.reader, UNFILTERED, blocks, self._log_density, bounds)
-        await sample.add_random_block(self.reader)
+        # Pruning removes the oldest blocks first.
+        await sample.add_random_block(self.reader, EMPTY_BLOCK_COUNT * (blocks.start == self._blocks.start))
         return sample
 
     async def _check_filter(self, sample: Sample) -> Omission | None:
@@ -243,12 +256,30 @@ class _HistoryAudit:
         is_futile = result.workaround is not None and workaround.combine(result.workaround) == workaround
         return replace(result, workaround=Workaround(reads_blocks=True)) if is_futile else result
 
+    async def _check_width(self, sample: Sample) -> Omission | None:
+        """Read a few blocks between the logs of a wide window, where no hidden cap would cut it."""
+        blocks = sample.logs.block_number[sample.logs.block_number > sample.blocks.start]
+        inner = range(blocks.min() + 1, blocks.max()) if len(blocks) else range(0)
+        if len(inner) <= NARROW_WINDOW_WIDTH or self._previous.audit.workaround.reads_blocks:
+            return None
+        logs = (await self.reader.read_window(UNFILTERED, draw_window(inner, NARROW_WINDOW_WIDTH))).logs
+        if not logs or not (missing := find_missing_logs(logs, sample.logs)):
+            return None
+        omission = await diagnose_omission(
+            self.reader, Query(UNFILTERED, sample.blocks), logs, missing, is_proven=True
+        )
+        return omission if omission and omission.workaround else None
+
     async def _check_scan_cap(self, largest: Sample) -> Omission | None:
         """Find a cap on queries without an address that is so low that no response looks truncated."""
         if not 0 < len(largest.logs) < MIN_HIDDEN_CAP or self._client.limits.requires_address:
             return None
         log = build_reference_log(largest.logs, 0)
-        listed = (await self.reader.send_query(Query(build_reference_filter(log), largest.blocks))).logs
+        listed = (
+            await self.reader.send_query(
+                Query(LogFilter(None, np.unique(largest.logs.address, axis=0)), largest.blocks)
+            )
+        ).logs
         if listed is None or len(listed) <= len(largest.logs):
             return None
         for _ in range(CONFIRMATION_COUNT):

@@ -24,6 +24,7 @@ from chainfill.model.logs import LogBatch
 from chainfill.rpc.client import ChainClient
 from chainfill.rpc.endpoint_client import EndpointClient
 from chainfill.rpc.endpoints.audit_findings import AuditReport, FilterShape, Omission
+from chainfill.rpc.endpoints.audit_ledger import RESERVED_CALL_COUNT
 from chainfill.rpc.log_filter import UNFILTERED, LogFilter, pack_addresses
 from chainfill.rpc.reference_logs import build_reference_filter
 
@@ -63,6 +64,7 @@ async def audit_range(client: ChainClient, served: ServedRange) -> bool:
     ]
     target = max(new_shapes or served.queries, key=lambda entry: (entry.is_sampled, len(entry.query.blocks)))
     edge_blocks, credit = range(0), client.limits[target.endpoint_index].audit_credit
+    credit = max(credit, RESERVED_CALL_COUNT) if new_shapes else credit
     if sample_count or new_shapes or not served.gaps.has_logs:
         edge_blocks = choose_edge_blocks(served.logs.block_number, served.blocks.start, credit)
     history_length = client.limits[target.endpoint_index].lowest_head
@@ -128,15 +130,16 @@ class _RangeAudit:
         if is_sampled:
             await sample.add_random_block(reader)
         # If the logs of all contracts stop at once, any bloom is evidence.
-        expected_count = len(gap) * reader.client.limits.audit.log_density
+        expected_count = len(sample.blocks) * reader.client.limits.audit.log_density
         is_empty_gap = (
-            not sample.logs
-            and expected_count > SURPRISING_GAP_SPACINGS
+            bool(gap)
+            and expected_count > SURPRISING_GAP_SPACINGS * (len(sample.logs) + 1)
             and not reader.client.limits.requires_address
         )
         if is_empty_gap:
             edge_blocks = (
-                gap[: count_edge_headers(len(gap) / expected_count, EMPTY_GAP_HEADER_COUNT)] or edge_blocks
+                gap[: count_edge_headers(len(sample.blocks) / expected_count, EMPTY_GAP_HEADER_COUNT)]
+                or edge_blocks
             )
         matching_headers = [
             sampled

@@ -56,6 +56,8 @@ class AuditReader:
         """As of the start of the audit."""
         self.diagnosis_lock = asyncio.Lock()
         self.has_found_omission = False
+        self.has_read_log_block = False
+        """Only a block with logs shows whether the chain's blooms are exact."""
         self._max_log_count = 0
         self._log_filter = log_filter
         self._max_range = client.limits.max_range

@@ -99,15 +99,13 @@ class GapTracker:
 
 
 def list_suspect_blocks(logs: LogBatch) -> list[int]:
-    """Return the blocks of `logs`, and if possible only those with a gap in their indexes."""
-    blocks = set(logs.block_number.tolist())
+    """Return the blocks with a gap in their log or transaction indexes, and if possible in both."""
+    blocks: set[int] = set()
     for column in (logs.log_index, logs.transaction_index):
         positions = set(zip(logs.block_number.tolist(), column.tolist(), strict=True))
         counts = Counter(block for block, _ in positions)
-        blocks = (
-            blocks & {block for block, index in positions if counts[block] <= index < UNDERFLOW_INDEX}
-            or blocks
-        )
+        gapped = {block for block, index in positions if counts[block] <= index < UNDERFLOW_INDEX}
+        blocks = (blocks & gapped) or blocks or gapped
     return sorted(blocks)
 
 
