@@ -513,6 +513,20 @@ async def test_flipped_bit_never_changes_an_answer(tmp_path, entries, is_cached)
     assert not (is_cached and error_count)
 
 
+async def test_time_bounds_are_exact_where_timestamps_decrease(tmp_path, entries):
+    random, chain = Random(7), StoredChain(tmp_path, DEFINITION, LAST_BLOCK)
+    timestamps = [1000 + block + random.choice([0, 0, 0, -90, 90]) for block in range(LAST_BLOCK + 1)]
+    logs = [replace(entry.log, block_timestamp=timestamps[entry.log.block_number]) for entry in entries]
+    for first_block in range(0, LAST_BLOCK, 50):
+        rows = [log for log in logs if first_block <= log.block_number < first_block + 50]
+        await chain.add_record(rows, first_block, first_block + 49)
+
+    for from_time in range(850, 1750, 45):
+        event_filter = build_event_filter(DEFINITION, from_time=from_time, to_time=from_time + 20)
+        expected = [log for log in logs if from_time <= log.block_timestamp <= from_time + 20]
+        assert await chain.read_logs(event_filter, ScanRange(0, LAST_BLOCK)) == build_batch(expected)
+
+
 async def test_time_bounds_are_refused_over_blocks_without_timestamps(tmp_path, entries):
     chain = StoredChain(tmp_path, DEFINITION, LAST_BLOCK)
     await chain.add_record([replace(log, block_timestamp=0) for log in select_logs(entries, 0, 49)], 0, 49)

@@ -14,7 +14,6 @@ from aiohttp import HttpVersion11, web
 from chainfill.api.context import CLIENT, CONTEXT, Chain, Context
 from chainfill.api.parameters import Query
 from chainfill.api.responses import WRITE_TIMEOUT_SECONDS, abort_connection
-from chainfill.metastore.manifest import ObjectBlob
 from chainfill.metastore.object_keys import MAX_SNAPSHOT_AGE_SECONDS
 from chainfill.query.bulk.frames import Buffer
 from chainfill.query.bulk.launcher import is_large_chain
@@ -126,8 +125,7 @@ class _Export:
                     if partition.positions is not None and time.monotonic() > expiry_time:
                         return False
             except MissingObjectError as error:
-                blobs = (record.logs for record in self._chain.reader.replica.state.records.values())
-                if any(isinstance(blob, ObjectBlob) and blob.key == error.key for blob in blobs):
+                if error.key in self._chain.reader.replica.state.objects.blobs:
                     raise
                 return False
         # A complete response also states that the rest of the range has no events.

@@ -430,6 +430,8 @@ class ChainState:
                     self._remove_record(record)
                     if (remainder := record.remove_sources(fingerprints)).sources:
                         self._add_record(remainder)
+        if not self.records:
+            self._set_timestamps(self.timestamps.truncate(-1))
 
     def _roll_back(self, rollback: Rollback) -> None:
         ancestor = rollback.ancestor_block

@@ -3,7 +3,7 @@
 from bisect import bisect_left, bisect_right
 from collections.abc import Mapping, Sequence
 from functools import cached_property
-from itertools import chain
+from itertools import accumulate, chain
 from operator import attrgetter
 
 from chainfill.metastore.manifest import ManifestEntry
@@ -80,3 +80,13 @@ class PartitionCatalog:
     def timed_records(self) -> list[ManifestEntry]:
         """Those whose rows are all stored with their timestamps."""
         return [record for record in self.records if record.first_timestamp]
+
+    @cached_property
+    def time_bounds(self) -> tuple[list[int], list[int]]:
+        """For each of `timed_records`, the highest timestamp through it and the lowest from it on.
+
+        Both ascend, also on a chain whose timestamps don't.
+        """
+        highest = accumulate((record.last_timestamp for record in self.timed_records), max)
+        lowest = accumulate((record.first_timestamp for record in reversed(self.timed_records)), min)
+        return list(highest), list(lowest)[::-1]

@@ -3,10 +3,8 @@
 import asyncio
 import math
 import time
-from bisect import bisect_left, bisect_right
 from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
-from operator import attrgetter
 
 import numpy as np
 
@@ -14,7 +12,7 @@ from chainfill.metastore.manifest import ManifestEntry
 from chainfill.model.logs import LogBatch
 from chainfill.query.filters import EventFilter
 from chainfill.query.planning.candidates import CandidateStream
-from chainfill.query.planning.catalog import PartitionCatalog, find_overlap
+from chainfill.query.planning.catalog import PartitionCatalog
 from chainfill.query.planning.merged_index import MergedIndex
 from chainfill.query.planning.spans import Candidate, get_logs
 from chainfill.query.positions import Position, ScanRange, count_rows_through, get_block_end, get_block_start
@@ -39,25 +37,6 @@ NO_LOGS = LogBatch.empty()
 
 TimestampFiller = Callable[[LogBatch], Awaitable[LogBatch]]
 
-_get_first_timestamp = attrgetter("first_timestamp")
-
-
-def _narrow_by_time(
-    catalog: PartitionCatalog, event_filter: EventFilter, first_block: int, last_block: int
-) -> tuple[int, int]:
-    """Return the blocks of the records that can have rows within the filter's time bounds."""
-    # Only first timestamps are ordered: a clipped record keeps the last one of its abandoned rows.
-    records = catalog.timed_records
-    if overlap := find_overlap(records, first_block, last_block):
-        start, stop = overlap.start, overlap.stop
-        if event_filter.from_time is not None:
-            index = bisect_left(records, event_filter.from_time, start, stop, key=_get_first_timestamp)
-            first_block = max(first_block, records[index - 1].first_block) if index > start else first_block
-        if event_filter.to_time is not None:
-            index = bisect_right(records, event_filter.to_time, start, stop, key=_get_first_timestamp)
-            last_block = min(last_block, records[index].first_block - 1) if index < stop else last_block
-    return first_block, last_block
-
 
 class PartitionScan:
     def __init__(
@@ -76,8 +55,6 @@ class PartitionScan:
         self._filter = event_filter
         self._descending = scan_range.descending
         blocks = scan_range.first_block, scan_range.last_block
-        if event_filter.has_time_bounds:
-            blocks = _narrow_by_time(catalog, event_filter, *blocks)
         self._first_block, self._last_block = blocks
 
         stored_mask = sources.get_stored_mask(event_filter.source_mask)

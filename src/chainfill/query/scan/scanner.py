@@ -17,14 +17,19 @@ from chainfill.metastore.manifest import RecordKind
 from chainfill.metastore.snapshot import PartitionKey, Snapshot
 from chainfill.model.logs import LogBatch
 from chainfill.query.filters import EventFilter
-from chainfill.query.planning.catalog import PartitionCatalog, find_overlap
+from chainfill.query.planning.catalog import PartitionCatalog
 from chainfill.query.planning.merged_index import POLL_INTERVAL_SECONDS, MergedIndex
 from chainfill.query.planning.spans import InlineSpan
 from chainfill.query.positions import Position, ScanRange, get_position, reverse_logs
 from chainfill.query.scan.block_reads import read_blocks
 from chainfill.query.scan.partition_scan import NO_LOGS, READ_COST, PartitionScan
 from chainfill.query.scan.source_map import SourceMap
-from chainfill.query.scan.timestamps import count_timed_rows, create_missing_error, fill_timestamps
+from chainfill.query.scan.timestamps import (
+    count_timed_rows,
+    create_missing_error,
+    fill_timestamps,
+    narrow_by_time,
+)
 from chainfill.storage import BlobStore
 from chainfill.storage.reader import SegmentReader
 from chainfill.storage.timestamp_reader import TimestampReader
@@ -209,33 +214,18 @@ class Scanner:
         scan_range = scan_range.narrow_blocks()
         partitions = self._get_partitions(snapshot, kind, scan_range.first_block, scan_range.last_block)
         partitions = [item for item in partitions if item.sources.source_mask & event_filter.source_mask]
+        ranges = [scan_range] * len(partitions)
         if event_filter.has_time_bounds:
-            scan_range = await self._narrow_by_timeline(snapshot, event_filter, scan_range, partitions)
+            ranges = [
+                await narrow_by_time(self._timestamps, snapshot, item.catalog, event_filter, scan_range)
+                for item in partitions
+            ]
         index, fill = self.get_index(snapshot), partial(fill_timestamps, self._timestamps, snapshot)
         scans = [
-            PartitionScan(self._reader, index, *item, event_filter, scan_range, fill) for item in partitions
+            PartitionScan(self._reader, index, *item, event_filter, item_range, fill)
+            for item, item_range in zip(partitions, ranges, strict=True)
         ]
         return _MergedScan(scans, scan_range)
-
-    async def _narrow_by_timeline(
-        self,
-        snapshot: Snapshot,
-        event_filter: EventFilter,
-        scan_range: ScanRange,
-        partitions: Sequence[RecordPartition],
-    ) -> ScanRange:
-        timeline, (first_block, last_block) = snapshot.timestamps, scan_range[:2]
-        # Without an order, the timeline says nothing about the rows that have their own timestamps.
-        if not timeline.is_ordered and any(
-            item.catalog.records[index].last_timestamp
-            for item in partitions
-            for index in find_overlap(item.catalog.records, first_block, last_block)
-        ):
-            return scan_range
-        lowest, highest = await self._timestamps.find_block_range(
-            timeline, event_filter.from_time, event_filter.to_time
-        )
-        return scan_range._replace(first_block=max(first_block, lowest), last_block=min(last_block, highest))
 
     def _get_partitions(
         self, snapshot: Snapshot, kind: RecordKind, first_block: int, last_block: int

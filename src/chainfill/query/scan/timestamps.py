@@ -1,5 +1,6 @@
-"""Gives rows that were stored without a timestamp the one from the timestamp timeline."""
+"""Timestamps in scans: the blocks of a time filter, and rows that were stored without a timestamp."""
 
+from bisect import bisect_left, bisect_right
 from dataclasses import replace
 
 import numpy as np
@@ -10,7 +11,37 @@ from chainfill.model.logs import LogBatch
 from chainfill.model.logs.block_timestamps import UNKNOWN_TIMESTAMP
 from chainfill.query.errors import MissingTimestampsError
 from chainfill.query.filters import EventFilter
+from chainfill.query.planning.catalog import PartitionCatalog, find_overlap
+from chainfill.query.positions import ScanRange
 from chainfill.storage.timestamp_reader import TimestampReader
+
+
+async def narrow_by_time(
+    reader: TimestampReader,
+    snapshot: Snapshot,
+    catalog: PartitionCatalog,
+    event_filter: EventFilter,
+    scan_range: ScanRange,
+) -> ScanRange:
+    """Return the part of `scan_range` in which the partition can have rows within the time bounds."""
+    timeline, from_time, to_time = snapshot.timestamps, event_filter.from_time, event_filter.to_time
+    first_block, last_block = scan_range.first_block, scan_range.last_block
+    records, (highest, lowest) = catalog.timed_records, catalog.time_bounds
+    # Only on an ordered chain do the records and the timeline bound each other's rows.
+    if timeline.is_ordered:
+        if start := bisect_left(highest, from_time or 0):
+            first_block = max(first_block, records[start - 1].last_block + 1)
+        if to_time is not None and (stop := bisect_right(lowest, to_time)) < len(records):
+            last_block = min(last_block, records[stop].first_block - 1)
+    elif any(
+        catalog.records[index].last_timestamp
+        for index in find_overlap(catalog.records, first_block, last_block)
+    ):
+        return scan_range
+    lowest_block, highest_block = await reader.find_block_range(timeline, from_time, to_time)
+    return scan_range._replace(
+        first_block=max(first_block, lowest_block), last_block=min(last_block, highest_block)
+    )
 
 
 async def fill_timestamps(reader: TimestampReader, snapshot: Snapshot, logs: LogBatch) -> LogBatch:

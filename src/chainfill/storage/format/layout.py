@@ -92,6 +92,7 @@ class RowGroup(NamedTuple):
     last_block: int
     first_timestamp: int
     last_timestamp: int
+    """The lowest and the highest one, or both 0 if a row has none."""
     first_transaction_index: int
     first_log_index: int
     last_transaction_index: int
