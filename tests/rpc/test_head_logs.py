@@ -86,3 +86,20 @@ async def test_cap_that_starts_within_the_last_block_is_found_and_its_blocks_bec
             keys = await fetch_keys(client, headers[start : start + 4])
         assert keys == provider.list_keys(296, 299)
         assert permits.list_trust_states("test")[0].list_suspect_ranges()[0][0] == 104
+
+
+async def test_block_that_is_not_indexed_yet_is_not_taken_as_empty_after_a_range():
+    class Provider(FakeProvider):
+        def _get_result(self, method, parameter=None, option=None):
+            if "Receipt" in method and int(parameter, 16) == 50:
+                return [] if method == "eth_getBlockReceipts" else None
+            if method != "eth_getLogs":
+                return super()._get_result(method, parameter, option)
+            logs = super()._get_result(method, parameter)
+            return [log for log in logs if log["blockNumber"] != hex(50)]
+
+    async with open_client(Provider(range(51), 50)) as (client, _):
+        headers = await client.get_headers(range(46, 51), 0)
+        headers = [msgspec.structs.replace(header, logs_bloom=None) for header in headers]
+        with pytest.raises(RpcError, match="block 50"):
+            await client.get_block_logs(headers, LOG_FILTER, 0)

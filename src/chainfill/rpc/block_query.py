@@ -192,6 +192,11 @@ async def fetch_transaction_logs(client: EndpointClient, header: BlockHeader) ->
             client, [Call("eth_getTransactionReceipt", (value,)) for value in hashes]
         )
         client.has_served_receipts |= any(result.value for result in results)
+        if not client.has_served_receipts and client.known_transaction_hash is not None:
+            call = Call("eth_getTransactionReceipt", (f"0x{client.known_transaction_hash.hex()}",))
+            [receipt] = await _call_until_found(client, [call])
+            client.has_served_receipts |= bool(receipt.value)
+            client.known_transaction_hash = None
         # A gateway may answer null for a method that it lacks. Only a bloom shows that logs are missing.
         may_lack_method = not client.has_served_receipts and header.logs_bloom is None
         if may_lack_method or all(_has_outcome(result, *_PARAMETER_REFUSALS) for result in results):

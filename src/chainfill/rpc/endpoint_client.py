@@ -77,6 +77,8 @@ class EndpointClient:
         self.has_system_logs = False
         """The chain has logs outside of its transactions, which neither blooms nor receipts show."""
         self.has_served_receipts = False
+        self.known_transaction_hash: bytes | None = None
+        """Of an indexed transaction, whose receipt shows whether the endpoint serves any."""
         self.peak_counts = PeakCounts()
         self._first_header_failures: dict[int, Failure] = {}
         """By signature."""

@@ -170,8 +170,9 @@ class HeadLogReader:
     def _choose_filters(self, log_filter: LogFilter, block_count: int) -> list[LogFilter]:
         """Return the filters of the range queries, or none if the endpoint answers no such query."""
         limits = self._client.limits
-        query = log_filter.apply_workaround(limits.audit.workaround)
-        if limits.audit.workaround.reads_blocks or (limits.requires_address and query.addresses is None):
+        workaround = limits.audit.workaround
+        query = log_filter.apply_workaround(workaround)
+        if workaround.reads_blocks or (limits.requires_address and query.addresses is None):
             return []
         # The estimate decays, so that a chain that was too dense for a moment is measured again.
         density = self._densities[UNFILTERED.checksum] = 0.99 * self._densities.get(UNFILTERED.checksum, 0)
@@ -179,7 +180,8 @@ class HeadLogReader:
         max_count = min(
             MAX_UNFILTERED_LOGS, RESULT_CAP_SHARE * (limits.truncation_count or limits.max_results)
         )
-        if block_count <= MAX_UNFILTERED_BLOCKS and log_count <= max_count and not limits.requires_address:
+        needs_filter = limits.requires_address or workaround.max_addresses or workaround.max_topics
+        if block_count <= MAX_UNFILTERED_BLOCKS and log_count <= max_count and not needs_filter:
             return [UNFILTERED]
         if not query.exceeds(limits):
             return [query]
@@ -200,6 +202,8 @@ class HeadLogReader:
         )
         if query is UNFILTERED:
             self._densities[query.checksum] = len(logs) / len(headers)
+        if logs:
+            self._client.known_transaction_hash = logs.transaction_hash[0].tobytes()
         unproven = {header.number for header in headers}
         if is_in_order:
             unproven = find_unproven_blocks(headers, query, logs, candidates, has_last_header)

@@ -3,7 +3,7 @@
 Rules:
 
 - A log with its header's hash shows that the node was on this branch, and had indexed it, up to that block.
-- A block between two such logs is complete, unless its bloom contradicts an unfiltered response.
+- A block between two such logs is complete, unless it may have logs and an unfiltered response has none.
 - Any other block without logs needs a header that rules them out. Above the last log it also needs the last
   header in the same batch, because a node that lags omits the logs that no bloom shows.
 - If a block on one side of the logs is unproven, the response may be cut, so that whole side is too.
@@ -59,7 +59,7 @@ def find_unproven_blocks(
     if above:
         unproven.update(range(max(first_block, highest), last_block + 1))
     if log_filter is UNFILTERED:
-        unproven.update(header.number for header in headers if header.logs_bloom and header.number in missing)
+        unproven |= missing
     return unproven
 
 
