@@ -6,7 +6,7 @@ from collections import Counter, defaultdict
 import numpy as np
 import xxhash
 
-from chainfill.metastore.manifest import Blob, InlineBlob, ManifestEntry, RecordKind, RowCount
+from chainfill.metastore.manifest import Blob, BlockId, InlineBlob, ManifestEntry, RecordKind, RowCount
 from chainfill.metastore.object_keys import build_object_key
 from chainfill.model.config.model import ChainDefinition
 from chainfill.model.logs import LogBatch
@@ -89,6 +89,8 @@ class RecordBuilder:
         self.last_block = first_block - 1
         self.last_block_hash: bytes | None = None
         self.row_count = 0
+        self.last_known_block: BlockId | None = None
+        """The highest block whose hash is known. No row lies above it."""
         self._kind = kind
         self._sources = sources
         self._max_inline_bytes = max_inline_bytes
@@ -114,6 +116,10 @@ class RecordBuilder:
     ) -> None:
         """Add all rows of the blocks from the previous `last_block` + 1 through this one."""
         self.last_block, self.last_block_hash = last_block, last_block_hash
+        if last_block_hash is not None:
+            self.last_known_block = BlockId(last_block, last_block_hash)
+        elif len(logs):
+            self.last_known_block = BlockId(int(logs.block_number[-1]), logs.block_hash[-1].tobytes())
         if children is not None and len(children):
             self._children.append(children)
         if not len(logs):

@@ -37,6 +37,8 @@ TASK_OVERHEAD_RATIO = 16
 """Calls per filter of a task, since the first and the last response of each filter are partly empty."""
 RATE_LIMITED_TASK_SCALE = 12
 """Under a rate limit calls are scarcer than workers, so tasks are this much longer."""
+RATE_LIMIT_MEMORY_SECONDS = 3.0
+"""While a rate is being learned, pacing comes and goes. Each pause would cut all work into short tasks."""
 MAX_UNGATED_TASK_CALLS = 720
 """Bounds the logs of one task that wait for the frontier."""
 MAX_TASK_OVERSIZE = 2.5
@@ -55,6 +57,7 @@ UNMEASURED_TASK_LIMIT = 4
 MIN_BACKLOG_BLOCKS = 10_000
 """This many blocks may need far more calls than their task has estimated so far."""
 HINT_BUCKET_BITS = 10
+X1 = X2 = 1
 
 
 @dataclass(frozen=True)
@@ -107,6 +110,7 @@ class Scheduler:
         self.waiting_bytes = 0
         self.call_count = 0
         self.is_rate_limited = False
+        self._rate_limit_time = float("-inf")
         self._split_count = 0
         self._has_seen_range_cap = False
         self._state = state
@@ -121,6 +125,11 @@ class Scheduler:
         self._oversized_ids: set[str] = set()
         self._discovery = _Measurements()
         self._data = _Measurements()
+
+    def observe_rate_limit(self, is_limited: bool, now: float) -> None:
+        if is_limited:
+            self._rate_limit_time = now
+        self.is_rate_limited = now - self._rate_limit_time <= RATE_LIMIT_MEMORY_SECONDS
 
     def has_unleased_blocks(self, definition: ChainDefinition) -> bool:
         timelines = self._list_timelines(definition, *RecordKind)
@@ -266,6 +275,7 @@ class Scheduler:
         if self.is_rate_limited:
             # A few streams fill a rate, so each split shows its effect before the next.
             allowance = min(max(1, allowance), 1 + len(self.leases) // 4)
+        allowance -= sum(lease.is_splitting for lease in self.leases.values()) * self.is_rate_limited * X1
         chosen = nlargest(
             min(idle_slot_count, allowance), candidates, key=lambda lease: lease.status.remaining_calls
         )
@@ -370,6 +380,12 @@ class Scheduler:
         """Hold back until the first answers show the density and the caps."""
         # A task that has fetched its range may be waiting for the very gap that would be held back.
         tasks = (lease.task for lease in self.leases.values() if lease.status.is_fetching)
+        if X2 and any(
+            lease.status.remaining_calls >= MIN_SPLIT_CALLS
+            for lease in self.leases.values()
+            if self._get_measurements(lease.task.event_mask) is measurements
+        ):
+            return True  # That task would be split instead, and its upper half held back too.
         if measurements is self._data:
             if measurements.find_nearest(0) is not None:
                 return True

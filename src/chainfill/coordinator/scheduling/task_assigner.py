@@ -42,6 +42,7 @@ class TaskAssigner:
         self._sent_update_count = self._broadcast_update_count = -1
         self._finished_count = 0
         self._growth_time = 0.0
+        self._is_paced = False
 
     def adopt_task(self, session: WorkerSession, task: Task) -> bool:
         """Return whether `session` may keep a task from an earlier connection or leader."""
@@ -116,7 +117,8 @@ class TaskAssigner:
             return False
         # Pacing counts too, since the first refusal can take many seconds to come.
         is_paced = self._permits.is_backfill_paced(chain.name)
-        scheduler.is_rate_limited = is_paced or self._permits.has_rate_limit(chain.name)
+        self._is_paced = is_paced or self._permits.has_rate_limit(chain.name)
+        scheduler.observe_rate_limit(self._is_paced, now)
         for task_id in scheduler.find_costly_discovery(self._permits.get_range_cap(chain.name)):
             self.cancel_task(task_id)
         if considers_merges and (session := self.idle_sessions.peek()) and (task := chain.lease_merge()):
@@ -147,7 +149,7 @@ class TaskAssigner:
         # Growth by a quarter per tick finds the concurrency that fills the rate without far exceeding it.
         growth = max(2, task_count // 4) if waiting_count == 0 else 1 + task_count // 50
         is_growth_due = waiting_count == 0 and now - self._growth_time >= GROWTH_INTERVAL_SECONDS
-        if scheduler.is_rate_limited and task_count and not is_growth_due:
+        if self._is_paced and task_count and not is_growth_due:
             growth = 0
         child_record_count = 0
         for _ in range(min(finished_count + growth, MAX_TASKS_PER_TICK)):
@@ -161,7 +163,7 @@ class TaskAssigner:
                     self._request_splits(scheduler.choose_splits(len(self.idle_sessions), has_empty_worker))
                     self._request_splits(scheduler.choose_stalled_tasks(now), is_forced=True)
                 return False
-            if scheduler.is_rate_limited:
+            if self._is_paced:
                 self._growth_time, is_growth_due = now, False
             child_record_count += self._assign_task(session, task)
             if child_record_count >= MAX_CHILD_RECORDS_PER_TICK:

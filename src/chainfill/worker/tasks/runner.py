@@ -320,7 +320,7 @@ class TaskRunner:
         short = [
             frontier
             for block, frontier in frontiers.items()
-            if record.first_block <= block <= record.last_block and frontier < block
+            if record.first_block <= block and frontier < min(block, record.last_block)
         ]
         context = FetchContext(
             task.definition_version,

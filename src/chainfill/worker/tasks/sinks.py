@@ -136,6 +136,7 @@ class RecordSink:
         self._pool = pool
         self._group = group
         self._builder = self._create_builder(first_block)
+        self._last_block = first_block - 1
         self._start_time = 0.0
 
     def __enter__(self) -> "RecordSink":
@@ -146,7 +147,7 @@ class RecordSink:
     def __exit__(self, exception_type: type[BaseException] | None, *_: object) -> None:
         self._pool.sinks.discard(self)
         if exception_type is None:
-            self.flush()
+            self._save_builder()
 
     @property
     def nbytes(self) -> int:
@@ -161,6 +162,7 @@ class RecordSink:
     ) -> None:
         if self._is_empty:
             self._start_time = time.monotonic()
+        self._last_block = last_block
         self._builder.append(logs, last_block, last_block_hash, children)
         is_first = (
             self.target.kind is RecordKind.EVENTS and self._builder.first_block <= self.target.start_block
@@ -177,14 +179,21 @@ class RecordSink:
         builder = self._builder
         # Without the hash, each cut would cost a call for a header.
         is_awaited = (
-            builder.last_block_hash is not None and (self.target.kind, builder.first_block) in awaited_blocks
+            builder.last_known_block is not None and (self.target.kind, builder.first_block) in awaited_blocks
         )
         return now - self._start_time >= (AWAITED_AGE_SECONDS if is_awaited else SEGMENT_AGE_SECONDS)
 
     def flush(self) -> None:
+        """Save all rows. Empty blocks after them go to the next record, which saves a call for a header."""
+        if (block := self._builder.last_known_block) is not None:
+            self._builder.last_block, self._builder.last_block_hash = block.number, block.hash
+        self._save_builder()
+
+    def _save_builder(self) -> None:
         if self._is_empty:
             return
         builder, self._builder = self._builder, self._create_builder(self._builder.last_block + 1)
+        self._builder.last_block, self._start_time = self._last_block, time.monotonic()
         builder.finish()
         size = builder.nbytes
         upload = self._pool.save_record(builder, self.target)
