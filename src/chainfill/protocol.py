@@ -81,6 +81,8 @@ class TaskStatus(Struct, frozen=True, tag=0):
     hint: bytes | None = None
     discovery_gain: float = 0.0
     """Calls per block that are saved when the children are known in advance."""
+    row_count: int = 0
+    """Fetched by the task so far."""
 
     @property
     def is_fetching(self) -> bool:

@@ -87,14 +87,23 @@ def _find_saved_ranges(state: ChainState, definition: ChainDefinition) -> BlockR
     return list(saved)
 
 
-def _get_saved_fraction(state: ChainState, definition: ChainDefinition) -> float:
+def _get_saved_fraction(
+    state: ChainState, definition: ChainDefinition, progress: ChainProgress | None
+) -> float:
+    """Return the saved share of the work, or of the blocks while the leader has no estimate."""
     ends = [definition.end_block, state.head_report.head_block if state.head_report else None]
     last_block = min((end for end in ends if end is not None), default=None)
     if last_block is None:
         return 0.0
     block_count = last_block + 1 - min(source.start_block for source in definition.sources)
     saved_count = sum(last + 1 - first for first, last in _find_saved_ranges(state, definition))
-    return min(1.0, saved_count / block_count) if block_count > 0 else 1.0
+    if saved_count >= block_count:
+        return 1.0
+    return (
+        saved_count / block_count
+        if progress is None or progress.saved_fraction is None
+        else progress.saved_fraction
+    )
 
 
 async def describe_chain(context: Context, chain: Chain) -> models.ChainStatus:
@@ -156,7 +165,7 @@ def _build_chain_status(
         start_block=min(source.start_block for source in newest.sources),
         end_block=newest.end_block,
         saved_event_count=state.get_snapshot(stored).saved_event_count,
-        saved_fraction=_get_saved_fraction(state, stored),
+        saved_fraction=_get_saved_fraction(state, stored, progress),
         events_per_second=progress.events_per_second if progress else None,
         estimated_seconds_left=progress.estimated_seconds_left if progress else None,
         config_version=active_version,

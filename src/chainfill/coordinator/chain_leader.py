@@ -6,8 +6,6 @@ import time
 from collections.abc import Callable
 from functools import partial
 
-import msgspec
-
 from chainfill.coordinator.committer import CommitCallback, Committer
 from chainfill.coordinator.head.driver import HeadDriver
 from chainfill.coordinator.maintenance.compaction import plan_merge
@@ -16,8 +14,9 @@ from chainfill.coordinator.maintenance.repair.driver import RepairDriver
 from chainfill.coordinator.maintenance.repair.unfinalized import UnfinalizedFetcher
 from chainfill.coordinator.maintenance.replication.driver import maintain_copies
 from chainfill.coordinator.maintenance.scrubbing import Scrubber
+from chainfill.coordinator.progress.reporter import ProgressReporter
+from chainfill.coordinator.progress.stall_detector import StallDetector
 from chainfill.coordinator.scheduling.scheduler import ProviderLimits, Scheduler
-from chainfill.coordinator.scheduling.throughput import ThroughputMeter, estimate_remaining_calls
 from chainfill.coordinator.timestamps.driver import TimestampDriver
 from chainfill.metastore.election import Leadership
 from chainfill.metastore.manifest import (
@@ -38,7 +37,6 @@ from chainfill.metastore.operations import (
     Prune,
     Reorg,
 )
-from chainfill.metastore.progress import ChainProgress
 from chainfill.metastore.repair_requests import RepairRequest
 from chainfill.metastore.replica import ChainReplica
 from chainfill.model.config.model import ChainConfig
@@ -61,8 +59,6 @@ MAX_CONCURRENT_MERGES = 4
 FAILURE_BACKOFF_SECONDS = 0.4
 STALL_LOG_INTERVAL_SECONDS = 30.0
 """The blocks and durations in a stall reason change about once a second."""
-ESTIMATED_LEASES_PER_SECOND = 400
-"""An estimate of the remaining calls visits every lease and gap, so a large cluster gets fewer of them."""
 
 
 class ChainLeader:
@@ -111,9 +107,8 @@ class ChainLeader:
         )
         self._backfill_time = self._merge_time = time.monotonic()
         self._failure_time = self._stall_log_time = float("-inf")
-        self._throughput = ThroughputMeter()
-        self._event_count = 0
-        self._remaining_calls = self._next_estimate_time = 0.0
+        self.progress = ProgressReporter(self.state, self.scheduler, children, self._client, permits)
+        self.stall_detector = StallDetector()
 
     async def run(self) -> None:
         definition = self._chain.definition
@@ -126,6 +121,7 @@ class ChainLeader:
             group.create_task(self._head.run())
             group.create_task(self.repairs.run())
             group.create_task(self._timestamps.run())
+            group.create_task(self.progress.run())
             group.create_task(self.collector.run())
             group.create_task(self._scrubber.run())
             group.create_task(
@@ -202,23 +198,8 @@ class ChainLeader:
         self._merge_time = self._failure_time = time.monotonic()
         self._head.request_poll()
         self.scheduler.repairs.record_failure(task_id, error)
-
-    def get_progress(self) -> ChainProgress:
-        now = time.monotonic()
-        rates = self._throughput.measure_rates(now, self._event_count, self.scheduler.call_count)
-        leases = [lease for lease in self.scheduler.leases.values() if lease.task.event_mask]
-        if now >= self._next_estimate_time or not leases:
-            self._next_estimate_time = now + len(leases) / ESTIMATED_LEASES_PER_SECOND
-            tasks = ((lease.task.first_block, lease.status) for lease in leases)
-            self._remaining_calls = estimate_remaining_calls(self.state, tasks)
-        has_estimate = self._remaining_calls and rates.calls_per_second
-        return ChainProgress(
-            in_flight_ranges=sorted((lease.task.first_block, lease.task.last_block) for lease in leases),
-            task_count=len(self.scheduler.leases),
-            events_per_second=rates.events_per_second,
-            estimated_seconds_left=self._remaining_calls / rates.calls_per_second if has_estimate else None,
-            endpoints=msgspec.to_builtins(self._permits.describe_endpoints(self.name)),
-        )
+        if not self.scheduler.leases[task_id].task.replaces:
+            self.stall_detector.record_failure(f"the workers' tasks fail: {error}", time.monotonic())
 
     async def _fetch_block_hash(self, block_number: int) -> bytes:
         return (await self._client.get_finalized_header(block_number)).hash
@@ -228,12 +209,15 @@ class ChainLeader:
 
     def _decide_maintenance(self) -> list[Operation]:
         state = self.state
+        if not self.scheduler.has_work():
+            self.stall_detector.reset(time.monotonic())
         stall_reason = (
             self.committer.get_stall_reason()
             or self.scheduler.repairs.get_stall_reason()
             or self._permits.get_stall_reason(self.name)
             or self._head.get_stall_reason()
             or self.worker_error
+            or self.stall_detector.get_stall_reason(time.monotonic())
         )
         return [SetStallReason(stall_reason)] if stall_reason != state.stall_reason else []
 
@@ -247,9 +231,11 @@ class ChainLeader:
     def _handle_commit(self, operations: list[Operation]) -> None:
         for operation in operations:
             self.scheduler.repairs.handle_commit(operation)
+            if isinstance(operation, Append) and not operation.is_head:
+                self.stall_detector.reset(time.monotonic())
             match operation:
                 case Append(record) if record.kind is RecordKind.EVENTS:
-                    self._event_count += record.row_count
+                    self.progress.saved_events.total += record.row_count
                     continue
                 case ReportHead() | AppendTimestamps() | CompactTimestamps():
                     continue

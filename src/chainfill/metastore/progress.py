@@ -18,6 +18,8 @@ class ChainProgress(Struct, frozen=True):
     estimated_seconds_left: float | None
     endpoints: list[dict[str, Any]]
     """`EndpointStatus` of each endpoint, as plain values."""
+    saved_fraction: float | None = None
+    """Of the backfill's work. None if there is none, or it is not measured yet."""
 
 
 class Progress(Struct, frozen=True):

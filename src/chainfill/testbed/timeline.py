@@ -18,6 +18,9 @@ class Sample:
     event_count: int
     """All saved events, those above the watermark included."""
     discovery_frontier: int | None = None
+    estimated_seconds_left: float | None = None
+    saved_fraction: float = 0.0
+    is_stalled: bool = False
 
 
 @dataclass
@@ -57,6 +60,9 @@ class ChainTimeline:
                         status["watermark"],
                         status["saved_event_count"],
                         status["discovery_frontier"],
+                        status["estimated_seconds_left"],
+                        status["saved_fraction"],
+                        status["state"] == "stalled",
                     )
                 )
                 if (status["watermark"] or 0) >= self.initial_head_block and self._query_at_head(client):

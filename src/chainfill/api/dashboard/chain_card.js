@@ -53,7 +53,7 @@ function drawChunkMap(card, status, activity) {
   };
   const markers = Object.entries({ frontier: status.discovery_frontier, watermark: status.watermark });
   const map = card.querySelector(".map");
-  map.ariaLabel = `${formatPercent(status.saved_fraction)} of the blocks are saved`;
+  map.ariaLabel = `${formatPercent(status.saved_fraction)} of the work is saved`;
   updateChildren(map, [
     ...activity.in_flight_ranges.map(([first, last]) => createSpan("in-flight", first, last)),
     ...activity.saved_ranges.map(([first, last]) => createSpan("saved", first, last)),

@@ -30,7 +30,7 @@ STATUS_GAUGES = {
     "events": ("event_count", "Events at or below the watermark."),
     "saved_events": ("saved_event_count", "Saved events, also those above the watermark."),
     "children": ("child_count", "Discovered child contracts."),
-    "saved_ratio": ("saved_fraction", "Share of the blocks whose events are saved."),
+    "saved_ratio": ("saved_fraction", "Share of the backfill's work that is saved."),
     "backfill_remaining_seconds": ("estimated_seconds_left", "Estimated time to the end of the backfill."),
 }
 ENDPOINT_METRICS = {

@@ -115,7 +115,7 @@ class Dispatcher:
         progress = {}
         for name, chain in self._chains.items():
             with self._guards[chain.key]:
-                progress[name] = chain.get_progress()
+                progress[name] = chain.progress.get_progress()
         return progress
 
     def count_workers(self) -> dict[str, int]:
@@ -305,17 +305,19 @@ class Dispatcher:
             if session.error and now - session.error_time > SAVE_TIMEOUT_SECONDS
         ]
         is_outage = len(failing) == len(self._sessions)
+        error = next((session.error for session in self._sessions.values() if session.error), None)
+        for assigner in self._assigners.values():
+            assigner.is_storage_down = is_outage
         if not is_outage:
             for task_id, chain_key in [item for session in failing for item in session.task_chains.items()]:
                 with self._guards[chain_key]:
                     self._assigners[chain_key].cancel_task(task_id)
         for chain in self._chains.values():
-            is_blocked = is_outage and failing and chain.scheduler.leases
-            chain.worker_error = (
-                f"no worker can save segments: {failing[0].error}"
-                if is_blocked
-                else self._guards[chain.key].worker_boundary.failure_reason
-            )
+            chain.worker_error = self._guards[chain.key].worker_boundary.failure_reason
+            if not self._sessions:
+                chain.stall_detector.record_failure("no worker is connected to the leader", now)
+            elif error is not None:
+                chain.stall_detector.record_failure(f"no worker can save segments: {error}", now)
 
 
 def _send_commit_result(session: WorkerSession, record_id: str, refusal: str | None) -> None:

@@ -57,7 +57,6 @@ UNMEASURED_TASK_LIMIT = 4
 MIN_BACKLOG_BLOCKS = 10_000
 """This many blocks may need far more calls than their task has estimated so far."""
 HINT_BUCKET_BITS = 10
-X1 = X2 = 1
 
 
 @dataclass(frozen=True)
@@ -134,6 +133,14 @@ class Scheduler:
     def has_unleased_blocks(self, definition: ChainDefinition) -> bool:
         timelines = self._list_timelines(definition, *RecordKind)
         return find_lowest_unclaimed(timelines) <= self._get_last_block(definition)
+
+    def has_work(self) -> bool:
+        """Whether anything but a merge waits for the workers."""
+        return (
+            self.repairs.has_requests
+            or not all(lease.task.is_merge for lease in self.leases.values())
+            or any(map(self.has_unleased_blocks, self._list_served_definitions()))
+        )
 
     def has_backlog(self, definition: ChainDefinition) -> bool:
         """Whether the backfill is so far from its end that calls for the head would be wasted."""
@@ -275,7 +282,6 @@ class Scheduler:
         if self.is_rate_limited:
             # A few streams fill a rate, so each split shows its effect before the next.
             allowance = min(max(1, allowance), 1 + len(self.leases) // 4)
-        allowance -= sum(lease.is_splitting for lease in self.leases.values()) * self.is_rate_limited * X1
         chosen = nlargest(
             min(idle_slot_count, allowance), candidates, key=lambda lease: lease.status.remaining_calls
         )
@@ -380,7 +386,7 @@ class Scheduler:
         """Hold back until the first answers show the density and the caps."""
         # A task that has fetched its range may be waiting for the very gap that would be held back.
         tasks = (lease.task for lease in self.leases.values() if lease.status.is_fetching)
-        if X2 and any(
+        if any(
             lease.status.remaining_calls >= MIN_SPLIT_CALLS
             for lease in self.leases.values()
             if self._get_measurements(lease.task.event_mask) is measurements

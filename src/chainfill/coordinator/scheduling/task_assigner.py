@@ -32,6 +32,8 @@ class TaskAssigner:
         """`sessions` is a live view of the connected workers."""
         self.chain = chain
         self.idle_sessions = IdleQueue(chain.key)
+        self.is_storage_down = False
+        """No worker can save, so moving a task would only discard its logs."""
         self._scheduler = chain.scheduler
         self._permits = permits
         self._sessions = sessions
@@ -51,6 +53,7 @@ class TaskAssigner:
         return is_adopted
 
     def update_task(self, status: TaskStatus) -> None:
+        self.chain.progress.record_status(status)
         self._scheduler.update_task(status)
         if not status.is_fetching:
             self._free_slot(self._owners[status.task_id], status.task_id)
@@ -81,7 +84,10 @@ class TaskAssigner:
             key[0] for key, start in self._save_times.items() if now - start > SAVE_TIMEOUT_SECONDS
         }
         for task_id in overdue_ids:
-            logger.warning("Worker %s does not save the lowest range; moving it", self._owners[task_id].name)
+            owner = self._owners[task_id]
+            logger.warning("Worker %s does not save the lowest range; moving it", owner.name)
+            reason = f"segments cannot be saved: {owner.error or 'the storage does not answer'}"
+            self.chain.stall_detector.record_failure(reason, now, SAVE_TIMEOUT_SECONDS)
             self.cancel_task(task_id)
         return owners
 
@@ -176,7 +182,7 @@ class TaskAssigner:
     def _can_save_block(self, lease: Lease, block: int) -> bool:
         """Tell whether `block` is fetched, and its record waits for nothing but the worker."""
         fetched_blocks = range(block, lease.status.next_block)
-        if not fetched_blocks or lease.task.pending_discovery_mask or self.chain.worker_error:
+        if not fetched_blocks or lease.task.pending_discovery_mask or self.is_storage_down:
             return False
         # A record needs the header of its last block.
         return not self._owners[lease.task.id].permits.is_waiting(self.chain.name, fetched_blocks)

@@ -64,6 +64,7 @@ class TaskRunner:
         )
         self._fetcher: RangeFetcher | None = None
         self._next_block = task.first_block
+        self._row_count = 0
         self._spools: list[Spool] = []
         self._is_stopped = False
         self._fetch_timeout: asyncio.Timeout | None = None
@@ -118,7 +119,7 @@ class TaskRunner:
 
     def get_status(self) -> TaskStatus:
         task, fetcher = self.task, self._fetcher
-        status = TaskStatus(task.id, self._next_block, task.last_block)
+        status = TaskStatus(task.id, self._next_block, task.last_block, row_count=self._row_count)
         if fetcher is not None and self._next_block > task.first_block:
             hint = fetcher.hint
             status = msgspec.structs.replace(
@@ -179,6 +180,7 @@ class TaskRunner:
                 finally:
                     self._fetch_timeout = None
                 self._next_block = fetched.last_block + 1
+                self._row_count += len(fetched.logs)
                 self.task = msgspec.structs.replace(self.task, last_block=fetcher.last_block)
                 if fetcher.needs_split:
                     self.split()

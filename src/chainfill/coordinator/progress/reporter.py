@@ -1,0 +1,144 @@
+"""Keeps a chain's progress estimate current, and samples the density of the blocks ahead for it."""
+
+import asyncio
+import contextlib
+import time
+
+import msgspec
+import numpy as np
+
+from chainfill.coordinator.progress.estimator import BackfillEstimator, CallLimits, Estimate, RateMeter
+from chainfill.coordinator.scheduling.scheduler import Scheduler
+from chainfill.ingest.audit.reader import AuditReader
+from chainfill.metastore.chain_state import ChainState
+from chainfill.metastore.coverage import select_sources
+from chainfill.metastore.manifest import RecordKind
+from chainfill.metastore.progress import ChainProgress
+from chainfill.protocol import TaskStatus
+from chainfill.rpc.client import ChainClient
+from chainfill.rpc.endpoints.local_permits import LocalPermitSource
+from chainfill.rpc.errors import RpcError
+from chainfill.rpc.log_filter import build_head_filter
+from chainfill.storage.child_index import ChildIndex
+
+ESTIMATED_LEASES_PER_SECOND = 400
+"""An estimate visits every lease and gap, so a large cluster gets fewer of them."""
+SAMPLE_DELAY_SECONDS = 3.0
+"""A shorter backfill needs no estimate."""
+MIN_SAMPLE_COUNT = 8
+MAX_SAMPLE_COUNT = 256
+SAMPLE_SHARE = 0.01
+"""Of the responses that all events would fill."""
+SAMPLE_LOG_COUNT = 100
+
+
+class ProgressReporter:
+    def __init__(
+        self,
+        state: ChainState,
+        scheduler: Scheduler,
+        children: ChildIndex,
+        client: ChainClient,
+        permits: LocalPermitSource,
+    ) -> None:
+        self.saved_events = RateMeter()
+        self._name = client.chain.definition.name
+        self._state = state
+        self._leases = scheduler.leases
+        self._children = children
+        self._client = client
+        self._permits = permits
+        self._estimator: BackfillEstimator | None = None
+        self._estimate = Estimate()
+        self._next_estimate_time = 0.0
+        self._idle_time = time.monotonic()
+        """When the backfill last had no work."""
+        self._sampled_log_count = self._sampled_row_count = 1
+
+    async def run(self) -> None:
+        sample_count = 0
+        while sample_count < MAX_SAMPLE_COUNT:
+            estimator = self._estimator
+            if estimator and (gap := self._choose_gap(estimator, sample_count)):
+                sample_count += 1
+                with contextlib.suppress(RpcError):
+                    await self._sample_density(estimator, gap)
+            else:
+                await asyncio.sleep(0.5)
+
+    def record_status(self, status: TaskStatus) -> None:
+        """Call before the scheduler takes `status`."""
+        if self._estimator is None:
+            self._estimator = BackfillEstimator(self._state)
+        lease = self._leases[status.task_id]
+        self._estimator.record_status(lease.task, lease.status, status)
+
+    def get_progress(self) -> ChainProgress:
+        now, leases = time.monotonic(), self._leases.values()
+        if self._estimator is not None and (now >= self._next_estimate_time or not leases):
+            self._next_estimate_time = now + len(leases) / ESTIMATED_LEASES_PER_SECOND
+            self._estimate = self._estimator.estimate_progress(now, leases, self._get_limits())
+        if self._estimate.saved_fraction is None:
+            self._idle_time = now
+        tasks = (lease.task for lease in leases if lease.task.event_mask)
+        return ChainProgress(
+            in_flight_ranges=sorted((task.first_block, task.last_block) for task in tasks),
+            task_count=len(leases),
+            events_per_second=self.saved_events.measure_rate(now),
+            estimated_seconds_left=self._estimate.seconds_left,
+            endpoints=msgspec.to_builtins(self._permits.describe_endpoints(self._name)),
+            saved_fraction=self._estimate.saved_fraction,
+        )
+
+    def _get_limits(self) -> CallLimits:
+        max_results = max(item.limits.max_results for item in self._permits.describe_endpoints(self._name))
+        return CallLimits(self._permits.get_range_cap(self._name), max_results)
+
+    def _choose_gap(self, estimator: BackfillEstimator, sample_count: int) -> range | None:
+        """Return the blocks in whose middle the next sample is due, if one is."""
+        if self._estimate.seconds_left is None or time.monotonic() - self._idle_time < SAMPLE_DELAY_SECONDS:
+            return None
+        profile = estimator.profiles[RecordKind.EVENTS]
+        response_count = (
+            float(profile.estimate_densities() @ np.diff(profile.edges)) / self._get_limits().max_results
+        )
+        if sample_count >= max(MIN_SAMPLE_COUNT, SAMPLE_SHARE * response_count):
+            return None
+        gap = profile.find_widest_gap()
+        # While discovery is on its way there, the logs of other contracts would count as the children's.
+        is_discovering = any(
+            lease.task.child_mask and not lease.task.event_mask for lease in self._leases.values()
+        )
+        frontier = self._children.coverage.get_frontier(estimator.definition, -1)
+        return None if is_discovering and frontier < gap.stop - len(gap) // 4 - 1 else gap
+
+    async def _sample_density(self, estimator: BackfillEstimator, gap: range) -> None:
+        """Raises `RpcError`. No answer depends on a sample, so it is not checked for completeness."""
+        definition, profile = estimator.definition, estimator.profiles[RecordKind.EVENTS]
+        endpoints = self._permits.describe_endpoints(self._name)
+        index = max(
+            range(len(endpoints)), key=lambda item: (endpoints[item].is_healthy, endpoints[item].call_count)
+        )
+        client = self._client.select_endpoint(index, priority=0)
+        client.limits = endpoints[index].limits
+        blocks = gap[len(gap) // 2 :]
+        source_mask = sum(
+            1 << bit
+            for bit, source in enumerate(definition.sources)
+            if self._state.coverage.get_prefix_end(RecordKind.EVENTS, source) < blocks.start
+        )
+        if not source_mask:
+            return
+        log_density = profile.estimate_densities().mean() * self._sampled_log_count / self._sampled_row_count
+        width = int(SAMPLE_LOG_COUNT / max(log_density, 4 * SAMPLE_LOG_COUNT / len(blocks))) + 1
+        log_filter = build_head_filter(select_sources(definition, source_mask))
+        blocks, logs = await AuditReader(client, log_filter).read_window(log_filter, blocks[:width])
+        if logs is not None:
+            matcher = self._children.create_matcher(definition)
+            has_children = self._children.coverage.get_frontier(definition, source_mask) >= blocks[-1]
+            row_count = int(
+                np.count_nonzero((matcher.match if has_children else matcher.match_events)(logs, source_mask))
+            )
+            profile.add_rows(blocks.start, blocks[-1], row_count)
+            self._sampled_log_count += len(logs)
+            self._sampled_row_count += row_count
