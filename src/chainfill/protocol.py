@@ -83,6 +83,8 @@ class TaskStatus(Struct, frozen=True, tag=0):
     """Calls per block that are saved when the children are known in advance."""
     row_count: int = 0
     """Fetched by the task so far."""
+    scanned_block: int = -1
+    """The task has asked for all logs through this block, though their completeness may be unproven."""
 
     @property
     def is_fetching(self) -> bool:

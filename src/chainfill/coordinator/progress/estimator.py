@@ -88,9 +88,12 @@ class BackfillEstimator:
         all_blocks = BlockSet([(self._first_block, self.last_block)])
         total_work = self._count_work(_to_arrays(dict.fromkeys(RecordKind, all_blocks)), limits)
         for lease in leases:
-            if self._is_counted(lease.task) and lease.status.next_block > lease.task.first_block:
+            last_block = min(
+                lease.task.last_block, max(lease.status.next_block - 1, lease.status.scanned_block)
+            )
+            if self._is_counted(lease.task) and last_block >= lease.task.first_block:
                 for kind in [_get_kind(lease.task), *[RecordKind.CHILDREN] * bool(lease.task.child_mask)]:
-                    unsaved[kind].remove(lease.task.first_block, lease.status.next_block - 1)
+                    unsaved[kind].remove(lease.task.first_block, last_block)
         return Estimate(
             1 - unsaved_work / total_work, self._estimate_seconds(now, _to_arrays(unsaved), limits)
         )
