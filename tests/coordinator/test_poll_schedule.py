@@ -33,3 +33,12 @@ def test_blocks_are_seen_promptly_with_few_polls(name, max_polls_per_second):
     assert delays[int(0.99 * len(delays))] < 0.8
     assert max(later - earlier for earlier, later in pairwise(poll_times)) < 2.9
     assert len(poll_times) / poll_times[-1] < max_polls_per_second
+
+
+def test_poll_that_confirms_nothing_is_repeated_at_once_although_no_block_is_due():
+    schedule = PollSchedule(start_time=48.0)
+    for half_seconds in range(97):
+        schedule.block_timer.record_head(half_seconds // 24, half_seconds / 2)
+    assert schedule.get_live_interval(1) > 2
+    schedule.has_confirmed = False
+    assert schedule.get_live_interval(1) == 0.3

@@ -289,6 +289,8 @@ class HeadDriver:
             if head is not None:
                 seconds = time.monotonic() - observation.monotonic_time
                 self._follower.record_step(schedule.subtract_latency(seconds), has_failed)
+            confirmation = None if has_failed else self._state.confirmation
+            schedule.has_confirmed = confirmation is not None and confirmation.after_sequence >= sequence
             schedule.is_behind = self._follower.is_behind and not has_failed
             return schedule.is_behind and self._state.branch_epoch > epoch
 

@@ -5,7 +5,8 @@ from dataclasses import dataclass, field
 
 from chainfill.coordinator.head.block_timer import LIVE_POLL_SECONDS, BlockTimer
 
-OVERLAPPING_POLL_SECONDS = 0.3
+URGENT_POLL_SECONDS = 0.3
+"""Where a confirmation is about to expire: the endpoint is slow, or one of its backends lags."""
 CONFIRMATION_POLL_SECONDS = 2.9
 """While no block is due. Readers accept a confirmation for 4 s, and overestimate its age by up to 0.5 s."""
 MAX_LIVE_POLL_SECONDS = 0.9
@@ -35,15 +36,22 @@ class PollSchedule:
     failure_count: int = 0
     """Consecutive failed polls."""
     is_behind: bool = False
+    has_confirmed: bool = True
+    """The last finished poll has confirmed the tip."""
     block_timer: BlockTimer = field(default_factory=BlockTimer)
 
     def get_live_interval(self, endpoint_count: int) -> float:
         interval = min(LIVE_POLL_SECONDS * endpoint_count, MAX_LIVE_POLL_SECONDS)
-        if self.latency >= SLOW_LATENCY_SECONDS:
-            interval = OVERLAPPING_POLL_SECONDS
+        is_lagging = not (self.has_confirmed or self.failure_count)
+        if self.latency >= SLOW_LATENCY_SECONDS or (is_lagging and endpoint_count == 1):
+            interval = URGENT_POLL_SECONDS
         idle_seconds = self.block_timer.due_time - self.start_time
         max_interval = CONFIRMATION_POLL_SECONDS - ROUND_TRIPS_PER_POLL * self.latency
-        if self.failure_count or not self.block_timer.is_slow or min(idle_seconds, max_interval) <= interval:
+        if (
+            not self.has_confirmed
+            or not self.block_timer.is_slow
+            or min(idle_seconds, max_interval) <= interval
+        ):
             return interval
         return max(interval, idle_seconds / math.ceil(idle_seconds / max_interval))
 
