@@ -56,6 +56,7 @@ class World:
         self.actors = [self.lead(0)]
         self.paused_actors = []
         self.gives_up = False
+        self.unnoticed_erased_ids = set()
 
     def add_machine(self):
         name, zone = f"n{len(self.machines)}", self.random.choice(["", "east", "west"])
@@ -99,17 +100,25 @@ class World:
             yield
             if self.random.random() < 0.85 and self.store_copy(node, key):
                 disk_ids.append(node.disk_id)
-        yield
+        for _ in range(self.random.choice([1] * 9 + [300])):
+            yield
         blob = ObjectBlob(key, size, 0, disk_ids=tuple(disk_ids))
         if self.catalog.can_commit(key) and not placement.check_majority(self.catalog, blob):
             self.records.append(ManifestEntry(key, RecordKind.EVENTS, 0, 0, b"", (), blob))
             self.catalog.add_references(self.records[-1])
+            # No leader can know of a disk that was erased after its last round began.
+            excused_count = len(self.unnoticed_erased_ids.intersection(disk_ids))
+            assert self.count_durable_copies(key) + excused_count >= 2, f"{key} lacks a durable majority"
 
     def lead(self, term):
         """The order of `ReplicationDriver.run_round`. A deposed leader keeps its last catalog."""
         blobs = []
         while True:
             if term == self.term:
+                self.unnoticed_erased_ids.clear()
+                self.catalog.set_replication(
+                    COPY_COUNT, frozenset(item.node.disk_id for item in self.machines)
+                )
                 blobs = list(map(self.catalog.locate_blob, self.catalog.blobs))
             nodes, inventories = tuple(item.node for item in self.machines), {}
             for node in nodes:
@@ -168,6 +177,7 @@ class World:
                     item.is_up = random.random() < 0.8
             # The operator waits until every object has all its copies.
             case "erase" if self.is_fully_replicated():
+                self.unnoticed_erased_ids.add(machine.node.disk_id)
                 machine.__init__(replace(machine.node, disk_id=next(self.ids), is_draining=False))
             case "full":
                 machine.is_full = random.random() < 0.3
@@ -192,7 +202,7 @@ class World:
     def is_fully_replicated(self):
         files = {item.node.disk_id: item.files for item in self.machines}
         blobs = map(self.catalog.locate_blob, self.catalog.blobs)
-        return all(
+        return self.catalog.history.disk_ids == files.keys() and all(
             sum(blob.key in files.get(item, ()) for item in blob.disk_ids) == COPY_COUNT for blob in blobs
         )
 
@@ -261,6 +271,14 @@ def plant_unfenced_deletion(monkeypatch):
     monkeypatch.setattr(DeletionFence, "admit_deletion", lambda self, key, version: True)
 
 
+def plant_commit_on_replaced_disks(monkeypatch):
+    monkeypatch.setattr(
+        ObjectCatalog,
+        "set_replication",
+        lambda self, _, disk_ids: setattr(self.history, "disk_ids", disk_ids),
+    )
+
+
 def plant_commit_after_collection(monkeypatch):
     monkeypatch.setattr(ObjectCatalog, "is_garbage", lambda self, key: key not in self.blobs)
 
@@ -273,10 +291,11 @@ def plant_commit_after_collection(monkeypatch):
         plant_deletion_before_the_commit,
         plant_unfenced_deletion,
         plant_commit_after_collection,
+        plant_commit_on_replaced_disks,
     ],
 )
 def test_simulation_detects_a_planted_bug(plant_bug, monkeypatch):
     plant_bug(monkeypatch)
-    with pytest.raises(AssertionError, match=r"is lost|was deleted"):
+    with pytest.raises(AssertionError, match=r"is lost|was deleted|lacks a durable majority"):
         for seed in SEEDS:
             World(seed).run()

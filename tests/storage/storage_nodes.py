@@ -17,7 +17,7 @@ from chainfill.metastore.manifest import (
     ManifestEntry,
     ObjectBlob,
     RecordKind,
-    SetReplicationFactor,
+    SetReplication,
 )
 from chainfill.metastore.replica import ChainReplica
 from chainfill.settings import ProcessSettings, ReplicatedLocation
@@ -84,7 +84,7 @@ class StorageCluster:
         await self.replica.synchronize()
         self.catalog = self.replica.state.objects
         self.committer = Committer(self.replica.state, self.replica.log, leadership, lambda _: None)
-        await self.committer.commit(lambda: [SetReplicationFactor(3)])
+        await self.committer.commit(lambda: [SetReplication(3)])
         self.driver = ReplicationDriver("chain", self.catalog, self.committer, self.objects, lambda: False)
 
     async def commit_objects(self, count):

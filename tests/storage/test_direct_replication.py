@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import errno
 import shutil
 import socket
 import ssl
@@ -13,9 +14,13 @@ import pytest
 
 from chainfill.coordinator.maintenance.replication import driver
 from chainfill.metastore.election import NotLeaderError
+from chainfill.metastore.manifest import ObjectBlob
+from chainfill.metastore.preconditions.placement import check_majority
 from chainfill.metastore.repair_requests import list_repair_requests
 from chainfill.metastore.storage_nodes import StorageNode, set_draining
 from chainfill.storage import MissingObjectError, ObjectStoreError
+from chainfill.storage.format.layout import compute_checksum
+from chainfill.storage.object_store import local
 from chainfill.storage.object_store.replicated.messages import Deletion
 from chainfill.storage.object_store.replicated.placement import build_copysets
 from tests.storage.storage_nodes import StorageCluster
@@ -74,6 +79,18 @@ async def test_write_needs_a_majority_and_the_leader_adds_the_rest(cluster):
     assert await cluster.run_until_stable() == [set("abc")]
 
 
+async def test_writer_that_was_paused_while_its_disks_were_replaced_cannot_commit(cluster):
+    await cluster.driver.run_round()
+    blob = await cluster.objects.write_blob(
+        ObjectBlob("chain.0/0/a.parquet", 1, compute_checksum(b"a")), b"a"
+    )
+    assert check_majority(cluster.catalog, blob) is None
+    for name in "ab":
+        await cluster.replace_disk(name)
+        await cluster.driver.run_round()
+    assert "of 3 copies" in check_majority(cluster.catalog, blob).reason
+
+
 async def test_silent_node_is_passed_over_by_reads_and_writes(cluster):
     blobs = await cluster.commit_objects(10)
     await cluster.start_node("d")
@@ -117,6 +134,21 @@ async def test_corrupt_copies_are_never_returned_and_are_replaced_after_a_scrub(
     assert await list_repair_requests(cluster.store) == []
 
 
+async def test_copy_on_a_bad_sector_is_replaced(cluster, monkeypatch):
+    def read_file_range(path, start, stop):
+        if path.is_relative_to(cluster.directory / "a") and path.exists():
+            raise OSError(errno.EIO, "Input/output error")
+        return original(path, start, stop)
+
+    (blob,) = await cluster.commit_objects(1)
+    await cluster.run_until_stable()
+    original = local._read_file_range
+    monkeypatch.setattr(local, "_read_file_range", read_file_range)
+    await cluster.objects.verify_blob(cluster.catalog.locate_blob(blob.key))
+    assert await cluster.get_health() == ({"a"}, 1)
+    assert await cluster.run_until_stable() == [set("abc")]
+
+
 async def test_provider_is_asked_only_when_no_node_can_have_a_copy(cluster, monkeypatch):
     monkeypatch.setattr(driver, "GIVE_UP_SECONDS", 0)
     (blob,) = await cluster.commit_objects(1)
@@ -154,7 +186,7 @@ async def test_added_nodes_get_a_share_and_drained_ones_lose_theirs(cluster):
     await cluster.start_nodes("def")
     counts = Counter(name for names in await cluster.run_until_stable() for name in names)
     assert (len(counts), counts.total()) == (6, 72)
-    assert max(counts.values()) - min(counts.values()) <= 2
+    assert min(counts.values()) == 10
     for name in "abc":
         await set_draining(cluster.store, await cluster.get_node(name), True)
     assert await cluster.run_until_stable() == [set("def")] * 24

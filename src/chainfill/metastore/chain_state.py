@@ -58,7 +58,7 @@ from chainfill.metastore.manifest import (
     SetFinalized,
     SetObjectNamespace,
     SetPlacements,
-    SetReplicationFactor,
+    SetReplication,
     SetStallReason,
 )
 from chainfill.metastore.object_catalog import ObjectCatalog, ObjectHistory
@@ -341,10 +341,10 @@ class ChainState:
                 self.stall_reason = reason
             case RaiseObjectGeneration(unix_time):
                 self.objects.raise_generation(unix_time)
-            case SetReplicationFactor(copy_count):
-                self.objects.history.replication_factor = copy_count
-            case SetPlacements(disk_ids):
-                self.objects.history.placements.update(disk_ids)
+            case SetReplication(copy_count, disk_ids):
+                self.objects.set_replication(copy_count, disk_ids)
+            case SetPlacements(placements):
+                self.objects.history.placements.update(placements)
             case SetObjectNamespace(namespace, unix_time, is_store_exclusive):
                 self.objects.set_namespace(namespace, unix_time, is_store_exclusive)
 

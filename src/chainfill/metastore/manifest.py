@@ -212,10 +212,12 @@ class RaiseObjectGeneration(Struct, frozen=True, array_like=True, tag=10):
     unix_time: float = 0.0
 
 
-class SetReplicationFactor(Struct, frozen=True, array_like=True, tag=21):
+class SetReplication(Struct, frozen=True, array_like=True, tag=21):
     """From here on, an object is committed only with a majority of this many copies."""
 
     copy_count: int
+    disk_ids: frozenset[int] = frozenset()
+    """The registered disks. Copies on those that they have replaced do not count."""
 
 
 class SetPlacements(Struct, frozen=True, array_like=True, tag=22):
@@ -359,7 +361,7 @@ Mutation = (
     | SetStallReason
     | RaiseObjectGeneration
     | SetObjectNamespace
-    | SetReplicationFactor
+    | SetReplication
     | SetPlacements
     | SetEndBlock
     | CountEvents

@@ -34,6 +34,8 @@ class ObjectHistory(Struct):
     """For each object that has recently lost its last record, the generation in which it did."""
     replication_factor: int = 0
     """0 if the object store replicates by itself."""
+    disk_ids: frozenset[int] = frozenset()
+    replaced_disk_ids: frozenset[int] = frozenset()
     placements: dict[str, tuple[int, ...]] = {}
     """The disks of the objects whose copies have changed since their record was committed."""
 
@@ -73,6 +75,11 @@ class ObjectCatalog:
         history.namespace, history.generation_unix_time = namespace, unix_time
         if is_store_exclusive or not history.is_restored:
             history.adopted_keys = frozenset({*self.blobs, *history.release_generations})
+
+    def set_replication(self, copy_count: int, disk_ids: frozenset[int]) -> None:
+        history = self.history
+        history.replaced_disk_ids = (history.replaced_disk_ids | history.disk_ids) - disk_ids
+        history.replication_factor, history.disk_ids = copy_count, disk_ids
 
     def mark_restored(self) -> None:
         self.history.replication_factor = 0

@@ -44,7 +44,7 @@ from chainfill.metastore.manifest import (
     SetFinalized,
     SetObjectNamespace,
     SetPlacements,
-    SetReplicationFactor,
+    SetReplication,
     SetStallReason,
     TimestampPage,
 )
@@ -220,7 +220,7 @@ Bookkeeping = (
     | SetStallReason
     | RaiseObjectGeneration
     | SetObjectNamespace
-    | SetReplicationFactor
+    | SetReplication
     | SetPlacements
 )
 """Mutations that add, remove and relabel no row. Each is its own operation."""

@@ -6,11 +6,11 @@ from chainfill.metastore.preconditions.pending_entry import Rejection
 
 
 def check_majority(catalog: ObjectCatalog, blob: ObjectBlob) -> Rejection | None:
-    copy_count, replication_factor = len(set(blob.disk_ids)), catalog.history.replication_factor
+    """Disks may have been replaced while the object's writer was paused."""
+    copy_count = len(set(blob.disk_ids) - catalog.history.replaced_disk_ids)
+    replication_factor = catalog.history.replication_factor
     if replication_factor and 2 * copy_count <= replication_factor:
-        return Rejection(
-            f"object {blob.key} has {copy_count} of {replication_factor} copies", stalls_chain=True
-        )
+        return Rejection(f"object {blob.key} has {copy_count} of {replication_factor} copies")
     return None
 
 

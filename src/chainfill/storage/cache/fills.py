@@ -11,7 +11,7 @@ from chainfill.storage.errors import CorruptObjectError, ObjectStoreError
 from chainfill.storage.object_store.interface import ObjectStore
 
 MISSES_BEFORE_FILL = 5
-"""Garage reads and verifies a whole 4 MB block for any range, so this many cost as much as a segment."""
+"""An S3 store may read a block of 4 MB for any range, so this many cost as much as a segment."""
 MAX_BACKGROUND_FILLS = 4
 DOWNLOADS_PER_BACKGROUND_FILL = 8
 MAX_FILLED_CACHE_SHARE = 0.75

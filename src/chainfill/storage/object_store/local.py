@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import errno
 import fcntl
 import mmap
 import os
@@ -12,7 +13,7 @@ from pathlib import Path
 from typing import TypeVar
 
 from chainfill.runtime.files import sync_path
-from chainfill.storage.errors import MissingObjectError, ObjectStoreError
+from chainfill.storage.errors import CorruptObjectError, MissingObjectError, ObjectStoreError
 from chainfill.storage.object_store.interface import ObjectStore
 
 Result = TypeVar("Result")
@@ -124,6 +125,10 @@ class DirectoryStore(ObjectStore):
                 return operation()
             except FileNotFoundError:
                 raise MissingObjectError(key) from None
+            except OSError as error:
+                if error.errno != errno.EIO:
+                    raise
+                raise CorruptObjectError(key, str(error)) from None
 
         return await self._run(key, read_file)
 

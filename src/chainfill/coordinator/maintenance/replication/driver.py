@@ -15,7 +15,7 @@ from chainfill.coordinator.maintenance.replication.planner import (
     ReplicationPlanner,
     Transfer,
 )
-from chainfill.metastore.manifest import ObjectBlob, SetPlacements, SetReplicationFactor
+from chainfill.metastore.manifest import ObjectBlob, SetPlacements, SetReplication
 from chainfill.metastore.object_catalog import ObjectCatalog
 from chainfill.metastore.operations import Operation
 from chainfill.metastore.repair_requests import report_corrupt_object
@@ -57,8 +57,6 @@ class ReplicationDriver:
         self._report: ReplicationReport | None = None
 
     async def run(self) -> None:
-        if self._catalog.history.replication_factor != self._objects.replication_factor:
-            await self._committer.commit(lambda: [SetReplicationFactor(self._objects.replication_factor)])
         while True:
             try:
                 if not await self.run_round():
@@ -69,6 +67,7 @@ class ReplicationDriver:
 
     async def run_round(self) -> bool:
         """Return whether a copy was made."""
+        await self._record_disks()
         blobs = list(map(self._catalog.locate_blob, self._catalog.blobs))
         view = await self._take_inventories()
         may_rebalance = not self._has_backlog()
@@ -107,8 +106,16 @@ class ReplicationDriver:
                 return
             await asyncio.sleep(MIN_ROUND_INTERVAL_SECONDS)
 
+    async def _record_disks(self) -> None:
+        """First in a round, so that its report covers every commit that still counted a replaced disk."""
+        self._nodes = await self._objects.membership.read_nodes(self._chain_key)
+        history, copy_count = self._catalog.history, self._objects.replication_factor
+        disk_ids = frozenset(node.disk_id for node in self._nodes)
+        if (history.replication_factor, history.disk_ids) != (copy_count, disk_ids):
+            await self._committer.commit(lambda: [SetReplication(copy_count, disk_ids)])
+
     async def _take_inventories(self) -> ClusterView:
-        self._nodes = nodes = await self._objects.membership.read_nodes(self._chain_key)
+        nodes = self._nodes
         inventories, _ = await ask_nodes(
             nodes, lambda node: self._objects.client.get_inventory(node, self._chain_key)
         )

@@ -20,8 +20,10 @@ from chainfill.storage.object_store.replicated.placement import build_copysets
 
 MAX_TRANSFERS_PER_TARGET = 8
 """They run at once, and each holds its object in the target's memory."""
-MAX_IMBALANCE = 0.2
-"""The difference between two disks that is left alone, as a share of the mean."""
+MAX_TRANSFERS_PER_HOLDER = 16
+"""Counted for every holder of an object, of which one is the source."""
+MIN_DISK_SHARE = 0.8
+"""A disk with less than this share of the mean gets copies from those above the mean."""
 
 
 @dataclass(frozen=True)
@@ -75,6 +77,7 @@ class ReplicationPlanner:
             if node in view.inventories
         }
         self._transfer_counts: Counter[StorageNode] = Counter()
+        self._source_counts: Counter[StorageNode] = Counter()
         self._used_bytes: Counter[int] = Counter()
         for blob in blobs:
             for disk_id in blob.disk_ids:
@@ -132,15 +135,15 @@ class ReplicationPlanner:
         """Spread the copies of each object over failure domains, and the bytes over disks."""
         used_bytes, nodes = self._used_bytes, list(self._free_bytes)
         domain_count = min(self._copy_count, _count_domains(nodes))
-        tolerance = MAX_IMBALANCE * used_bytes.total() / len(nodes)
+        mean_bytes = used_bytes.total() / len(nodes)
         lowest_bytes = min(used_bytes[node.disk_id] for node in nodes)
-        for blob in self._blobs:
+        for blob in filter(self._has_free_source, self._blobs):
             holders = sorted(self._list_confirmed(blob), key=lambda node: -used_bytes[node.disk_id])
-            min_difference = max(tolerance, 2 * blob.size)
             is_spread = _count_domains(holders) >= domain_count
             for source in holders:
-                max_target_bytes = used_bytes[source.disk_id] - min_difference
-                if is_spread and max_target_bytes <= lowest_bytes:
+                source_bytes = used_bytes[source.disk_id]
+                max_target_bytes = min(MIN_DISK_SHARE * mean_bytes, source_bytes - blob.size)
+                if is_spread and (source_bytes <= mean_bytes or max_target_bytes <= lowest_bytes):
                     break
                 kept = [node for node in holders if node is not source]
                 candidates = [
@@ -170,20 +173,27 @@ class ReplicationPlanner:
                 domains.count(node.failure_domain),
                 node not in holders,
                 frozenset([*members, node]) not in self._copysets,
+                self._transfer_counts[node] >= MAX_TRANSFERS_PER_TARGET,
                 self._used_bytes[node.disk_id],
             ),
             default=None,
         )
 
+    def _has_free_source(self, blob: ObjectBlob) -> bool:
+        return all(self._source_counts[node] < MAX_TRANSFERS_PER_HOLDER for node in self._holders[blob.key])
+
     def _add_transfer(
         self, blob: ObjectBlob, targets: Sequence[StorageNode], kept: Sequence[StorageNode]
     ) -> None:
+        if not self._has_free_source(blob):
+            return
         targets = [node for node in targets if self._transfer_counts[node] < MAX_TRANSFERS_PER_TARGET]
         for node in targets:
             self._transfer_counts[node] += 1
             self._used_bytes[node.disk_id] += blob.size
             self._free_bytes[node] -= blob.size
         if targets:
+            self._source_counts.update(self._holders[blob.key])
             source_ids = tuple(node.disk_id for node in self._holders[blob.key])
             ranked_ids = tuple(dict.fromkeys([*(node.disk_id for node in kept), *blob.disk_ids]))
             self._plan.transfers.append(Transfer(blob, tuple(targets), source_ids, ranked_ids))
