@@ -9,6 +9,7 @@ import statistics
 from concurrent.futures import ProcessPoolExecutor
 from typing import NamedTuple
 
+from chainfill.rpc.endpoints.audit_findings import AuditFindings, Workaround
 from tests.ingest.faulty_node import HEAD_BLOCK, FaultyNode, fetch_logs, get_block, open_nodes
 
 BLOCK_SHARES = (0.5, 0.05, 0.005)
@@ -40,17 +41,21 @@ def build_node(scenario: Scenario, seed: int) -> FaultyNode:
     return node
 
 
+def has_found_fault(findings: AuditFindings) -> bool:
+    return findings.omission is not None or findings.workaround != Workaround()
+
+
 async def fetch_until_found(node: FaultyNode) -> tuple[bool, int]:
     async with open_nodes(node) as (client, permits):
         [state] = permits.list_trust_states("test")
         task = asyncio.create_task(fetch_logs(client, 0, HEAD_BLOCK))
-        while not (task.done() or state.audit.findings.omission):
+        while not (task.done() or has_found_fault(state.audit.findings)):
             await asyncio.wait([task], timeout=0.01)
         if task.cancel():
             await asyncio.wait([task])
         else:
             task.result()
-        return state.audit.findings.omission is not None, permits.describe_endpoints("test")[0].call_count
+        return has_found_fault(state.audit.findings), permits.describe_endpoints("test")[0].call_count
 
 
 def run_scenario(scenario: Scenario, seed: int) -> tuple[bool, int]:

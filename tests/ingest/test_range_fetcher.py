@@ -276,13 +276,13 @@ async def test_a_long_task_divides_its_filter_and_stays_exact(provider, profiles
 
 async def test_a_stalled_task_gives_its_memory_to_one_that_waits(provider, monkeypatch):
     monkeypatch.setattr("chainfill.ingest.sources.get_logs.range_fetcher.STALL_TIMEOUT", 0.5)
-    monkeypatch.setattr("chainfill.ingest.sources.get_logs.merge_memory.UNRESERVED_LOGS", 1_000)
+    monkeypatch.setattr("chainfill.ingest.sources.get_logs.merge_memory.UNRESERVED_BYTES", 350_000)
     stall = {"first_block": 14_000, "last_block": 14_000, "seconds": 600}
     provider.configure(require_address=True, max_addresses=200, max_results=300, stalls=[stall])
     async with provider.open_driver() as driver:
         budget = driver.merge_budget = MergeBudget(100)
         stalled = asyncio.create_task(driver.backfill(8_000, task_blocks=20_000))
-        while not (provider.control.get("counters")["stalled_requests"] and budget.free_count < 100):
+        while not (provider.control.get("counters")["stalled_requests"] and budget.free_bytes < 100):
             assert not stalled.done()
             await asyncio.sleep(0.1)
 
@@ -291,12 +291,12 @@ async def test_a_stalled_task_gives_its_memory_to_one_that_waits(provider, monke
         assert not stalled.done()
         provider.control.post("provider", stalls=[])
         driver.check_digest(await stalled, 8_000)
-        assert budget.free_count == 100
+        assert budget.free_bytes == 100
 
 
 async def test_a_task_gives_its_memory_to_a_lower_one_although_it_advances(provider, monkeypatch):
     monkeypatch.setattr("chainfill.ingest.sources.get_logs.range_fetcher.STALL_TIMEOUT", 0.5)
-    monkeypatch.setattr("chainfill.ingest.sources.get_logs.merge_memory.UNRESERVED_LOGS", 1_000)
+    monkeypatch.setattr("chainfill.ingest.sources.get_logs.merge_memory.UNRESERVED_BYTES", 350_000)
     provider.configure(require_address=True, max_addresses=200, max_results=300, empty_share=0.05)
     async with provider.open_driver() as driver:
         budget = driver.merge_budget = MergeBudget(100)
@@ -304,7 +304,7 @@ async def test_a_task_gives_its_memory_to_a_lower_one_although_it_advances(provi
         higher = driver.create_fetcher(14_000, driver.finalized_block)
         async for fetched in higher:
             digest += digest_logs(fetched.logs)
-            if lower is None and budget.free_count == 0:
+            if lower is None and budget.free_bytes == 0:
                 lower_fetcher = driver.create_fetcher(8_000, 13_999)
                 lower = asyncio.create_task(driver.digest_task(lower_fetcher, 8_000))
                 while not budget.has_waiters:
@@ -339,7 +339,7 @@ async def test_an_ungated_scan_ends_where_decoys_cost_more_than_discovery(testbe
 
 @pytest.fixture
 def forced_spilling(monkeypatch):
-    monkeypatch.setattr("chainfill.ingest.sources.get_logs.merge_memory.UNRESERVED_LOGS", 150)
+    monkeypatch.setattr("chainfill.ingest.sources.get_logs.merge_memory.UNRESERVED_BYTES", 52_500)
     monkeypatch.setattr("chainfill.rpc.endpoints.rate_limiter.RateLimiter.has_limit", True)
 
 
@@ -347,7 +347,7 @@ def forced_spilling(monkeypatch):
 async def test_responses_shrink_if_they_cannot_be_spilled(provider, tmp_path, caplog):
     provider.configure(require_address=True, max_addresses=200)
     async with provider.open_driver() as driver:
-        driver.merge_budget = MergeBudget(1_000, tmp_path / "absent")
+        driver.merge_budget = MergeBudget(350_000, tmp_path / "absent")
         driver.check_digest(await driver.backfill(16_000, task_blocks=20_000), 16_000)
     assert "spilling to disk failed" in caplog.text
 
@@ -357,7 +357,7 @@ async def test_responses_shrink_if_they_cannot_be_spilled(provider, tmp_path, ca
 async def test_responses_beyond_the_memory_of_their_filters_are_spilled(provider, tmp_path, profiles):
     provider.configure(require_address=True, max_addresses=200, **get_settings(profiles))
     async with provider.open_driver() as driver:
-        driver.merge_budget = MergeBudget(1_000, tmp_path)
+        driver.merge_budget = MergeBudget(350_000, tmp_path)
         fetcher, digest, has_spilled = driver.create_fetcher(7_000, driver.finalized_block), Digest(), False
         async with aclosing(aiter(fetcher)) as ranges:
             async for fetched in ranges:

@@ -6,7 +6,7 @@ import random
 
 import pytest
 
-from chainfill.rpc.endpoints.omission_stats import MIN_ANSWERS
+from chainfill.rpc.endpoints.omission_stats import MIN_CONFIRMATIONS
 from tests.ingest.fake_backfill import fetch_keys
 from tests.rpc.fake_provider import FakeProvider, RefusalError, format_hash, open_client
 
@@ -45,7 +45,7 @@ async def report_clean_answers(client, permits):
     await fetch_keys(client, 0, 1)
     for _ in range(1_000):
         client.report(log_count=1)
-    assert permits.describe_endpoints("test")[0].limits.required_answers == MIN_ANSWERS
+    assert permits.describe_endpoints("test")[0].limits.required_confirmations == MIN_CONFIRMATIONS
 
 
 async def is_exact_after_fault(fault, share, logs_per_range, seed):

@@ -210,7 +210,7 @@ async def test_empty_block_is_confirmed_once_for_each_part_of_a_split_filter():
         client.report(probed_limit=ProbedLimit(Dimension.ADDRESS_COUNT, 16, 0, Outcome.UNAVAILABLE))
         header = msgspec.structs.replace(await client.get_header(5, 0), has_transactions=True)
         logs = await client.get_block_logs([header], LogFilter(None, addresses), 0)
-        answer_count = permits.describe_endpoints("test")[0].limits.required_answers
+        answer_count = permits.describe_endpoints("test")[0].limits.required_confirmations
     assert len(logs) == 0
     assert 8 <= provider.call_count < 9 * answer_count
 

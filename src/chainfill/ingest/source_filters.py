@@ -47,7 +47,7 @@ def build_source_filters(
     sources = matcher.definition.sources
     creation_events = {(rule.parent_index, rule.event) for source in sources for rule in source.factories}
     omitted_names = {source.name for index, source in enumerate(sources) if not source_mask >> index & 1}
-    demands = []
+    source_filters = []
     for index, source in enumerate(sources):
         if not source_mask >> index & 1 or source.start_block > last_block:
             continue
@@ -63,9 +63,9 @@ def build_source_filters(
         if events and address_count != 0:
             key = source.fingerprint + "c" * creation_only
             contracts = frozenset[bytes | FactoryRule]((*source.addresses, *source.factories))
-            demands.append(
+            source_filters.append(
                 SourceFilter(
                     key, index, last_block, events, address_count, contracts, source.name in omitted_names
                 )
             )
-    return demands
+    return source_filters

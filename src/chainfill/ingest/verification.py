@@ -9,9 +9,10 @@ from typing import Any, Literal, NamedTuple
 
 import numpy as np
 
+from chainfill.ingest.log_source import FetchedRange
 from chainfill.ingest.sources.get_logs.merge_memory import MergeBudget
 from chainfill.ingest.sources.get_logs.planner import FetchHint
-from chainfill.ingest.sources.get_logs.range_fetcher import FetchedRange, RangeFetcher
+from chainfill.ingest.sources.get_logs.range_fetcher import RangeFetcher
 from chainfill.model.logs import LogBatch
 from chainfill.model.matching import Matcher
 from chainfill.rpc.block_query import fetch_receipt_logs

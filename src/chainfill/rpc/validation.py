@@ -11,7 +11,7 @@ from chainfill.runtime.jit import kernel
 from chainfill.runtime.memory import WORD_SIZE, compare_words, get_address
 
 MIN_HIDDEN_CAP = 16
-MAX_STRAY_LOG_COUNT = 8
+MAX_UNREQUESTED_LOG_COUNT = 8
 SURPRISING_GAP_LOG_COUNT = 12
 
 
@@ -63,7 +63,7 @@ def is_sequential(received: LogBatch, requested: LogBatch, limits: EndpointLimit
 
 def has_outlying_tail(blocks: NDArray[np.int64]) -> bool:
     """Whether the last few of the sorted `blocks` follow a long gap, as stray logs from beyond a cut do."""
-    body, tail = blocks[:-MAX_STRAY_LOG_COUNT], blocks[-MAX_STRAY_LOG_COUNT - 1 :]
+    body, tail = blocks[:-MAX_UNREQUESTED_LOG_COUNT], blocks[-MAX_UNREQUESTED_LOG_COUNT - 1 :]
     if len(body) < MIN_HIDDEN_CAP:
         return False
     density = len(body) / (body[-1] - body[0] + 1)

@@ -11,8 +11,8 @@ from chainfill.rpc.endpoints.unconfirmed_ranges import BlockRange, UnconfirmedRa
 
 ACCEPTED_RISK = 1e-9
 """The chance that all answers about one range omit its logs, once the endpoint is known to omit."""
-MIN_ANSWERS = 2
-MIN_ANSWERS_AFTER_OMISSION = 6
+MIN_CONFIRMATIONS = 2
+MIN_CONFIRMATIONS_AFTER_OMISSION = 6
 MAX_ANSWERS = 64
 NEW_RESPONSE_COUNT = 64
 ANSWERS_WITHOUT_REFERENCE = 20
@@ -90,14 +90,14 @@ class EndpointOmissionStats:
         if blocks == self.audit.suspect_blocks:
             self.audit.suspect_blocks = None
 
-    def get_required_answers(self) -> int:
+    def get_required_confirmations(self) -> int:
         if not self.omission_count:
             unchecked_count = ANSWERS_WITHOUT_REFERENCE - self._empty_count // EMPTY_RESPONSES_PER_ANSWER
-            return MIN_ANSWERS if self.lowest_reference_log else max(MIN_ANSWERS, unchecked_count)
+            return MIN_CONFIRMATIONS if self.lowest_reference_log else max(MIN_CONFIRMATIONS, unchecked_count)
         overall_share = (self.omission_count + 2) / (self.omission_count + self._nonempty_count + 4)
         share = min(0.9, max(overall_share, self._recent_omission_share))
         answers = math.ceil(math.log(ACCEPTED_RISK) / math.log(share))
-        return min(max(answers, MIN_ANSWERS_AFTER_OMISSION), MAX_ANSWERS)
+        return min(max(answers, MIN_CONFIRMATIONS_AFTER_OMISSION), MAX_ANSWERS)
 
     def record_report(self, report: CallReport, now: float) -> None:
         nonempty_count = (report.log_count > 0) + report.reference_log_count

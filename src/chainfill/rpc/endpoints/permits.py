@@ -94,7 +94,7 @@ class EndpointLimits(Struct, frozen=True, omit_defaults=True):
     hedge_delay: float = 3.0
     has_rate_limit: bool = False
 
-    required_answers: int = 20
+    required_confirmations: int = 20
     """Agreeing answers that prove a range empty when no log witnesses it."""
     is_new: bool = True
     """Too few of its responses have had logs to rule out a fault that it has always had."""

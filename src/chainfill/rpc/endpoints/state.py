@@ -109,7 +109,7 @@ class EndpointState:
             accepted_batch_size=values.accepted_batch_size,
             hedge_delay=max(MIN_HEDGE_DELAY, 1.5 * max(self._slow_query_latency, self._slow_call_latency)),
             has_rate_limit=self.limiter.has_limit,
-            required_answers=trust.get_required_answers(),
+            required_confirmations=trust.get_required_confirmations(),
             has_omitted_logs=trust.omission_count > 0,
             has_sent_unrequested_logs=trust.has_sent_unrequested_logs,
             lowest_reference_log=trust.lowest_reference_log,

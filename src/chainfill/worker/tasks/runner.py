@@ -13,9 +13,10 @@ from functools import partial
 import msgspec
 import numpy as np
 
+from chainfill.ingest.log_source import FetchedRange, LogSource
 from chainfill.ingest.sources.get_logs.merge_memory import MergeBudget
 from chainfill.ingest.sources.get_logs.planner import FetchHint
-from chainfill.ingest.sources.get_logs.range_fetcher import FetchedRange, RangeFetcher
+from chainfill.ingest.sources.get_logs.range_fetcher import RangeFetcher
 from chainfill.metastore.coverage import get_gate_mask, get_parent_mask, split_by_depth
 from chainfill.metastore.manifest import ManifestEntry, RecordKind
 from chainfill.metastore.operations import ChildSetChange, FetchContext
@@ -62,7 +63,7 @@ class TaskRunner:
         self._client = ChainClient(
             ChainConfig(self._definition, endpoints), resources.transport, resources.link
         )
-        self._fetcher: RangeFetcher | None = None
+        self._fetcher: LogSource | None = None
         self._next_block = task.first_block
         self._row_count = 0
         self._spools: list[Spool] = []
@@ -167,7 +168,7 @@ class TaskRunner:
             async for fetched in ranges:
                 del fetched
 
-    async def _fetch_ranges(self, fetcher: RangeFetcher) -> AsyncGenerator[FetchedRange, None]:
+    async def _fetch_ranges(self, fetcher: LogSource) -> AsyncGenerator[FetchedRange, None]:
         async with contextlib.aclosing(aiter(fetcher)) as ranges:
             while self.is_fetching:
                 try:

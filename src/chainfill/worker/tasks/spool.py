@@ -5,7 +5,7 @@ import dataclasses
 from collections.abc import AsyncGenerator, Awaitable, Callable
 from pathlib import Path
 
-from chainfill.ingest.sources.get_logs.range_fetcher import FetchedRange
+from chainfill.ingest.log_source import FetchedRange
 from chainfill.model.logs import LogBatch
 from chainfill.storage.record_builder import create_id
 

@@ -65,7 +65,7 @@ class TaskBounds(NamedTuple):
     """No query reaches below it, since that history is not audited and may be pruned."""
     get_last_block: Callable[[], int]
     head_block: int
-    get_max_log_count: Callable[[], int]
+    get_max_bytes: Callable[[], int]
     """Of a window."""
 
 
@@ -276,7 +276,7 @@ class FilterCursor:
             return not gap.ends_at_log and block - gap.first_block < (limits.max_range or math.inf)
         if (
             self._window_count >= MAX_WINDOW_QUERIES
-            or self.buffer.log_count > self._bounds.get_max_log_count()
+            or self.buffer.log_count * self._sizer.bytes_per_log > self._bounds.get_max_bytes()
         ):
             return False
         # A gap that needs no checks gains nothing from waiting.
@@ -359,7 +359,7 @@ class FilterCursor:
         is_shared = self._repeated_count >= MIN_SHARING_QUERIES and self._is_clean(last_block, limits)
         # One fault can hit every gap of a window, so a window gets the most checks, and a repair if needed.
         confirmation_count = (
-            limits.required_answers
+            limits.required_confirmations
             if is_shared
             else choose_confirmation_count(max(1, self._repeated_count), limits)
         )
@@ -441,7 +441,7 @@ class FilterCursor:
                 is_short |= (
                     limits.has_omitted_logs
                     and MAX_READ_GAP_BLOCKS * (gap.last_block + 1 - gap.first_block)
-                    <= limits.required_answers
+                    <= limits.required_confirmations
                     and gap.ends_at_log
                 )
                 is_read = block in self._oversized_blocks or query.last_block < block or is_short
@@ -464,17 +464,18 @@ class FilterCursor:
         padding = int(needs_padding(limits) or gap.last_block - (anchor_block or 0) + 1 < max_count)
         first_block = gap.first_block if anchor_block is None else anchor_block - padding
         last_block = gap.last_block + gap.ends_at_log * limits.has_sent_unrequested_logs
-        spare_count = max_count - (last_block - first_block + 1)
+        free_block_count = max_count - (last_block - first_block + 1)
         margin = max(self._sizer.get_margin(), last_block - first_block) * MARGIN_GROWTH ** (
             attempt_count + 1
         )
         is_guess = anchor_block is None or not gap.ends_at_log
-        if spare_count < 0 or (
-            is_guess and (attempt_count >= MAX_MARGIN_ATTEMPTS or spare_count < (limits.max_range or 0) // 4)
+        if free_block_count < 0 or (
+            is_guess
+            and (attempt_count >= MAX_MARGIN_ATTEMPTS or free_block_count < (limits.max_range or 0) // 4)
         ):
             return None
         if anchor_block is None:
-            first_block -= min(margin, spare_count // (2 - gap.ends_at_log))
+            first_block -= min(margin, free_block_count // (2 - gap.ends_at_log))
         if not gap.ends_at_log:
             is_task_end = gap.last_block == self._bounds.get_last_block()
             last_block = (
@@ -493,7 +494,10 @@ class FilterCursor:
         is_futile = (
             log_count > limits.max_results
             or gap.first_block in self._oversized_blocks
-            or (log_count >= MIN_HIDDEN_CAP and attempt_count > MAX_MARGIN_ATTEMPTS + limits.required_answers)
+            or (
+                log_count >= MIN_HIDDEN_CAP
+                and attempt_count > MAX_MARGIN_ATTEMPTS + limits.required_confirmations
+            )
         )
         return query if has_lower_end and has_upper_end and not is_futile else None
 

@@ -59,7 +59,7 @@ def choose_confirmation_count(gap_count: int, limits: EndpointLimits) -> int:
     """Return the confirmations for each of `gap_count` gaps that, with shared checks, take fewest calls."""
     risk = get_accepted_risk(limits)
     return min(
-        range(limits.required_answers, limits.required_answers + MAX_EXTRA_CONFIRMATIONS),
+        range(limits.required_confirmations, limits.required_confirmations + MAX_EXTRA_CONFIRMATIONS),
         key=lambda count: count * gap_count + len(Check) * count_required_checks(count, risk),
     )
 

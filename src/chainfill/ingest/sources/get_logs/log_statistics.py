@@ -29,9 +29,9 @@ Key = TypeVar("Key")
 
 class LogStatistics(Struct):
     densities: dict[str, float] = field(default_factory=dict)
-    """Matching logs per block, by demand key."""
-    decoy_ratios: dict[str, float] = field(default_factory=dict)
-    """Decoys of a source's topics per matching log of all sources, by demand key."""
+    """Matching logs per block, by source filter key."""
+    false_positive_ratios: dict[str, float] = field(default_factory=dict)
+    """False positives of a source's topics per matching log of all sources, by source filter key."""
     topic_shares: dict[bytes, float] = field(default_factory=dict)
     errors: ForecastErrors = field(default_factory=ForecastErrors)
     range_count: int = 0
@@ -43,21 +43,24 @@ class LogStatistics(Struct):
 
     def estimate_density(self, group: Group) -> float | None:
         """Estimate the logs per block that all filters of `group` return."""
-        if not any(demand.key in self.densities for demand in group.demands):
+        if not any(source_filter.key in self.densities for source_filter in group.source_filters):
             return None
-        density = sum(self.densities.get(demand.key, 0.0) for demand in group.demands)
+        density = sum(self.densities.get(source_filter.key, 0.0) for source_filter in group.source_filters)
         if group.is_scan:
-            decoy_ratio = sum(self.decoy_ratios.get(demand.key, 0.0) for demand in group.demands)
-            density += decoy_ratio * self.total_density
+            false_positive_ratio = sum(
+                self.false_positive_ratios.get(source_filter.key, 0.0)
+                for source_filter in group.source_filters
+            )
+            density += false_positive_ratio * self.total_density
         return density
 
-    def select_source_filters(self, demands: Sequence[SourceFilter]) -> "LogStatistics":
-        """Return a copy without the measurements of other demands."""
-        keys = {demand.key for demand in demands}
-        topics = {topic for demand in demands for topic in demand.topics or ()}
+    def select_source_filters(self, source_filters: Sequence[SourceFilter]) -> "LogStatistics":
+        """Return a copy without the measurements of other source filters."""
+        keys = {source_filter.key for source_filter in source_filters}
+        topics = {topic for source_filter in source_filters for topic in source_filter.topics or ()}
         return LogStatistics(
             {key: density for key, density in self.densities.items() if key in keys},
-            {key: ratio for key, ratio in self.decoy_ratios.items() if key in keys},
+            {key: ratio for key, ratio in self.false_positive_ratios.items() if key in keys},
             {topic: share for topic, share in self.topic_shares.items() if topic in topics},
             msgspec.structs.replace(self.errors),
             self.range_count,
@@ -69,55 +72,64 @@ class LogMeter:
     """Updates `statistics`, which start as those of another task."""
 
     def __init__(
-        self, demands: Sequence[SourceFilter], pending_discovery_mask: int, statistics: LogStatistics
+        self, source_filters: Sequence[SourceFilter], pending_discovery_mask: int, statistics: LogStatistics
     ) -> None:
-        statistics = self.statistics = statistics.select_source_filters(demands)
+        statistics = self.statistics = statistics.select_source_filters(source_filters)
         if statistics.range_count > MEASUREMENT_LIFETIME:
-            statistics.decoy_ratios, statistics.range_count = {}, 0
-        self._demands = demands
-        self._ungated_demands = [
-            demand for demand in demands if pending_discovery_mask >> demand.source_index & 1
+            statistics.false_positive_ratios, statistics.range_count = {}, 0
+        self._source_filters = source_filters
+        self._ungated_source_filters = [
+            source_filter
+            for source_filter in source_filters
+            if pending_discovery_mask >> source_filter.source_index & 1
         ]
-        """Their decoys pass for matches until the frontier arrives."""
-        self._topics = {topic for demand in demands for topic in demand.topics or ()}
-        self._decoy_densities: dict[bytes | None, float] = {}
-        """By topic. None stands for any topic, which is what a demand with an anonymous event scans for."""
-        self._scanned_demands: set[SourceFilter] = set()
-        """Those whose decoys were measured since the last range."""
+        """Their false positives pass for matches until the frontier arrives."""
+        self._topics = {topic for source_filter in source_filters for topic in source_filter.topics or ()}
+        self._false_positive_densities: dict[bytes | None, float] = {}
+        """By topic. None stands for any topic, which a source filter with an anonymous event scans for."""
+        self._scanned_source_filters: set[SourceFilter] = set()
+        """Those whose false positives were measured since the last range."""
         self._address_keys = np.empty(0, np.uint64)
         """Of the last range's logs."""
 
     @property
-    def lacks_decoy_ratios(self) -> bool:
-        """Whether the densities include an unknown share of decoys."""
-        return any(demand.key not in self.statistics.decoy_ratios for demand in self._ungated_demands)
+    def lacks_false_positive_ratios(self) -> bool:
+        """Whether the densities include an unknown share of false positives."""
+        return any(
+            source_filter.key not in self.statistics.false_positive_ratios
+            for source_filter in self._ungated_source_filters
+        )
 
     def estimate_list_share(self, addresses: NDArray[np.uint8], list_count: int) -> tuple[float, float]:
         """Return the share of the logs that one of `list_count` lists gets, and its relative error."""
         log_count = int(np.isin(self._address_keys, _get_address_keys(addresses)).sum()) + PRIOR_LOG_COUNT
         return log_count / (len(self._address_keys) + list_count * PRIOR_LOG_COUNT), 1 / math.sqrt(log_count)
 
-    def record_decoys(
+    def record_false_positives(
         self, group: Group, log_filter: LogFilter, logs: LogBatch, masks: NDArray[np.uint64], block_count: int
     ) -> None:
         """Measure the complete `logs` of one filter of a scan. `masks` is zero for dropped rows."""
         stride = len(logs) // SAMPLE_ROW_COUNT + 1
-        decoys = logs.take(np.flatnonzero(masks[::stride] == 0) * stride)
-        counts = _count_topics(decoys, log_filter.topics or self._topics)
+        false_positives = logs.take(np.flatnonzero(masks[::stride] == 0) * stride)
+        counts = _count_topics(false_positives, log_filter.topics or self._topics)
         weight = (len(logs) + 1) / (len(logs) + PRIOR_LOG_COUNT)
-        ungated_keys = {demand.key for demand in self._ungated_demands}
-        self._scanned_demands.update(demand for demand in group.demands if demand.key not in ungated_keys)
-        for topic, count in [*counts.items(), (None, len(decoys))]:
-            _update_average(self._decoy_densities, topic, count * stride / block_count, weight)
+        ungated_keys = {source_filter.key for source_filter in self._ungated_source_filters}
+        self._scanned_source_filters.update(
+            source_filter for source_filter in group.source_filters if source_filter.key not in ungated_keys
+        )
+        for topic, count in [*counts.items(), (None, len(false_positives))]:
+            _update_average(self._false_positive_densities, topic, count * stride / block_count, weight)
 
-    def record_ungated_decoys(self, logs: LogBatch, masks: NDArray[np.uint64]) -> None:
+    def record_ungated_false_positives(self, logs: LogBatch, masks: NDArray[np.uint64]) -> None:
         """Measure the `logs` of an earlier range. `masks` has their matches with complete child sets."""
         statistics, old_share = self.statistics, self._estimate_match_share()
-        decoy_masks = logs.source_mask[masks == 0]
+        false_positive_masks = logs.source_mask[masks == 0]
         weight = (len(logs) + 1) / (len(logs) + SAMPLE_ROW_COUNT)
-        for demand in self._ungated_demands:
-            ratio = _count_rows(decoy_masks, demand) / (len(logs) - len(decoy_masks) + 1)
-            _update_average(statistics.decoy_ratios, demand.key, ratio, weight)
+        for source_filter in self._ungated_source_filters:
+            ratio = _count_rows(false_positive_masks, source_filter) / (
+                len(logs) - len(false_positive_masks) + 1
+            )
+            _update_average(statistics.false_positive_ratios, source_filter.key, ratio, weight)
         factor = self._estimate_match_share() / old_share
         statistics.densities = {key: factor * density for key, density in statistics.densities.items()}
 
@@ -135,25 +147,31 @@ class LogMeter:
         weight = (log_count + 1) / (log_count + len(self._address_keys) + PRIOR_LOG_COUNT)
         self._address_keys = _get_address_keys(logs.address)
         match_share = self._estimate_match_share()
-        for demand in self._demands:
-            density = match_share * (_count_rows(masks, demand) * stride + 0.01) / block_count
-            _update_average(statistics.densities, demand.key, density, weight)
-        for demand in self._scanned_demands:
-            decoy_density = sum(self._decoy_densities.get(topic, 0.0) for topic in demand.topics or (None,))
-            statistics.decoy_ratios[demand.key] = decoy_density / statistics.total_density
-        self._scanned_demands.clear()
+        for source_filter in self._source_filters:
+            density = match_share * (_count_rows(masks, source_filter) * stride + 0.01) / block_count
+            _update_average(statistics.densities, source_filter.key, density, weight)
+        for source_filter in self._scanned_source_filters:
+            false_positive_density = sum(
+                self._false_positive_densities.get(topic, 0.0) for topic in source_filter.topics or (None,)
+            )
+            statistics.false_positive_ratios[source_filter.key] = (
+                false_positive_density / statistics.total_density
+            )
+        self._scanned_source_filters.clear()
         if len(masks) >= SAMPLE_ROW_COUNT // 4:
             for topic, count in _count_topics(logs, self._topics, stride).items():
                 _update_average(statistics.topic_shares, topic, count / len(masks), weight / 2)
 
     def _estimate_match_share(self) -> float:
         """Estimate the share of the kept logs that will still match once the frontier arrives."""
-        ratios = self.statistics.decoy_ratios
-        return 1 / (1 + sum(ratios.get(demand.key, 0.0) for demand in self._ungated_demands))
+        ratios = self.statistics.false_positive_ratios
+        return 1 / (
+            1 + sum(ratios.get(source_filter.key, 0.0) for source_filter in self._ungated_source_filters)
+        )
 
 
-def _count_rows(masks: NDArray[np.uint64], demand: SourceFilter) -> int:
-    return int(np.count_nonzero(masks & np.uint64(1 << demand.source_index)))
+def _count_rows(masks: NDArray[np.uint64], source_filter: SourceFilter) -> int:
+    return int(np.count_nonzero(masks & np.uint64(1 << source_filter.source_index)))
 
 
 def _count_topics(logs: LogBatch, topics: Iterable[bytes], stride: int = 1) -> dict[bytes, int]:

@@ -14,7 +14,7 @@ from chainfill.ingest.sources.get_logs.merge_memory import MergeReservation, get
 from chainfill.ingest.sources.get_logs.numbering import Numbering
 from chainfill.ingest.sources.get_logs.planner import Planner
 from chainfill.ingest.sources.get_logs.plans import Group, Plan
-from chainfill.ingest.sources.get_logs.range_sizer import TYPICAL_LOG_BYTES, RangeSizer
+from chainfill.ingest.sources.get_logs.range_sizer import RangeSizer
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.endpoints.limits import MAX_RESULTS
 from chainfill.rpc.endpoints.permits import EndpointLimits
@@ -46,8 +46,8 @@ class _FilterState:
     """All logs below it are in `buffer`. `stream` is further if buffering its response has failed."""
     due_block: int
     """It asks again once all filters have reached this block, shortly before it would hold them up."""
-    first_sibling: "_FilterState | None" = None
-    """A sibling whose first response this filter waits for, so that a wrong estimate costs only one call."""
+    first_partition: "_FilterState | None" = None
+    """A partition whose first response this filter waits for, so that a wrong estimate costs one call."""
     task: asyncio.Task[None] | None = None
 
 
@@ -145,7 +145,7 @@ class PlanRunner:
             forecast = DensityForecast(
                 partitions, statistics.errors, first_block, density, share, share_error
             )
-            sizer = RangeSizer(forecast, statistics.errors, lambda: TYPICAL_LOG_BYTES * self._response_limit)
+            sizer = RangeSizer(forecast, statistics.errors, lambda: self._response_limit)
             stream = self._create_stream(group, log_filter, sizer)
             buffer = MergeBuffer(self._reservation.spill_directory)
             filters.append(
@@ -161,16 +161,16 @@ class PlanRunner:
         due_filters: list[_FilterState] = []
         for state in sorted(self._filters, key=lambda state: state.stream.next_block):
             if (
-                state.first_sibling is not None
-                and state.first_sibling.stream.next_block > state.stream.next_block
+                state.first_partition is not None
+                and state.first_partition.stream.next_block > state.stream.next_block
             ):
-                state.first_sibling = None
+                state.first_partition = None
             is_due = (
                 state.due_block <= complete_block + 1 and state.stream.next_block <= self._get_last_block()
             )
             if (
                 is_due
-                and not (state.task or state.first_sibling)
+                and not (state.task or state.first_partition)
                 and (len(due_filters) < free_count or state.stream.sizer.is_range_capped(limits))
             ):
                 due_filters.append(state)
@@ -184,11 +184,13 @@ class PlanRunner:
         state.due_block = stream.next_block - int(CONCURRENT_FILTER_SHARE * block_count)
         masks = self._planner.match_logs(logs)
         if state.group.is_scan:
-            self._planner.meter.record_decoys(state.group, stream.log_filter, logs, masks, block_count)
+            self._planner.meter.record_false_positives(
+                state.group, stream.log_filter, logs, masks, block_count
+            )
         if masks.any():
             # The merge drops the other rows, which saves a copy.
             may_spill = self._response_limit > self._filter_memory
-            max_bytes = SPILL_MARGIN * TYPICAL_LOG_BYTES * self._filter_memory if may_spill else math.inf
+            max_bytes = SPILL_MARGIN * self._filter_memory if may_spill else math.inf
             state.buffer.append_logs(replace(logs, source_mask=masks), max_bytes)
         state.next_block = stream.next_block
 
@@ -198,14 +200,14 @@ class PlanRunner:
         if not any(sizer.forecast.has_measured for sizer in sizers):
             return
         limits = self._get_limits()
-        relative_log_size = max(sizer.bytes_per_log for sizer in sizers) / TYPICAL_LOG_BYTES
+        bytes_per_log = max(sizer.bytes_per_log for sizer in sizers)
         max_log_count = MAX_RESULTS if limits.uncapped_range else RESULT_CAP_MARGIN * limits.max_results
-        full_response = math.ceil(relative_log_size * max_log_count)
-        available_count = self._reservation.get_available_logs()
-        filter_memory = min(get_filter_memory(available_count, len(sizers)), full_response)
+        full_response = math.ceil(bytes_per_log * max_log_count)
+        available_bytes = self._reservation.get_available_bytes()
+        filter_memory = min(get_filter_memory(available_bytes, len(sizers)), full_response)
         block_count = min(self._get_last_block() - self._next_block + 1, limits.max_range or math.inf)
-        log_count = relative_log_size * block_count * sum(sizer.forecast.density or 0.0 for sizer in sizers)
-        await self._reservation.resize(int(min(len(sizers) * filter_memory, DENSITY_MARGIN * log_count)))
+        byte_count = bytes_per_log * block_count * sum(sizer.forecast.density or 0.0 for sizer in sizers)
+        await self._reservation.resize(int(min(len(sizers) * filter_memory, DENSITY_MARGIN * byte_count)))
         self._filter_memory = filter_memory
         spill_ratio = self._planner.get_spill_ratio(self._plan, limits)
         self._response_limit = min(spill_ratio * filter_memory, full_response)

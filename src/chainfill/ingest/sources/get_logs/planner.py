@@ -14,7 +14,11 @@ from numpy.typing import NDArray
 
 from chainfill.ingest.source_filters import SourceFilter, build_source_filters
 from chainfill.ingest.sources.get_logs.log_statistics import LogMeter, LogStatistics
-from chainfill.ingest.sources.get_logs.merge_memory import MergeReservation, get_filter_memory
+from chainfill.ingest.sources.get_logs.merge_memory import (
+    TYPICAL_LOG_BYTES,
+    MergeReservation,
+    get_filter_memory,
+)
 from chainfill.ingest.sources.get_logs.plans import Group, Plan, build_plan, divide_group
 from chainfill.model.logs import LogBatch
 from chainfill.model.matching import Matcher
@@ -30,7 +34,7 @@ MIN_CALL_RATIO = 1.1
 EXTRAPOLATION_CALL_RATIO = 0.25
 """Calls per full response. Each of n equal filters extrapolates over an nth of its range."""
 PARTIAL_RESPONSE_CALLS = 0.5
-SIBLING_FILTER_CALLS = 0.9
+PARTITION_CALLS = 0.9
 """Each further filter starts with a guessed share and ends with a partial response."""
 SHARE_ERROR = 0.05
 """Of a filter's share of the logs, which was measured on earlier blocks."""
@@ -77,19 +81,21 @@ class Planner:
         self._build_source_filters = partial(
             build_source_filters, matcher, source_mask, creation_only=creation_only
         )
-        self._demands = self._build_source_filters(pending_discovery_mask, last_block)
-        self.meter = LogMeter(self._demands, 0 if creation_only else pending_discovery_mask, statistics)
+        self._source_filters = self._build_source_filters(pending_discovery_mask, last_block)
+        self.meter = LogMeter(
+            self._source_filters, 0 if creation_only else pending_discovery_mask, statistics
+        )
         self.statistics = self.meter.statistics
 
     def lower_last_block(self, last_block: int) -> None:
         """Leave the children that are created after `last_block` out of later plans."""
-        self._demands = self._build_source_filters(self._pending_discovery_mask, last_block)
+        self._source_filters = self._build_source_filters(self._pending_discovery_mask, last_block)
 
     def build_hint(self, plan: Plan, limits: EndpointLimits) -> FetchHint:
         return FetchHint(
             calls_per_block=self.estimate_calls(plan, LONG_BLOCK_COUNT, limits) / LONG_BLOCK_COUNT,
             calls_per_task=float(max(1, plan.filter_count)),
-            statistics=self.statistics.select_source_filters(self._demands),
+            statistics=self.statistics.select_source_filters(self._source_filters),
             limits=EndpointLimits(
                 max_range=limits.max_range,
                 max_results=limits.max_results,
@@ -104,20 +110,20 @@ class Planner:
     def choose_first_plan(self, block_count: int, limits: EndpointLimits) -> Plan:
         """Start with few filters: one response measures what the hint knows only of other blocks."""
         estimate_calls = partial(self.estimate_calls, block_count=block_count, limits=limits)
-        plans = sorted(self._list_plans(self._demands, limits), key=estimate_calls)
+        plans = sorted(self._list_plans(self._source_filters, limits), key=estimate_calls)
         max_calls = MAX_FIRST_PLAN_COST * estimate_calls(plans[0])
         candidates = (plan for plan in plans if estimate_calls(plan) <= max_calls)
         return min(candidates, key=lambda plan: plan.filter_count)
 
     def choose_plan(self, block_count: int, limits: EndpointLimits) -> Plan:
         estimate_calls = partial(self.estimate_calls, block_count=block_count, limits=limits)
-        plan = min(self._list_plans(self._demands, limits), key=estimate_calls)
-        return min([plan, *self._add_siblings(plan, limits)], key=estimate_calls)
+        plan = min(self._list_plans(self._source_filters, limits), key=estimate_calls)
+        return min([plan, *self._add_partitions(plan, limits)], key=estimate_calls)
 
     def estimate_calls(self, plan: Plan, block_count: int, limits: EndpointLimits) -> float:
         range_calls = max(1.0, block_count / (limits.max_range or math.inf))
-        filter_memory = get_filter_memory(self._reservation.get_fair_logs(), plan.filter_count)
-        response_limit = self.get_spill_ratio(plan, limits) * filter_memory
+        filter_memory = get_filter_memory(self._reservation.get_fair_bytes(), plan.filter_count)
+        response_limit = self.get_spill_ratio(plan, limits) * filter_memory // TYPICAL_LOG_BYTES
         if limits.truncation_count is not None:
             # Ranges are not sized for a cap that only truncates, but it costs the same calls.
             response_limit = min(response_limit, max(limits.truncation_count, limits.max_log_count, 1))
@@ -129,7 +135,7 @@ class Planner:
             call_ratio = MIN_CALL_RATIO + EXTRAPOLATION_CALL_RATIO / (
                 group.list_count * sum(map(math.sqrt, shares)) ** 2
             )
-            group_calls = PARTIAL_RESPONSE_CALLS + (group.filter_count - 1) * SIBLING_FILTER_CALLS
+            group_calls = PARTIAL_RESPONSE_CALLS + (group.filter_count - 1) * PARTITION_CALLS
             for share in shares:
                 density = share * list_density
                 uncapped_count = min(MAX_RESULTS, density * limits.uncapped_range)
@@ -164,7 +170,9 @@ class Planner:
         address_lists: list[tuple[NDArray[np.uint8] | None, float, float]] = []
         addresses = None
         if not group.is_scan:
-            addresses = np.concatenate([demand.get_addresses(self._matcher) for demand in group.demands])
+            addresses = np.concatenate(
+                [source_filter.get_addresses(self._matcher) for source_filter in group.source_filters]
+            )
         if addresses is None or count == 1:
             address_lists.append((addresses, 1.0, 0.0))
         else:
@@ -193,21 +201,25 @@ class Planner:
         plans = self._list_plans(self._build_source_filters(pending_discovery_mask, last_block), limits)
         return min(self.estimate_calls(plan, LONG_BLOCK_COUNT, limits) for plan in plans) / LONG_BLOCK_COUNT
 
-    def _list_plans(self, demands: Sequence[SourceFilter], limits: EndpointLimits) -> Iterator[Plan]:
-        optional = [demand for demand in demands if demand.address_count is not None]
-        required = [demand for demand in demands if demand.address_count is None]
+    def _list_plans(self, source_filters: Sequence[SourceFilter], limits: EndpointLimits) -> Iterator[Plan]:
+        optional = [
+            source_filter for source_filter in source_filters if source_filter.address_count is not None
+        ]
+        required = [source_filter for source_filter in source_filters if source_filter.address_count is None]
         optional.sort(
-            key=lambda demand: self.statistics.decoy_ratios.get(demand.key, 0.0) / (demand.address_count or 1)
+            key=lambda source_filter: (
+                self.statistics.false_positive_ratios.get(source_filter.key, 0.0)
+                / (source_filter.address_count or 1)
+            )
         )
         scan_counts = range(1 if limits.requires_address else len(optional) + 1)
         for scan_count in scan_counts[-1:] if limits.audit.workaround.drops_addresses else scan_counts:
             yield build_plan(required + optional[:scan_count], optional[scan_count:], limits)
 
-    def _add_siblings(self, plan: Plan, limits: EndpointLimits) -> Iterator[Plan]:
+    def _add_partitions(self, plan: Plan, limits: EndpointLimits) -> Iterator[Plan]:
         """Yield `plan` with one of its groups divided into more filters, as far as memory allows."""
-        prefetch_count = self._reservation.get_available_logs() // limits.max_results - plan.filter_count
+        response_bytes = limits.max_results * TYPICAL_LOG_BYTES
+        free_count = self._reservation.get_available_bytes() // response_bytes - plan.filter_count
         for index, group in enumerate(plan.groups):
-            for divided in divide_group(
-                group, self.statistics.topic_shares, group.list_count + prefetch_count
-            ):
+            for divided in divide_group(group, self.statistics.topic_shares, group.list_count + free_count):
                 yield Plan((*plan.groups[:index], divided, *plan.groups[index + 1 :]), True)

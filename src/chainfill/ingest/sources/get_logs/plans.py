@@ -1,7 +1,7 @@
-"""The ways to fetch a task's demands with `eth_getLogs` filters.
+"""The ways to fetch a task's source filters with `eth_getLogs` filters.
 
-A source is either *listed*, by its addresses in as many filters as the caps demand, or *scanned*, by its
-topics alone, which also returns the logs of unrelated contracts (decoys). See journal/fetch-plans.md.
+A source is either *listed*, by its addresses in as many filters as the caps require, or *scanned*, by its
+topics alone, which also returns logs of unrelated contracts (false positives). See journal/fetch-plans.md.
 """
 
 import heapq
@@ -14,10 +14,10 @@ from chainfill.ingest.source_filters import SourceFilter
 from chainfill.rpc.endpoints.permits import EndpointLimits
 from chainfill.rpc.log_filter import collect_topics, partition_topics
 
-MAX_SIBLING_COUNT = 8
+MAX_PARTITION_COUNT = 8
 """A group is divided into at most this many filters for the sake of its forecast."""
-MIN_SIBLING_SHARE = 0.03
-MIN_SIBLING_ADDRESS_COUNT = 40
+MIN_PARTITION_SHARE = 0.03
+MIN_PARTITION_ADDRESS_COUNT = 40
 
 
 class TopicSet(NamedTuple):
@@ -27,9 +27,9 @@ class TopicSet(NamedTuple):
 
 
 class Group(NamedTuple):
-    """Demands that share their filters: one for each address list and topic set."""
+    """Source filters that share their filters: one for each address list and topic set."""
 
-    demands: tuple[SourceFilter, ...]
+    source_filters: tuple[SourceFilter, ...]
     list_count: int
     is_scan: bool
     topic_sets: tuple[TopicSet, ...] = ()
@@ -41,11 +41,13 @@ class Group(NamedTuple):
 
     @property
     def topics(self) -> tuple[bytes, ...] | None:
-        return collect_topics(event for demand in self.demands for event in demand.events)
+        return collect_topics(
+            event for source_filter in self.source_filters for event in source_filter.events
+        )
 
     @property
     def address_count(self) -> int:
-        return sum(demand.address_count or 0 for demand in self.demands)
+        return sum(source_filter.address_count or 0 for source_filter in self.source_filters)
 
 
 class Plan(NamedTuple):
@@ -60,18 +62,18 @@ class Plan(NamedTuple):
 
 def divide_group(group: Group, topic_shares: dict[bytes, float], max_filter_count: int) -> Iterator[Group]:
     """Yield `group` with more filters. Topics come first: a contract's burst shows in only one list."""
-    max_filter_count = min(max_filter_count, MAX_SIBLING_COUNT)
+    max_filter_count = min(max_filter_count, MAX_PARTITION_COUNT)
     divided = group
     max_set_count = 1 if group.topic_sets else max_filter_count // group.list_count
     for set_count in range(2, max_set_count + 1):
         topic_sets = _divide_topics(group.topics or (), topic_shares, set_count)
-        if topic_sets[0].share < MIN_SIBLING_SHARE:
+        if topic_sets[0].share < MIN_PARTITION_SHARE:
             break
         yield (divided := group._replace(topic_sets=topic_sets))
     if not group.is_scan:
         max_list_count = min(
             max_filter_count // max(1, len(divided.topic_sets)),
-            group.address_count // MIN_SIBLING_ADDRESS_COUNT,
+            group.address_count // MIN_PARTITION_ADDRESS_COUNT,
         )
         for list_count in range(group.list_count + 1, max_list_count + 1):
             yield divided._replace(list_count=list_count)
@@ -82,21 +84,26 @@ def build_plan(
 ) -> Plan:
     # A scan would return the logs of the stored part, so it must save more than one address list.
     short_lists = [
-        demand
-        for demand in scanned
-        if demand.has_stored_part and (demand.address_count or math.inf) <= limits.max_addresses
+        source_filter
+        for source_filter in scanned
+        if source_filter.has_stored_part and (source_filter.address_count or math.inf) <= limits.max_addresses
     ]
-    scanned, listed = [demand for demand in scanned if demand not in short_lists], [*listed, *short_lists]
+    scanned, listed = (
+        [source_filter for source_filter in scanned if source_filter not in short_lists],
+        [*listed, *short_lists],
+    )
     groups = [Group(tuple(scanned), 1, True)] if scanned else []
     listed_groups: dict[object, list[SourceFilter]] = {}
-    for demand in listed:
+    for source_filter in listed:
         # A filter returns each of its topics for each of its addresses, and an anonymous event lifts the
         # topic condition. Under a range cap, fetching a stored part again costs less than another filter.
-        needs_own_topics = demand.topics is None or (demand.has_stored_part and not limits.max_range)
-        listed_groups.setdefault(demand.topics if needs_own_topics else (), []).append(demand)
-    for demands in map(_list_contracts_once, listed_groups.values()):
-        address_count = sum(demand.address_count or 0 for demand in demands)
-        groups.append(Group(demands, math.ceil(address_count / limits.max_addresses), False))
+        needs_own_topics = source_filter.topics is None or (
+            source_filter.has_stored_part and not limits.max_range
+        )
+        listed_groups.setdefault(source_filter.topics if needs_own_topics else (), []).append(source_filter)
+    for source_filters in map(_list_contracts_once, listed_groups.values()):
+        address_count = sum(source_filter.address_count or 0 for source_filter in source_filters)
+        groups.append(Group(source_filters, math.ceil(address_count / limits.max_addresses), False))
     return Plan(tuple(_apply_topic_limit(group, limits) for group in groups))
 
 
@@ -107,15 +114,18 @@ def _apply_topic_limit(group: Group, limits: EndpointLimits) -> Group:
     return group._replace(topic_sets=tuple(TopicSet(topics, 1 / len(topic_sets)) for topics in topic_sets))
 
 
-def _list_contracts_once(demands: Sequence[SourceFilter]) -> tuple[SourceFilter, ...]:
-    """Clear `address_count` where a larger or earlier demand has the same contracts for other events."""
-    ordered = sorted(demands, key=lambda demand: -len(demand.contracts))
+def _list_contracts_once(source_filters: Sequence[SourceFilter]) -> tuple[SourceFilter, ...]:
+    """Clear `address_count` where a larger or earlier entry has the same contracts for other events."""
+    ordered = sorted(source_filters, key=lambda source_filter: -len(source_filter.contracts))
     repeated = {
-        demand
-        for index, demand in enumerate(ordered)
-        if any(demand.contracts <= other.contracts for other in ordered[:index])
+        source_filter
+        for index, source_filter in enumerate(ordered)
+        if any(source_filter.contracts <= other.contracts for other in ordered[:index])
     }
-    return tuple(replace(demand, address_count=0) if demand in repeated else demand for demand in demands)
+    return tuple(
+        replace(source_filter, address_count=0) if source_filter in repeated else source_filter
+        for source_filter in source_filters
+    )
 
 
 def _divide_topics(

@@ -3,16 +3,16 @@
 import logging
 from collections.abc import AsyncGenerator
 from contextlib import aclosing
-from dataclasses import dataclass
 
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from chainfill.ingest.log_source import FetchedRange
 from chainfill.ingest.sources.get_logs.filter_cursor import TaskBounds
 from chainfill.ingest.sources.get_logs.filter_stream import FilterRefusedError, FilterStream
 from chainfill.ingest.sources.get_logs.merge_buffer import SpillError
-from chainfill.ingest.sources.get_logs.merge_memory import MergeBudget, MergeReservation
+from chainfill.ingest.sources.get_logs.merge_memory import TYPICAL_LOG_BYTES, MergeBudget, MergeReservation
 from chainfill.ingest.sources.get_logs.numbering import Numbering, NumberingChangedError
 from chainfill.ingest.sources.get_logs.plan_runner import MemoryContentionError, PlanRunner
 from chainfill.ingest.sources.get_logs.planner import FetchHint, Planner
@@ -28,7 +28,7 @@ from chainfill.rpc.log_filter import LogFilter
 from chainfill.rpc.request_context import wait_before_retry
 from chainfill.rpc.stall_tracker import StallTracker
 
-__all__ = ["FetchHint", "FetchedRange", "RangeFetcher"]
+__all__ = ["FetchHint", "RangeFetcher"]
 
 logger = logging.getLogger(__name__)
 
@@ -43,16 +43,8 @@ STALL_TIMEOUT = 15.0
 """A task that holds up others for this long, by stalling or by preceding a lower one, frees its memory."""
 
 
-@dataclass(frozen=True, slots=True)
-class FetchedRange:
-    logs: LogBatch
-    first_block: int
-    last_block: int
-    last_block_hash: bytes | None
-
-
 class RangeFetcher:
-    """Iterate it once, under `contextlib.aclosing`. It retries until cancelled.
+    """The `LogSource` for `eth_getLogs`, which reads receipts where that method fails.
 
     Rows carry their matches within `source_mask`. The children of the sources in `pending_discovery_mask`
     are not known yet, so all rows with their events match; where that costs more than a discovery pass, the
@@ -77,9 +69,7 @@ class RangeFetcher:
     ) -> None:
         self.last_block = last_block
         self.discovery_gain = 0.0
-        """Under a range cap, the calls per block that are saved when the children are known in advance."""
         self.needs_split = False
-        """Under a range cap, whether the children of the upper half make the lower half more expensive."""
         self._excess_scan_calls = 0.0
         self._counted_block = first_block - 1
         """The last block that `_excess_scan_calls` includes."""
@@ -123,21 +113,16 @@ class RangeFetcher:
 
     @property
     def has_measured(self) -> bool:
-        """Whether `hint` describes this task's blocks, and tells their matches from their decoys."""
-        return self._range_count > 0 and not self._planner.meter.lacks_decoy_ratios
+        return self._range_count > 0 and not self._planner.meter.lacks_false_positive_ratios
 
     def record_matches(self, logs: LogBatch, masks: NDArray[np.uint64]) -> None:
-        """`masks` has the matches of the `logs` of an ungated range, now that their children are known."""
         had_measured = self.has_measured
-        self._planner.meter.record_ungated_decoys(logs, masks)
+        self._planner.meter.record_ungated_false_positives(logs, masks)
         if not had_measured:
             self._update_gains()
 
     def split(self, is_forced: bool = False) -> tuple[int, int] | None:
-        """Give up the upper half of the unfetched blocks, if `is_forced` or that is worth the extra calls.
-
-        A task that is too short for that lets more of its filters ask at the same time.
-        """
+        """A task that is too short to split lets more of its filters send queries at the same time."""
         self.needs_split = False
         fetched_block = self._runner.get_complete_block() + 1 if self._runner else self._next_block
         middle = (fetched_block + self.last_block) // 2
@@ -208,7 +193,7 @@ class RangeFetcher:
             await runner.aclose()
 
     def _limit_excess_scan(self, complete_block: int) -> None:
-        """End at `complete_block` if decoys have long cost more calls than a discovery pass would have."""
+        """End at `complete_block` if false positives have long cost more calls than a discovery pass."""
         if not (
             self._pending_discovery_mask and self.has_measured and (max_range := self._get_limits().max_range)
         ):
@@ -239,7 +224,7 @@ class RangeFetcher:
                 start_block,
                 lambda: self.last_block,
                 self._head_block,
-                lambda: self._reservation.get_fair_logs() // self._plan.filter_count,
+                lambda: self._reservation.get_fair_bytes() // self._plan.filter_count,
             ),
             is_scan_avoidable=self._pending_discovery_mask != 0 or group.address_count > 0,
         )
@@ -277,7 +262,8 @@ class RangeFetcher:
 
     def _review_plan(self) -> None:
         plan, other_plan = self._plan, self._choose_plan()
-        fair_filter_count = self._reservation.get_fair_logs() // self._get_limits().max_results
+        response_bytes = self._get_limits().max_results * TYPICAL_LOG_BYTES
+        fair_filter_count = self._reservation.get_fair_bytes() // response_bytes
         is_over_share = plan.has_optional_filters and plan.filter_count >= 2 * fair_filter_count
         # The filters of the current plan have already fetched about one response each.
         remaining_calls = self._estimate_calls(plan) - plan.filter_count + 1

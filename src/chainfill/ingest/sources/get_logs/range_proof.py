@@ -6,7 +6,7 @@ A faulty provider returns a contiguous part of the true result: a prefix, a suff
   together they have more logs of a block than are known there, which holds in any numbering.
 - About the rest of its range a response only *claims* that there are no logs. A claim that may come from
   a hidden cap, or whose batch failed a check, counts for nothing. The others are *confirmations*.
-- A gap needs the endpoint's `required_answers` confirmations, and checks between them (`gap_checks`).
+- A gap needs the endpoint's `required_confirmations` confirmations, and checks between them (`gap_checks`).
   A log after the gap in a confirmation replaces the upper checks, and a log before it the lower checks.
   Any response that repeats a known log is a check too.
 - A log inside a claim refutes it, and counts against the endpoint.
@@ -30,7 +30,7 @@ from chainfill.ingest.sources.get_logs.gap_checks import (
 )
 from chainfill.ingest.sources.get_logs.log_buffer import LogBuffer
 from chainfill.ingest.sources.get_logs.range_response import RangeQuery, RangeResponse
-from chainfill.rpc.endpoints.omission_stats import MIN_ANSWERS
+from chainfill.rpc.endpoints.omission_stats import MIN_CONFIRMATIONS
 from chainfill.rpc.endpoints.permits import EndpointLimits
 from chainfill.rpc.validation import MIN_HIDDEN_CAP
 
@@ -377,13 +377,15 @@ class RangeProof:
             and self._has_history(claims)
             and not any(self._count_missing_checks(check, claims) for check in Check)
         )
-        self.has_weak_gap |= is_sufficient and len(claims) <= MIN_ANSWERS + 1
+        self.has_weak_gap |= is_sufficient and len(claims) <= MIN_CONFIRMATIONS + 1
         return min(claim.end for claim in claims) if is_sufficient else None
 
     def _get_weight(self, claim: EmptyInterval) -> float:
         limits = self._limits[claim.response.endpoint_index]
         # With a log after the gap, the response is neither a random `[]` nor from a backend that lags.
-        return 1 / (limits.required_answers if claim.is_tail or limits.has_omitted_logs else MIN_ANSWERS)
+        return 1 / (
+            limits.required_confirmations if claim.is_tail or limits.has_omitted_logs else MIN_CONFIRMATIONS
+        )
 
 
 def _build_span(response: RangeResponse, rows: range) -> _Span:

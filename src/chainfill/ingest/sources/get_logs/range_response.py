@@ -7,7 +7,7 @@ from numpy.typing import NDArray
 
 from chainfill.rpc.endpoints.permits import EndpointLimits
 from chainfill.rpc.validation import (
-    MAX_STRAY_LOG_COUNT,
+    MAX_UNREQUESTED_LOG_COUNT,
     MIN_HIDDEN_CAP,
     SURPRISING_GAP_LOG_COUNT,
     has_outlying_tail,
@@ -45,11 +45,11 @@ class RangeResponse(NamedTuple):
         # An endpoint's first added logs may all match the filter, and be all that it sends for a range.
         has_only_ends = 0 < start == stop < len(blocks) and query.block_count > 2
         has_added_logs = self.has_unrequested_logs or has_only_ends
-        if len(blocks) - stop > MAX_STRAY_LOG_COUNT or (self.is_sequential and not has_added_logs):
+        if len(blocks) - stop > MAX_UNREQUESTED_LOG_COUNT or (self.is_sequential and not has_added_logs):
             stop = len(blocks)
         if not (
             query.is_padded
-            or (has_added_logs and start <= MAX_STRAY_LOG_COUNT)
+            or (has_added_logs and start <= MAX_UNREQUESTED_LOG_COUNT)
             or self._may_lack_logs_after(start, limits)
         ):
             start = 0
@@ -69,10 +69,10 @@ class RangeResponse(NamedTuple):
         log_count = len(self.blocks)
         if (
             limits.truncation_count is not None
-            and log_count >= limits.truncation_count - MAX_STRAY_LOG_COUNT > 0
+            and log_count >= limits.truncation_count - MAX_UNREQUESTED_LOG_COUNT > 0
         ):
             return True
-        margin = max(0.02, MAX_STRAY_LOG_COUNT / max(limits.max_log_count, 1))
+        margin = max(0.02, MAX_UNREQUESTED_LOG_COUNT / max(limits.max_log_count, 1))
         return (
             is_possibly_truncated(log_count, limits, margin)
             or is_suspicious_count(self.raw_log_count, limits)

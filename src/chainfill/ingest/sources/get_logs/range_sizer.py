@@ -7,13 +7,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from chainfill.ingest.sources.get_logs.density_forecast import DensityForecast, ForecastErrors
+from chainfill.ingest.sources.get_logs.merge_memory import TYPICAL_LOG_BYTES
 from chainfill.ingest.sources.get_logs.range_response import RangeQuery
 from chainfill.rpc.endpoints.limits import MAX_RESULTS
 from chainfill.rpc.endpoints.permits import EndpointLimits, Outcome
 from chainfill.rpc.failures import Failure
 
 INITIAL_BLOCK_COUNT = 1_000
-TYPICAL_LOG_BYTES = 350.0
 MAX_GROWTH = 64
 MARGIN_LOG_COUNT = 10
 FAILURES_BEFORE_SHRINKING = 6
@@ -29,7 +29,7 @@ class RangeSizer:
     ) -> None:
         """`get_max_bytes` returns the memory that the logs of one response may take."""
         self.forecast = forecast
-        self.bytes_per_log = TYPICAL_LOG_BYTES
+        self.bytes_per_log: float = TYPICAL_LOG_BYTES
         self.failure_count = 0
         """Since the last response, without those for the rate."""
         self._errors = errors
