@@ -216,6 +216,28 @@ async def test_skipped_numbers_at_the_ends_of_ranges_and_of_the_task(answer):
     assert status.omission_count == 0
 
 
+@pytest.mark.parametrize("own_spacing", [3, 400])
+async def test_range_that_starts_or_ends_at_a_skipped_number_is_refused(own_spacing):
+    def check_number(number):
+        if number % 7 == 3:
+            refuse(f"requested epoch was a null round ({number})")
+
+    def edit_header(header):
+        check_number(number := int(header["number"], 16))
+        return header | {"parentHash": format_hash(number - 2)} if number % 7 == 4 else header
+
+    def list_logs(first_block, last_block, log_filter=None):
+        check_number(first_block)
+        check_number(last_block)
+        return node._list_true_logs(first_block, last_block, log_filter)
+
+    node = FaultyNode(own_spacing, head_block=3_000)
+    node.blocks = [block for block in node.blocks if block % 7 != 3]
+    node.edit_header, node._list_logs, node.max_range = edit_header, list_logs, 120
+    async with open_nodes(node) as (client, permits):
+        assert list_batch_keys(await run_backfill(client, permits, 3_000)) == node.list_keys(0, 3_000)
+
+
 @pytest.mark.parametrize("share", [0.01, 1])
 @pytest.mark.parametrize(
     "oddity", ["reverted", "no transaction", "zero", "all ones", "of the previous block"]

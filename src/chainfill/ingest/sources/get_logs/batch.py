@@ -34,7 +34,9 @@ class Batch(NamedTuple):
     checks: list[tuple[Check, CheckTarget]]
     is_forward: bool = False
 
-    def build_calls(self, log_filter: LogFilter, limits: EndpointLimits, lowest_block: int) -> list[Call]:
+    def build_calls(
+        self, log_filter: LogFilter, limits: EndpointLimits, lowest_block: int, skipped_blocks: set[int]
+    ) -> list[Call]:
         calls = [log_filter.build_range_call(*query[:2]) for query in self.queries]
         for _, target in self.checks:
             if isinstance(target, int):
@@ -43,6 +45,7 @@ class Batch(NamedTuple):
                 # An endpoint may add logs of a range's first block to a cut response, or exclude its last.
                 block, workaround = target.block_number, limits.audit.workaround
                 padding = (limits.max_range or MIN_PADDED_BLOCKS) >= MIN_PADDED_BLOCKS
+                padding &= skipped_blocks.isdisjoint((block - 1, block + 1))
                 start = block - (padding and block > max(lowest_block, limits.history_start))
                 blocks = workaround.clip_range(
                     range(start, block + 1 + (padding and block < limits.lowest_head)), block

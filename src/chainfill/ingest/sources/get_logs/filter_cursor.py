@@ -228,6 +228,11 @@ class FilterCursor:
             self.close_window()
             self._unanchored_count = 0
 
+    def exclude_blocks(self, block_numbers: set[int]) -> None:
+        """Leave these blocks out of all ranges, and read them whole."""
+        self._oversized_blocks |= block_numbers
+        self._sizer.failure_count = 0
+
     def close_window(self) -> None:
         self._window_count = self._window_count and MAX_WINDOW_QUERIES
 

@@ -9,7 +9,7 @@ from itertools import takewhile
 from chainfill.ingest.audit.history import audit_history
 from chainfill.ingest.audit.ranges import ServedQuery, ServedRange, audit_contradiction, audit_range
 from chainfill.ingest.audit.sampling import GapTracker, Query
-from chainfill.ingest.sources.get_logs.batch import Batch, CheckResult
+from chainfill.ingest.sources.get_logs.batch import Batch, CheckResult, CheckTarget
 from chainfill.ingest.sources.get_logs.filter_cursor import FilterCursor, TaskBounds
 from chainfill.ingest.sources.get_logs.log_buffer import Insertion
 from chainfill.ingest.sources.get_logs.numbering import Numbering
@@ -80,6 +80,8 @@ class FilterStream:
         """Of the last response."""
         self._failed_endpoints = 0
         self._has_mixed_numbering = self._has_audited_span = self._has_read_failed = False
+        self._skipped_blocks: set[int] = set()
+        """A node may refuse a range that starts or ends at one of these numbers."""
         self._gaps = GapTracker(first_block)
         self._hedge_time = math.inf
         self._hedge_count = self._omission_count = self._contradiction_count = self._idle_count = 0
@@ -159,9 +161,9 @@ class FilterStream:
     def _record_overdue_request(self) -> None:
         self._hedge_count += 1
         if self._in_flight is not None:
-            exchange, batch = self._in_flight
+            context, batch = self._in_flight
             self._cursor.record_overdue_batch(batch, self._hedge_count)
-            self._record_failure(exchange, batch, "no response")
+            self._record_failure(context, batch, "no response")
 
     async def _update_sentinels(self) -> None:
         if self._sentinels.needs_sample():
@@ -189,8 +191,8 @@ class FilterStream:
         )
         request.is_topic_scan = self._query_filter.addresses is None
         audit = partial(audit_history, log_filter=self.log_filter)
-        with await self._client.open_exchange(request, audit) as exchange:
-            limits, batch, should_wait = exchange.limits, None, False
+        with await self._client.open_exchange(request, audit) as context:
+            limits, batch, should_wait = context.limits, None, False
             self._has_read_failed = False
             self._has_mixed_numbering |= limits.has_mixed_numbering
             if self._conditions[1] != self._combine_workarounds():
@@ -199,22 +201,22 @@ class FilterStream:
                 self._cursor.record_blocks(first_block - 1, LogBatch.empty())
                 return
             if not self._needs_receipts(limits):
-                batch = self._cursor.plan_batch(limits, exchange.permit.call_count)
+                batch = self._cursor.plan_batch(limits, context.permit.call_count)
             if batch is not None and len(batch.queries) > 1:
                 # The limit on addresses may stand for one on the size of a request.
                 max_count = max(1, limits.max_addresses // (self._query_filter.address_count + 64))
                 batch = batch._replace(queries=batch.queries[:max_count])
             if batch is not None:
-                is_avoided = request.avoided_endpoints >> exchange.permit.endpoint_index & 1
+                is_avoided = request.avoided_endpoints >> context.permit.endpoint_index & 1
                 is_fallback = bool(is_avoided) and self._cursor.proof.needs_other_endpoint
-                should_wait = not await self._send_batch(exchange, batch, is_fallback)
-        if self._in_flight is not None and self._in_flight[0] is exchange:
+                should_wait = not await self._send_batch(context, batch, is_fallback)
+        if self._in_flight is not None and self._in_flight[0] is context:
             self._in_flight, self._hedge_time = None, math.inf
         if batch is None:
-            await self._read_blocks(exchange)
+            await self._read_blocks(context)
         elif should_wait:
             counts = self._omission_count - MAX_PROMPT_RETRIES, self._idle_count - MAX_PROMPT_BATCHES
-            await wait_before_retry(max(self.sizer.failure_count, *counts), exchange.report.retry_after)
+            await wait_before_retry(max(self.sizer.failure_count, *counts), context.report.retry_after)
 
     def _choose_avoided_endpoints(self) -> int:
         proof = self._cursor.proof
@@ -246,24 +248,31 @@ class FilterStream:
             self._restart()
         return is_scan_refused or limits.audit.workaround.reads_blocks
 
-    async def _send_batch(self, exchange: RequestContext, batch: Batch, is_fallback: bool) -> bool:
+    async def _send_batch(self, context: RequestContext, batch: Batch, is_fallback: bool) -> bool:
         """Return whether the next batch may follow at once."""
-        cursor, query_filter, report = self._cursor, self._query_filter, exchange.report
+        cursor, query_filter, report = self._cursor, self._query_filter, context.report
         for query in batch.queries[:1]:
             report.query = QueryShape(*query[:2], query_filter.address_count, query_filter.checksum)
-        self._in_flight = exchange, batch
-        hedge_delay = exchange.limits.hedge_delay * min(2**self._hedge_count, MAX_HEDGE_GROWTH)
+        self._in_flight = context, batch
+        hedge_delay = context.limits.hedge_delay * min(2**self._hedge_count, MAX_HEDGE_GROWTH)
         self._hedge_time = asyncio.get_running_loop().time() + hedge_delay
         self._wakeup.set()
-        calls = batch.build_calls(query_filter, exchange.limits, self._bounds.lowest_block)
-        results = await exchange.send(calls, REQUEST_TIMEOUT)
-        batch, checks = await self._drop_void_checks(exchange, batch, batch.evaluate_checks(results))
+        calls = batch.build_calls(
+            query_filter, context.limits, self._bounds.lowest_block, self._skipped_blocks
+        )
+        results = await context.send(calls, REQUEST_TIMEOUT)
+        batch, checks = await self._drop_void_checks(context, batch, batch.evaluate_checks(results))
         if cursor is not self._cursor:
             return True
 
-        self._record_checks(exchange, batch, checks)
+        self._record_checks(context, batch, checks)
         if batch.queries and results[0].failure is not None:
-            return self._handle_failure(exchange, batch, results[0].failure)
+            if results[0].failure.outcome is Outcome.UNKNOWN_BLOCK and self.sizer.failure_count % 4 == 1:
+                await self._find_skipped_blocks(context, list(batch.queries[0][:2]))
+                if skipped := self._skipped_blocks.intersection(batch.queries[0][:2]):
+                    cursor.exclude_blocks(skipped)
+                    return True
+            return cursor is not self._cursor or self._handle_failure(context, batch, results[0].failure)
         self._hedge_count = 0  # Otherwise the hedges of a gap's many confirmations would shrink its range.
         for query, result in zip(batch.queries, results, strict=False):
             if result.failure is not None and result.failure.outcome is Outcome.TOO_MANY_RESULTS:
@@ -275,11 +284,11 @@ class FilterStream:
                 batch.queries, takewhile(lambda result: result.failure is None, results), strict=False
             ):
                 if self._cursor is cursor:
-                    await self._record_response(exchange, batch, query, result, is_fallback)
+                    await self._record_response(context, batch, query, result, is_fallback)
         except InvalidResponseError as error:
             self._restart()  # Either response may be the wrong one.
-            exchange.record_failure(failure := Failure(Outcome.UNAVAILABLE, str(error)))
-            return self._handle_failure(exchange, batch, failure)
+            context.record_failure(failure := Failure(Outcome.UNAVAILABLE, str(error)))
+            return self._handle_failure(context, batch, failure)
         self._idle_count += not batch.is_forward
         report.needs_probe = (
             self._omission_count > MAX_PROMPT_RETRIES or self._idle_count > MAX_PROMPT_BATCHES
@@ -287,64 +296,82 @@ class FilterStream:
         return not report.needs_probe
 
     async def _drop_void_checks(
-        self, exchange: RequestContext, batch: Batch, checks: list[CheckResult]
+        self, context: RequestContext, batch: Batch, checks: list[CheckResult]
     ) -> tuple[Batch, list[CheckResult]]:
         """No endpoint has a skipped block number, or a log that a reorg below finality has removed."""
         doubted = {target for _, target in batch.checks} - {
             check.target for check in checks if check.has_passed
         }
-        for target in () if exchange.report.refused_count else doubted:
-            header = None
-            if isinstance(target, int) or target == exchange.limits.highest_reference_log:
-                number = target if isinstance(target, int) else target.block_number
-                with contextlib.suppress(RpcError):
-                    [header] = await self._select_endpoint(exchange.permit.endpoint_index).get_headers(
-                        [number]
-                    )
-            if header is not None and (
-                header.is_skipped if isinstance(target, int) else header.hash != target.block_hash
-            ):
-                self._cursor.skipped_block = (
-                    header.number if header.is_skipped else self._cursor.skipped_block
-                )
-                self._client.report(exchange.permit.endpoint_index, needs_probe=not header.is_skipped)
+        for target in () if context.report.refused_count else doubted:
+            has_log_array = any(check.has_log_array for check in checks if check.target == target)
+            if await self._is_target_void(context, target, has_log_array):
                 kept = [entry for entry in batch.checks if entry[1] != target]
-                if exchange.report.failed_count == len(batch.checks) - len(kept):
-                    exchange.report.outcome = Outcome.SUCCESS
+                if context.report.failed_count == len(batch.checks) - len(kept):
+                    context.report.outcome = Outcome.SUCCESS
                 batch, checks = (
                     batch._replace(checks=kept),
                     [check for check in checks if check.target != target],
                 )
         return batch, checks
 
-    def _record_checks(self, exchange: RequestContext, batch: Batch, checks: list[CheckResult]) -> None:
-        self._cursor.record_checks(batch, checks, is_rate_limited=exchange.report.refused_count > 0)
+    async def _is_target_void(
+        self, context: RequestContext, target: CheckTarget, has_log_array: bool
+    ) -> bool:
+        client = self._select_endpoint(context.permit.endpoint_index)
+        with contextlib.suppress(RpcError):
+            if isinstance(target, int):
+                [header] = await client.get_headers([target])
+                if is_skipped := header is not None and header.is_skipped:
+                    self._cursor.skipped_block = target
+                return is_skipped
+            if target == context.limits.highest_reference_log:
+                [header] = await client.get_headers([target.block_number])
+                if header is not None and header.hash != target.block_hash:
+                    client.report(needs_probe=True)
+                    return True
+            if not has_log_array and context.report.outcome is Outcome.UNKNOWN_BLOCK:
+                numbers = [max(0, target.block_number - 1), target.block_number + 1]
+                return bool(await self._find_skipped_blocks(context, numbers))
+        return False
+
+    async def _find_skipped_blocks(self, context: RequestContext, numbers: list[int]) -> set[int]:
+        """Return those of `numbers` that the chain skips, if that was not known yet."""
+        skipped: set[int] = set()
+        with contextlib.suppress(RpcError):
+            headers = await self._select_endpoint(context.permit.endpoint_index).get_headers(numbers)
+            skipped = {header.number for header in headers if header and header.is_skipped}
+        skipped -= self._skipped_blocks
+        self._skipped_blocks |= skipped
+        return skipped
+
+    def _record_checks(self, context: RequestContext, batch: Batch, checks: list[CheckResult]) -> None:
+        self._cursor.record_checks(batch, checks, is_rate_limited=context.report.refused_count > 0)
         failed = next((check for check in checks if not check.has_passed), None)
         is_omission = failed is not None
         if failed is not None and not failed.has_log_array:
-            exchange.report.missing_block = failed.block_number
-            self._record_failure(exchange, batch, f"it does not have block {failed.block_number}")
+            context.report.missing_block = failed.block_number
+            self._record_failure(context, batch, f"it does not have block {failed.block_number}")
             is_omission = failed.block_number <= self._bounds.get_last_block()  # Most backends lag a little.
         elif is_omission:
-            self._record_failure(exchange, batch, "its responses omit logs")
+            self._record_failure(context, batch, "its responses omit logs")
         elif len(checks) < len(batch.checks):
-            self._record_failure(exchange, batch, exchange.report.error)
+            self._record_failure(context, batch, context.report.error)
         if checks:
             self._omission_count = self._omission_count + 1 if failed else 0
             passed_count = sum(check.has_passed and check.has_log_array for check in checks)
             self._client.report(
-                exchange.permit.endpoint_index,
+                context.permit.endpoint_index,
                 reference_log_count=passed_count,
                 omission_count=int(is_omission),
             )
 
     async def _record_response(
-        self, exchange: RequestContext, batch: Batch, query: RangeQuery, result: CallResult, is_fallback: bool
+        self, context: RequestContext, batch: Batch, query: RangeQuery, result: CallResult, is_fallback: bool
     ) -> None:
         if result.logs is None:
             raise InvalidResponseError("eth_getLogs returned no array")
-        report, limits = exchange.report, exchange.limits
-        endpoint_index = self._endpoint_index = exchange.permit.endpoint_index
+        report, limits = context.report, context.limits
+        endpoint_index = self._endpoint_index = context.permit.endpoint_index
         requested = drop_unrequested_logs(result.logs, self._query_filter, *query[:2])
         logs = sort_logs(requested)
         report.has_unrequested_logs |= len(requested) < len(result.logs)
@@ -377,7 +404,7 @@ class FilterStream:
             self._sentinels.record_response(logs, query.last_block, own_count, limits)
         sent = Query(self._query_filter, range(query.first_block, query.last_block + 1))
         self._queries.append(
-            ServedQuery(endpoint_index, sent, exchange.permit.is_sampled and query is batch.queries[0])
+            ServedQuery(endpoint_index, sent, context.permit.is_sampled and query is batch.queries[0])
         )
 
         for claim in refuted:
@@ -395,7 +422,7 @@ class FilterStream:
                 self._failed_endpoints = 0
                 self._stall.reset()
         elif not insertion.new_count:
-            self._record_failure(exchange, batch, "its responses omit logs")
+            self._record_failure(context, batch, "its responses omit logs")
             self._omission_count += 1
             self._contradiction_count += 1
         for claim in refuted[-1:]:
@@ -420,7 +447,7 @@ class FilterStream:
         if insertion.new_count:
             self._numbering.record_logs(endpoint_index, self._has_mixed_numbering)
 
-    def _handle_failure(self, exchange: RequestContext, batch: Batch, failure: Failure) -> bool:
+    def _handle_failure(self, context: RequestContext, batch: Batch, failure: Failure) -> bool:
         if self._conditions[0] is not self.log_filter and (
             failure.outcome in _FILTER_REFUSALS or self.sizer.failure_count > 1
         ):
@@ -429,24 +456,24 @@ class FilterStream:
             return True
         is_too_large = self._cursor.record_failure(batch, failure)
         if failure.outcome is Outcome.UNKNOWN_BLOCK:
-            exchange.report.missing_block = batch.queries[0].last_block
+            context.report.missing_block = batch.queries[0].last_block
         if not is_too_large or failure.outcome is Outcome.UNKNOWN_ERROR:
-            self._record_failure(exchange, batch, failure.message)
+            self._record_failure(context, batch, failure.message)
         return is_too_large
 
-    def _record_failure(self, exchange: RequestContext, batch: Batch | None, cause: str) -> None:
-        self._failed_endpoints = 1 << exchange.permit.endpoint_index
+    def _record_failure(self, context: RequestContext, batch: Batch | None, cause: str) -> None:
+        self._failed_endpoints = 1 << context.permit.endpoint_index
         first_block, last_block = (
             batch.queries[0][:2] if batch and batch.queries else [self._cursor.proof.next_block] * 2
         )
-        self._stall.record_failure(exchange.endpoint, first_block, last_block, cause)
+        self._stall.record_failure(context.endpoint, first_block, last_block, cause)
 
-    async def _read_blocks(self, exchange: RequestContext) -> None:
+    async def _read_blocks(self, context: RequestContext) -> None:
         """Read the block at the frontier by its hash and from its receipts, or more if no range works."""
-        cursor, client = self._cursor, self._select_endpoint(exchange.permit.endpoint_index)
-        block_count = CONCURRENT_BLOCK_COUNT if self._needs_receipts(exchange.limits) else 1
+        cursor, client = self._cursor, self._select_endpoint(context.permit.endpoint_index)
+        block_count = CONCURRENT_BLOCK_COUNT if self._needs_receipts(context.limits) else 1
         numbers = range(cursor.proof.next_block, self._bounds.get_last_block() + 1)[:block_count]
-        suspect_count = 0 if exchange.limits.audit.workaround.reads_blocks else MIN_HIDDEN_CAP
+        suspect_count = 0 if context.limits.audit.workaround.reads_blocks else MIN_HIDDEN_CAP
         try:
             headers = list(filter(None, await client.get_headers(numbers)))
             if len(headers) < len(numbers):
@@ -476,11 +503,11 @@ class FilterStream:
             if isinstance(error, InvalidResponseError | OversizedBlockError):
                 self._sentinels.drop_events()
                 self._restart()
-            self._record_failure(exchange, None, str(error).removeprefix(f"{exchange.endpoint.label}: "))
+            self._record_failure(context, None, str(error).removeprefix(f"{context.endpoint.label}: "))
             self._has_read_failed = True
             await wait_before_retry(self._stall.failure_count)
         else:
-            self._record_insertion(insertion._replace(is_renumbered=False), exchange.permit.endpoint_index)
+            self._record_insertion(insertion._replace(is_renumbered=False), context.permit.endpoint_index)
 
     def _select_own_logs(self, logs: LogBatch) -> LogBatch:
         return logs if self._query_filter is self.log_filter else logs.take(self.log_filter.match(logs))
