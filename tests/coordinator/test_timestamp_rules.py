@@ -79,10 +79,10 @@ def test_search_locates_a_time_in_few_steps(pause_seconds):
     timestamps[900_000:] += pause_seconds
     for unix_time in [1, 2 * START_TIME, *random.choice(timestamps, 30).tolist()]:
         known, step_count = BlockTimestamps(), 0
-        while blocks := sorted(choose_search_headers(known, unix_time, 0, len(timestamps) - 1)):
+        while blocks := sorted(choose_search_headers(known, unix_time, 0, len(timestamps) - 1, step_count)):
             known = known.merge(BlockTimestamps(np.array(blocks), timestamps[blocks]))
             step_count += 1
 
         first_block, _ = find_ordered_range(known, unix_time, None)
         assert 0 <= timestamps.searchsorted(unix_time) - first_block <= 40
-        assert step_count <= (18 if pause_seconds else 9)
+        assert step_count <= (22 if pause_seconds else 9)

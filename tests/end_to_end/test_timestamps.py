@@ -1,5 +1,7 @@
 """Logs without timestamps reach the head at once, and every response still has exact timestamps."""
 
+from datetime import UTC, datetime
+
 import pytest
 
 from chainfill.testbed.http import HttpError, request_json
@@ -28,7 +30,7 @@ def run_sql(indexer, query, **fields):
 
 
 def test_queries_get_exact_timestamps_far_ahead_of_the_frontier(testbed):
-    settings = {"chain.block_count": 70_000, "chain.event_count": 40_000, "chain.block_time": 0}
+    settings = {"chain.block_count": 70_000, "chain.event_count": 80_000, "chain.block_time": 0}
     settings |= {"chain.density_ratio": 1, "provider.requests_per_second": 100}
     simulator = testbed.start_simulator("small,irregular-timestamps,timestamps-zero", settings)
     chain, indexer = simulator.chain, testbed.start_indexer(simulator.config_path)
@@ -57,6 +59,15 @@ def test_queries_get_exact_timestamps_far_ahead_of_the_frontier(testbed):
     query = "SELECT block_number::INT, log_index::INT, epoch(block_timestamp)::INT FROM V2Pair_Sync"
     rows = run_sql(indexer, f"{query} WHERE block_number BETWEEN 55000 AND 55200", timeout=60)
     assert rows and set(map(tuple, rows)) <= set(list_times(expected))
+    first_time, last_time = (
+        select_events(block, block + 50)[0]["block_timestamp"] for block in (63_000, 63_100)
+    )
+    bounds = " AND ".join(
+        f"'{datetime.fromtimestamp(value, UTC):%F %T}'" for value in (first_time, last_time)
+    )
+    rows = run_sql(indexer, f"{query} WHERE block_timestamp BETWEEN {bounds}", timeout=60)
+    all_rows = run_sql(indexer, f"{query} WHERE block_number BETWEEN 62950 AND 63200", timeout=60)
+    assert rows == [row for row in all_rows if first_time <= row[2] <= last_time] != []
     assert int(run_sql(indexer, "SELECT count(*) FROM V2Pair_Sync")[0][0]) > 1000
     with pytest.raises(HttpError, match="incomplete_range"):
         run_sql(indexer, "SELECT max(block_timestamp) FROM V2Pair_Sync", to_block="finalized", timeout=0)

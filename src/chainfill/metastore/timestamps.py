@@ -5,6 +5,7 @@ timestamps to the log, and later moves them to a page, which is one blob for an 
 """
 
 from bisect import bisect_left, bisect_right
+from collections.abc import Sequence
 from operator import attrgetter
 
 import numpy as np
@@ -52,10 +53,18 @@ class TimestampTimeline(Struct, frozen=True):
     def get_pages(self, first_block: int, last_block: int) -> tuple[TimestampPage, ...]:
         return self.pages[self._find_pages(first_block, last_block)]
 
-    def slice_blocks(self, first_block: int, last_block: int) -> "TimestampTimeline":
-        """Keep only the timestamps that a scan of these blocks needs."""
-        timeline = self._replace_recent(self.recent.slice_blocks(first_block, last_block))
-        return replace(timeline, pages=self.get_pages(first_block, last_block))
+    def get_neighbor_pages(self, unix_time: int) -> tuple[TimestampPage, ...]:
+        """Return the pages with the last timestamp before `unix_time` and the first one from it on."""
+        index = bisect_left(self.pages, unix_time, key=attrgetter("min_timestamp"))
+        return self.pages[max(index - 1, 0) : index + 1]
+
+    def slice_blocks(
+        self, first_block: int, last_block: int, times: Sequence[int] = ()
+    ) -> "TimestampTimeline":
+        """Keep only the timestamps of these blocks, and those that locate `times`."""
+        timeline = self if times else self._replace_recent(self.recent.slice_blocks(first_block, last_block))
+        pages = set(self.get_pages(first_block, last_block)).union(*map(self.get_neighbor_pages, times))
+        return replace(timeline, pages=tuple(sorted(pages, key=attrgetter("first_block"))))
 
     def truncate(self, last_block: int) -> "TimestampTimeline":
         timeline = self.slice_blocks(0, last_block)

@@ -1,8 +1,5 @@
 """Looks blocks and times up in a timestamp timeline. Raises `ObjectStoreError`."""
 
-from bisect import bisect_left
-from operator import attrgetter
-
 import numpy as np
 
 from chainfill.metastore.manifest import TimestampPage
@@ -13,7 +10,7 @@ from chainfill.storage.blob_store import BlobStore, gather_or_cancel
 from chainfill.storage.cache.lru import LruCache
 
 CACHE_BYTES = 128 << 20
-ORDER_MARGIN_BLOCKS = 16
+ORDER_MARGIN_BLOCKS = 8
 """Rows this close to a time bound are tested with their own timestamps, which checks the order there."""
 
 
@@ -52,8 +49,7 @@ class TimestampReader:
 
     async def read_neighbors(self, timeline: TimestampTimeline, unix_time: int) -> BlockTimestamps:
         """Return the last known block before `unix_time` and the first one from it on."""
-        index = bisect_left(timeline.pages, unix_time, key=attrgetter("min_timestamp"))
-        pages = await gather_or_cancel(map(self.read_page, timeline.pages[max(index - 1, 0) : index + 1]))
+        pages = await gather_or_cancel(map(self.read_page, timeline.get_neighbor_pages(unix_time)))
         candidates = (select_neighbors(item, unix_time) for item in (timeline.recent, *pages))
         return select_neighbors(BlockTimestamps().merge(*candidates), unix_time)
 

@@ -5,7 +5,7 @@ import contextlib
 import logging
 import random
 from collections.abc import AsyncIterator, Callable, Iterator
-from itertools import islice
+from itertools import count, islice
 
 import numpy as np
 
@@ -126,9 +126,19 @@ class TimestampDriver:
         if timeline.is_ordered and (pending := timeline.pending_ranges):
             bounds = list_time_bounds(request.from_time, request.to_time)
             known = known.merge(*[await self._reader.read_neighbors(timeline, bound) for bound in bounds])
-            while known.is_ordered:
+            # The rows that a scan reads reveal where it ends, so only its start needs a search.
+            is_ascending, is_descending = (
+                request.blocks[0] < request.blocks[-1],
+                request.blocks[0] > request.blocks[-1],
+            )
+            bounds = list_time_bounds(
+                None if is_descending else request.from_time, None if is_ascending else request.to_time
+            )
+            for step_index in count():
                 probes = (
-                    choose_search_headers(known, bound, pending[0][0], pending[-1][1]) for bound in bounds
+                    choose_search_headers(known, bound, pending[0][0], pending[-1][1], step_index)
+                    for bound in bounds
+                    if known.is_ordered
                 )
                 if not (blocks := sorted(set().union(*probes))):
                     break
@@ -150,7 +160,12 @@ class TimestampDriver:
         while True:
             page_count = CONCURRENT_DERIVED_PAGES if self._fetcher.eras else 1
             page_starts = list(islice(self._iterate_pending_pages(), page_count))
-            if not page_starts or not self._client.chain.definition.block_timestamps or self._has_backlog():
+            if (
+                not page_starts
+                or not self._client.chain.definition.block_timestamps
+                or self._state.pending_definition
+                or self._has_backlog()
+            ):
                 self._untimed_blocks.clear()
                 await asyncio.sleep(POLL_SECONDS)
                 continue

@@ -29,6 +29,8 @@ logger = logging.getLogger(__name__)
 SAMPLE_COUNT = 4
 FIRST_SAMPLE_COUNT = 16
 """Derived timestamps that are compared with their headers: in each derivation, and in a term's first."""
+MIN_BISECTED_URGENT_BLOCKS = 256
+"""For fewer, the round trips of a bisection delay a query more than the headers that it saves."""
 COMMIT_INTERVAL_SECONDS = 2.0
 """Unless a query or a page waits. Each commit costs a check of the network."""
 
@@ -130,7 +132,7 @@ class TimestampFetcher:
             await self.fetch_headers(blocks[~np.isin(blocks, known.blocks)].tolist(), is_urgent)
             return
         try:
-            await self._derive_blocks(np.sort(blocks), is_urgent)
+            await self._derive_blocks(blocks, is_urgent)
         except RuleViolationError as error:
             await self.drop_rule(str(error))
 
@@ -140,13 +142,17 @@ class TimestampFetcher:
         if await self._committer.commit(lambda: [invalidation] if self.eras else []):
             logger.error("Chain %s breaks its timestamp rule: %s", self._client.chain.definition.name, reason)
 
-    async def _derive_blocks(self, blocks: Integers, is_urgent: bool) -> None:
+    async def _derive_blocks(self, requested: Integers, is_urgent: bool) -> None:
         eras, epochs = self.eras, (self._state.branch_epoch, self._state.fetch_epoch)
+        blocks = np.sort(requested)
         known = await self.read_known(blocks)
+        may_bisect = not is_urgent or len(blocks) >= MIN_BISECTED_URGENT_BLOCKS
         while len(unknown := blocks[derive_timestamps(eras, known, blocks) == UNKNOWN_TIMESTAMP]):
-            known = known.merge(
-                await self.fetch_headers(choose_headers(eras, known, unknown).tolist(), is_urgent)
-            )
+            if may_bisect or unknown[0] == blocks[0] or unknown[-1] == blocks[-1]:
+                numbers = choose_headers(eras, known, unknown)
+            else:
+                numbers = requested[np.isin(requested, unknown)]
+            known = known.merge(await self.fetch_headers(numbers.tolist(), is_urgent))
         if len(derived := np.setdiff1d(blocks, known.blocks)):
             samples = self._random.choice(derived, min(len(derived), self._sample_count), replace=False)
             self._sample_count = SAMPLE_COUNT

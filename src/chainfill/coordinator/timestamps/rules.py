@@ -15,6 +15,8 @@ from chainfill.runtime.errors import ChainfillError
 from chainfill.storage.timestamp_reader import ORDER_MARGIN_BLOCKS, select_neighbors
 
 MS_PER_SECOND = 1000
+INTERPOLATION_STEPS = 4
+"""They suffice where block times are random. Later steps also bisect, which ends on any chain."""
 
 
 class Era(NamedTuple):
@@ -88,7 +90,7 @@ def choose_headers(eras: Sequence[Era], known: BlockTimestamps, blocks: Integers
 
 
 def choose_search_headers(
-    known: BlockTimestamps, unix_time: int, first_block: int, last_block: int
+    known: BlockTimestamps, unix_time: int, first_block: int, last_block: int, step_index: int
 ) -> set[int]:
     """Return the blocks to fetch next to locate `unix_time` in a block range, or none if it is located."""
     neighbors = select_neighbors(known, unix_time)
@@ -105,7 +107,13 @@ def choose_search_headers(
         }
     distance = upper_block - lower_block
     estimate = lower_block + distance * (unix_time - lower_time) // (upper_time - lower_time)
-    # Random block times put the target within this spread. The middle bounds the steps on any other chain.
-    spread = math.isqrt(distance) // 2
-    probes = estimate - spread, estimate + spread, (first_block + last_block) // 2
+    probes = [estimate]
+    if step_index > 1:
+        # Two headers around the estimate close the range from both sides.
+        spread = max(
+            math.isqrt(min(estimate - lower_block, upper_block - estimate)), ORDER_MARGIN_BLOCKS // 2
+        )
+        probes = [estimate - spread, estimate + spread]
+    if step_index > INTERPOLATION_STEPS:
+        probes.append((first_block + last_block) // 2)
     return {min(max(block, first_block), last_block) for block in probes}

@@ -15,6 +15,7 @@ from chainfill.query.bulk.frames import Buffer
 from chainfill.query.filters import EventFilter
 from chainfill.query.planning.catalog import find_overlap
 from chainfill.query.positions import Position, ScanRange
+from chainfill.storage.timestamp_reader import list_time_bounds
 
 
 class SizedBatch(Protocol):
@@ -53,6 +54,9 @@ class ScanTask(NamedTuple):
 
     def narrow_range(self, scan_range: ScanRange) -> "ScanTask":
         snapshot = narrow_snapshot(self.snapshot, scan_range.first_block, scan_range.last_block)
+        times = list_time_bounds(self.event_filter.from_time, self.event_filter.to_time)
+        timeline = snapshot.timestamps.slice_blocks(scan_range.first_block, scan_range.last_block, times)
+        snapshot = replace(snapshot, timestamps=timeline)
         event_filter = replace(self.event_filter, definition=snapshot.definition)
         return ScanTask(snapshot, event_filter, scan_range, self.encoder)
 
@@ -80,7 +84,6 @@ def narrow_snapshot(snapshot: Snapshot, first_block: int, last_block: int) -> Sn
         partitions=partitions,
         row_counts={},
         rollbacks=(),
-        timestamps=snapshot.timestamps.slice_blocks(first_block, last_block),
     )
 
 
