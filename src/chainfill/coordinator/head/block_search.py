@@ -8,13 +8,17 @@ from chainfill.rpc.headers import BlockHeader
 SEARCH_FANOUT = 8
 
 
+class BlockUnchangedError(InconsistentEndpointError):
+    """The endpoint has the stored block at the height of a supposed conflict."""
+
+
 def find_ancestor(state: ChainState, head: BlockHeader, conflict_block: int) -> Steps[BlockId | None]:
     """Return the highest stored block that the endpoint has. It has another hash at `conflict_block`."""
     if head.number == conflict_block and state.get_block_hash(head.number - 1) == head.parent_hash:
         return BlockId(head.number - 1, head.parent_hash)
     ancestor = yield from _search_blocks([block for block in state.blocks if block.number <= conflict_block])
     if ancestor is not None and ancestor.number == conflict_block:
-        raise InconsistentEndpointError(f"block {conflict_block} changed during the poll")
+        raise BlockUnchangedError(f"block {conflict_block} changed during the poll")
     if ancestor is not None:
         return ancestor
     hashes = {block.number: block.hash for block in state.header_chain.checkpoints} | {

@@ -52,8 +52,13 @@ class FetchHeadersByHash:
 
 
 @dataclass(frozen=True)
+class StartChainIdCheck:
+    """Ask for the chain id while other commands run."""
+
+
+@dataclass(frozen=True)
 class CheckChainId:
-    """Raises `RpcError` unless the endpoint reports the configured chain id."""
+    """Wait for the started check. Raises `RpcError` unless the endpoint reports the configured chain id."""
 
 
 @dataclass(frozen=True)
@@ -81,6 +86,7 @@ Command = (
     FetchHeaders
     | FetchAncestors
     | FetchHeadersByHash
+    | StartChainIdCheck
     | CheckChainId
     | ReadAcceptedHash
     | IndexBlocks

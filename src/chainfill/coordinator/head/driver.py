@@ -19,6 +19,7 @@ from chainfill.coordinator.head.commands import (
     IndexBlocks,
     Observation,
     ReadAcceptedHash,
+    StartChainIdCheck,
     require_headers,
 )
 from chainfill.coordinator.head.finality import FinalityCheck
@@ -97,6 +98,7 @@ class HeadDriver:
         self._schedules = [PollSchedule() for _ in chain.endpoints]
         self._chain_id_times: dict[int, float] = {}
         """By endpoint, when it last reported the right chain id, unless it has reported another since."""
+        self._chain_id_check: asyncio.Task[None] | None = None
         self._finality_checks: dict[int, tuple[int, FinalityCheck]] = {}
         """By endpoint, the branch epoch and the result of a check that the follower has not seen."""
         self._was_following = True
@@ -378,12 +380,14 @@ class HeadDriver:
         except RpcError as error:
             self._last_error = f"cannot follow the head: {error}"
             return False
+        if observation.head is None:
+            return True
         view = self._follower.views[observation.endpoint_index]
         reason = view.rejection_reason or (None if view.conflict_time is None else "it is on another branch")
         self.network_guard.set_head_conflict(observation.endpoint_index, reason)
-        if observation.head is not None and reason is None:
+        if reason is None:
             self._last_error, self._success_time = None, time.monotonic()
-        elif observation.head is not None and view.rejection_reason:
+        elif view.rejection_reason:
             self._last_error = f"cannot follow the head: {view.label}: {view.rejection_reason}"
             self.network_guard.request_check(observation.endpoint_index)
         self._log_finality_warning()
@@ -404,8 +408,12 @@ class HeadDriver:
                 return await self._client.get_headers(blocks, other_index)
             case FetchHeadersByHash(hashes):
                 return await self._client.get_headers_by_hash(hashes, endpoint_index)
+            case StartChainIdCheck():
+                self._chain_id_check = self._prefetcher.start_task(self._check_chain_id(endpoint_index))
+                return None
             case CheckChainId():
-                return await self._check_chain_id(endpoint_index)
+                assert self._chain_id_check is not None
+                return await self._chain_id_check
             case ReadAcceptedHash():
                 return await self._replica.read_accepted_hash()
             case FetchAncestors(blocks):

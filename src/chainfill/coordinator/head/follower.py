@@ -14,7 +14,12 @@ Rules:
 import contextlib
 from collections.abc import Sequence
 
-from chainfill.coordinator.head.block_search import fetch_block_hash, fetch_retained_header, find_first_header
+from chainfill.coordinator.head.block_search import (
+    BlockUnchangedError,
+    fetch_block_hash,
+    fetch_retained_header,
+    find_first_header,
+)
 from chainfill.coordinator.head.commands import (
     Commit,
     FetchAncestors,
@@ -183,10 +188,12 @@ class HeadFollower:
         if (stored_hash := state.get_block_hash(height)) is None:
             return False
         child = headers[0] if headers else head
+        # The search for an ancestor reads the tip by number anyway, so a new conflict can skip that here.
+        trusts_parent_hash = not (is_stale or self._links.has_broken_links) and view.conflict_time is None
         if head.number == height:
             block_hash = head.hash
-        elif (child.number, child.parent_hash) == (height + 1, stored_hash):
-            block_hash = stored_hash
+        elif child.number == height + 1 and (child.parent_hash == stored_hash or trusts_parent_hash):
+            block_hash = child.parent_hash
         elif header := (yield from fetch_retained_header(height)):
             block_hash = header.hash
         elif (yield from fetch_block_hash(height)) == stored_hash:
@@ -196,16 +203,21 @@ class HeadFollower:
         conflict: BlockId | None = BlockId(height, block_hash)
         if block_hash == stored_hash:
             conflict = yield from self._links.find_conflict(head.number)
-        if conflict is None:
-            view.conflict_time = view.rejection_reason = None
-            if height >= (state.finalized_block or 0):
-                view.agreement_time = observation.monotonic_time
-            return True
-        if view.conflict_time is None:
-            view.conflict_time = observation.monotonic_time
-        if not is_stale:
-            self.is_behind = yield from self._reorgs.resolve_conflict(observation, conflict)
-        return False
+        if conflict is not None:
+            if view.conflict_time is None:
+                view.conflict_time = observation.monotonic_time
+            try:
+                self.is_behind = not is_stale and (
+                    yield from self._reorgs.resolve_conflict(observation, conflict)
+                )
+                return False
+            except BlockUnchangedError:
+                if not trusts_parent_hash or child.number != height + 1:
+                    raise
+        view.conflict_time = view.rejection_reason = None
+        if height >= (state.finalized_block or 0):
+            view.agreement_time = observation.monotonic_time
+        return True
 
     def _get_lag_limit(self) -> int:
         """A block at which every step fails goes to the workers, who need no header, once it is final."""

@@ -35,6 +35,10 @@ class LinkVerifier:
         self._accepted_count = 0
         self._last_parent: BlockId | None = None
 
+    @property
+    def has_broken_links(self) -> bool:
+        return self._accepted_count > 0
+
     def verify_links(self, headers: Sequence[BlockHeader], endpoint_index: int, now: float) -> Steps[None]:
         """Raise `InconsistentEndpointError` unless `headers` continue the stored branch."""
         parents = [self._state.blocks[-1], *(BlockId(header.number, header.hash) for header in headers)]

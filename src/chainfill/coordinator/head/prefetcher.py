@@ -113,7 +113,7 @@ class HeadPrefetcher:
             return dict(zip(numbers, await self._client.get_headers(numbers, endpoint_index), strict=True))
 
         if numbers:
-            task = self._start_task(fetch_by_number())
+            task = self.start_task(fetch_by_number())
             self._headers.update({(endpoint_index, number): task for number in numbers})
 
     async def _wait_for_headers(
@@ -141,11 +141,11 @@ class HeadPrefetcher:
         for is_requested, group in groupby(headers, key=lambda header: get_key(header) in self._log_tasks):
             if not is_requested:
                 run = list(group)
-                task = self._start_task(self._run_log_task(definition, run, endpoint_index))
+                task = self.start_task(self._run_log_task(definition, run, endpoint_index))
                 self._log_tasks.update(dict.fromkeys(map(get_key, run), task))
         return [self._log_tasks[get_key(header)] for header in headers]
 
-    def _start_task(self, coroutine: Coroutine[Any, Any, Result]) -> asyncio.Task[Result]:
+    def start_task(self, coroutine: Coroutine[Any, Any, Result]) -> asyncio.Task[Result]:
         task = asyncio.create_task(coroutine)
         self._tasks.add(task)
         task.add_done_callback(self._finish_task)

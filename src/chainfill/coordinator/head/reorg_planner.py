@@ -15,6 +15,7 @@ from chainfill.coordinator.head.commands import (
     Commit,
     Observation,
     ReadAcceptedHash,
+    StartChainIdCheck,
     Steps,
     fetch_headers,
 )
@@ -57,6 +58,7 @@ class ReorgPlanner:
         )
         if is_lagging and not is_persistent:
             return False
+        yield StartChainIdCheck()
         search, now = (
             self._rejected_searches.pop(observation.endpoint_index, None),
             observation.monotonic_time,
