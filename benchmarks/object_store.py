@@ -28,11 +28,10 @@ from chainfill.testbed.indexer import Indexer
 from chainfill.testbed.simulator import Simulator
 from chainfill.testbed.waiting import wait_until
 
-WRITER_COUNT = 4
 READ_COUNT = 300
 
 
-async def measure_store(location, processes, total_bytes):
+async def measure_store(location, processes, total_bytes, writer_count):
     def get_cpu_seconds():
         return time.process_time() + sum(sum(process.cpu_times()[:2]) for process in processes)
 
@@ -46,7 +45,7 @@ async def measure_store(location, processes, total_bytes):
     indexes, written = iter(range(int(total_bytes / statistics.mean(map(len, contents))))), []
     async with contextlib.aclosing(ObjectStore.open(location)) as objects:
         start_time, start_cpu = time.monotonic(), get_cpu_seconds()
-        await asyncio.gather(*(write_objects() for _ in range(WRITER_COUNT)))
+        await asyncio.gather(*(write_objects() for _ in range(writer_count)))
         gigabytes = sum(blob.size for blob, _ in written) / 1e9
         figures = {
             "write_megabytes_per_second": 1000 * gigabytes / (time.monotonic() - start_time),
@@ -63,9 +62,14 @@ async def measure_store(location, processes, total_bytes):
     return {**figures, "read_p50_milliseconds": percentiles[49], "read_p99_milliseconds": percentiles[98]}
 
 
+def read_peak_mebibytes(process):
+    return int(Path(f"/proc/{process.pid}/status").read_text().split("VmHWM:")[1].split()[0]) / 1024
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--gigabytes", type=float, default=1)
+    parser.add_argument("--writers", type=int, default=4, help="objects in flight")
     parser.add_argument("--cores", type=parse_cores, default=[], help="pin the client and the servers")
     options = parser.parse_args()
     if options.cores:
@@ -80,7 +84,8 @@ def main():
         wait_until(lambda: indexer.log_path.read_text().count(" is ready") == 3, "the storage nodes", 300)
         location = read_store_locations(indexer.data_directory).objects
         processes = [psutil.Process(entry["pid"]) for entry in indexer.list_processes("storage")]
-        figures = uvloop.run(measure_store(location, processes, 1e9 * options.gigabytes))
+        figures = uvloop.run(measure_store(location, processes, 1e9 * options.gigabytes, options.writers))
+        figures["peak_node_mebibytes"] = max(map(read_peak_mebibytes, processes))
     print(json.dumps({name: round(value, 2) for name, value in figures.items()}))
 
 

@@ -30,8 +30,19 @@ The shared disk set the throughput, 100 to 200 MB/s in every row. Each row adds 
 
 The first version gained only a quarter. Allocating page cache cost more than TLS.
 
+Nodes at first held each upload whole, and one reached 1,665 MiB under load. They now write and send in blocks. The same benchmark, later:
+
+| | MB/s | CPU s per GB | Peak MiB of a node with `--writers 48` |
+|---|---|---|---|
+| Whole objects | 258 | 4.5 | 1,209 |
+| Blocks of 1 MiB, 48 threads | 288, 320 | 6.0, 6.2 | 279 |
+| Blocks of 4 MiB, 32 threads | 247 to 298 (4 runs) | 4.7 to 5.2 | 471 |
+| The same with huge pages for the O_DIRECT buffer (chosen) | 454 to 561 (4 runs) | 4.7 to 5.5 | Not measured |
+
+Huge pages were tried to save CPU time, which they did not.
+
 A backfill of 40.3 million events on five virtual machines of 4 cores, each with its own simulator, in alternating runs with exact digests.
-Their traffic runs through tunnels that use the same cores, and their disks are loop devices.
+Their traffic runs through tunnels that use the same cores, and their disks are loop devices. This and the faults below predate the blocks and huge pages.
 
 | | Seconds | CPU seconds of the storage processes | Of the workers |
 |---|---|---|---|

@@ -91,6 +91,14 @@ async def test_writer_that_was_paused_while_its_disks_were_replaced_cannot_commi
     assert "of 3 copies" in check_majority(cluster.catalog, blob).reason
 
 
+async def test_upload_that_arrives_damaged_leaves_no_file(cluster):
+    node, data = await cluster.get_node("a"), bytes(3_000_000)
+    blob = ObjectBlob("chain.0/0/a.parquet", len(data), compute_checksum(data))
+    with pytest.raises(ObjectStoreError, match="arrived damaged"):
+        await cluster.objects.client.write_copy(node, blob, b"x" + data[1:])
+    assert await cluster.objects.list_keys("chain") == []
+
+
 async def test_silent_node_is_passed_over_by_reads_and_writes(cluster):
     blobs = await cluster.commit_objects(10)
     await cluster.start_node("d")

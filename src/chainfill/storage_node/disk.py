@@ -4,9 +4,13 @@ import asyncio
 import logging
 import secrets
 import shutil
-from collections.abc import Awaitable, Callable
+from collections.abc import Callable, Coroutine, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Any
 from weakref import WeakValueDictionary
+
+import xxhash
 
 from chainfill.metastore.manifest import ObjectBlob
 from chainfill.runtime.files import write_file
@@ -24,6 +28,25 @@ DISK_ID_BYTES = 6
 RESERVED_BYTES = 1 << 30
 RESERVED_SHARE = 0.02
 """The smaller of the two stays free, since etcd may be on the same disk."""
+MAX_CONCURRENT_WRITES = 32
+"""Each holds a thread and one block. Enough that a paused machine's stalled uploads leave some free."""
+
+ReceiveBlock = Callable[[int], Coroutine[Any, Any, bytes]]
+"""Given the number of bytes that an object still lacks, returns at least one of them."""
+
+
+def _pull_blocks(
+    blob: ObjectBlob, receive_block: ReceiveBlock, loop: asyncio.AbstractEventLoop
+) -> Iterator[bytes]:
+    """Yield the content to a writer thread as it arrives, and raise at its end unless it is intact."""
+    digest, remaining_size = xxhash.xxh3_64(), blob.size
+    while remaining_size > 0:
+        block = asyncio.run_coroutine_threadsafe(receive_block(remaining_size), loop).result()
+        digest.update(block)
+        remaining_size -= len(block)
+        yield block
+    if digest.intdigest() != blob.checksum:
+        raise ObjectStoreError(blob.key, f"its {blob.size} bytes arrived damaged")
 
 
 class Disk:
@@ -39,6 +62,7 @@ class Disk:
         self._fence = DeletionFence(self._incarnation)
         self._locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
         self._pending_bytes = 0
+        self._writers = ThreadPoolExecutor(MAX_CONCURRENT_WRITES)
 
     def is_present(self) -> bool:
         """False once the directory was erased, replaced or unmounted under this process."""
@@ -60,7 +84,7 @@ class Disk:
         keys = frozenset([key for directory in directories for key in await self.files.list_keys(directory)])
         return Inventory(status, version, keys - {DISK_ID_FILE})
 
-    async def store_copy(self, blob: ObjectBlob, receive_content: Callable[[], Awaitable[bytes]]) -> None:
+    async def store_copy(self, blob: ObjectBlob, receive_block: ReceiveBlock) -> None:
         """Return once the disk has a verified and synced copy."""
         if self.get_status().free_bytes < blob.size and not (self._directory / blob.key).exists():
             raise ObjectStoreError(blob.key, f"the disk has no space for {blob.size} bytes")
@@ -70,13 +94,14 @@ class Disk:
                 if await self._check_copy(blob):
                     # Its writer may have been killed between the rename and the sync.
                     await self.files.sync_directory(blob.key)
-                elif (
-                    await asyncio.to_thread(compute_checksum, data := await receive_content())
-                    == blob.checksum
-                ):
-                    await self.files.put(blob.key, data)
                 else:
-                    raise ObjectStoreError(blob.key, f"its {len(data)} bytes arrived damaged")
+                    loop = asyncio.get_running_loop()
+                    await loop.run_in_executor(
+                        self._writers,
+                        self.files.write_blocks,
+                        blob.key,
+                        _pull_blocks(blob, receive_block, loop),
+                    )
                 self._fence.record_confirmation(blob.key)
         finally:
             self._pending_bytes -= blob.size

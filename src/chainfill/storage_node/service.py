@@ -26,6 +26,8 @@ logger = logging.getLogger(__name__)
 
 REGISTRATION_INTERVAL_SECONDS = 2.0
 REGISTRATION_RETRY_SECONDS = 0.1
+BLOCK_BYTES = 4 << 20
+"""Objects are received and sent in blocks, so that memory does not grow with their size."""
 MAX_MESSAGE_BYTES = 16 << 20
 
 _KEY_PATTERN = re.compile(r"([\w-][\w.-]*/)*([\w-][\w.-]*)?")
@@ -103,19 +105,32 @@ class StorageService:
         inventory = await self._disk.take_inventory(request.match_info["key"])
         return web.Response(body=msgspec.msgpack.encode(inventory))
 
-    async def _send_copy(self, request: web.Request) -> web.Response:
-        start, stop = int(request.query["start"]), int(request.query["stop"])
-        return web.Response(body=await self._disk.files.get_range(request.match_info["key"], start, stop))
+    async def _send_copy(self, request: web.Request) -> web.StreamResponse:
+        key, start, stop = request.match_info["key"], int(request.query["start"]), int(request.query["stop"])
+        block = await self._disk.files.get_range(key, start, min(stop, start + BLOCK_BYTES))
+        if len(block) < BLOCK_BYTES:
+            return web.Response(body=block)
+        await (response := web.StreamResponse()).prepare(request)
+        try:
+            while block:
+                await response.write(block)
+                start += len(block)
+                block = await self._disk.files.get_range(key, start, min(stop, start + BLOCK_BYTES))
+        except (ObjectStoreError, ConnectionError):
+            # The status has been sent, so only a broken connection can tell that the body is incomplete.
+            if request.transport is not None:
+                request.transport.abort()
+        return response
 
     async def _receive_copy(self, request: web.Request) -> web.Response:
-        async def receive_content() -> bytes:
-            async with asyncio.timeout(get_transfer_timeout(blob.size)):
-                return await request.content.read()
+        async def receive_block(remaining_size: int) -> bytes:
+            async with asyncio.timeout(get_transfer_timeout(BLOCK_BYTES)):
+                return await request.content.readexactly(min(remaining_size, BLOCK_BYTES))
 
         blob = ObjectBlob(
             request.match_info["key"], request.content_length or 0, int(request.query["checksum"])
         )
-        await self._disk.store_copy(blob, receive_content)
+        await self._disk.store_copy(blob, receive_block)
         return web.Response()
 
     async def _verify_copy(self, request: web.Request) -> web.Response:
@@ -124,7 +139,7 @@ class StorageService:
 
     async def _fetch_copy(self, request: web.Request) -> web.Response:
         blob = await _read_blob(request)
-        await self._disk.store_copy(blob, lambda: self._peers.read_whole_blob(blob))
+        await self._disk.store_copy(blob, lambda _: self._peers.read_whole_blob(blob))
         return web.Response()
 
     async def _delete_copies(self, request: web.Request) -> web.Response:
