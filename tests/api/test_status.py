@@ -1,7 +1,7 @@
 import shutil
 
 from chainfill.metastore.commit_log import CommitLog
-from chainfill.metastore.manifest import ActivateDefinition
+from chainfill.metastore.manifest import ActivateDefinition, SetStallReason
 from chainfill.metastore.store import MetadataUnavailableError
 from chainfill.metastore.stored_config import apply_config
 from chainfill.model.config import parse_config
@@ -34,6 +34,14 @@ async def test_cut_off_process_never_reports_a_lower_watermark_than_its_node_has
 
     assert (await server.get_error("", 503))["code"] == "unavailable"
     assert (await other_process.get(""))["watermark"] == 115
+
+
+async def test_stall_on_a_full_disk_names_the_disk(server, leader, monkeypatch):
+    usage = shutil.disk_usage("/")._replace(free=0)
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: usage)
+    assert (await server.get(""))["stall_reason"] is None
+    await leader.commit(SetStallReason("A write failed."))
+    assert (await server.get(""))["stall_reason"].endswith("is full. A write failed.")
 
 
 async def test_new_process_has_the_event_count_without_the_object_store(deployment, server, leader, tmp_path):

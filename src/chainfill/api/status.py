@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import math
+import shutil
 from collections.abc import AsyncIterator, Sequence
 
 import msgspec
@@ -24,6 +25,7 @@ from chainfill.query.sql.tables import EventTable, list_tables
 SYNCHRONIZE_TIMEOUT_SECONDS = 0.5
 EVENT_COUNT_TIMEOUT_SECONDS = 2.0
 MAX_LISTED_ROLLBACKS = 20
+FULL_DISK_BYTES = 1 << 20
 
 BlockRanges = list[tuple[int, int]]
 
@@ -120,7 +122,16 @@ async def describe_chain(context: Context, chain: Chain) -> models.ChainStatus:
     leader_reason = progress.failure_reasons.get(chain.reader.replica.chain_key) if progress else None
     if reason := chain.boundary.failure_reason or leader_reason:
         return msgspec.structs.replace(status, state="stalled", stall_reason=reason)
+    if status.state == "stalled" and _is_disk_full(context):
+        # A leader whose metadata is on that disk cannot commit the cause.
+        status.stall_reason = f"The disk of node {context.settings.node} is full. {status.stall_reason}"
     return status
+
+
+def _is_disk_full(context: Context) -> bool:
+    with contextlib.suppress(FileNotFoundError):
+        return shutil.disk_usage(context.settings.cache_directory).free < FULL_DISK_BYTES
+    return False
 
 
 async def _add_event_counts(chain: Chain, status: models.ChainStatus, deadline: float) -> None:
