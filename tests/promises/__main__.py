@@ -17,6 +17,7 @@ from tests.promises.schedule import ScheduleClock, run_schedule
 app = typer.Typer(add_completion=False, pretty_exceptions_enable=False)
 
 SettingsOption = Annotated[str, typer.Option(help='JSON, such as {"provider.latency_ms": 600}.')]
+EndpointOptions = Annotated[list[str] | None, typer.Option(help="As for `chainfill simulate`.")]
 NodeOptions = Annotated[list[str] | None, typer.Option(help="Added to `chainfill node`. Repeatable.")]
 
 
@@ -26,7 +27,7 @@ def run_locally(
     seed: int = 1,
     fault_count: int = 60,
     isolate: bool = False,
-    endpoint: Annotated[list[str] | None, typer.Option(help="As for `chainfill simulate`.")] = None,
+    endpoint: EndpointOptions = None,
     settings: SettingsOption = "{}",
     node_option: NodeOptions = None,
 ):
@@ -54,8 +55,9 @@ def run_locally(
 def run_operations(
     directory: Path,
     seed: int = 1,
-    operation_count: int = 27,
+    operation_count: int = 29,
     only: Annotated[str, typer.Option(help="Part of an operation's name, such as restore.")] = "",
+    endpoint: EndpointOptions = None,
     settings: SettingsOption = "{}",
     node_option: NodeOptions = None,
 ):
@@ -69,6 +71,7 @@ def run_operations(
             operation_count,
             only,
             json.loads(settings),
+            endpoints=endpoint or (),
             node_options=node_option or (),
         )
     )

@@ -83,6 +83,13 @@ class ChainDriver:
         kind = "end of outage" if outage == "none" else f"{outage} outage"
         self._history.append(ChainAction(kind, sent, time.time()))
 
+    async def set_network(self, other_network):
+        """None returns to the right network."""
+        sent = time.time()
+        await self.control.post("/provider", other_network=other_network)
+        kind = "right network" if other_network is None else "other network"
+        self._history.append(ChainAction(kind, sent, time.time()))
+
     @contextlib.asynccontextmanager
     async def hold_outage(self, outage):
         """Waits for an outage that is in progress, whose end would also end this one."""

@@ -238,14 +238,30 @@ class Operator:
             saved_block = self._scenario.get_finalized_block()
             if restarts_nodes:
                 self._kill_nodes()
-            await self._chain.control.post("/provider", other_network=other_network)
+            await self._chain.set_network(other_network)
             if restarts_nodes:
                 for node in self._nodes:
                     node.start()
             await asyncio.sleep(REROUTE_SECONDS * (1 + 2 * restarts_nodes))
             await self.recorder.audit_export(Promise.NETWORK, saved_block)
-            await self._chain.control.post("/provider", other_network=None)
+            await self._chain.set_network(None)
         await self._audit_copies("reroute")
+
+    async def reroute_during_fetch(self, other_network):
+        """Workers fetch old blocks, for a repair and a config change, while the URL alternates."""
+        block = self._scenario.get_finalized_block()
+
+        async def alternate_networks():
+            for network in (other_network, None) * 4:
+                await asyncio.sleep(self._generator.uniform(0, 3))
+                await self._chain.set_network(network)
+
+        async with asyncio.TaskGroup() as group:
+            group.create_task(alternate_networks())
+            group.create_task(self._repair_range(0, block))
+            async with self._record_operation("reroute", f"{other_network} during fetches"):
+                await self._apply_variant(self._get_other_variant(), "--wait")
+        await self._audit_copies("reroute", 0, UNCHANGED_SOURCES)
 
     def count_deleted_objects(self):
         return sum(node.count_deleted_objects() for node in self._nodes)
@@ -309,6 +325,7 @@ def list_operations():
         (Operator.repair_logs, (action, "history", True), True) for action in ("omit", "add-child")
     ]
     operations += [(Operator.reroute_provider, (network,), True) for network in OTHER_NETWORKS[1:]]
+    operations += [(Operator.reroute_during_fetch, (network,), False) for network in OTHER_NETWORKS[:2]]
     # A node refuses to start with another chain id.
     operations += [(Operator.reroute_provider, (OTHER_NETWORKS[0],), False)]
     operations += [(Operator.reroute_provider, (OTHER_NETWORKS[1], True), False)]

@@ -45,9 +45,10 @@ class Recorder:
         self._export_timeout = workload.export_timeout or workload.recovery_timeout
         self.consumers = []
         self.has_failed_audit = False
+        """Whether one has failed after which later audits may only time out."""
 
     def record_audit(self, promise, failure):
-        self.has_failed_audit |= bool(failure)
+        self.has_failed_audit |= bool(failure) and promise is not Promise.CONTINUES
         self.history.append(Audit(promise.name, time.time(), failure))
 
     async def wait_until(self, predicate, timeout=None):
