@@ -162,3 +162,36 @@ after its first start. Every kind of fault hit each role that it applies to in e
 | Power loss of all nodes | 25 | 8 | 16 |
 
 In the final audit, the slowest deployment finished its backfill in 51 of the 120 s.
+
+## Operations
+
+Until here the truth was fixed: a block's events never changed. A repair needs a store that is wrong first, and no promise
+covers what a consistently wrong provider served.
+
+| Option | Verdict |
+|---|---|
+| Model each wrong version of the store as a branch | A repair replaces segments one by one, so any mixture is legal. Not built. |
+| Check nothing until the repair returns | Hides what a repair does to other rows. Not built. |
+| Exempt only the 16 faulty blocks and the children that they create | Chosen. Each row carries an id of its address. Counts and SQL sums can't be split, and are not checked meanwhile. |
+
+The wrong rows get in through `repair` itself, with the provider at fault, so both directions are exercised. A consumer that
+is told of neither change ends with a right copy. So a second set of consumers starts between the two. Copies are compared
+after each operation, because the next config change rolls them back to block 0 and would heal them.
+
+Garbage collection waits an hour. The checker replaces that constant with 3 s in every process, since no user needs an option for it.
+
+| Planted bug | Violation |
+|---|---|
+| Only reorgs reach consumers | Poll, stream and anchor copies are wrong after `apply` and after `restore` |
+| A repair keeps the child set | The copies have a false child's events |
+| Every other history is accepted | Answers have the other network's rows |
+| Every object counts as garbage | Saved blocks are unreadable without the provider |
+| An empty replica is healthy | The same, after three replacements. The product had this bug when the check was written |
+
+| Finding | Outcome |
+|---|---|
+| An anchored range was answered under a pending config. When that was canceled, the copy kept 708 rows of it | Anchors read only the active config |
+| A stream that reconnected between `rollback` and `config` never got the second | The rollback's id keeps the old config version |
+| A factory address without logs rolled every cursor on its children back to block 1 | The rows of both configs are compared |
+| A URL served another network for about 0.2 s during a repair, between two checks, and four foreign creation logs replaced the right ones | A documented limit; not solved. The checker's switches now last at least 1 s. Refusing a repair that changes a block's hash would also refuse the one that removes such logs |
+| `prune --wait` did not return in 120 s with a fault every 9 s, since each new leader starts its grace period again | Not changed. An operation now gets at most five faults |
