@@ -19,6 +19,7 @@ from chainfill.metastore.repair_requests import RepairRequest
 from chainfill.metastore.replica import ChainReplica
 from chainfill.metastore.timestamp_requests import TimestampRequest, receive_timestamp_requests
 from chainfill.metastore.timestamps import PAGE_BLOCK_COUNT
+from chainfill.model.config.model import MAX_BLOCK
 from chainfill.model.logs.block_timestamps import BlockTimestamps, Integers
 from chainfill.rpc.client import ChainClient
 from chainfill.storage import BlobStore, CorruptObjectError, MissingObjectError, ObjectStoreError
@@ -156,16 +157,30 @@ class TimestampDriver:
                 yield next_block
                 next_block += PAGE_BLOCK_COUNT
 
-    async def _complete_pages(self) -> None:
+    async def _wait_for_backfill(self) -> None:
+        """Return once the watermark has reached a head that was reported after the workers' backlog ended.
+
+        Despite their low priority, waiting requests would make the backfill treat the rate as exhausted.
+        """
+        state, head_block = self._state, MAX_BLOCK
         while True:
+            definition, report = state.definition, state.head_report
+            if definition is None or state.pending_definition or self._has_backlog():
+                head_block = MAX_BLOCK
+            else:
+                head_block = min(head_block, report.head_block if report else MAX_BLOCK)
+                if (state.get_watermark(definition) or 0) >= min(
+                    head_block, definition.end_block or MAX_BLOCK
+                ):
+                    return
+            await asyncio.sleep(POLL_SECONDS)
+
+    async def _complete_pages(self) -> None:
+        while self._client.chain.definition.block_timestamps:
+            if self._state.timestamps.pending_ranges:
+                await self._wait_for_backfill()
             page_count = CONCURRENT_DERIVED_PAGES if self._fetcher.eras else 1
-            page_starts = list(islice(self._iterate_pending_pages(), page_count))
-            if (
-                not page_starts
-                or not self._client.chain.definition.block_timestamps
-                or self._state.pending_definition
-                or self._has_backlog()
-            ):
+            if not (page_starts := list(islice(self._iterate_pending_pages(), page_count))):
                 self._untimed_blocks.clear()
                 await asyncio.sleep(POLL_SECONDS)
                 continue
