@@ -6,6 +6,7 @@ import itertools
 import logging
 import random
 import statistics
+import time
 from concurrent.futures import ProcessPoolExecutor
 from typing import NamedTuple
 
@@ -13,6 +14,8 @@ from chainfill.rpc.endpoints.audit_findings import AuditFindings, Workaround
 from tests.ingest.faulty_node import HEAD_BLOCK, FaultyNode, fetch_logs, get_block, open_nodes
 
 BLOCK_SHARES = (0.5, 0.05, 0.005)
+TIMEOUT_SECONDS = 40
+"""A backfill that stalls without finding the cause counts as a miss."""
 
 
 class Scenario(NamedTuple):
@@ -49,7 +52,8 @@ async def fetch_until_found(node: FaultyNode) -> tuple[bool, int]:
     async with open_nodes(node) as (client, permits):
         [state] = permits.list_trust_states("test")
         task = asyncio.create_task(fetch_logs(client, 0, HEAD_BLOCK))
-        while not (task.done() or has_found_fault(state.audit.findings)):
+        deadline = time.monotonic() + TIMEOUT_SECONDS
+        while not (task.done() or has_found_fault(state.audit.findings) or time.monotonic() > deadline):
             await asyncio.wait([task], timeout=0.01)
         if task.cancel():
             await asyncio.wait([task])

@@ -42,6 +42,10 @@ class LogSource(Protocol):
     def remaining_calls(self) -> float: ...
 
     @property
+    def scanned_block(self) -> int:
+        """The last block that has been requested, whether or not it is proven complete."""
+
+    @property
     def hint(self) -> CostHint: ...
 
     @property

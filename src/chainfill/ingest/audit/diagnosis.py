@@ -178,7 +178,7 @@ class _Diagnosis:
         log_filter, blocks, block = self._query.log_filter, self._query.blocks, self._block
 
         async def accepts_start(first_block: int) -> bool:
-            return await self._is_served(Query(log_filter, range(first_block, block + 1)))
+            return await self._is_served(Query(log_filter, range(first_block, min(block + 2, blocks.stop))))
 
         async def accepts_end(last_block: int) -> bool:
             return await self._is_served(Query(log_filter, range(blocks.start, last_block + 1)))

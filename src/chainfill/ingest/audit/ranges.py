@@ -89,6 +89,15 @@ async def audit_range(client: ChainClient, served: ServedRange) -> bool:
 async def audit_contradiction(client: EndpointClient, query: Query, known: LogBatch) -> bool:
     """Return whether there is a persistent cause why `query` keeps lacking some of the `known` logs."""
     reader, omission = AuditReader(client, query.log_filter), None
+    limits, blocks = client.limits, query.blocks
+    if (
+        blocks[-1] in known.block_number
+        and blocks.stop <= limits.lowest_head
+        and len(blocks) != limits.max_range
+    ):
+        # An endpoint that at times adds logs of the last block would make the omission look random.
+        blocks = limits.audit.workaround.clip_range(range(blocks.start, blocks.stop + 1), blocks.start)
+        query = query._replace(blocks=blocks)
     if (served := (await reader.send_query(query)).logs) is not None and (
         missing := find_missing_logs(known, served)
     ):

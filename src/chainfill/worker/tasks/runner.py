@@ -131,6 +131,7 @@ class TaskRunner:
                 calls_per_task=hint.calls_per_task,
                 hint=msgspec.msgpack.encode(hint) if fetcher.has_measured else None,
                 discovery_gain=fetcher.discovery_gain,
+                scanned_block=fetcher.scanned_block,
             )
         return status
 

@@ -468,7 +468,11 @@ class FilterCursor:
         anchor_block = self.buffer.find_last_block(gap.first_block - (not gap.starts_at_log))
         padding = int(needs_padding(limits) or gap.last_block - (anchor_block or 0) + 1 < max_count)
         first_block = gap.first_block if anchor_block is None else anchor_block - padding
-        last_block = gap.last_block + gap.ends_at_log * limits.has_sent_unrequested_logs
+        # The log after the gap must not be in the last block, whose logs an endpoint may add after a cut.
+        is_end_padded = limits.has_sent_unrequested_logs or (
+            needs_padding(limits) and gap.last_block < limits.lowest_head
+        )
+        last_block = gap.last_block + (gap.ends_at_log and is_end_padded)
         free_block_count = max_count - (last_block - first_block + 1)
         margin = max(self._sizer.get_margin(), last_block - first_block) * MARGIN_GROWTH ** (
             attempt_count + 1

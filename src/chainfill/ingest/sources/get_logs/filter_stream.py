@@ -89,6 +89,10 @@ class FilterStream:
         self._in_flight: tuple[RequestContext, Batch] | None = None
         self._restart()
 
+    @property
+    def scanned_block(self) -> int:
+        return self._cursor.forward_block - 1
+
     def _restart(self) -> None:
         """Start a new proof. Its responses must have the same conditions, whichever endpoint sends them."""
         client = self._client

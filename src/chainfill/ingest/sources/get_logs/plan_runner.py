@@ -108,6 +108,9 @@ class PlanRunner:
     def get_complete_block(self) -> int:
         return min([self._get_last_block(), *(state.next_block - 1 for state in self._filters)])
 
+    def get_scanned_block(self) -> int:
+        return min([self._get_last_block(), *(state.stream.scanned_block for state in self._filters)])
+
     def choose_range_ends(self, complete_block: int) -> list[int]:
         """Merging copies the logs, so doing it for all filters at once would double their memory."""
         parts = [

@@ -108,6 +108,10 @@ class RangeFetcher:
         return self._estimate_calls(self._plan) if self._next_block <= self.last_block else 0.0
 
     @property
+    def scanned_block(self) -> int:
+        return self._runner.get_scanned_block() if self._runner else self._next_block - 1
+
+    @property
     def hint(self) -> FetchHint:
         return self._planner.build_hint(self._plan, self._get_limits())
 
@@ -124,7 +128,7 @@ class RangeFetcher:
     def split(self, is_forced: bool = False) -> tuple[int, int] | None:
         """A task that is too short to split lets more of its filters send queries at the same time."""
         self.needs_split = False
-        fetched_block = self._runner.get_complete_block() + 1 if self._runner else self._next_block
+        fetched_block = self.scanned_block + 1
         middle = (fetched_block + self.last_block) // 2
         is_long_enough = self.remaining_calls >= MIN_SPLIT_CALLS_PER_FILTER * max(1, self._plan.filter_count)
         if not (is_long_enough or is_forced) or not fetched_block <= middle < self.last_block:

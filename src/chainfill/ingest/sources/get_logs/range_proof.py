@@ -211,8 +211,9 @@ class RangeProof:
         )
         spans = [_build_span(response, rows) for rows in runs if rows]
         refuted = self._remove_refuted_claims(query) if has_new_logs else []
-        refuted += self._add_claims(summary, spans, runs)[:1]
-        if not response.is_arbitrary_subset(limits):
+        own_refuted = self._add_claims(summary, spans, runs)
+        refuted += own_refuted[:1]
+        if not (response.is_arbitrary_subset(limits) or any(claim.is_span for claim in own_refuted)):
             for span in spans:
                 insort(self._spans, span)
         if known_block is not None and not refuted:
