@@ -7,6 +7,7 @@ import logging
 import random
 import statistics
 import time
+from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from typing import NamedTuple
 
@@ -15,7 +16,6 @@ from tests.ingest.faulty_node import HEAD_BLOCK, FaultyNode, fetch_logs, get_blo
 
 BLOCK_SHARES = (0.5, 0.05, 0.005)
 TIMEOUT_SECONDS = 40
-"""A backfill that stalls without finding the cause counts as a miss."""
 
 
 class Scenario(NamedTuple):
@@ -48,22 +48,24 @@ def has_found_fault(findings: AuditFindings) -> bool:
     return findings.omission is not None or findings.workaround != Workaround()
 
 
-async def fetch_until_found(node: FaultyNode) -> tuple[bool, int]:
+async def fetch_until_found(node: FaultyNode) -> tuple[str, int]:
     async with open_nodes(node) as (client, permits):
         [state] = permits.list_trust_states("test")
         task = asyncio.create_task(fetch_logs(client, 0, HEAD_BLOCK))
         deadline = time.monotonic() + TIMEOUT_SECONDS
         while not (task.done() or has_found_fault(state.audit.findings) or time.monotonic() > deadline):
             await asyncio.wait([task], timeout=0.01)
+        outcome = "stalled"
         if task.cancel():
             await asyncio.wait([task])
         else:
-            task.result()
-        return has_found_fault(state.audit.findings), permits.describe_endpoints("test")[0].call_count
+            outcome = "exact" if len(task.result()) == len(node.blocks) else "missed"
+        outcome = "found" if has_found_fault(state.audit.findings) else outcome
+        return outcome, permits.describe_endpoints("test")[0].call_count
 
 
-def run_scenario(scenario: Scenario, seed: int) -> tuple[bool, int]:
-    """Return whether the fault was found, and the number of calls."""
+def run_scenario(scenario: Scenario, seed: int) -> tuple[str, int]:
+    """Return the outcome and the number of calls. `exact` means that no query met the fault."""
     logging.disable(logging.WARNING)
     random.seed(seed)
     return asyncio.run(fetch_until_found(build_node(scenario, seed)))
@@ -82,9 +84,9 @@ def main() -> None:
     with ProcessPoolExecutor(arguments.jobs) as executor:
         for scenario in scenarios:
             results = list(executor.map(run_scenario, itertools.repeat(scenario), range(arguments.runs)))
-            found_count = sum(is_found for is_found, _ in results)
+            outcomes = dict(Counter(outcome for outcome, _ in results))
             call_count = statistics.median(count for _, count in results)
-            print(f"{scenario}: found in {found_count} of {len(results)}, {call_count:.0f} calls", flush=True)
+            print(f"{scenario}: {outcomes}, {call_count:.0f} calls", flush=True)
 
 
 if __name__ == "__main__":

@@ -126,6 +126,24 @@ async def test_empty_answers_do_not_outvote_refusals_for_too_many_results():
         assert await fetch_keys(client, 1_000, 1_999) == provider.list_keys(1_000, 1_999)
 
 
+@pytest.mark.parametrize("message", ["query timeout exceeded", "query returned more than 20 results"])
+@pytest.mark.parametrize("dense_block", [1_530, 1_900])
+async def test_refusal_of_a_later_query_of_a_batch_discards_its_confirmations(dense_block, message):
+    def refuse_or_omit(logs, *_):
+        if len(logs) > 20 and next(is_refused):
+            raise RefusalError(message)
+        return logs if len(logs) <= 20 else []
+
+    is_refused = itertools.cycle([False, False, False, True])
+    provider = FakeProvider([1, *range(dense_block, dense_block + 30)], HEAD_BLOCK)
+    provider.max_range = 1_000
+    async with open_client(provider) as (client, permits):
+        await report_clean_answers(client, permits)
+        provider.corrupt = refuse_or_omit
+        client.report(omission_count=1)
+        assert await fetch_keys(client, 1_000, 1_999) == provider.list_keys(1_000, 1_999)
+
+
 @pytest.mark.parametrize("message", ["query returned more than 20 results", "internal error"])
 async def test_canary_whose_block_is_always_refused_does_not_stall(message):
     provider = FakeProvider([1, *[500] * 30, 1_500], HEAD_BLOCK)
@@ -202,4 +220,4 @@ async def test_padded_overlap_leaves_room_for_the_first_block_of_the_task():
     async with open_client(provider) as (client, permits):
         await report_clean_answers(client, permits)
         client.report(has_unrequested_logs=True)
-        assert await fetch_keys(client, FIRST_BLOCK, 1_399) == provider.list_keys(FIRST_BLOCK, 1_399)
+        assert await fetch_keys(client, FIRST_BLOCK, 1_999) == provider.list_keys(FIRST_BLOCK, 1_999)

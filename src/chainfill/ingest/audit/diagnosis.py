@@ -45,7 +45,8 @@ async def diagnose_omission(
     async with reader.diagnosis_lock:
         if reader.has_found_omission:
             return None
-        omission = await _Diagnosis(reader, query, log, expected).find_omission(is_proven)
+        had_logs = not is_proven and len(missing) < len(reference)
+        omission = await _Diagnosis(reader, query, log, expected).find_omission(is_proven, had_logs)
         reader.has_found_omission = omission is not None
     if omission is not None:
         label = reader.client.endpoint.label
@@ -65,12 +66,14 @@ class _Diagnosis:
         self._log_count = 0
         """Of the last response."""
 
-    async def find_omission(self, is_proven: bool) -> Omission | None:
+    async def find_omission(self, is_proven: bool, had_logs: bool) -> Omission | None:
+        """`had_logs` tells that the query has returned other logs."""
         query, block = self._query, self._block
         samples = await self._reader.read_headers([block])
         is_same_branch = samples and samples[0].header.hash == bytes(self._log.block_hash[0])
         if not (is_same_branch and await self._is_reproducible(is_proven)):
             return None
+        had_logs |= self._log_count > 0
         may_be_capped = not is_proven and self._reader.may_be_capped(self._log_count)
         narrow = range(max(query.blocks.start, block - 1), min(query.blocks.stop, block + 2))
         workaround: Workaround | None
@@ -84,8 +87,10 @@ class _Diagnosis:
             reading = await self._reader.read_block(samples[0], LogBatch.empty(), reads_all=True)
             if not (find_missing_logs(self._expected, reading.logs) or reading.lacks_block_receipts):
                 workaround = Workaround(reads_blocks=True)
-        # An outage that has ended during the search would pass for a fault of the original query.
-        if not await self._is_reproducible(is_proven):
+        # An outage that has ended or begun during the search would pass for a fault of the original query.
+        self._log_count = 0
+        may_be_outage = had_logs and (workaround is None or workaround.reads_blocks)
+        if not await self._is_reproducible(is_proven) or (may_be_outage and not self._log_count):
             return None
         reason = (
             f"eth_getLogs with {query.log_filter.address_count} addresses and"
@@ -176,9 +181,11 @@ class _Diagnosis:
 
     async def _restrict_range(self) -> Workaround:
         log_filter, blocks, block = self._query.log_filter, self._query.blocks, self._block
+        # A faulty endpoint may add logs of the last block to a cut response.
+        stop = min(block + 1 + self._reader.client.limits.has_omitted_logs, blocks.stop)
 
         async def accepts_start(first_block: int) -> bool:
-            return await self._is_served(Query(log_filter, range(first_block, min(block + 2, blocks.stop))))
+            return await self._is_served(Query(log_filter, range(first_block, stop)))
 
         async def accepts_end(last_block: int) -> bool:
             return await self._is_served(Query(log_filter, range(blocks.start, last_block + 1)))
@@ -190,7 +197,7 @@ class _Diagnosis:
             return Workaround(max_range=last_block + 1 - (blocks.start if counts_from_start else block))
         first_block = await bisect_boundary(block, blocks.start, accepts_start)
         block_count = block + 1 - first_block
-        if first_block == 1 or await self._serves_wider_range(first_block, block_count):
+        if first_block == 1 or await self._serves_wider_range(first_block, stop - first_block):
             lower = await self._reader.read_window(log_filter, range(blocks.start, first_block))
             return (
                 Workaround(boundaries=(first_block,)) if lower.logs else Workaround(first_block=first_block)

@@ -164,7 +164,8 @@ class _RangeAudit:
             compared = served.logs.slice_blocks(reference.block_number.min(), reference.block_number.max())
             if missing := find_missing_logs(reference, compared):
                 self.has_missing_logs = True
-                omission = await diagnose_omission(reader, self._query, reference, missing, is_proven=True)
+                query = self._find_query(missing.block_number.item(len(missing) // 2))
+                omission = await diagnose_omission(reader, query, reference, missing, is_proven=True)
                 is_explained = (
                     omission is not None or reader.client.limits.audit.workaround != reader.workaround
                 )
@@ -177,6 +178,12 @@ class _RangeAudit:
         if is_sampled and not (is_new_shape or reference):
             result = await check_query_shape(reader, self._query, self._query.shape, sample.logs)
         return result if isinstance(result, Omission) else None
+
+    def _find_query(self, block_number: int) -> Query:
+        """Return a query for the block. An earlier audit may have taken the one that was sent."""
+        queries = (self._query, *(entry.query for entry in self._served.queries))
+        fallback = self._query._replace(blocks=range(block_number, block_number + 1))
+        return next((query for query in queries if block_number in query.blocks), fallback)
 
     async def _check_new_shape(self, reference: LogBatch) -> Omission | bool:
         query, limits = self._query, self.reader.client.limits

@@ -89,6 +89,8 @@ class HistoryReport(Struct, omit_defaults=True):
 
 class AuditReport(Struct, omit_defaults=True):
     call_count: int = 0
+    read_blocks: tuple[int, int] | None = None
+    """The first and the last block that were served without a range query."""
     sample_count: int = 0
     """The permits with `is_sampled` that have paid for this audit."""
     omission: Omission | None = None

@@ -67,6 +67,8 @@ class AuditLedger(Struct, omit_defaults=True):
             log_density=report.log_density or findings.log_density,
             has_exact_blooms=findings.has_exact_blooms or report.has_exact_blooms,
         )
+        if report.read_blocks is not None:
+            self.served_blocks = _extend_range(self.served_blocks, report.read_blocks)
         if report.history is not None:
             self._record_history(report.history)
         if report.omission is not None:
@@ -75,6 +77,8 @@ class AuditLedger(Struct, omit_defaults=True):
     def _record_history(self, history: HistoryReport) -> None:
         findings = self.findings
         if history.is_cured:
+            if findings.workaround.reads_blocks:
+                self._suspect_served_blocks()  # Receipts lack the logs outside transactions.
             findings = replace(
                 findings, omission=None, workaround=replace(findings.workaround, reads_blocks=False)
             )
@@ -93,11 +97,13 @@ class AuditLedger(Struct, omit_defaults=True):
             findings = replace(findings, omission=omission)
         self.findings = findings
         # A node may have pruned blocks after it served them, which is no reason to doubt their logs.
-        if self.served_blocks is not None and (was_served or omission.workaround is not None):
-            self.suspect_blocks, self.served_blocks = (
-                _extend_range(self.suspect_blocks, self.served_blocks),
-                None,
-            )
+        if was_served or omission.workaround is not None:
+            self._suspect_served_blocks()
+
+    def _suspect_served_blocks(self) -> None:
+        if self.served_blocks is not None:
+            self.suspect_blocks = _extend_range(self.suspect_blocks, self.served_blocks)
+            self.served_blocks = None
 
 
 def _extend_range(blocks: BlockRange | None, other: BlockRange) -> BlockRange:

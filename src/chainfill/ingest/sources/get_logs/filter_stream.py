@@ -22,7 +22,7 @@ from chainfill.rpc.block_query import fetch_receipt_logs
 from chainfill.rpc.calls import CallResult
 from chainfill.rpc.client import ChainClient
 from chainfill.rpc.endpoint_client import EndpointClient
-from chainfill.rpc.endpoints.audit_findings import Workaround
+from chainfill.rpc.endpoints.audit_findings import AuditReport, Workaround
 from chainfill.rpc.endpoints.permits import EndpointLimits, Outcome, QueryShape
 from chainfill.rpc.errors import InvalidResponseError, OversizedBlockError, RpcError
 from chainfill.rpc.failures import Failure
@@ -51,6 +51,13 @@ class FilterRefusedError(Exception):
 
     def __init__(self, needs_addresses: bool) -> None:
         self.needs_addresses = needs_addresses
+
+
+def _may_be_size_refusal(failure: Failure, limits: EndpointLimits) -> bool:
+    is_unexplained = failure.outcome not in (Outcome.RATE_LIMITED, Outcome.UNKNOWN_BLOCK)
+    return failure.outcome in (*_FILTER_REFUSALS, Outcome.RANGE_TOO_WIDE) or (
+        is_unexplained and limits.has_omitted_logs
+    )
 
 
 class FilterStream:
@@ -279,7 +286,7 @@ class FilterStream:
             return cursor is not self._cursor or self._handle_failure(context, batch, results[0].failure)
         self._hedge_count = 0  # Otherwise the hedges of a gap's many confirmations would shrink its range.
         for query, result in zip(batch.queries, results, strict=False):
-            if result.failure is not None and result.failure.outcome is Outcome.TOO_MANY_RESULTS:
+            if result.failure is not None and _may_be_size_refusal(result.failure, context.limits):
                 cursor.record_refusal(query, result.failure)
         if report.outcome in (*_FILTER_REFUSALS, Outcome.UNKNOWN_ERROR):
             report.query = None  # Another call drew the error, so no cap may be inferred.
@@ -511,6 +518,7 @@ class FilterStream:
             self._has_read_failed = True
             await wait_before_retry(self._stall.failure_count)
         else:
+            client.report(audit=AuditReport(read_blocks=(numbers[0], numbers[-1])))
             self._record_insertion(insertion._replace(is_renumbered=False), context.permit.endpoint_index)
 
     def _select_own_logs(self, logs: LogBatch) -> LogBatch:

@@ -127,8 +127,10 @@ class RangeFetcher:
 
     def split(self, is_forced: bool = False) -> tuple[int, int] | None:
         """A task that is too short to split lets more of its filters send queries at the same time."""
-        self.needs_split = False
         fetched_block = self.scanned_block + 1
+        if (is_forced or self.needs_split) and self._runner is not None:
+            fetched_block = self._runner.get_complete_block() + 1
+        self.needs_split = False
         middle = (fetched_block + self.last_block) // 2
         is_long_enough = self.remaining_calls >= MIN_SPLIT_CALLS_PER_FILTER * max(1, self._plan.filter_count)
         if not (is_long_enough or is_forced) or not fetched_block <= middle < self.last_block:
