@@ -196,3 +196,10 @@ def test_worker_and_leader_of_different_versions_refuse_each_other(testbed):
     leader.wait_for_log("The worker at 127.0.0.1 uses protocol version 99")
     for entry in leader.list_processes() + worker.list_processes():
         assert "CHAINFILL_SECRET" not in psutil.Process(entry["pid"]).environ()
+
+
+async def test_new_node_does_not_rewrite_the_config(store):
+    await start_node(store, "first", FILE_CONFIG)
+    content = await store.get(CONFIG_KEY)
+    await start_node(store, "second", FILE_CONFIG)
+    assert await store.get(CONFIG_KEY) == content

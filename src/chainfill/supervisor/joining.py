@@ -78,7 +78,10 @@ async def publish_file(store: MetadataStore, secret: str, node: str, chains: dic
             previous_file = infer_previous_file(secret, digest, stored, chains)
         if previous_file is not None:
             merge_file(stored, previous_file, chains)
-        puts = {CONFIG_KEY: encode_config(key, stored), file_key: encrypt_value(key, current_file)}
+        puts = {file_key: encrypt_value(key, current_file)}
+        # Each encryption gives other bytes, so a needless write would make all other nodes retry.
+        if stored != decode_config(key, items[CONFIG_KEY]):
+            puts[CONFIG_KEY] = encode_config(key, stored)
         if await store.transact(
             items, puts, [(name, name + "\0") for name in (LEGACY_CONFIG_KEY, digest_key)]
         ):
