@@ -10,6 +10,7 @@ from chainfill.storage.cache.lru import LruCache
 from chainfill.storage.format.layout import Footer, Part, RowGroup
 from chainfill.storage.format.whole_segment import slice_parts
 from chainfill.storage.format.writer import SegmentWriter
+from chainfill.storage.index.keys import Clause
 from chainfill.storage.index.segment_index import Postings, SegmentIndex
 
 FOOTER_CACHE_BYTES = 64 << 20
@@ -87,6 +88,15 @@ class SegmentReader:
         segment.page_read_count = 0
         (content,) = await self.read_parts(segment, [segment.footer.get_dictionary(index)])
         return self._dictionaries.put((segment, index), content, len(content))
+
+    async def probe_remote_index(self, blob: ObjectBlob, clauses: Sequence[Clause]) -> bytes | None:
+        """Return the bitmap from a holder of the segment, unless this machine has the index."""
+        segment = self.open_local_segment(blob)
+        if self._postings.get(blob) or (
+            segment and self.blobs.read_local_parts(blob, [segment.footer.index])
+        ):
+            return None
+        return await self.blobs.objects.probe_index(blob, [clause.keys.tobytes() for clause in clauses])
 
     async def read_postings(self, blob: Blob) -> tuple[Postings, int]:
         """Return the postings of the blob's index, and its number of row groups."""

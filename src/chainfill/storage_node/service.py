@@ -18,9 +18,10 @@ from chainfill.runtime.errors import ChainfillError
 from chainfill.settings import ProcessSettings, ReplicatedLocation
 from chainfill.storage.errors import MissingObjectError, ObjectStoreError
 from chainfill.storage.object_store.replicated.client import get_transfer_timeout, open_socket_address
-from chainfill.storage.object_store.replicated.messages import MISSING_STATUS, Deletion
+from chainfill.storage.object_store.replicated.messages import MISSING_STATUS, Deletion, IndexProbe
 from chainfill.storage.object_store.replicated.store import ReplicatedStore
 from chainfill.storage_node.disk import Disk
+from chainfill.storage_node.index_probes import probe_index
 
 logger = logging.getLogger(__name__)
 
@@ -62,6 +63,7 @@ class StorageService:
                 web.put("/{disk_id}/objects/{key:.+}", self._receive_copy),
                 web.post("/{disk_id}/verify", self._verify_copy),
                 web.post("/{disk_id}/fetch", self._fetch_copy),
+                web.post("/{disk_id}/probe", self._probe_index),
                 web.post("/{disk_id}/delete", self._delete_copies),
             ]
         )
@@ -141,6 +143,11 @@ class StorageService:
         blob = await _read_blob(request)
         await self._disk.store_copy(blob, lambda _: self._peers.read_whole_blob(blob))
         return web.Response()
+
+    async def _probe_index(self, request: web.Request) -> web.Response:
+        probe = msgspec.msgpack.decode(await request.read(), type=IndexProbe)
+        _check_key(probe.blob.key)
+        return web.Response(body=await probe_index(self._disk.files, probe))
 
     async def _delete_copies(self, request: web.Request) -> web.Response:
         deletion = msgspec.msgpack.decode(await request.read(), type=Deletion)

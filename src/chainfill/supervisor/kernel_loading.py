@@ -16,6 +16,7 @@ from itertools import chain, zip_longest
 from chainfill.query import warm_up as query_warm_up
 from chainfill.runtime.jit import CacheMissError, forbid_compilation
 from chainfill.settings import count_usable_cores
+from chainfill.storage_node.index_probes import warm_up_probes
 from chainfill.supervisor.processes import exit_with_parent
 from chainfill.supervisor.topology import Role
 from chainfill.worker import warm_up as worker_warm_up
@@ -25,6 +26,7 @@ logger = logging.getLogger(__name__)
 _STEPS = {
     Role.API: query_warm_up.WARM_UP_STEPS,
     Role.COORDINATOR: worker_warm_up.WARM_UP_STEPS,
+    Role.STORAGE: (warm_up_probes,),
     Role.WORKER: worker_warm_up.WARM_UP_STEPS,
 }
 

@@ -87,14 +87,18 @@ class CandidateStream:
             return b"\1" * segment.footer.row_group_count
         if (
             is_segment(record.logs)
-            and (row_group_bitmap := await self._probe_merged_index(record, record.logs)) is not None
+            and (row_group_bitmap := await self._probe_without_download(record, record.logs)) is not None
         ):
             return bytes(row_group_bitmap)
         return bytes(mark_row_groups(*await self._reader.read_postings(get_logs(record)), self._clauses))
 
-    async def _probe_merged_index(self, record: ManifestEntry, blob: ObjectBlob) -> bytearray | None:
-        """Use what the merge has done since the scan began. It has far more reads in flight than a scan."""
-        index = None if blob.checksum in self._index.locations else await self._index.wait_for_index(blob)
+    async def _probe_without_download(self, record: ManifestEntry, blob: ObjectBlob) -> bytearray | None:
+        """Use a holder of the segment, or what the merge has done since the scan began."""
+        index = None
+        if blob.checksum not in self._index.locations:
+            if (row_group_bitmap := await self._reader.probe_remote_index(blob, self._clauses)) is not None:
+                return bytearray(row_group_bitmap)
+            index = await self._index.wait_for_index(blob)
         if location := self._index.locations.get(blob.checksum):
             span = MergedSpan(record.first_block)
             span.append(record, location)

@@ -74,6 +74,10 @@ class ObjectStore(ABC):
     async def read_whole_blob(self, blob: ObjectBlob) -> bytes:
         return await self.read_blob(blob, 0, blob.size, lambda data: compute_checksum(data) == blob.checksum)
 
+    async def probe_index(self, blob: ObjectBlob, clauses: list[bytes]) -> bytes | None:
+        """Have a holder of the segment run `mark_row_groups`. After None, the caller reads the index."""
+        return None
+
     async def verify_blob(self, blob: ObjectBlob) -> None:
         await self.read_whole_blob(blob)
 

@@ -3,7 +3,8 @@
 import asyncio
 import random
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Coroutine, Sequence
+from typing import Any
 
 from chainfill.metastore.manifest import ObjectBlob
 from chainfill.metastore.storage_nodes import StorageNode
@@ -39,6 +40,13 @@ class ReplicaReader:
                 raise ObjectStoreError(blob.key, f"bytes {start} to {stop} from {node.name} arrived damaged")
             return data
 
+        return await self.request_from_holder(blob, read_copy, min(stop, blob.size) - start)
+
+    async def request_from_holder(
+        self, blob: ObjectBlob, read_copy: Callable[[StorageNode], Coroutine[Any, Any, bytes]], size: int
+    ) -> bytes:
+        """Return the first result of `read_copy`, which reads `size` bytes of the object."""
+
         async def read_from_any_holder() -> bytes:
             return await read_copy(await self._find_holder(blob.key))
 
@@ -47,7 +55,7 @@ class ReplicaReader:
             [node for node in await self._membership.get_nodes(blob.key) if node.disk_id in disk_ids]
         )
         untried: list[StorageNode | None] = [*holders, None]
-        hedge_delay = HEDGE_DELAY_SECONDS + (min(stop, blob.size) - start) / HEDGE_BYTES_PER_SECOND
+        hedge_delay = HEDGE_DELAY_SECONDS + size / HEDGE_BYTES_PER_SECOND
         attempts: dict[asyncio.Task[bytes], StorageNode | None] = {}
         search_error: BaseException | None = None
         try:
@@ -73,7 +81,7 @@ class ReplicaReader:
         assert search_error is not None
         if isinstance(search_error, MissingObjectError) and blob.key in self._relocations:
             # The copy that the search found was corrupt, and is now discarded. There may be another.
-            return await self.read_range(blob, start, stop, is_intact)
+            return await self.request_from_holder(blob, read_copy, size)
         raise search_error
 
     async def _find_holder(self, key: str) -> StorageNode:
