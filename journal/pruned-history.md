@@ -1,5 +1,7 @@
 # Finding history that is pruned without an error
 
+The [audit](audit.md) has replaced the probes of this entry.
+
 With one endpoint, a miss is a wrong answer under default settings. It was known to happen on 5 of 30 seeds where 1 block in
 300 has a log. A wider test, with a random pruning point and a range cap, found it to be far worse.
 

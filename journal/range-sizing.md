@@ -29,7 +29,9 @@ A filter with a tenth of the logs covers ten times the blocks per call, so it ra
 For the fetcher alone against the simulator, `dense` went from 1.44 to 1.18 and `decoys` from 1.35 to 1.23. But the error could not
 fall below the pilot's counting noise, about 0.05, and the pilot's own responses were 82% full. Commit 56b2f11 removes it.
 
-## Now: siblings
+## Third design: siblings
+
+[fetch-cursor.md](fetch-cursor.md) keeps the divided filters, and replaces the pooled profile and its guards.
 
 The logs are divided among up to six filters. The one that is furthest behind asks next, and all others' responses are pooled into
 one density profile. A Kalman filter tracks each filter's share. The aim depends on how much of the range the profile covers.
