@@ -1,5 +1,6 @@
 """Loads the kernels of the backfill path, which would otherwise delay the first response."""
 
+from chainfill.ingest.sources.get_logs.density_forecast import DensityForecast, ForecastErrors
 from chainfill.query.warm_up import Steps, build_zero_log, warm_up_matching, warm_up_merging
 from chainfill.rpc.log_filter import match_topics
 from chainfill.rpc.parser.responses import parse_response
@@ -25,10 +26,19 @@ def _warm_up_validation() -> None:
     match_topics(sort_logs(build_zero_log()), [bytes(32)])
 
 
+def _warm_up_forecast() -> None:
+    partitions: list[DensityForecast] = []
+    for _ in range(2):
+        forecast = DensityForecast(partitions, ForecastErrors(), 0, 1.0, 0.5, 0.1)
+        forecast.choose_block_count(0, 1.0)
+        forecast.record_logs(build_zero_log().block_number, 0, 0)
+
+
 WARM_UP_STEPS: Steps = (
     _warm_up_parsing,
     _warm_up_encoding,
     warm_up_merging,
     warm_up_matching,
+    _warm_up_forecast,
     _warm_up_validation,
 )

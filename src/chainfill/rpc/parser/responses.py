@@ -42,7 +42,7 @@ MIN_SCAN_BYTES = 96 << 10
 
 _MIN_LOG_SIZE = 180
 """Less than the text of a log with only the required keys."""
-_TYPICAL_LOG_SIZE = 600
+_TYPICAL_LOG_SIZE = 560
 _TYPICAL_DATA_SIZE = 128
 RESCAN_GROWTH = 4
 """Text that a scan could not cut is scanned again only once it has grown by this factor."""

@@ -14,6 +14,9 @@ import numpy as np
 from msgspec import Struct, field
 from numpy.typing import NDArray
 
+from chainfill.ingest.sources.get_logs import forecast_kernels as kernels
+from chainfill.ingest.sources.get_logs.forecast_kernels import Floats
+
 MIN_DENSITY = 1e-9
 MAX_PREDICTOR_COUNT = 8
 KNOTS_PER_RESPONSE = 128
@@ -25,11 +28,8 @@ PRIOR_LOG_COUNT = 10
 FILL_WITHOUT_HINT = 0.6
 """Of the response after a refusal."""
 
-_FILLS = np.linspace(0.4, 0.99, 60)
 _WIDTH_FACTORS = np.geomspace(1 / 256, 64, 57)
 _REFINEMENT = np.linspace(0, 1, 24)
-
-Floats = NDArray[np.float64]
 
 
 class ForecastErrors(Struct):
@@ -43,10 +43,8 @@ class ForecastErrors(Struct):
 
     def choose_fill(self, error: float) -> float:
         """Return the share of the result cap that gives the most logs per call."""
-        fills = np.outer(_FILLS, np.exp(error * np.array(self.residuals)))
-        is_refused = fills > 1
-        logs = np.where(is_refused, 1 if self.has_hints else FILL_WITHOUT_HINT, fills).sum(axis=1)
-        return float(_FILLS[(logs / (len(self.residuals) + is_refused.sum(axis=1))).argmax()])
+        ratios = np.exp(error * np.array(self.residuals))
+        return kernels.find_best_fill(ratios, 1.0 if self.has_hints else FILL_WITHOUT_HINT)
 
 
 @dataclass
@@ -98,7 +96,9 @@ class DensityForecast:
         if leaders and 0 < (index := int(counts.searchsorted(log_count))) < len(counts):
             widths = widths[index - 1] + (widths[index] - widths[index - 1]) * _REFINEMENT
             counts = self._predict_counts(leaders, first_block, widths)[0]
-        return float(np.interp(log_count, np.append(0, counts), np.append(0, widths)))
+        if log_count < counts.item(0):
+            return log_count / counts.item(0) * widths.item(0)
+        return float(np.interp(log_count, counts, widths))
 
     def record_logs(self, blocks: NDArray[np.int64], first_block: int, last_block: int) -> None:
         """`blocks` has the sorted block numbers of all logs from `first_block` through `last_block`."""
@@ -125,31 +125,29 @@ class DensityForecast:
             self._relations[other] = _Relation(PRIOR_LOG_COUNT, other_count, 2 * self._share_error)
         return self._relations[other]
 
-    def _count_logs(self, first_block: int, widths: Floats) -> Floats:
-        """Count those that responses have shown."""
-        totals = np.interp(first_block + np.append(0, widths), self._blocks, self._totals)
-        counts: Floats = totals[1:] - totals[0]
-        return counts
-
     def _predict_counts(
         self, leaders: list["DensityForecast"], first_block: int, widths: Floats
     ) -> tuple[Floats, Floats]:
         """Return the logs in ranges of ascending `widths`, and the expected errors of their logarithms."""
-        extrapolation_error = self._errors.extrapolation_error
-        counts = [(self.density or 0.0) * widths]
+        error, sums = self._errors.extrapolation_error, np.zeros((kernels.SUM_COUNT, len(widths)))
+
+        def add_predictor(source: "DensityForecast", known_width: int, *ratio_and_errors: float) -> None:
+            numbers = first_block, known_width, source.density or 0, *ratio_and_errors
+            kernels.add_predictor(sums, widths, source._blocks, source._totals, *map(float, numbers))
+
         # Until a response has arrived, the density comes from other blocks.
-        variances = [np.full(len(widths), (extrapolation_error + 0.3 * (not self.has_measured)) ** 2)]
+        add_predictor(self, 0, 1, 0, error + 0.3 * (not self.has_measured))
         for other in leaders:
             relation = self._get_relation(other)
-            extrapolated = np.maximum(0, widths - (other._next_block - first_block))
-            other_counts = other._count_logs(first_block, widths) + (other.density or 0.0) * extrapolated
-            counts.append(relation.own_count / relation.other_count * other_counts)
-            shares = extrapolated / widths
-            variances.append((1 - shares) * relation.error**2 + (shares * extrapolation_error) ** 2)
-        precisions = 1 / (np.array(variances) + 1e-6)
-        mean = (np.array(counts) * precisions**2).sum(axis=0) / (precisions**2).sum(axis=0)
-        # The predictors' errors are partly common, so theirs lies between the best one's and the pooled one.
-        return np.maximum.accumulate(mean), (precisions.max(axis=0) * precisions.sum(axis=0)) ** -0.25
+            add_predictor(
+                other,
+                other._next_block - first_block,
+                relation.own_count / relation.other_count,
+                relation.error,
+                error,
+            )
+        kernels.combine_predictors(sums)
+        return sums[0], sums[1]
 
     def _update_errors(self, blocks: NDArray[np.int64], first_block: int, next_block: int) -> None:
         leaders, errors = self._list_leaders(first_block), self._errors
@@ -165,10 +163,8 @@ class DensityForecast:
                 errors.extrapolation_error += ERROR_WEIGHT * (abs(residual) - errors.extrapolation_error)
         for other in leaders:
             relation = self._get_relation(other)
-            own_count, [other_count] = (
-                int(blocks.searchsorted(other._next_block)),
-                other._count_logs(first_block, widths),
-            )
+            own_count = int(blocks.searchsorted(other._next_block))
+            other_count = kernels.count_logs(other._blocks, other._totals, float(first_block), widths.item())
             residual = _compare_counts(own_count, relation.own_count / relation.other_count * other_count)
             if self.has_measured:
                 relation.error += ERROR_WEIGHT * (abs(residual) - relation.error)
@@ -178,13 +174,15 @@ class DensityForecast:
             )
 
     def _add_knots(self, blocks: NDArray[np.int64], next_block: int) -> None:
-        sampled = blocks[:: len(blocks) // KNOTS_PER_RESPONSE + 1]
-        knots = np.unique(np.concatenate([blocks[:1], sampled + 1, blocks[-1:] + 1, [next_block]]))
         start = max(
             0, int(self._blocks.searchsorted(min(other._next_block for other in self._partitions))) - 1
         )
-        self._totals = np.append(self._totals[start:], self._totals[-1] + blocks.searchsorted(knots))
-        self._blocks, self._next_block = np.append(self._blocks[start:], knots), next_block
+        count = len(self._blocks) - start
+        knots, totals = np.empty((2, count + KNOTS_PER_RESPONSE + 3))
+        knots[:count], totals[:count] = self._blocks[start:], self._totals[start:]
+        stride = len(blocks) // KNOTS_PER_RESPONSE + 1
+        count = kernels.append_knots(knots, totals, count, blocks, stride, int(next_block))
+        self._blocks, self._totals, self._next_block = knots[:count], totals[:count], next_block
 
 
 def _compare_counts(actual: float, predicted: float) -> float:

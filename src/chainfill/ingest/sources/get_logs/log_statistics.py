@@ -1,7 +1,6 @@
 """Measures how a task's logs are spread over blocks, topics and contracts. No I/O and no clock."""
 
 import math
-from collections import Counter
 from collections.abc import Iterable, Sequence
 from typing import TypeVar
 
@@ -89,7 +88,7 @@ class LogMeter:
         """By topic. None stands for any topic, which a source filter with an anonymous event scans for."""
         self._scanned_source_filters: set[SourceFilter] = set()
         """Those whose false positives were measured since the last range."""
-        self._address_keys = np.empty(0, np.uint64)
+        self._addresses = np.empty((0, 20), np.uint8)
         """Of the last range's logs."""
 
     @property
@@ -102,8 +101,11 @@ class LogMeter:
 
     def estimate_list_share(self, addresses: NDArray[np.uint8], list_count: int) -> tuple[float, float]:
         """Return the share of the logs that one of `list_count` lists gets, and its relative error."""
-        log_count = int(np.isin(self._address_keys, _get_address_keys(addresses)).sum()) + PRIOR_LOG_COUNT
-        return log_count / (len(self._address_keys) + list_count * PRIOR_LOG_COUNT), 1 / math.sqrt(log_count)
+        log_count = (
+            int(np.isin(_get_address_keys(self._addresses), _get_address_keys(addresses)).sum())
+            + PRIOR_LOG_COUNT
+        )
+        return log_count / (len(self._addresses) + list_count * PRIOR_LOG_COUNT), 1 / math.sqrt(log_count)
 
     def record_false_positives(
         self, group: Group, log_filter: LogFilter, logs: LogBatch, masks: NDArray[np.uint64], block_count: int
@@ -144,8 +146,8 @@ class LogMeter:
         masks = logs.source_mask[::stride]
         # The range between the responses of two filters may be far shorter than the one before.
         log_count = max(len(logs), statistics.total_density * block_count)
-        weight = (log_count + 1) / (log_count + len(self._address_keys) + PRIOR_LOG_COUNT)
-        self._address_keys = _get_address_keys(logs.address)
+        weight = (log_count + 1) / (log_count + len(self._addresses) + PRIOR_LOG_COUNT)
+        self._addresses = logs.address
         match_share = self._estimate_match_share()
         for source_filter in self._source_filters:
             density = match_share * (_count_rows(masks, source_filter) * stride + 0.01) / block_count
@@ -177,8 +179,10 @@ def _count_rows(masks: NDArray[np.uint64], source_filter: SourceFilter) -> int:
 def _count_topics(logs: LogBatch, topics: Iterable[bytes], stride: int = 1) -> dict[bytes, int]:
     """Count every `stride`th row by its first topic."""
     prefixes = logs.topics.reshape(-1, 128).view(np.uint64)[::stride, 0]
-    counts = Counter(prefixes.tolist())
-    return {topic: counts[int.from_bytes(topic[:8], "little")] for topic in topics}
+    prefixes, topics = np.sort(prefixes), list(topics)
+    keys = np.frombuffer(b"".join(topics), np.uint64)[::4]
+    counts = prefixes.searchsorted(keys, "right") - prefixes.searchsorted(keys)
+    return dict(zip(topics, counts.tolist(), strict=True))
 
 
 def _get_address_keys(addresses: NDArray[np.uint8]) -> NDArray[np.uint64]:
