@@ -150,6 +150,12 @@ def test_a_repeated_key_needs_equal_values(value, invalid_keys):
     assert (len(reply.logs), [log.key for log in reply.invalid_logs]) == (1 - len(invalid_keys), invalid_keys)
 
 
+def test_different_logs_with_one_negative_index_are_invalid():
+    logs = [format_log(replace(LOG, address=bytes([index]) * 20)) | {"logIndex": -1} for index in (1, 2)]
+    [reply] = parse_response(encode_reply([format_log(LOG), *logs]))
+    assert (reply.logs, [log.key for log in reply.invalid_logs]) == (build_batch([LOG]), ["logIndex"] * 2)
+
+
 def test_irregular_logs_keep_their_position_in_every_chunk_size():
     logs = [replace(LOG, log_index=index, data=b"" if index % 3 else LOG.data) for index in range(20)]
     result = json.dumps(list(map(format_log, logs))).replace('"0x"', '""').encode()

@@ -108,6 +108,10 @@ class LogBatch:
         rows = np.asarray(indexes)
         return _BatchTable([self]).take(rows.nonzero()[0] if rows.dtype == bool else rows)
 
+    def copy(self) -> "LogBatch":
+        """Return a batch that does not keep the memory of this one's origin alive."""
+        return LogBatch(*[column.copy() for column in self._get_columns()])
+
     def slice(self, start: int, stop: int) -> "LogBatch":
         """Return a view of the rows `[start:stop]`."""
         start, stop, _ = slice(start, stop).indices(row_count := len(self.block_number))

@@ -5,9 +5,11 @@ A value with only one meaning is converted. A log with an ambiguous value become
 
 import contextlib
 import json
+from collections import defaultdict
 from collections.abc import Callable, Iterator, Mapping
 from functools import partial
 from itertools import pairwise
+from operator import itemgetter
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -51,6 +53,7 @@ def insert_irregular_logs(
             else:
                 invalid_logs.append(_describe_log(row, invalid_key))
     invalid_logs += _narrow_indexes(logs, rows)
+    invalid_logs += _remove_collisions(rows)
     rows = [row for row in rows if not row["removed"]]
     order = np.insert(
         np.arange(len(logs)), [row["position"] for row in rows], len(logs) + np.arange(len(rows))
@@ -178,6 +181,20 @@ def _narrow_indexes(logs: LogBatch, rows: list[dict[str, Any]]) -> Iterator[Inva
             row["removed"] = True
             yield _describe_log(row, "logIndex" if row["log_index"] // _INDEX_RANGE else "transactionIndex")
         row.update({column: row[column] % _INDEX_RANGE for column in columns[1:]})
+
+
+def _remove_collisions(rows: list[dict[str, Any]]) -> Iterator[InvalidLog]:
+    """Yield the logs that share a position with a different one: an index such as -1 may mean "unknown"."""
+    get_position = itemgetter("block_number", "transaction_index", "log_index")
+    contents = defaultdict(set)
+    for row in rows:
+        contents[get_position(row)].add(
+            (row["transaction_hash"], row["address"], row["data"], *row["topics"])
+        )
+    for row in rows:
+        if len(contents[get_position(row)]) > 1 and not row["removed"]:
+            row["removed"] = True
+            yield _describe_log(row, "logIndex")
 
 
 def _build_batch(rows: list[dict[str, Any]]) -> LogBatch:

@@ -84,7 +84,7 @@ class SegmentWriter:
     def _buffer_rows(self, logs: LogBatch, start: int, stop: int) -> None:
         if start < stop:
             # A copy, since a view would keep all of `logs` in memory.
-            self._pending.append(logs.take(np.arange(start, stop)))
+            self._pending.append(logs.slice(start, stop).copy())
             self._pending_row_count += stop - start
             self._pending_size += self._pending[-1].nbytes
         if (

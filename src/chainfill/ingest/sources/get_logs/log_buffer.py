@@ -51,7 +51,7 @@ class LogBuffer:
         """What remains of a response is copied, so that it does not keep the whole of it in memory."""
         self._replace_blocks(0, last_block, None)
         if self._chunks:
-            self._chunks[0] = self._chunks[0].take(np.arange(len(self._chunks[0])))
+            self._chunks[0] = self._chunks[0].copy()
 
     def count_logs(self, first_block: int, last_block: int) -> int:
         return sum(map(len, self._iterate_blocks(first_block, last_block)))

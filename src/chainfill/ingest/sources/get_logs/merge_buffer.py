@@ -63,7 +63,7 @@ class MergeBuffer:
         self._batches = [
             batch
             if batch.block_number[len(batch) // 3] > last_block
-            else batch.take(batch.block_number > last_block)
+            else batch.slice_blocks(last_block + 1, batch.block_number.item(-1)).copy()
             for batch in self._batches
             if batch.block_number[-1] > last_block
         ]
