@@ -56,6 +56,18 @@ The first commit of `chainfill run` came after 2.6 to 4.3 s, against a target of
   Not taken: hedging those calls after a few tenths of a second. Nothing is known about the provider yet, so a slow one would get
   them all twice.
 
+### With the audit
+
+The audit put about 25 more round trips in a row before the first commit: 14 to probe the endpoint, and 4 or 5 for each new filter shape of
+discovery and of the first task. The first commit went from 1.9 s to 2.9 s, against a target of 1.5 s.
+
+- At the initial 20 calls a second, four concurrent probes left 15 ms apart, and the first three 30 to 60 ms. Probes may now run 12 calls
+  ahead until an endpoint limits the rate. Giving that burst to all calls failed three tests of rate learning, so it was not taken.
+- `run` no longer imports the etcd client, which took 66 ms.
+- The other imports take 0.9 s, and none dominates: Numba 0.19, aiohttp 0.16 (0.07 for its TLS contexts), the kernels 0.15, Typer and NumPy
+  0.07 each. Starting the fork server before Typer is imported, and the coordinator before the kernels load, would save an estimated 0.4 s.
+  Neither was built. The target also needs the audit to overlap the first fetches.
+
 The first start after an installation is in [kernel-compilation.md](kernel-compilation.md).
 
 ## Installing etcd and Garage

@@ -37,8 +37,9 @@ Wrong guess: that an incremental parser alone would do. A coroutine wakes only a
 socket. On an idle machine, with 40 million events and alternating runs on the same three seeds, the workers' CPU time fell from
 73.6, 79.5 and 77.4 s (ff515e6) to 65.4, 65.8 and 65.1 s (420a3c5), or by 15%.
 
-Three copies within the cache remain: uvloop's, aiohttp's and the join with the previous chunk's end. An HTTP client of our own on
-`recv_into` would save them, about 4% by the profile. It was not built.
+Three copies within the cache remained: uvloop's, aiohttp's and the join with the previous chunk's end. A client on llhttp (`httptools`) has
+since replaced aiohttp: all sockets of a process are read into one buffer, with room in front for what the last scan has left, and the scanner
+reads it there. Chunked or compressed bodies take one more copy. [worker-data-path.md](worker-data-path.md) has the gain.
 
 A body reserves the expected size of its columns before it is read, so those that are admitted can finish, and TCP holds back the
 others. Beyond the budget, one body per URL goes on: with one for the whole process, a slow endpoint blocked the rest.
