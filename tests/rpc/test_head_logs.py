@@ -103,3 +103,20 @@ async def test_block_that_is_not_indexed_yet_is_not_taken_as_empty_after_a_range
         headers = [msgspec.structs.replace(header, logs_bloom=None) for header in headers]
         with pytest.raises(RpcError, match="block 50"):
             await client.get_block_logs(headers, LOG_FILTER, 0)
+
+
+@pytest.mark.parametrize("own_count", [3, 600])
+async def test_endpoint_that_loses_logs_only_without_a_filter_loses_no_head_log(own_count):
+    class Provider(FakeProvider):
+        def _list_logs(self, first_block, last_block, log_filter=None):
+            logs = super()._list_logs(first_block, last_block, log_filter)
+            is_affected = log_filter is not None and "topics" not in log_filter
+            return [log for log in logs if not is_affected or int(log["logIndex"], 16) % 3]
+
+    provider = Provider(
+        random.Random(1).choices(range(100, 300), k=own_count), 300, other_blocks=[*range(300)] * 3
+    )
+    async with open_client(provider) as (client, _):
+        for start in range(100, 298, 3):
+            headers = await client.get_headers(range(start, start + 3), 0)
+            assert await fetch_keys(client, headers) == provider.list_keys(start, start + 2)

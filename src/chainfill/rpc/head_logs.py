@@ -26,6 +26,7 @@ from chainfill.rpc.range_evidence import (
     list_outer_blocks,
     may_have_logs,
 )
+from chainfill.rpc.unfiltered_check import UnfilteredCheck, extend_filter
 from chainfill.rpc.validation import (
     MIN_HIDDEN_CAP,
     drop_unrequested_logs,
@@ -76,7 +77,7 @@ class HeadLogReader:
         self._slots = asyncio.Semaphore(CONCURRENT_REQUEST_COUNT)
         self._densities: dict[int, float] = {}
         """Moving averages of the logs per block, by filter checksum."""
-        self._has_blooms = False
+        self._unfiltered_check = UnfilteredCheck(client)
         self._has_cut_response = False
         self._max_log_count = self._max_unfiltered_count = 0
         self._peak_blocks: dict[int, int] = {}
@@ -88,7 +89,6 @@ class HeadLogReader:
     ) -> LogBatch:
         """Return the sorted logs of consecutive `headers`, with timestamps. Raises `RpcError`."""
         await check_block_hash_support(self._client)
-        self._has_blooms |= any(header.logs_bloom for header in headers)
         logs = await self._fetch_ranges(headers, _Request(log_filter, max_log_count), len(headers))
         timestamps = np.array([header.timestamp for header in headers], np.int64)
         return replace(logs, block_timestamp=timestamps[logs.block_number - headers[0].number])
@@ -137,7 +137,7 @@ class HeadLogReader:
             request.remaining_log_count -= len(logs)
             self._record_density(log_filter, len(logs))
             return logs
-        queries = self._choose_filters(log_filter, len(headers))
+        queries = await self._choose_filters(log_filter, headers)
         try:
             results = [await self._query_range(headers, query) for query in queries]
         except _RangeTooLargeError:
@@ -167,7 +167,7 @@ class HeadLogReader:
         previous = self._densities.get(log_filter.checksum, density)
         self._densities[log_filter.checksum] = previous + DENSITY_WEIGHT * (density - previous)
 
-    def _choose_filters(self, log_filter: LogFilter, block_count: int) -> list[LogFilter]:
+    async def _choose_filters(self, log_filter: LogFilter, headers: Sequence[BlockHeader]) -> list[LogFilter]:
         """Return the filters of the range queries, or none if the endpoint answers no such query."""
         limits = self._client.limits
         workaround = limits.audit.workaround
@@ -176,12 +176,13 @@ class HeadLogReader:
             return []
         # The estimate decays, so that a chain that was too dense for a moment is measured again.
         density = self._densities[UNFILTERED.checksum] = 0.99 * self._densities.get(UNFILTERED.checksum, 0)
-        log_count = block_count * max(density, self._densities.get(log_filter.checksum, 0))
+        log_count = len(headers) * max(density, self._densities.get(log_filter.checksum, 0))
         max_count = min(
             MAX_UNFILTERED_LOGS, RESULT_CAP_SHARE * (limits.truncation_count or limits.max_results)
         )
         needs_filter = limits.requires_address or workaround.max_addresses or workaround.max_topics
-        if block_count <= MAX_UNFILTERED_BLOCKS and log_count <= max_count and not needs_filter:
+        is_suitable = len(headers) <= MAX_UNFILTERED_BLOCKS and log_count <= max_count and not needs_filter
+        if is_suitable and await self._unfiltered_check.is_trusted(query, headers[-1].number):
             return [UNFILTERED]
         if not query.exceeds(limits):
             return [query]
@@ -194,9 +195,7 @@ class HeadLogReader:
         workaround = self._client.limits.audit.workaround
         has_omitted = has_omitted_logs(self._client) or workaround.drops_addresses or workaround.drops_topics
         has_omitted |= self._client.has_system_logs and query is not UNFILTERED
-        candidates = {
-            header.number for header in headers if may_have_logs(header, query, self._has_blooms, has_omitted)
-        }
+        candidates = {header.number for header in headers if may_have_logs(header, query, has_omitted)}
         logs, is_in_order, has_last_header = await self._request_logs(
             headers, query, headers[0].number, checks_last_header=headers[-1].number not in candidates
         )
@@ -315,12 +314,7 @@ class HeadLogReader:
         row = min(
             np.flatnonzero(sample.block_number == block_number).tolist(), key=lambda row: counts[keys[row]]
         )
-        extended = LogFilter(
-            query.topics and tuple(sorted({*query.topics, sample.topics[row, 0].tobytes()})),
-            None
-            if query.addresses is None
-            else np.unique(np.vstack([query.addresses, sample.address[row]]), axis=0),
-        )
+        extended = extend_filter(query, sample.slice(row, row + 1))
         if extended.exceeds(self._client.limits):
             return -1
         wider = await self._request_superset(headers, extended, headers[0].number)

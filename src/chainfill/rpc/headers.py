@@ -15,7 +15,6 @@ from chainfill.rpc.request_context import Call, CallResult
 BLOOM_BYTES = 256
 ZERO_HASH = bytes(32)
 
-_EMPTY_BLOOM = "0x" + "00" * BLOOM_BYTES
 _INVALID_TAG = re.compile(
     r"code -32602|invalid.{0,20}(param|argument|block|tag|number|hex|digit|input|value|syntax|format)"
     r"|unsupported|not supported|unrecognized|unknown.{0,10}(tag|variant)"
@@ -40,8 +39,6 @@ class BlockHeader(Struct, frozen=True):
     transaction_count: int | None = None
     is_skipped: bool = False
     """The chain has no block with this number. Both hashes are then that of the last block below it."""
-    has_empty_bloom: bool = False
-    """The node has sent a bloom of all zeros."""
 
 
 def build_skipped_header(number: int, parent_hash: bytes, timestamp: int) -> BlockHeader:
@@ -76,7 +73,6 @@ def parse_header(value: Any, block: BlockReference) -> BlockHeader:
             value.get("transactions") != [],
             str(value.get("stateRoot")),
             len(hashes) if isinstance(hashes := value.get("transactions"), list) else None,
-            has_empty_bloom=value.get("logsBloom") == _EMPTY_BLOOM,
         )
     except (AttributeError, KeyError, TypeError, ValueError) as error:
         name = f"0x{block.hex()}" if isinstance(block, bytes) else block

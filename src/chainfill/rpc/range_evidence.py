@@ -24,15 +24,12 @@ def has_other_branch(logs: LogBatch, headers: Sequence[BlockHeader]) -> bool:
     return bool(((logs.block_hash != hashes[np.maximum(indexes, 0)]).any(axis=1) & (indexes >= 0)).any())
 
 
-def may_have_logs(
-    header: BlockHeader, log_filter: LogFilter, has_blooms: bool, has_omitted_logs: bool
-) -> bool:
-    """`has_blooms` tells whether the endpoint fills in blooms, so that an empty one means something."""
+def may_have_logs(header: BlockHeader, log_filter: LogFilter, has_omitted_logs: bool) -> bool:
     if has_omitted_logs or header.is_skipped:
         return not header.is_skipped
     if header.logs_bloom is not None:
         return log_filter.may_match_bloom(header.logs_bloom)
-    return header.has_transactions and not (has_blooms and header.has_empty_bloom)
+    return header.has_transactions
 
 
 def find_unproven_blocks(
