@@ -201,7 +201,7 @@ async def fetch_transaction_logs(client: EndpointClient, header: BlockHeader) ->
         may_lack_method = not client.has_served_receipts and header.logs_bloom is None
         if may_lack_method or all(_has_outcome(result, *_PARAMETER_REFUSALS) for result in results):
             return None
-        if all(has_hash(result.value, "blockHash", header) for result in results):
+        if all(_is_receipt_of(result.value, header) for result in results):
             with contextlib.suppress(MalformedResponseError):
                 [reply] = parse_response(
                     msgspec.json.encode({"result": [result.value for result in results]})
@@ -282,6 +282,12 @@ def _select_logs(logs: LogBatch, header: BlockHeader, log_filter: LogFilter) -> 
 
 def has_hash(value: object, key: str, header: BlockHeader) -> bool:
     return isinstance(value, dict) and str(value.get(key)).lower() == f"0x{header.hash.hex()}"
+
+
+def _is_receipt_of(value: object, header: BlockHeader) -> bool:
+    if isinstance(value, dict) and value.get("blockHash") is None:
+        return value.get("blockNumber") == hex(header.number)
+    return has_hash(value, "blockHash", header)
 
 
 def _has_outcome(result: CallResult, *outcomes: Outcome) -> bool:

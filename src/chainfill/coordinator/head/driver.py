@@ -181,7 +181,8 @@ class HeadDriver:
         if time.monotonic() < self._poll_request_time + IDLE_POLL_SECONDS:
             return MAX_LIVE_POLL_SECONDS
         is_urgent = schedule.failure_count or has_conflict or not self._has_backlog()
-        is_urgent = is_urgent or self._needs_confirmation()
+        has_confirmed = any(other.has_confirmed for other in self._schedules)
+        is_urgent = is_urgent or not has_confirmed or self._needs_confirmation()
         return IDLE_POLL_SECONDS if is_urgent else BACKFILL_POLL_SECONDS
 
     def _get_rate(self, endpoint_index: int) -> float:
