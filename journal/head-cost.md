@@ -10,7 +10,7 @@ latency on a busy machine. "Before" is one run each, and the two versions did no
 | 12 s blocks, calls a second | 4.03 | 0.73 to 0.82 |
 | 2 s blocks | 4.83 | 2.33 |
 | 200 ms blocks: all calls, `eth_getLogs` | 11.5 to 11.9, 5.07 | 7.5 to 7.6, 1.82 to 1.85 |
-| Empty store through 6,000 unfinalized blocks, `eth_getLogs` | 6,219 | 60 to 66 |
+| Empty store through 6,000 unfinalized blocks, `eth_getLogs` | 6,219 | 60 to 71 |
 | 100 blocks a second of 1,000 events, `latest` reads refused | 58 of 58 | 0 of 197 |
 | Delay of a block at 200 ms: median, p99 | 0.22 s, 0.41 s | 0.45 s, 0.74 s |
 

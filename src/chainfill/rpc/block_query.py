@@ -26,7 +26,7 @@ RENUMBERING_ANSWERS = 3
 ATTEMPTS_PER_ANSWER = 4
 
 _UNKNOWN_HASH = bytes(range(32))
-_PARAMETER_REFUSALS = (Outcome.UNKNOWN_ERROR, Outcome.UNSUPPORTED_METHOD, Outcome.RANGE_TOO_WIDE)
+_PARAMETER_REJECTIONS = (Outcome.UNKNOWN_ERROR, Outcome.UNSUPPORTED_METHOD, Outcome.RANGE_TOO_WIDE)
 _BLOCK_FAILURES = (*BLOCK_INDEPENDENT_OUTCOMES, Outcome.UNAVAILABLE, Outcome.UNKNOWN_BLOCK, Outcome.PRUNED)
 """Failures that another way of asking would not avoid."""
 
@@ -40,13 +40,13 @@ async def check_block_hash_support(client: EndpointClient) -> None:
     if client.supports_block_hash is None:
         call = LogFilter(None, pack_addresses([bytes(20)])).build_block_call(_UNKNOWN_HASH)
         [result] = await client.call(
-            [call], lambda result: _has_outcome(result, Outcome.UNKNOWN_BLOCK, *_PARAMETER_REFUSALS)
+            [call], lambda result: _has_outcome(result, Outcome.UNKNOWN_BLOCK, *_PARAMETER_REJECTIONS)
         )
         client.supports_block_hash = result.logs is None
 
 
 async def query_block(client: EndpointClient, header: BlockHeader, log_filter: LogFilter) -> CallResult:
-    """Return logs for `validate_block_logs`, or a refusal of the filter. Raises `RpcError`."""
+    """Return logs for `validate_block_logs`, or a rejection of the filter. Raises `RpcError`."""
     if header.is_skipped:
         return CallResult(logs=LogBatch.empty())
     if client.has_system_logs and (result := await _query_system_logs(client, header, log_filter)):
@@ -156,7 +156,7 @@ async def _request_logs(client: EndpointClient, header: BlockHeader, log_filter:
     is_by_number = client.supports_block_hash is False
     if not is_by_number:
         [result] = await client.call([_apply_workaround(client, log_filter).build_block_call(header.hash)])
-        is_by_number = _has_other_blocks(result, header) or _has_outcome(result, *_PARAMETER_REFUSALS)
+        is_by_number = _has_other_blocks(result, header) or _has_outcome(result, *_PARAMETER_REJECTIONS)
     if is_by_number:
         [result] = await client.call([_build_number_call(client, header, log_filter)])
         if result.logs is not None:
@@ -199,7 +199,7 @@ async def fetch_transaction_logs(client: EndpointClient, header: BlockHeader) ->
             client.known_transaction_hash = None
         # A gateway may answer null for a method that it lacks. Only a bloom shows that logs are missing.
         may_lack_method = not client.has_served_receipts and header.logs_bloom is None
-        if may_lack_method or all(_has_outcome(result, *_PARAMETER_REFUSALS) for result in results):
+        if may_lack_method or all(_has_outcome(result, *_PARAMETER_REJECTIONS) for result in results):
             return None
         if all(_is_receipt_of(result.value, header) for result in results):
             with contextlib.suppress(MalformedResponseError):
@@ -230,7 +230,7 @@ async def _repeat_query(
         _check_logs_result(client, result, header)
         if result.logs is None or len(_select_logs(result.logs, header, log_filter)):
             return result
-        if _has_other_blocks(other, header) or _has_outcome(other, *_PARAMETER_REFUSALS):
+        if _has_other_blocks(other, header) or _has_outcome(other, *_PARAMETER_REJECTIONS):
             client.supports_block_hash = False
         elif other.logs and len(_select_logs(other.logs, header, log_filter)):
             return other

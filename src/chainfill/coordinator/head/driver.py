@@ -51,7 +51,7 @@ MIN_FAILED_STEP_COUNT = 2
 FAILING_POLL_SECONDS = 60.0
 """For an endpoint that shows the head but can't serve its blocks, while another one can take over.
 
-Each of its steps holds up the other endpoints, and its head may outrank theirs in every poll.
+Each of its steps holds up the other endpoints, and its head may make theirs look stale in every poll.
 """
 STALL_SECONDS = 5.0
 CHAIN_ID_SECONDS = 4.0
@@ -141,7 +141,7 @@ class HeadDriver:
                 group.create_task(self._preload_children())
 
     def _has_backlog(self) -> bool:
-        """Nobody can read the head while lower blocks are missing, so it gets only calls that are spare."""
+        """Nobody can read the head while lower blocks are missing, so it gets only unused calls."""
         definition, backfill_end_block = self._state.definition, self._state.backfill_end_block
         if self._has_scheduler_backlog():
             return True
