@@ -10,6 +10,12 @@ from collections.abc import Sequence
 import numpy as np
 from msgspec.structs import replace
 
+from chainfill.ingest.audit.bloom_search import (
+    MAX_HEADER_COUNT,
+    find_unexplained_blooms,
+    is_sparse,
+    plan_bloom_searches,
+)
 from chainfill.ingest.audit.comparison import Sample, check_query_shape, read_sample
 from chainfill.ingest.audit.diagnosis import bisect_boundary, diagnose_omission
 from chainfill.ingest.audit.reader import CONFIRMATION_COUNT, REGION_BLOCK_COUNT, AuditReader, SampledHeader
@@ -41,7 +47,7 @@ logger = logging.getLogger(__name__)
 STRATUM_COUNT = 4
 RECENT_WINDOW_WIDTHS = (8, 256, 8_192)
 MIN_RECENT_LOG_COUNT = 4
-EMPTY_BLOCK_COUNT = 8
+EMPTY_BLOCK_COUNT = 4
 NARROW_WINDOW_COUNT = 2
 NARROW_WINDOW_WIDTH = 64
 PREFIX_HEADER_COUNT = 10
@@ -233,9 +239,35 @@ class _HistoryAudit:
         for omission in (*omissions, await self._check_filter(prefix)):  # type: ignore[assignment]
             if omission is not None:
                 return omission
+        if omission := await self._search_strata(strata, samples[1:-1], lowest_block):
+            return omission
         if logs := LogBatch.concatenate([sample.logs for sample in samples]):
             lowest = build_reference_log(logs, int(logs.block_number.argmin()))
             reader.client.report(lowest_reference_log=lowest, lowest_log_block=lowest.block_number)
+        return None
+
+    async def _search_strata(
+        self, strata: list[range], samples: list[Sample], lowest_log_block: int
+    ) -> Omission | None:
+        """Compare blooms with logs in each stratum whose sample lacks the contracts of the others."""
+        blooms = [
+            reading.header.logs_bloom for sample in samples for _, reading in sample.readings if reading.logs
+        ]
+        lacks_blooms = bool(blooms) and not any(blooms)
+        if lacks_blooms or not any(map(is_sparse, samples)):
+            return None
+        width = max(len(sample.blocks) for sample in samples)
+        blocks, logs = await self.reader.read_window(UNFILTERED, self._blocks[-width:], keeps_end=True)
+        newest = Sample(range(0), LogBatch.empty(), []) if logs is None else Sample(blocks, logs, [])
+        for search in plan_bloom_searches(strata, [*samples, newest]):
+            if search.blocks.stop <= lowest_log_block:
+                continue  # `_read_prefix` has searched these blocks.
+            for sampled in await find_unexplained_blooms(self.reader, search):
+                number = sampled.header.number
+                block = Sample(range(number, number + 1), LogBatch.empty(), [])
+                await block.add_block(self.reader, sampled)
+                if omission := await self._find_pruning([block], 0) or await self._check_filter(block):
+                    return omission
         return None
 
     async def _read_sample(self, blocks: range, bounds: range = range(0)) -> Sample:
@@ -258,7 +290,9 @@ class _HistoryAudit:
 
     async def _check_width(self, sample: Sample) -> Omission | None:
         """Read a few blocks between the logs of a wide window, where no hidden cap would cut it."""
-        blocks = sample.logs.block_number[sample.logs.block_number > sample.blocks.start]
+        blocks = sample.logs.block_number
+        # A widened sample also has the logs of its first window, which may lie outside of `sample.blocks`.
+        blocks = blocks[(blocks > sample.blocks.start) & (blocks < sample.blocks.stop)]
         inner = range(blocks.min() + 1, blocks.max()) if len(blocks) else range(0)
         if len(inner) <= NARROW_WINDOW_WIDTH or self._previous.audit.workaround.reads_blocks:
             return None
@@ -449,7 +483,7 @@ def _choose_stateless_blocks(blocks: range, samples: list[Sample]) -> range:
     spacing = sampled_count / log_block_count if log_block_count else math.inf
     count = min(len(blocks), STATELESS_SPACINGS * spacing)
     if (
-        len(blocks) < EDGE_SPACINGS * spacing
+        MAX_HEADER_COUNT < len(blocks) < EDGE_SPACINGS * spacing
         or not 2 * PREFIX_HEADER_COUNT < count <= MAX_STATELESS_HEADER_COUNT
     ):
         return range(0)

@@ -1,0 +1,70 @@
+"""Omitted logs that only the blooms of a sparse chain show, and the cost of searching for them."""
+
+import random
+
+import pytest
+
+from chainfill.ingest.audit.history import audit_history
+from chainfill.rpc.log_filter import LogFilter
+from tests.ingest.faulty_node import (
+    HEAD_BLOCK,
+    OWN_ADDRESS,
+    FaultyNode,
+    StalledError,
+    get_block,
+    open_nodes,
+    run_backfill,
+)
+from tests.rpc.fake_provider import EVENT
+
+
+@pytest.fixture(params=range(3))
+def seed(request):
+    random.seed(request.param)
+    return request.param + 100
+
+
+async def run_audit(node):
+    """Return the omission and the number of calls."""
+    async with open_nodes(node) as (client, _):
+        endpoint = client.select_endpoint(0, 0)
+        report = await audit_history(endpoint, range(HEAD_BLOCK), (), LogFilter((EVENT.topic0,), None))
+    return report.omission, endpoint.call_count
+
+
+@pytest.mark.parametrize(("own_spacing", "other_spacing"), [(20, 20), (60, 3), (40, 200)])
+async def test_pruned_contract_of_a_sparse_chain_stalls(own_spacing, other_spacing, seed):
+    node = FaultyNode(own_spacing, other_spacing, seed)
+    node.other_blocks = sorted(set(node.other_blocks) - set(node.blocks))
+    node.omits = lambda log, _: log["address"] == OWN_ADDRESS and get_block(log) < 9_000
+    async with open_nodes(node) as (client, permits):
+        with pytest.raises(StalledError, match="the bloom of block"):
+            await run_backfill(client, permits)
+
+
+@pytest.mark.parametrize("hole", [range(7_000, 16_000), range(29_000, HEAD_BLOCK + 1)], ids=str)
+async def test_hole_in_the_log_index_is_read_from_receipts(hole, seed):
+    node = FaultyNode(10, 10, seed)
+    node.omits = lambda log, query: query is not None and get_block(log) in hole
+    omission, _ = await run_audit(node)
+    assert omission.block_number in hole
+    assert omission.workaround.reads_blocks
+
+
+async def test_short_pruned_prefix_without_state_roots_is_found(seed):
+    node = FaultyNode(40, seed=seed)
+    node.has_state_roots = False
+    node.omits = lambda log, _: get_block(log) < node.blocks[3]
+    omission, _ = await run_audit(node)
+    assert omission.block_number in node.blocks[:3]
+
+
+@pytest.mark.parametrize(("deployment_block", "max_call_count"), [(0, 40), (20_000, 1_000)])
+async def test_honest_sparse_chain_pays_for_headers_only_if_its_contracts_change(
+    deployment_block, max_call_count, seed
+):
+    node = FaultyNode(40, 5, seed)
+    node.blocks = [block for block in node.blocks if block >= deployment_block]
+    omission, call_count = await run_audit(node)
+    assert omission is None
+    assert call_count <= max_call_count
