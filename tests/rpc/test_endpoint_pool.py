@@ -266,3 +266,13 @@ def test_trailing_endpoint_is_probed_soon_when_the_other_one_fails():
     driver.report(permit_id=permit.permit_id, is_probe=True, head_block=head_block)
     permit = driver.acquire(10**6, last_block=10**6 + 300)
     assert (permit.endpoint_index, permit.probe_from_block) == (0, None)
+
+
+def test_trailing_endpoint_serves_the_start_of_a_request_that_a_pruned_one_lacks():
+    driver = Driver(build_chain(endpoint_count=2))
+    audit = AuditReport(history=HistoryReport(history_start=500))
+    driver.report(endpoint_index=1, is_probe=True, audit=audit, head_block=2 * 10**6)
+    permit = driver.acquire(0, last_block=2 * 10**6, is_log_query=True)
+    assert permit.endpoint_index == 0 and 500 <= permit.limits.max_block < 10**6
+    permit = driver.acquire(500, last_block=2 * 10**6, is_log_query=True)
+    assert (permit.endpoint_index, permit.limits.max_block) == (1, None)

@@ -108,6 +108,8 @@ class EndpointLimits(Struct, frozen=True, omit_defaults=True):
     """The most logs seen in one response. No hidden cap lies far below it."""
     truncation_count: int | None = None
     """The log count of the last response that proved to be truncated."""
+    max_block: int | None = None
+    """Set if the endpoint may serve the blocks of a request only up to this one."""
     history_start: int = 0
     """Logs below this block are pruned."""
     lowest_log_block: int | None = None

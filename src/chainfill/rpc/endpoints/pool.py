@@ -319,6 +319,11 @@ class EndpointPool:
                 healthy |= state.is_healthy << index
                 unsuitable |= (request.is_topic_scan and state.requires_address) << index
                 unsuitable |= state.trust.audit.findings.workaround.reads_blocks << index
+        if not eligible and request.is_log_query and request.priority < request.last_block:
+            # One endpoint may have only the first of the blocks, and another only the rest.
+            return self._select_endpoints(
+                chain, msgspec.structs.replace(request, last_block=request.priority)
+            )
         for avoided in (unsuitable, request.avoided_endpoints):
             if eligible & healthy & ~avoided:
                 eligible &= ~avoided
@@ -333,22 +338,24 @@ class EndpointPool:
                 return omission.reason
             cause = "" if omission is None else f": {omission.reason}"
             return f"its log history starts at about block {state.history_start}{cause}"
+        if request.last_block > self._get_safe_block(chain, state):
+            return (
+                f"its head {state.trust.head_block} trails that of another endpoint, {chain.get_best_head()}"
+            )
+        return None
+
+    def _get_safe_block(self, chain: _Chain, state: EndpointState) -> int:
+        """Return the last block that the endpoint may serve. If it trails others, it may be on a fork."""
         head = state.trust.head_block
-        if head is None or not state.has_alternative:
-            return None
-        # An endpoint that trails the others may be stuck on a fork.
-        best_head = chain.get_best_head()
-        if head >= best_head:
-            return None
+        if head is None or not state.has_alternative or head >= (best_head := chain.get_best_head()):
+            return MAX_BLOCK
         depth = chain.config.definition.finality_depth or DEFAULT_FINALITY_DEPTH
         finalized_block = state.trust.finalized_block
         is_stale = head < best_head - STALE_HEAD_BLOCKS
         safe_block = head - depth if finalized_block is None else finalized_block
         if is_stale:
             safe_block = min(safe_block, head - 4 * depth)
-        if request.last_block > safe_block:
-            return f"its head {head} trails that of another endpoint, {best_head}"
-        return None
+        return safe_block
 
     def _get_unavailability(self, chain: _Chain, state: EndpointState, request: PermitRequest) -> str | None:
         return self._get_ineligibility(chain, state, request) or (
@@ -385,11 +392,14 @@ class EndpointPool:
             if key.is_pinned and state.probe_id:
                 state.next_probe_time = now + PROBE_TIMEOUT
         query_caps = None if key.is_pinned else state.caps.draw_query_caps()
+        limits = state.get_limits(query_caps)
+        if key.is_log_query and request.last_block > (safe_block := self._get_safe_block(chain, state)):
+            limits = msgspec.structs.replace(limits, max_block=max(safe_block, request.priority))
         return Permit(
             ticket,
             endpoint_index,
             call_count,
-            state.get_limits(query_caps),
+            limits,
             is_sampled=key.is_log_query and state.trust.audit.grant_sample(),
             prefetched_ids=prefetched_ids,
         )

@@ -269,7 +269,7 @@ class FilterCursor:
 
     def _is_moving_forward(self, limits: EndpointLimits) -> bool:
         block = self.forward_block
-        if block > self._bounds.get_last_block() or any(
+        if block > min(self._bounds.get_last_block(), limits.max_block or MAX_BLOCK) or any(
             self.proof.next_block <= oversized <= block for oversized in self._oversized_blocks
         ):
             return False
@@ -335,6 +335,7 @@ class FilterCursor:
         self, first_block: int, last_block: int, kept_block: int, limits: EndpointLimits
     ) -> RangeQuery:
         first_block = min(kept_block, max(first_block, self._bounds.lowest_block, limits.history_start))
+        last_block = min(last_block, max(kept_block, limits.max_block or MAX_BLOCK))
         for block in self._oversized_blocks:
             if first_block <= block < kept_block:
                 first_block = block + 1

@@ -216,6 +216,10 @@ class FilterStream:
             if batch is not None and len(batch.queries) > 1:
                 # The limit on addresses may stand for one on the size of a request.
                 max_count = max(1, limits.max_addresses // (self._query_filter.address_count + 64))
+                if limits.max_block is not None:
+                    max_count = min(
+                        max_count, sum(query.last_block <= limits.max_block for query in batch.queries) or 1
+                    )
                 batch = batch._replace(queries=batch.queries[:max_count])
             if batch is not None:
                 is_avoided = request.avoided_endpoints >> context.permit.endpoint_index & 1
