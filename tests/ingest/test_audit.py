@@ -44,6 +44,10 @@ def is_ignored(value, values, kept_values):
 
 RANGE_FAULTS = {
     "wide ranges are empty": (lambda log, query: len(get_range(query)) > 900, {"max_range": 900}),
+    "wide ranges lack some logs": (
+        lambda log, query: len(get_range(query)) > 900 and get_block(log) % 3 == 1,
+        {"max_range": 900},
+    ),
     "only the first blocks": (
         lambda log, query: get_block(log) in get_range(query)[900:],
         {"max_range": 900},

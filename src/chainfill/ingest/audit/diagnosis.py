@@ -64,24 +64,27 @@ class _Diagnosis:
         self._is_intermittent = False
         """Only some backends have the fault, so a query works only if it does so every time."""
         self._log_count = 0
-        """Of the last response."""
+        self._may_be_capped = False
+        """Both are of the last response that had logs."""
 
     async def find_omission(self, is_proven: bool, had_logs: bool) -> Omission | None:
         """`had_logs` tells that the query has returned other logs."""
         query, block = self._query, self._block
-        samples = await self._reader.read_headers([block])
+        for _ in range(CONFIRMATION_COUNT):  # Some backends may lag.
+            if samples := await self._reader.read_headers([block]):
+                break
         is_same_branch = samples and samples[0].header.hash == bytes(self._log.block_hash[0])
         if not (is_same_branch and await self._is_reproducible(is_proven)):
             return None
         had_logs |= self._log_count > 0
-        may_be_capped = not is_proven and self._reader.may_be_capped(self._log_count)
+        may_be_capped = not is_proven and self._may_be_capped
         narrow = range(max(query.blocks.start, block - 1), min(query.blocks.stop, block + 2))
         workaround: Workaround | None
         if await self._is_served(Query(query.log_filter, narrow)):
             if may_be_capped:
                 return None
             workaround = await self._restrict_range()
-        elif not is_proven and self._reader.may_be_capped(self._log_count):
+        elif not is_proven and self._may_be_capped:
             return None
         elif (workaround := await self._change_filter(narrow)) is None:
             reading = await self._reader.read_block(samples[0], LogBatch.empty(), reads_all=True)
@@ -125,12 +128,14 @@ class _Diagnosis:
 
     async def _fetch_logs(self, query: Query) -> LogBatch | None:
         logs = (await self._reader.send_query(query)).logs
-        self._log_count = len(logs) if logs else self._log_count
+        if logs:
+            # An endpoint may add the logs of the first block to a response that it has cut.
+            counts = len(logs), int((logs.block_number > query.blocks.start).sum()) or len(logs)
+            self._log_count, self._may_be_capped = len(logs), any(map(self._reader.may_be_capped, counts))
         return logs
 
     async def _is_served(self, query: Query) -> bool:
-        has_passed = False
-        self._log_count = 0
+        has_passed = self._may_be_capped = False
         is_unreliable = self._is_intermittent or self._reader.client.limits.has_omitted_logs
         for _ in range(CONFIRMATION_COUNT if is_unreliable else TRIAL_ATTEMPT_COUNT):
             if (logs := await self._fetch_logs(query)) is not None:
@@ -197,6 +202,10 @@ class _Diagnosis:
             return Workaround(max_range=last_block + 1 - (blocks.start if counts_from_start else block))
         first_block = await bisect_boundary(block, blocks.start, accepts_start)
         block_count = block + 1 - first_block
+        # A fault of wide ranges may hit only some logs, so the same log is tried first.
+        is_extensible = first_block > 1 and stop <= self._reader.client.limits.lowest_head
+        if is_extensible and not await self._is_served(Query(log_filter, range(first_block, stop + 1))):
+            return Workaround(max_range=block_count)
         if first_block == 1 or await self._serves_wider_range(first_block, stop - first_block):
             lower = await self._reader.read_window(log_filter, range(blocks.start, first_block))
             return (

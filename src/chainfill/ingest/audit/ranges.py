@@ -78,7 +78,9 @@ async def audit_range(client: ChainClient, served: ServedRange) -> bool:
     report = AuditReport(sample_count=sample_count)
     try:
         report.omission = await audit.run(edge_blocks, gap, sample_count > 0, bool(new_shapes))
-        report.shape = audit.audited_shape
+        # Without its cause, the shape is neither trusted nor avoided, so the range is audited again.
+        audit.has_missing_logs |= audit.reader.has_inner_omission
+        report.shape = None if audit.has_missing_logs else audit.audited_shape
     finally:
         report.has_exact_blooms = audit.reader.has_exact_blooms
         report.call_count = sum(reader.client.call_count for reader in {audit.reader, audit.reference_reader})

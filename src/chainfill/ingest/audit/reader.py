@@ -55,6 +55,8 @@ class AuditReader:
         self.workaround = client.limits.audit.workaround
         """As of the start of the audit."""
         self.diagnosis_lock = asyncio.Lock()
+        self.has_inner_omission = False
+        """A response has lacked a log between two others, which no proof would notice."""
         self.has_found_omission = False
         self.has_read_log_block = False
         """Only a block with logs shows whether the chain's blooms are exact."""
