@@ -44,6 +44,10 @@ The worker compares both records. A lost object can't be compared, and its check
 responses did, so equal rows give different bytes. Records therefore carry a digest of their columns. A lost record without
 one counts as changed.
 
+The promise checker then found that a URL which served another network for 0.2 s during a repair replaced four right creation
+logs. Checking the changed rows' block hashes would miss a fault that only omits logs. So a change is committed only when a
+second fetch, at least a second later, has the same digest. An unchanged record is still fetched once.
+
 ## What the simulation found
 
 It now issues all eight operations, and after each entry compares the coverage that was lost with what the operation had to

@@ -2,6 +2,7 @@
 
 import itertools
 import random
+import zlib
 from collections import Counter
 from dataclasses import dataclass, replace
 from pathlib import Path
@@ -247,6 +248,7 @@ class World:
                 RowCount(block, 1 << level + shift, count) for (block, level), count in counts.items()
             ),
             has_block_counts=has_block_counts,
+            content_digest=zlib.crc32(repr(logs).encode()),
         )
         self.rows[record.id] = logs
         return record

@@ -159,7 +159,7 @@ class OperatedWorld(World):
         if (attempt := tracker.attempts.get(attempt_id)) is None:
             return
         difference = self.compare_records(replaced, record)
-        repair = Repair(record, context, replaced.id, difference, attempt.may_remove_rows)
+        repair = tracker.add_evidence(attempt, Repair(record, context, replaced.id, difference))
         rejection = self.try_operation(repair)
         if rejection is None:
             tracker.record_success(attempt, record)

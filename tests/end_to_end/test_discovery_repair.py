@@ -1,10 +1,12 @@
 """A repair corrects the children too, and changes nothing that does not depend on them."""
 
 import threading
+import time
 from collections import Counter
 
 import pytest
 
+from chainfill.coordinator.maintenance.repair.tracker import MIN_RETRY_SECONDS
 from chainfill.testbed.http import HttpError
 from chainfill.testbed.waiting import wait_until
 from tests.end_to_end.test_apply import apply_config
@@ -128,6 +130,28 @@ def test_repair_of_unfinalized_blocks_does_not_lower_the_watermark(testbed):
     assert watermarks == {HEAD_BLOCK}
     events = indexer.api.list_events(source="Child", timeout=10)
     assert [event["block_number"] for event in events] == [31, 299, 301, 451]
+
+
+def test_one_fetch_with_other_events_does_not_replace_the_stored_ones(testbed):
+    chain = start_chain(testbed)
+    indexer = testbed.start_indexer(testbed.write_config(chain.format_config("main") + ROOT_SOURCES))
+    indexer.wait_for_watermark(HEAD_BLOCK)
+    events, get_logs = indexer.api.list_events(timeout=10), chain._eth_getlogs
+    false_log, served_times = chain.add_log(301, build_log(TOKEN, "Transfer()")), []
+
+    def get_logs_with_transient_fault(log_filter):
+        if false_log in (logs := get_logs(log_filter)):
+            served_times.append(time.monotonic())
+            if served_times[-1] > served_times[0] + MIN_RETRY_SECONDS / 2:
+                logs.remove(false_log)
+        return logs
+
+    chain._eth_getlogs = get_logs_with_transient_fault
+    assert run_repair(indexer, "main", 301, 301).returncode == 0
+
+    assert served_times
+    assert indexer.api.list_events(timeout=10) == events
+    assert indexer.api.get_status()["branch_epoch"] == 0
 
 
 def test_lost_segment_is_replaced_with_fewer_rows_only_on_command(testbed):

@@ -195,7 +195,8 @@ class ChainLeader:
 
     def record_task_failure(self, task_id: str, error: str) -> None:
         """The cause may be a reorg below the base, and an immediate retry would only spend calls."""
-        self._merge_time = self._failure_time = time.monotonic()
+        if not self.scheduler.leases[task_id].task.is_repair:  # A repair has its own backoff.
+            self._merge_time = self._failure_time = time.monotonic()
         self._head.request_poll()
         self.scheduler.repairs.record_failure(task_id, error)
         if not self.scheduler.leases[task_id].task.replaces:

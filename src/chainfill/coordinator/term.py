@@ -137,7 +137,7 @@ class Term:
         await self._serve_prune_requests(
             leader.key,
             lambda request: prune_sources(
-                leader.state, leader.committer, leader.collector, request.fingerprints, self._query_timeout
+                leader.state, leader.committer, leader.collector, self._store, request, self._query_timeout
             ),
         )
 
@@ -148,7 +148,7 @@ class Term:
             collector = GarbageCollector(chain_key, replica.state, committer, self._objects)
             await committer.commit(lambda: [DeactivateDefinitions()])
             await prune_sources(
-                replica.state, committer, collector, request.fingerprints, self._query_timeout
+                replica.state, committer, collector, self._store, request, self._query_timeout
             )
 
         with self._cache.use_chain(chain_key) as (replica, _):

@@ -108,6 +108,8 @@ class Repair:
     difference: RecordDifference
     may_remove_rows: bool = False
     """An operator has asked for the repair."""
+    earlier_digests: frozenset[int] = frozenset()
+    """Of the rows that earlier attempts have fetched for the replaced record."""
 
 
 @dataclass(frozen=True)

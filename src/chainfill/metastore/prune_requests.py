@@ -13,6 +13,8 @@ class PruneRequest(Struct, frozen=True):
     command_id: str
     fingerprints: frozenset[str]
     """The sources that the command has listed. Those that are in use again are kept."""
+    object_generation: int | None = None
+    """Set by the leader once no record needs their objects: the generation of that time."""
 
     @property
     def key(self) -> str:

@@ -45,12 +45,7 @@ class GarbageCollector:
                 logger.warning("Cannot collect garbage on chain %s: %s", self._chain_key, error)
                 await asyncio.sleep(min(RETRY_SECONDS, MAX_SNAPSHOT_AGE_SECONDS))
                 continue
-            # A wrong clock can shorten a generation. That fails a long query or an upload, but loses nothing.
-            generation = self._catalog.generation
-            age = max(0.0, time.time() - self._catalog.history.generation_unix_time)
-            await asyncio.sleep(MAX_SNAPSHOT_AGE_SECONDS - age)
-            if generation == self._catalog.generation:
-                await self.raise_generation()
+            await self._end_generation(MAX_SNAPSHOT_AGE_SECONDS)
 
     async def pin_inherited_objects(self) -> None:
         """Keep the original of a restored backup from deleting the objects that both name."""
@@ -67,16 +62,24 @@ class GarbageCollector:
         keys = [key for namespace in namespaces for key in await self._objects.list_keys(f"{namespace}/")]
         await self._delete_unpinned({key for key in keys if catalog.is_garbage(key)})
 
-    async def collect_now(self, grace_seconds: float) -> None:
-        """Delete every unreferenced object, after `grace_seconds` for running queries and uploads."""
+    async def collect_now(self, generation: int, grace_seconds: float) -> None:
+        """Delete what was unreferenced in `generation`, after `grace_seconds` for queries and uploads."""
         await self._committer.commit(self.decide_namespace)
-        await self.raise_generation()
-        await asyncio.sleep(grace_seconds)
-        await self.raise_generation()
+        if self._catalog.generation == generation:
+            await self.raise_generation()
+        if self._catalog.generation == generation + 1:
+            await self._end_generation(grace_seconds)
         await self.collect_garbage()
 
     async def raise_generation(self) -> None:
         await self._committer.commit(lambda: [RaiseObjectGeneration(time.time())])
+
+    async def _end_generation(self, duration: float) -> None:
+        # A wrong clock can shorten a generation. That fails a long query or an upload, but loses nothing.
+        generation = self._catalog.generation
+        await asyncio.sleep(duration - max(0.0, time.time() - self._catalog.history.generation_unix_time))
+        if generation == self._catalog.generation:
+            await self.raise_generation()
 
     async def _delete_unpinned(self, keys: set[str]) -> None:
         for pin_key in await self._objects.list_keys(self._pin_prefix) if keys else ():

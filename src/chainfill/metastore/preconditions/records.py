@@ -149,6 +149,9 @@ def check_repaired_rows(entry: PendingEntry, repair: Repair) -> Rejection | None
                 f"complete endpoint, or accept its answer with `{_format_repair_command(entry, record)}`",
                 stalls_chain=True,
             )
+    if repair.difference.changes and record.content_digest not in repair.earlier_digests:
+        # A transient fault of the provider must not overwrite rows that were right.
+        return Rejection("no second fetch has returned the same changed events")
     return None if repair.difference.child_set_change is None else CHANGED_CHILDREN
 
 

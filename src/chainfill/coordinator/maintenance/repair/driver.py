@@ -1,7 +1,6 @@
 """Commits the repairs and invalidations of one chain, and fetches its unfinalized records again."""
 
 import asyncio
-import dataclasses
 import logging
 import time
 from collections.abc import Awaitable, Callable, Coroutine
@@ -82,7 +81,7 @@ class RepairDriver:
     async def _commit_repair(self, attempt_id: str, repair: Repair) -> Rejection | None:
         if (attempt := self._tracker.attempts.get(attempt_id)) is None:
             return Rejection("the repair task has lost its lease")
-        repair = dataclasses.replace(repair, may_remove_rows=attempt.may_remove_rows)
+        repair = self._tracker.add_evidence(attempt, repair)
         rejection = await self._committer.commit_operation(repair)
         if rejection is None:
             self._tracker.record_success(attempt, repair.record)

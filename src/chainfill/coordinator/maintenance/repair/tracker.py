@@ -5,18 +5,19 @@ Rules:
 - A request is tracked as blocks per source, not as record ids, so merges and rollbacks need no bookkeeping.
 - Only an attempt that started after a request counts for it. An earlier one may hold the wrong rows.
 - Likewise, a task may hold wrong rows for blocks that have no record yet, so a request waits for those.
+- Changed rows are committed only once two attempts have fetched the same.
 - A record whose attempt has failed is retried with exponential backoff.
 """
 
 from collections.abc import Iterable, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from itertools import product
 from typing import NamedTuple
 
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.coverage import Coverage, get_end_block, get_gate_mask
 from chainfill.metastore.manifest import ManifestEntry, ObjectBlob, RecordKind
-from chainfill.metastore.operations import ChildSetChange, InvalidateSources, Operation, Prune, Reorg
+from chainfill.metastore.operations import ChildSetChange, InvalidateSources, Operation, Prune, Reorg, Repair
 from chainfill.metastore.repair_requests import RepairRequest
 from chainfill.metastore.source_dependencies import (
     find_dependent_fingerprints,
@@ -25,7 +26,7 @@ from chainfill.metastore.source_dependencies import (
 )
 from chainfill.model.config.model import MAX_BLOCK, ChainDefinition
 
-MIN_RETRY_SECONDS = 0.5
+MIN_RETRY_SECONDS = 1.0
 MAX_RETRY_SECONDS = 60.0
 STALL_FAILURE_COUNT = 3
 
@@ -51,6 +52,7 @@ class _Failure:
     count: int = 0
     retry_time: float = 0.0
     stall_reason: str | None = None
+    digests: frozenset[int] = frozenset()
 
 
 class RepairTracker:
@@ -155,6 +157,13 @@ class RepairTracker:
         requests = tuple(request for request, pending in self._pending.items() if pending.overlaps(record))
         self.attempts[attempt_id] = RepairAttempt(record, requests)
 
+    def add_evidence(self, attempt: RepairAttempt, repair: Repair) -> Repair:
+        """Return `repair` with what its preconditions need to know, and remember its rows' digest."""
+        failure = self._failures.setdefault(attempt.record.id, _Failure())
+        repair = replace(repair, may_remove_rows=attempt.may_remove_rows, earlier_digests=failure.digests)
+        failure.digests |= {repair.record.content_digest}
+        return repair
+
     def end_attempt(self, attempt_id: str) -> None:
         self.attempts.pop(attempt_id, None)
 
@@ -180,6 +189,8 @@ class RepairTracker:
 
     def handle_commit(self, operation: Operation) -> None:
         """Blocks that lose their records are fetched under a new branch epoch, so they need no repair."""
+        if isinstance(operation, InvalidateSources):
+            self._failures.clear()  # The records that it has cut keep their ids, but not their rows.
         for request, pending in self._pending.items():
             match operation:
                 case Reorg(ancestor=ancestor):
