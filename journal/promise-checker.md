@@ -193,5 +193,5 @@ Garbage collection waits an hour. The checker replaces that constant with 3 s in
 | An anchored range was answered under a pending config. When that was canceled, the copy kept 708 rows of it | Anchors read only the active config |
 | A stream that reconnected between `rollback` and `config` never got the second | The rollback's id keeps the old config version |
 | A factory address without logs rolled every cursor on its children back to block 1 | The rows of both configs are compared |
-| A URL served another network for about 0.2 s during a repair, between two checks, and four foreign creation logs replaced the right ones | A documented limit; not solved. The checker's switches now last at least 1 s. Refusing a repair that changes a block's hash would also refuse the one that removes such logs |
-| `prune --wait` did not return in 120 s with a fault every 9 s, since each new leader starts its grace period again | Not changed. An operation now gets at most five faults |
+| A URL served another network for about 0.2 s during a repair, between two checks, and four foreign creation logs replaced the right ones | A repair changes rows only if two fetches agree. Refusing a repair that changes a block's hash would also refuse the one that removes such logs |
+| `prune --wait` did not return in 120 s with a fault every 9 s, since each new leader started its grace period again | The grace period continues across leaders |

@@ -19,8 +19,6 @@ COLLECTION_INTERVAL_SECONDS = 3
 REROUTE_SECONDS = 5
 """Time for an indexer without safeguards to roll the whole chain back."""
 FAULTY_BLOCK_COUNT = 16
-MAX_FAULTS_PER_OPERATION = 5
-"""Progress is promised once the faults end. `prune` starts its grace period again under each new leader."""
 LOG_FAULTS = list(itertools.product(("omit", "add", "add-child"), ("history", "finality", "head")))
 OTHER_NETWORKS = [{"chain_id": 999, "head_offset": 500}, {"head_offset": 500}, {}, {"head_offset": -3_000}]
 
@@ -82,7 +80,7 @@ class Operator:
     async def run_process_faults(self, stop):
         scenario = self._scenario
         faults = [fault for fault in scenario.list_faults() if fault[0] in ("kill", "pause")]
-        for _ in range(MAX_FAULTS_PER_OPERATION):
+        while True:
             with contextlib.suppress(TimeoutError):
                 await asyncio.wait_for(stop.wait(), scenario.generator.uniform(0, 10))
                 return
@@ -255,8 +253,7 @@ class Operator:
 
         async def alternate_networks():
             for network in (other_network, None) * 4:
-                # docs/operations.md exempts a switch that is undone between two checks.
-                await asyncio.sleep(self._generator.uniform(0 if network else 1, 3))
+                await asyncio.sleep(self._generator.uniform(0, 3))
                 await self._chain.set_network(network)
 
         async with asyncio.TaskGroup() as group:
