@@ -8,7 +8,7 @@ from typing import TypeVar
 
 from chainfill.metastore.manifest import Blob, InlineBlob, ObjectBlob
 from chainfill.model.logs import LogBatch
-from chainfill.settings import DirectoryLocation, ObjectStoreLocation, S3Location
+from chainfill.settings import ObjectStoreLocation, S3Location
 from chainfill.storage.cache.disk import DiskCache
 from chainfill.storage.cache.fills import CacheFills
 from chainfill.storage.format.layout import Footer, Part, RowGroup, compute_checksum
@@ -22,7 +22,7 @@ Result = TypeVar("Result")
 MAX_COALESCED_GAP = 512 << 10
 """Parts this close are fetched in one request, which costs the store more than the bytes between them."""
 CONCURRENT_DOWNLOADS = 32
-DOWNLOADS_PER_SERVER = 8
+DOWNLOADS_PER_GATEWAY = 8
 """During a backfill a read waits for half a second behind the writes, so an API server needs hundreds in
 flight to keep up with a large store. That many would overload a small one."""
 MAX_LOOKUP_DOWNLOADS = 96
@@ -42,10 +42,9 @@ async def gather_or_cancel(awaitables: Iterable[Awaitable[Result]]) -> list[Resu
 
 
 def choose_max_downloads(location: ObjectStoreLocation) -> int:
-    if isinstance(location, DirectoryLocation):
-        return CONCURRENT_DOWNLOADS
-    servers = location.endpoints if isinstance(location, S3Location) else location.addresses
-    return max(CONCURRENT_DOWNLOADS, DOWNLOADS_PER_SERVER * len(servers))
+    """Storage nodes probe their own indexes, so the merged index need not keep up with their backfill."""
+    gateway_count = len(location.endpoints) if isinstance(location, S3Location) else 0
+    return max(CONCURRENT_DOWNLOADS, DOWNLOADS_PER_GATEWAY * gateway_count)
 
 
 def get_footer_part(blob: ObjectBlob) -> Part:

@@ -18,7 +18,7 @@ from chainfill.storage.index.keys import Clause
 from chainfill.storage.index.segment_index import Postings, mark_row_groups
 from chainfill.storage.reader import SegmentReader
 
-MAX_UNMERGED_SEGMENTS = 16
+MAX_UNMERGED_SEGMENTS = 128
 MAX_INLINE_RECORDS = 64
 INLINE_RECORDS_PER_TIME_SLICE = 16
 MIN_MERGED_ROW_GROUPS = MAX_ROW_GROUPS // 2
