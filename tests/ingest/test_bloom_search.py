@@ -59,7 +59,7 @@ async def test_short_pruned_prefix_without_state_roots_is_found(seed):
     assert omission.block_number in node.blocks[:3]
 
 
-@pytest.mark.parametrize(("deployment_block", "max_call_count"), [(0, 40), (20_000, 1_000)])
+@pytest.mark.parametrize(("deployment_block", "max_call_count"), [(0, 40), (20_000, 850)])
 async def test_honest_sparse_chain_pays_for_headers_only_if_its_contracts_change(
     deployment_block, max_call_count, seed
 ):

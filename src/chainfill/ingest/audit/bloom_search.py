@@ -14,7 +14,7 @@ from typing import NamedTuple
 import numpy as np
 
 from chainfill.ingest.audit.comparison import Sample
-from chainfill.ingest.audit.reader import REGION_BLOCK_COUNT, AuditReader, SampledHeader
+from chainfill.ingest.audit.reader import AuditReader, SampledHeader
 from chainfill.ingest.audit.sampling import EDGE_SPACINGS, SURPRISING_GAP_SPACINGS, count_edge_headers
 from chainfill.ingest.audit.verdicts import BlockReading
 from chainfill.model.logs import LogBatch
@@ -25,6 +25,8 @@ DENSE_SPACING = 2
 EXPECTED_BLOOM_COUNT = 24
 """Far more than a uniform loss needs, since only some of the absent contracts may have existed."""
 MAX_HEADER_COUNT = 512
+STRATUM_DIVISOR = 3
+HEADER_BATCH_SIZE = 64
 MAX_SUSPECT_COUNT = 4
 
 
@@ -33,6 +35,8 @@ class BloomSearch(NamedTuple):
     sample: Sample
     """A window in `blocks`, whose logs need not be read again."""
     header_count: int
+    bloom_count: int
+    """The search ends early once this many blooms that match a source have been compared."""
 
 
 def is_sparse(sample: Sample) -> bool:
@@ -42,7 +46,7 @@ def is_sparse(sample: Sample) -> bool:
 def plan_bloom_searches(strata: Sequence[range], samples: Sequence[Sample]) -> list[BloomSearch]:
     """`samples` has one window for each of `strata`, and then one of the newest blocks.
 
-    Pruning removes the oldest blocks first, so each stratum gets half the headers of the one before.
+    Pruning removes the oldest blocks first, so each stratum gets fewer headers than the one before.
     """
     regions, newest = list(zip(strata, samples, strict=False)), samples[-1]
     # A log index that has stopped growing leaves such a suffix.
@@ -58,10 +62,12 @@ def plan_bloom_searches(strata: Sequence[range], samples: Sequence[Sample]) -> l
         if sample.logs:
             # The whole chain may have been less active in this stratum.
             spacing = max(spacing, len(sample.blocks) / _count_log_blocks(sample))
-        count = min(EXPECTED_BLOOM_COUNT * (spacing - DENSE_SPACING), MAX_HEADER_COUNT) / 2**index
+        share = STRATUM_DIVISOR**-index
+        count = share * min(EXPECTED_BLOOM_COUNT * (spacing - DENSE_SPACING), MAX_HEADER_COUNT)
         if not sample.logs:
-            count = max(count, count_edge_headers(spacing, MAX_HEADER_COUNT // 2**index))
-        searches.append(BloomSearch(blocks, sample, min(int(count), len(blocks))))
+            count = max(count, count_edge_headers(spacing, MAX_HEADER_COUNT))
+        bloom_count = math.ceil(share * EXPECTED_BLOOM_COUNT) if sample.logs else EXPECTED_BLOOM_COUNT
+        searches.append(BloomSearch(blocks, sample, min(int(count), len(blocks)), bloom_count))
     return searches
 
 
@@ -91,9 +97,7 @@ async def find_unexplained_blooms(reader: AuditReader, search: BloomSearch) -> l
     log_filter = LogFilter(tuple({event.topic0 for source in sources for event in source.events}), None)
 
     async def is_unexplained(sampled: SampledHeader) -> bool:
-        number, bloom = sampled.header.number, sampled.header.logs_bloom
-        if bloom is None or not log_filter.may_match_bloom(bloom):
-            return False
+        number = sampled.header.number
         logs = (
             sample.logs.take(sample.logs.block_number == number)
             if number in sample.blocks
@@ -107,8 +111,14 @@ async def find_unexplained_blooms(reader: AuditReader, search: BloomSearch) -> l
 
     numbers = random.sample(search.blocks, search.header_count)
     suspects: list[SampledHeader] = []
-    while numbers and len(suspects) < MAX_SUSPECT_COUNT:
-        headers = await reader.read_headers(numbers[:REGION_BLOCK_COUNT])
-        del numbers[:REGION_BLOCK_COUNT]
+    bloom_count = 0
+    while numbers and bloom_count < search.bloom_count and len(suspects) < MAX_SUSPECT_COUNT:
+        headers = [
+            sampled
+            for sampled in await reader.read_headers(numbers[:HEADER_BATCH_SIZE])
+            if (bloom := sampled.header.logs_bloom) and log_filter.may_match_bloom(bloom)
+        ]
+        bloom_count += len(headers)
+        del numbers[:HEADER_BATCH_SIZE]
         suspects += compress(headers, await asyncio.gather(*map(is_unexplained, headers)))
     return suspects[:MAX_SUSPECT_COUNT]
