@@ -42,7 +42,7 @@ def time_lookup(api, chain, parameters):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--schedule", choices=["fixed", "slot", "irregular"], default="irregular")
-    parser.add_argument("--chain-id", type=int, default=424242, help="8453 and 1 have protocol rules")
+    parser.add_argument("--chain-id", type=int, default=43114, help="8453 and 1 have protocol rules")
     parser.add_argument("--rate", type=float, default=100, help="the provider's calls per second")
     parser.add_argument("--seed", type=int, default=secrets.randbelow(2**31))
     options = parser.parse_args()

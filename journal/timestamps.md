@@ -41,3 +41,6 @@ On a busy 32-core machine, against the same seed with timestamps in the logs:
   mostly short pages, against 0.78 s without it.
 - Searching for both time bounds, with three headers a step, gave 503 for 5 of 8 time ranges at 25 calls a second. Searching only
   for the scan's start, with fewer headers a step and half the margin, gave 1 of 8. These three were not measured apart.
+- That time filters may assume ordered timestamps until a header shows otherwise. One early timestamp above the frontier, or in a
+  head block, was left out of a complete answer. Order is now assumed only for a table of chain ids, which the time range rows above need.
+- That `eth_getLogs` may omit a late `blockTimestamp`, since the field is optional. Clients of 0.1.0 always got it.

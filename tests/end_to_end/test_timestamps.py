@@ -6,12 +6,15 @@ import pytest
 
 from chainfill.testbed.http import HttpError, request_json
 from chainfill.testbed.waiting import wait_until
-from tests.end_to_end.test_consumers import Consumer, add_ping, format_source
+from tests.end_to_end.test_consumers import FIRST, Consumer, add_ping, format_source
 from tests.end_to_end.test_repair import run_repair
 from tests.harness.ground_truth import assert_matches_ground_truth
+from tests.harness.scripted_chain import RpcError, build_log
 
+AVALANCHE_CHAIN_ID = 43114
 BASE_CHAIN_ID = 8453
 START_TIME = 1_700_000_000
+PING_TOPIC = build_log(FIRST, "Ping(address)")["topics"][0]
 
 
 def list_times(events):
@@ -32,6 +35,7 @@ def run_sql(indexer, query, **fields):
 def test_queries_get_exact_timestamps_far_ahead_of_the_frontier(testbed):
     settings = {"chain.block_count": 70_000, "chain.event_count": 80_000, "chain.block_time": 0}
     settings |= {"chain.density_ratio": 1, "provider.requests_per_second": 100}
+    settings |= {"chain.chain_id": AVALANCHE_CHAIN_ID}
     simulator = testbed.start_simulator("small,irregular-timestamps,timestamps-zero", settings)
     chain, indexer = simulator.chain, testbed.start_indexer(simulator.config_path)
     indexer.wait_for_paused_head(chain)
@@ -161,3 +165,58 @@ def test_decreasing_timestamps_and_a_reorg_below_finality(testbed):
     )
 
     assert_exact_timestamps(indexer, chain)
+
+
+def start_chain_with_unavailable_header(testbed, unavailable_blocks):
+    """Block 40,011 has the timestamp of block 20. Headers fail while they are in `unavailable_blocks`."""
+
+    def get_timestamp(number):
+        if number in unavailable_blocks:
+            raise RpcError("temporarily unavailable")
+        return START_TIME + (20 if number == 40_011 else number)
+
+    chain = testbed.start_scripted_chain(head_block=50_000, finality_depth=10)
+    for block_number in (10, 20, 30, 1000, 40_011):
+        del add_ping(chain, block_number)["blockTimestamp"]
+    chain.get_timestamp = get_timestamp
+    indexer = testbed.start_indexer(testbed.write_config(chain.format_config("main") + format_source()))
+    indexer.wait_for_status(lambda status: (status["timestamp_frontier"] or 0) > 1000, "the first page")
+    return indexer
+
+
+def test_time_filter_does_not_assume_ordered_timestamps_on_an_unknown_chain(testbed):
+    unavailable_blocks = {40_011}
+    api = start_chain_with_unavailable_header(testbed, unavailable_blocks).api
+
+    def list_blocks(**parameters):
+        events = api.list_events(from_time=START_TIME + 15, to_time=START_TIME + 25, **parameters)
+        return [event["block_number"] for event in events]
+
+    assert list_blocks(to_block=40_000) == [20]
+    with pytest.raises(HttpError, match="incomplete_range"):
+        list_blocks(to_block=45_000)
+    unavailable_blocks.clear()
+    assert list_blocks(to_block=45_000, timeout=60) == [20, 40_011]
+
+
+def test_eth_get_logs_is_refused_until_it_has_every_timestamp(testbed):
+    unavailable_blocks = {40_011}
+    api = start_chain_with_unavailable_header(testbed, unavailable_blocks).api
+    log_filter = {"address": FIRST, "topics": [PING_TOPIC], "fromBlock": hex(1000), "toBlock": hex(45_000)}
+    call = {"jsonrpc": "2.0", "id": 1, "method": "eth_getLogs", "params": [log_filter]}
+
+    assert request_json(f"{api.chain_url}/rpc", body=call)["error"]["data"]["code"] == "incomplete_range"
+    unavailable_blocks.clear()
+    logs = wait_until(lambda: request_json(f"{api.chain_url}/rpc", body=call).get("result"), "the logs", 120)
+    assert [int(log["blockTimestamp"], 16) - START_TIME for log in logs] == [1000, 20]
+
+
+def test_time_filter_finds_a_head_block_that_is_earlier_than_the_ordered_history(testbed):
+    chain, indexer = start_untimed_chain(testbed, lambda number: START_TIME + number % 3001)
+    add_ping(chain, 3001)
+    chain.head_block = 3001
+    indexer.wait_for_watermark(3001)
+
+    events = indexer.api.list_events(to_time=START_TIME + 10, timeout=60)
+
+    assert [event["block_number"] for event in events] == [10, 3001]

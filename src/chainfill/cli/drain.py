@@ -29,7 +29,7 @@ def drain_node(
 
     stores = read_store_locations(data_directory)
     if not isinstance(stores.objects, ReplicatedLocation):
-        raise ChainfillError("`drain` needs a `cluster` or `node` that runs with --storage direct.")
+        raise ChainfillError("`drain` needs a `cluster` or `node` that runs without --s3-bucket.")
 
     async def change_node(store: "MetadataStore") -> None:
         nodes = {node.name: node for node in await list_storage_nodes(store)}

@@ -25,6 +25,8 @@ from chainfill.model.config.model import MAX_BLOCK
 from chainfill.model.logs.block_timestamps import BlockTimestamps
 
 PAGE_BLOCK_COUNT = 32_768
+ORDERED_CHAIN_IDS = frozenset({1, 100, 137, 8453, 42161, 43114})
+"""Ethereum, Gnosis, Polygon, Base, Arbitrum One and Avalanche reject a block that precedes its parent."""
 
 
 class TimestampTimeline(Struct, frozen=True):
@@ -42,6 +44,10 @@ class TimestampTimeline(Struct, frozen=True):
     @property
     def recent(self) -> BlockTimestamps:
         return BlockTimestamps(*np.frombuffer(self.recent_data, "<i8").reshape(2, -1))
+
+    def can_assume_order(self, chain_id: int) -> bool:
+        """Return whether a known timestamp bounds those that are not fetched. Samples cannot prove that."""
+        return self.is_ordered and chain_id in ORDERED_CHAIN_IDS
 
     def get_frontier(self, watermark: int | None) -> int | None:
         """Return the block at or below `watermark` through which every row has its timestamp."""

@@ -93,7 +93,7 @@ class PinnedRange:
     scan_range: ScanRange
     selection: Selection[Any]
     is_overdue: bool = False
-    """The timeout is near, so a response should do without the timestamps that are still missing."""
+    """The timeout is near, so a page should end before the first timestamp that is still missing."""
 
     @property
     def last_block(self) -> int:

@@ -1,5 +1,8 @@
 """Looks blocks and times up in a timestamp timeline. Raises `ObjectStoreError`."""
 
+import math
+from collections.abc import Sequence
+
 import numpy as np
 
 from chainfill.metastore.manifest import TimestampPage
@@ -53,12 +56,26 @@ class TimestampReader:
         candidates = (select_neighbors(item, unix_time) for item in (timeline.recent, *pages))
         return select_neighbors(BlockTimestamps().merge(*candidates), unix_time)
 
-    async def find_block_range(
+    async def find_unordered_range(
         self, timeline: TimestampTimeline, from_time: int | None, to_time: int | None
     ) -> tuple[int, int]:
-        """Return a block range that has all rows within the time bounds."""
-        if not timeline.is_ordered:
-            return _find_unordered_range(timeline, from_time, to_time)
+        """Span all blocks whose timestamps in the timeline are pending, or may be within the bounds."""
+        min_time, max_time = from_time or 0, math.inf if to_time is None else to_time
+        pages = [
+            page
+            for page in timeline.pages
+            if page.max_timestamp >= min_time and page.min_timestamp <= max_time
+        ]
+        ranges = [*timeline.pending_ranges, *((page.first_block, page.last_block) for page in pages[1:-1])]
+        for blocks, timestamps in await gather_or_cancel(map(self.read_page, pages[:1] + pages[1:][-1:])):
+            if len(matches := blocks[(timestamps >= min_time) & (timestamps <= max_time)]):
+                ranges.append((int(matches[0]), int(matches[-1])))
+        return span_ranges(ranges)
+
+    async def find_ordered_range(
+        self, timeline: TimestampTimeline, from_time: int | None, to_time: int | None
+    ) -> tuple[int, int]:
+        """Return a block range that has all rows within the time bounds, if timestamps never decrease."""
         bounds = list_time_bounds(from_time, to_time)
         known = BlockTimestamps().merge(*[await self.read_neighbors(timeline, bound) for bound in bounds])
         return find_ordered_range(known, from_time, to_time)
@@ -83,14 +100,7 @@ def find_ordered_range(known: BlockTimestamps, from_time: int | None, to_time: i
     return first_block, last_block
 
 
-def _find_unordered_range(
-    timeline: TimestampTimeline, from_time: int | None, to_time: int | None
-) -> tuple[int, int]:
-    """Span all blocks whose timestamps in the timeline are pending, or may be within the bounds."""
-    ranges = [
-        (page.first_block, page.last_block)
-        for page in timeline.pages
-        if page.max_timestamp >= (from_time or 0) and (to_time is None or page.min_timestamp <= to_time)
-    ]
-    ranges += timeline.pending_ranges
-    return min((first for first, _ in ranges), default=0), max((last for _, last in ranges), default=-1)
+def span_ranges(ranges: Sequence[tuple[int, int]]) -> tuple[int, int]:
+    """Return the smallest range that contains all `ranges`. Without any, it is empty."""
+    first_block = min((first for first, _ in ranges), default=MAX_BLOCK)
+    return first_block, max((last for _, last in ranges), default=-1)

@@ -167,10 +167,7 @@ class _Batch:
             async with self._context.admit_lookup(self._client):
                 await self._chain.children.synchronize(snapshot)
                 check_coverage(snapshot.definition, self._chain.children.child_sets, log_filter, first_block)
-                # `blockTimestamp` is optional, and the chain's own nodes omit it.
-                event_filter = dataclasses.replace(
-                    selection.get_filter(snapshot.definition), needs_timestamps=not pinned.is_overdue
-                )
+                event_filter = selection.get_filter(snapshot.definition)
                 logs = await self._scan_logs(snapshot, event_filter, ScanRange(first_block, last_block))
                 self._log_count += len(logs)
                 self._data_size += len(logs.data)

@@ -11,9 +11,9 @@ from chainfill.model.logs import LogBatch
 from chainfill.model.logs.block_timestamps import UNKNOWN_TIMESTAMP
 from chainfill.query.errors import MissingTimestampsError
 from chainfill.query.filters import EventFilter
-from chainfill.query.planning.catalog import PartitionCatalog, find_overlap
+from chainfill.query.planning.catalog import PartitionCatalog
 from chainfill.query.positions import ScanRange
-from chainfill.storage.timestamp_reader import TimestampReader
+from chainfill.storage.timestamp_reader import TimestampReader, span_ranges
 
 
 async def narrow_by_time(
@@ -25,22 +25,26 @@ async def narrow_by_time(
 ) -> ScanRange:
     """Return the part of `scan_range` in which the partition can have rows within the time bounds."""
     timeline, from_time, to_time = snapshot.timestamps, event_filter.from_time, event_filter.to_time
-    first_block, last_block = scan_range.first_block, scan_range.last_block
     records, (highest, lowest) = catalog.timed_records, catalog.time_bounds
+    start = bisect_left(highest, from_time or 0)
+    stop = len(records) if to_time is None else bisect_right(lowest, to_time)
     # Only on an ordered chain do the records and the timeline bound each other's rows.
-    if timeline.is_ordered:
-        if start := bisect_left(highest, from_time or 0):
+    if timeline.can_assume_order(snapshot.definition.chain_id):
+        first_block, last_block = await reader.find_ordered_range(timeline, from_time, to_time)
+        if start:
             first_block = max(first_block, records[start - 1].last_block + 1)
-        if to_time is not None and (stop := bisect_right(lowest, to_time)) < len(records):
+        if stop < len(records):
             last_block = min(last_block, records[stop].first_block - 1)
-    elif any(
-        catalog.records[index].last_timestamp
-        for index in find_overlap(catalog.records, first_block, last_block)
-    ):
-        return scan_range
-    lowest_block, highest_block = await reader.find_block_range(timeline, from_time, to_time)
+    else:
+        ranges = [(records[start].first_block, records[stop - 1].last_block)] if start < stop else []
+        if len(records) < len(catalog.records):
+            if not timeline.pages:
+                return scan_range
+            ranges.append(await reader.find_unordered_range(timeline, from_time, to_time))
+        first_block, last_block = span_ranges(ranges)
     return scan_range._replace(
-        first_block=max(first_block, lowest_block), last_block=min(last_block, highest_block)
+        first_block=max(first_block, scan_range.first_block),
+        last_block=min(last_block, scan_range.last_block),
     )
 
 
