@@ -99,6 +99,12 @@ async def test_range_is_split_where_it_would_cross_a_shard_boundary():
     await check_backfill(node)
 
 
+async def test_fault_that_affects_only_the_checks_does_not_stall():
+    node = FaultyNode(2_000)
+    node.omits = lambda log, query: len((query or {}).get("address") or ()) == 1
+    await check_backfill(node, definition=build_definition(address_count=3))
+
+
 async def test_blocks_are_read_from_receipts_until_ranges_work_again(monkeypatch):
     monkeypatch.setattr("chainfill.rpc.endpoints.pool.HISTORY_PROBE_INTERVAL", 0.1)
     node = FaultyNode(0.2, head_block=300)

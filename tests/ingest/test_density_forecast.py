@@ -46,8 +46,8 @@ def draw_counts(seed, shares):
     return random.poisson(np.outer(shares, densities))
 
 
-@pytest.mark.parametrize("burst_block_count", [100, 500])
-def test_a_burst_that_a_partition_has_seen_shortens_the_next_range(burst_block_count):
+@pytest.mark.parametrize(("burst_block_count", "expected_count"), [(100, 280), (500, 266)])
+def test_a_burst_that_a_partition_has_seen_shortens_the_next_range(burst_block_count, expected_count):
     behind, ahead = create_forecasts([0.5, 0.5])
     record_counts(ahead, 0, [5] * 1000)
     record_counts(behind, 0, [10] * 1000)
@@ -55,7 +55,8 @@ def test_a_burst_that_a_partition_has_seen_shortens_the_next_range(burst_block_c
 
     record_counts(ahead, 1000, [20] * burst_block_count)
 
-    assert behind.choose_block_count(1000, 9_000, is_cap=False) == pytest.approx(9_000 / 40, rel=0.3)
+    # The burst alone would give 225 blocks, but the filter's own history keeps some weight.
+    assert behind.choose_block_count(1000, 9_000, is_cap=False) == pytest.approx(expected_count, rel=0.02)
 
 
 @pytest.mark.parametrize("seed", range(3))

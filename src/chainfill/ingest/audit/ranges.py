@@ -23,7 +23,7 @@ from chainfill.ingest.audit.verdicts import Verdict, find_missing_logs
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.client import ChainClient
 from chainfill.rpc.endpoint_client import EndpointClient
-from chainfill.rpc.endpoints.audit_findings import AuditReport, FilterShape, Omission
+from chainfill.rpc.endpoints.audit_findings import AuditReport, FilterShape, Omission, ReferenceLog
 from chainfill.rpc.endpoints.audit_ledger import RESERVED_CALL_COUNT
 from chainfill.rpc.log_filter import UNFILTERED, LogFilter, pack_addresses
 from chainfill.rpc.reference_logs import build_reference_filter
@@ -106,6 +106,15 @@ async def audit_contradiction(client: EndpointClient, query: Query, known: LogBa
         omission = await diagnose_omission(reader, query, known, missing, is_proven=False)
     client.report(audit=AuditReport(client.call_count, omission=omission))
     return omission is not None
+
+
+async def audit_failed_check(client: EndpointClient, log: ReferenceLog, blocks: range) -> bool:
+    """Return whether there is a persistent cause why a query of `blocks` for `log` keeps lacking it."""
+    query = Query(build_reference_filter(log).apply_workaround(client.limits.audit.workaround), blocks)
+    block = range(log.block_number, log.block_number + 1)
+    logs = (await AuditReader(client, query.log_filter).read_window(UNFILTERED, block)).logs
+    known = query.select_logs(logs or LogBatch.empty())
+    return bool(known) and await audit_contradiction(client, query, known)
 
 
 class _RangeAudit:

@@ -42,15 +42,8 @@ class Batch(NamedTuple):
             if isinstance(target, int):
                 calls.append(build_header_call(target))
             else:
-                # An endpoint may add logs of a range's first block to a cut response, or exclude its last.
-                block, workaround = target.block_number, limits.audit.workaround
-                padding = (limits.max_range or MIN_PADDED_BLOCKS) >= MIN_PADDED_BLOCKS
-                padding &= skipped_blocks.isdisjoint((block - 1, block + 1))
-                start = block - (padding and block > max(lowest_block, limits.history_start))
-                blocks = workaround.clip_range(
-                    range(start, block + 1 + (padding and block < limits.lowest_head)), block
-                )
-                log_filter = build_reference_filter(target).apply_workaround(workaround)
+                blocks = choose_check_blocks(target.block_number, limits, lowest_block, skipped_blocks)
+                log_filter = build_reference_filter(target).apply_workaround(limits.audit.workaround)
                 calls.append(log_filter.build_range_call(blocks[0], blocks[-1]))
         return calls
 
@@ -72,6 +65,17 @@ class Batch(NamedTuple):
                     CheckResult(check, has_reference_log(result.logs, target), target, has_log_array=True)
                 )
         return evaluated
+
+
+def choose_check_blocks(
+    block: int, limits: EndpointLimits, lowest_block: int, skipped_blocks: set[int]
+) -> range:
+    """An endpoint may add logs of a range's first block to a cut response, or exclude its last block."""
+    padding = (limits.max_range or MIN_PADDED_BLOCKS) >= MIN_PADDED_BLOCKS
+    padding &= skipped_blocks.isdisjoint((block - 1, block + 1))
+    start = block - (padding and block > max(lowest_block, limits.history_start))
+    stop = block + 1 + (padding and block < limits.lowest_head)
+    return limits.audit.workaround.clip_range(range(start, stop), block)
 
 
 def _shows_block(result: CallResult, block_number: int) -> bool:

@@ -7,9 +7,15 @@ from functools import partial
 from itertools import takewhile
 
 from chainfill.ingest.audit.history import audit_history
-from chainfill.ingest.audit.ranges import ServedQuery, ServedRange, audit_contradiction, audit_range
+from chainfill.ingest.audit.ranges import (
+    ServedQuery,
+    ServedRange,
+    audit_contradiction,
+    audit_failed_check,
+    audit_range,
+)
 from chainfill.ingest.audit.sampling import GapTracker, Query
-from chainfill.ingest.sources.get_logs.batch import Batch, CheckResult, CheckTarget
+from chainfill.ingest.sources.get_logs.batch import Batch, CheckResult, CheckTarget, choose_check_blocks
 from chainfill.ingest.sources.get_logs.filter_cursor import FilterCursor, TaskBounds
 from chainfill.ingest.sources.get_logs.log_buffer import Insertion
 from chainfill.ingest.sources.get_logs.numbering import Numbering
@@ -281,6 +287,10 @@ class FilterStream:
             return True
 
         self._record_checks(context, batch, checks)
+        if self._omission_count % MAX_PROMPT_RETRIES == 0 and await self._audit_failed_check(context, checks):
+            self._restart()
+        if cursor is not self._cursor:
+            return True
         if batch.queries and results[0].failure is not None:
             if results[0].failure.outcome is Outcome.UNKNOWN_BLOCK and self.sizer.failure_count % 4 == 1:
                 await self._find_skipped_blocks(context, list(batch.queries[0][:2]))
@@ -446,6 +456,18 @@ class FilterStream:
             if is_urgent or self._contradiction_count >= MAX_PROMPT_RETRIES:
                 self._has_audited_span, self._contradiction_count = self._has_audited_span or is_urgent, 0
                 await self._audit_contradiction(claim.response.endpoint_index, claim.response.query)
+
+    async def _audit_failed_check(self, context: RequestContext, checks: list[CheckResult]) -> bool:
+        """A fault may affect the shape of the checks and not that of the filter."""
+        for check in checks:
+            if check.has_log_array and not (check.has_passed or isinstance(check.target, int)):
+                self._hedge_time = math.inf
+                blocks = choose_check_blocks(
+                    check.block_number, context.limits, self._bounds.lowest_block, self._skipped_blocks
+                )
+                client = self._select_endpoint(context.permit.endpoint_index)
+                return await audit_failed_check(client, check.target, blocks)
+        return False
 
     async def _audit_contradiction(self, endpoint_index: int, query: RangeQuery) -> None:
         self._hedge_time = math.inf
