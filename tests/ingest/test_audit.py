@@ -99,6 +99,19 @@ async def test_range_is_split_where_it_would_cross_a_shard_boundary():
     await check_backfill(node)
 
 
+async def test_wide_ranges_are_audited_where_all_sampled_logs_have_a_declared_topic():
+    def list_logs(first_block, last_block, query=None):
+        logs = node._list_true_logs(first_block, last_block) if len(get_range(query)) <= 900 else []
+        addresses = (query or {}).get("address")
+        topics = {"topics": [f"0x{EVENT.topic0.hex()}"]}
+        return [log | topics for log in logs if not addresses or log["address"] in addresses]
+
+    node = FaultyNode(6_000, 1)
+    node._list_logs = list_logs
+    node.edit_header = lambda header: header | {"logsBloom": "0x" + "ff" * 256}
+    await check_backfill(node)
+
+
 async def test_fault_that_affects_only_the_checks_does_not_stall():
     node = FaultyNode(2_000)
     node.omits = lambda log, query: len((query or {}).get("address") or ()) == 1

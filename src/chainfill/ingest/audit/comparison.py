@@ -92,6 +92,15 @@ async def check_query_shape(
     # The events of other sources may be stored, and a wide range would fetch them all again.
     topics = [event.topic0 for source in reader.client.definition.sources for event in source.events]
     candidates = reference.take(query.log_filter.match(reference) | ~match_topics(reference, topics))
+    if not candidates and reference and not (prefers_own or reader.client.limits.audit.covers(query.shape)):
+        # A new shape must be tested even so, but needs the whole range only if its width is new.
+        candidates = reference
+        if any(len(query.blocks) <= other.block_count for other in reader.client.limits.audit.shapes):
+            block = int(reference.block_number.max())
+            query = query._replace(
+                blocks=range(max(query.blocks.start, block - 1), min(query.blocks.stop, block + 2))
+            )
+            candidates = reference.take(reference.block_number == block)
     if not candidates:
         return False
     logs = choose_reference_logs(candidates, query, REFERENCE_EVENT_COUNT, prefers_own)
