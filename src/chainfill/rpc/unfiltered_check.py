@@ -12,7 +12,7 @@ from chainfill.rpc.log_filter import UNFILTERED, LogFilter
 from chainfill.rpc.validation import drop_unrequested_logs
 
 INITIAL_BLOCK_COUNT = 16
-MAX_BLOCK_COUNT = 512
+MAX_BLOCK_COUNT = 64
 TARGET_LOG_COUNT = 2_000
 ADDED_VALUE_COUNT = 16
 USES_PER_CHECK = 256

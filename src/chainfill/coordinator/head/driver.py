@@ -23,7 +23,7 @@ from chainfill.coordinator.head.commands import (
     require_headers,
 )
 from chainfill.coordinator.head.finality import FinalityCheck
-from chainfill.coordinator.head.follower import HeadFollower
+from chainfill.coordinator.head.follower import MAX_LIVE_BLOCKS_PER_STEP, HeadFollower
 from chainfill.coordinator.head.indexer import build_head_records
 from chainfill.coordinator.head.network_guard import NetworkGuard
 from chainfill.coordinator.head.poll_schedule import MAX_LIVE_POLL_SECONDS, PollSchedule
@@ -246,6 +246,12 @@ class HeadDriver:
         head = await self._fetch_head(endpoint_index)
         if head is not None:
             schedule.block_timer.record_head(head.number, start_time)
+            previous = self._follower.views[endpoint_index].head
+            known_block = max((previous or head).number, (self._state.tip or head).number)
+            # After a jump of the head, the blocks that are already finalized go to the workers.
+            if finality_task is None and head.number - known_block > MAX_LIVE_BLOCKS_PER_STEP:
+                await self._check_finality(endpoint_index, start_time)
+                check = self._finality_checks.get(endpoint_index)
         if finality_task is not None:
             await finality_task
             check = self._finality_checks.get(endpoint_index)
