@@ -72,6 +72,26 @@ async def test_repair_rolls_back_only_the_cursors_that_covered_it(server, leader
     assert (error["ancestor_block"], error["resume_cursor"]) == (40, None)
 
 
+@pytest.mark.parametrize("order", ["asc", "desc"])
+async def test_pages_wait_while_another_source_is_fetched_again_from_below_them(server, leader, order):
+    query = {"source": "Pool", "from_block": 60, "to_block": "finalized", "order": order}
+    expected = await server.list_items("events", **query)
+    page = await server.get("events", limit=5, **query)
+    fingerprint = leader.definition.sources[0].fingerprint
+    change = Change(ChangeReason.REPAIR, 49, sources=frozenset([fingerprint]))
+    records = leader.state.get_records(RecordKind.EVENTS, 50) + leader.state.get_records(
+        RecordKind.CHILDREN, 50
+    )
+    await leader.commit(RemoveRecords(tuple(record.id for record in records)), PublishChanges((change,)))
+    await server.wait_for_status(watermark=49)
+
+    error = await server.get_error("events", 503, cursor=page["next_cursor"], timeout=0, **query)
+    await leader.save_blocks(50, 100)
+
+    assert error["code"] == "incomplete_range"
+    assert page["events"] + await server.list_items("events", cursor=page["next_cursor"], **query) == expected
+
+
 async def test_stream_is_rolled_back_only_if_it_has_sent_the_repaired_blocks(server, leader):
     history, live = await server.subscribe(from_block=0), await server.subscribe()
     await history.read_until("finalized", finalized_block=100)

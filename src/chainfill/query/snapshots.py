@@ -249,10 +249,14 @@ class ChainReader:
         )
 
     def _find_last_kept_block(self, cursor: Cursor, definition: ChainDefinition) -> int:
-        """Return the lowest block to which the chain was cut back since `cursor` was created."""
+        """Return the lowest block to which the chain was cut back since `cursor` was created.
+
+        `cursor` has passed the change feed, so a cut below its covered block was one of other sources.
+        """
         changes = list_data_changes(self.replica.state, cursor.feed_position)
         ancestors = (change.ancestor_block for change in changes if change.last_block == MAX_BLOCK)
-        return min([definition.end_block or MAX_BLOCK, *ancestors])
+        cuts = (block_number for block_number in ancestors if block_number >= cursor.covered_block)
+        return min([definition.end_block or MAX_BLOCK, *cuts])
 
     def resolve_to_block(self, snapshot: Snapshot, request: RangeRequest) -> int:
         to_block, watermark = request.to_block, snapshot.watermark
@@ -262,6 +266,8 @@ class ChainReader:
                 to_block = min(to_block, cursor.last_block) if request.descending else to_block
             elif cursor.last_block <= self._find_last_kept_block(cursor, snapshot.definition):
                 to_block = cursor.last_block
+            elif (watermark or 0) < cursor.covered_block:
+                to_block = cursor.covered_block  # The tag would end the range below the earlier pages.
         if to_block == "latest":
             return self._resolve_latest(snapshot)
         if isinstance(to_block, str):
