@@ -287,7 +287,8 @@ class FilterStream:
             return True
 
         self._record_checks(context, batch, checks)
-        if self._omission_count % MAX_PROMPT_RETRIES == 0 and await self._audit_failed_check(context, checks):
+        is_audit_due = (self._idle_count + 1) % MAX_PROMPT_RETRIES == 0
+        if is_audit_due and await self._audit_failed_check(context, checks):
             self._restart()
         if cursor is not self._cursor:
             return True
