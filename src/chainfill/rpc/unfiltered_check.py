@@ -12,7 +12,9 @@ from chainfill.rpc.log_filter import UNFILTERED, LogFilter
 from chainfill.rpc.validation import drop_unrequested_logs
 
 INITIAL_BLOCK_COUNT = 16
-MAX_BLOCK_COUNT = 64
+MAX_BLOCK_COUNT = 32
+MIN_LOG_COUNT = 8
+"""With fewer logs to compare, the audited filter is used."""
 TARGET_LOG_COUNT = 2_000
 ADDED_VALUE_COUNT = 16
 USES_PER_CHECK = 256
@@ -51,7 +53,7 @@ class UnfilteredCheck:
         filtered = LogBatch.concatenate(
             [await self._request_logs(part, last_block, block_count) for part in parts]
         )
-        return bool(filtered) and not subtract_logs(filtered, unfiltered)
+        return len(filtered) >= MIN_LOG_COUNT and not subtract_logs(filtered, unfiltered)
 
     async def _request_logs(self, log_filter: LogFilter, last_block: int, block_count: int) -> LogBatch:
         first_block = max(0, last_block + 1 - min(block_count, self._client.limits.max_range or block_count))

@@ -7,7 +7,7 @@ from pathlib import Path
 
 FAULTS = {
     "leader": ("coordinator.chain_leader:ChainLeader", "_decide_maintenance", lambda self: self.key),
-    "progress": ("coordinator.chain_leader:ChainLeader", "get_progress", lambda self: self.key),
+    "progress": ("coordinator.progress.reporter:ProgressReporter", "get_progress", lambda self: self._name),
     "dispatcher": (
         "coordinator.scheduling.task_assigner:TaskAssigner",
         "assign_tasks",
