@@ -18,11 +18,30 @@ percentile. The runs had a rate limit, and the estimate by blocks was computed f
 | The same, seed 24 | 1.42, 5.7 | 1.11, 1.4 |
 | `range-cap`, seed 25 | 1.12, 1.7 | 1.07, 1.8 |
 
-- **By calls (chosen).** Unfetched blocks times the calls per block that the nearest tasks measure, over the rate of
+- **By calls.** Unfetched blocks times the calls per block that the nearest tasks measure, over the rate of
   calls. It follows the density at once, and holds under a range cap too.
 - **Blocks weighted by factory creations** (commit c874f14). In a model with 1,024 windows it halved the early error.
   On the cluster it was worse than blocks: 3.47, 6.50 and 1.93 against 2.88, 4.57 and 1.81. Discovery writes about four
   records for a million blocks, which is too coarse, and the longer window lagged more.
 - **Extrapolating the growth**, replayed on recorded runs: a little better on two, and worse on two.
-- **Sampling blocks ahead** is the only way to see a dense range before a task reaches it. It was not built, since it
-  spends the provider's calls on a display.
+
+## Sampling ahead (chosen)
+
+On chains with sudden steps, the estimate by calls showed 4 s with 94 s left. The leader now counts about 100 logs in the middle of
+the widest unmeasured range: 8 times, or once per 100 expected responses, and at most 256 times. Work is the fewest calls that a
+range needs under the caps. The time left is the work left over the rate at which it fell, with both ends of the window valued by
+the current profile. So no overhead has to be modelled.
+
+Share of the readings within a factor of 2, after the first fifth of runs of 48 to 110 s (`benchmarks/progress_accuracy.py`):
+
+| Row | Runs |
+|---|---|
+| `steps` | 95%, 96%, 91% |
+| `false-positives` | 89%, 93%, 95% |
+| `rare-events-quiet`, `rare-events-active` | 96%, 92% |
+| `range-cap-2000` | 47%, 71%; with scanned but unproven blocks counted: 85%, 82% |
+| `range-cap-10-quiet` | 60% |
+
+Under a range cap, tasks alternate between scanning and proving, and the proving shows no progress. A window of the whole run,
+instead of its second half, raised `range-cap-2000` to 94% but lowered `steps` to 58% (one run each). In `range-cap-10-quiet` the
+first task reports nothing for 14 s, so there is no estimate until after a fifth of the time.

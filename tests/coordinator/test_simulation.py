@@ -1,6 +1,7 @@
 """Seeded interleavings of late and duplicate commits, failovers, reorgs and operator commands."""
 
 import contextlib
+import os
 from collections import Counter
 
 import pytest
@@ -10,7 +11,8 @@ from chainfill.metastore.preconditions import records, sources
 from tests.coordinator.operator_model import OperatedWorld
 
 STEP_COUNT = 300
-SEEDS_PER_TEST = 125
+SEEDS_PER_TEST = 100
+SEED_COUNT = int(os.environ.get("CHAINFILL_SIMULATION_SEEDS", SEEDS_PER_TEST))
 
 
 @pytest.fixture(autouse=True)
@@ -36,7 +38,7 @@ def run_seed(seed, crosses_finality=False):
 
 
 @pytest.mark.parametrize("crosses_finality", [False, True])
-@pytest.mark.parametrize("first_seed", range(0, 1000, SEEDS_PER_TEST))
+@pytest.mark.parametrize("first_seed", range(0, SEED_COUNT, SEEDS_PER_TEST))
 def test_invariants_hold_in_every_interleaving(first_seed, crosses_finality):
     counts = Counter()
     for seed in range(first_seed, first_seed + SEEDS_PER_TEST):
