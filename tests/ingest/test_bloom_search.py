@@ -51,6 +51,15 @@ async def test_hole_in_the_log_index_is_read_from_receipts(hole, seed):
     assert omission.workaround.reads_blocks
 
 
+async def test_hole_in_a_history_that_is_sparser_than_the_head_stalls(seed):
+    node = FaultyNode(1_000, seed=seed)
+    node.blocks = [*range(25, HEAD_BLOCK - 100, 25), *range(HEAD_BLOCK - 100, HEAD_BLOCK)]
+    node.omits = lambda log, _: 12_000 < get_block(log) < 13_000
+    async with open_nodes(node) as (client, permits):
+        with pytest.raises(StalledError, match="the bloom of block 12"):
+            await run_backfill(client, permits)
+
+
 async def test_short_pruned_prefix_without_state_roots_is_found(seed):
     node = FaultyNode(40, seed=seed)
     node.has_state_roots = False

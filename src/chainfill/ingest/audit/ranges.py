@@ -10,6 +10,7 @@ from chainfill.ingest.audit.comparison import Sample, check_query_shape, read_sa
 from chainfill.ingest.audit.diagnosis import diagnose_omission
 from chainfill.ingest.audit.reader import WINDOW_LOG_COUNT, AuditReader, unite_logs
 from chainfill.ingest.audit.sampling import (
+    EDGE_SPACINGS,
     SURPRISING_GAP_SPACINGS,
     GapTracker,
     Query,
@@ -30,7 +31,7 @@ from chainfill.rpc.reference_logs import build_reference_filter
 
 MAX_GAP_COUNT = 50
 """A surprising gap is audited even without credit, if at most this many of its length fit the history."""
-EMPTY_GAP_HEADER_COUNT = 16
+EMPTY_GAP_HEADER_COUNT = 128
 SAMPLE_ADDRESS_COUNT = 100
 END_WINDOW_LOG_COUNT = 32
 NARROW_WINDOW_LOG_COUNT = 12
@@ -157,17 +158,15 @@ class _RangeAudit:
             and not reader.client.limits.requires_address
         )
         if is_empty_gap:
-            edge_blocks = (
-                gap[: count_edge_headers(len(sample.blocks) / expected_count, EMPTY_GAP_HEADER_COUNT)]
-                or edge_blocks
-            )
+            # The density at the head may be far higher than the one before the gap.
+            edge_blocks = gap[: min(math.ceil(EDGE_SPACINGS * served.gaps.spacing), EMPTY_GAP_HEADER_COUNT)]
+        headers = [sampled for sampled in await reader.read_headers(edge_blocks) if sampled.header.logs_bloom]
         matching_headers = [
             sampled
-            for sampled in await reader.read_headers(edge_blocks)
-            if (bloom := sampled.header.logs_bloom) is not None
-            and (is_empty_gap or served.log_filter.may_match_bloom(bloom))
+            for sampled in headers
+            if served.log_filter.may_match_bloom(sampled.header.logs_bloom or b"")
         ]
-        for sampled in matching_headers[-1:]:
+        for sampled in (headers if is_empty_gap and not matching_headers else matching_headers)[-1:]:
             await sample.add_block(reader, sampled)
 
         reference = Query(served.log_filter, served.blocks).select_logs(sample.logs)
