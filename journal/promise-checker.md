@@ -195,3 +195,5 @@ Garbage collection waits an hour. The checker replaces that constant with 3 s in
 | A factory address without logs rolled every cursor on its children back to block 1 | The rows of both configs are compared |
 | A URL served another network for about 0.2 s during a repair, between two checks, and four foreign creation logs replaced the right ones | A repair changes rows only if two fetches agree. Refusing a repair that changes a block's hash would also refuse the one that removes such logs |
 | `prune --wait` did not return in 120 s with a fault every 9 s, since each new leader started its grace period again | The grace period continues across leaders |
+| Foreign creation logs were committed just after a switch of 2.4 s that the leader had seen | An exclusion stops neither prefetched permits nor calls that name the endpoint; which of them it was is not known. Uncommitted fetches are discarded again when the endpoint returns |
+| A descending cursor ended with 441 events missing, once in 118,000 answers | A repair of other sources had lowered the watermark, and the cursor's tag was resolved below its position. It now waits |

@@ -123,6 +123,9 @@ class NetworkGuard:
             self._permits.restore_findings(self._name, endpoint_index, findings)
         if mismatch is None:
             self._verified_findings[endpoint_index] = findings
+            if network.is_last_required_pass(endpoint_index):
+                # An exclusion stops neither the permits that workers hold nor calls that name the endpoint.
+                await self._discard_fetches()
             network.record_pass(endpoint_index)
             return
         is_new = network.endpoints[endpoint_index].mismatch is None

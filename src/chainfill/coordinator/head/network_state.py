@@ -5,7 +5,8 @@ So what workers have fetched is committed only after each endpoint in use has sh
 
 Rules:
 
-- An endpoint with another history is excluded, and all that is fetched but not committed is discarded.
+- An endpoint with another history is excluded, and all that is fetched but not committed is discarded,
+  both then and when the endpoint returns.
 - An endpoint that does not answer holds the commits up, unless another one has passed. Then it is excluded.
 """
 
@@ -73,6 +74,11 @@ class NetworkState:
         state = self.endpoints[endpoint_index]
         state.start_time, state.call_count = now, call_count
         state.is_running, state.is_requested = True, False
+
+    def is_last_required_pass(self, endpoint_index: int) -> bool:
+        """Tell whether one more pass ends the exclusion of an endpoint that had another history."""
+        state = self.endpoints[endpoint_index]
+        return state.mismatch is not None and state.pass_count + 1 >= PASSES_AFTER_MISMATCH
 
     def record_pass(self, endpoint_index: int) -> None:
         state = self.endpoints[endpoint_index]

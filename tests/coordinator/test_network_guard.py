@@ -1,0 +1,31 @@
+"""What the guard discards when an endpoint serves another network and returns."""
+
+import asyncio
+from unittest.mock import AsyncMock, Mock
+
+from chainfill.coordinator.head.network_guard import NetworkGuard
+
+STORED_HASH, OTHER_HASH = b"\x01" * 32, b"\x02" * 32
+
+
+async def test_fetches_that_started_during_an_exclusion_are_discarded_before_the_next_commit():
+    events, header, is_committed = [], Mock(hash=OTHER_HASH), asyncio.Event()
+
+    async def discard_fetches():
+        events.append(("discard", header.hash))
+        header.hash = STORED_HASH
+
+    def commit_record():
+        events.append(("commit", header.hash))
+        is_committed.set()
+
+    state = Mock(backfill_end_block=100, get_block_hash=lambda _: STORED_HASH)
+    client = AsyncMock(chain=Mock(endpoints=[Mock(label="node")]), get_header=AsyncMock(return_value=header))
+    permits = Mock(describe_endpoints=lambda _: [Mock(call_count=0)], get_waiting_count=lambda _: 0)
+    guard = NetworkGuard(state, client, permits, discard_fetches)
+    guard.call_when_verified(commit_record)
+    task = asyncio.create_task(guard.run())
+    await asyncio.wait_for(is_committed.wait(), 60)
+    task.cancel()
+
+    assert events == [("discard", OTHER_HASH), ("discard", STORED_HASH), ("commit", STORED_HASH)]
