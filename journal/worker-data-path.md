@@ -3,6 +3,23 @@
 The targets were 900,000 events per CPU-second under `run`, and 1.5 times release 0.1.0 over TLS with gzip. **Both are missed.** The other
 processes take 5 CPU-seconds of a run of 40 million events, so the first leaves a worker 980 ns an event.
 
+## Result
+
+Commit ff1d115, which also has the audit, direct writes and the new planner, alternating with 182fc0e on an idle 32-core AMD EPYC virtual
+machine. Three runs each of 40 million events, with fresh seeds and exact digests:
+
+    python benchmarks/backfill.py --mode run --profile full --scale 0.02 --cores 0-7 --simulator-cores 8-23 --simulator-nodes 12 [--tls]
+
+| | 182fc0e | ff1d115 |
+|---|---|---|
+| Thousand events per CPU-second | 492, 555, 551 | 628, 608, 708 |
+| With `--tls` | 397, 380, 411 | 409, 448, 463 |
+| First commit, s; six runs | 1.84-2.25 | 2.77-5.84, median 3.07 |
+| A worker's peak, MiB | 363-397 | 376-423 |
+
+The medians gain 1.14 and 1.13 times. In an earlier series on another such machine, 182fc0e gave 532, 682 and 682, and 27ca299, which lacks the
+forecast kernels, gave 594, 640 and 656. So one commit varies between series by as much as that gain.
+
 ## Roofline
 
 CPU ns per event. "Alone" is the best of 12 passes over 200,000 logs of the `full` profile. "In the worker" is a share of 1,180 ns, sampled with
