@@ -80,7 +80,7 @@ class RangeSizer:
         return (
             math.ceil(MARGIN_LOG_COUNT * (self.log_spacing or 1 / density))
             if density
-            else INITIAL_BLOCK_COUNT
+            else INITIAL_BLOCK_COUNT // 20
         )
 
     def record_response(self, query: RangeQuery, blocks: NDArray[np.int64], may_be_truncated: bool) -> None:
