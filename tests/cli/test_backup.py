@@ -6,6 +6,7 @@ import pytest
 
 from chainfill.cli.backup import back_up_metadata, restore_metadata
 from chainfill.runtime.errors import ChainfillError
+from chainfill.testbed.verification import digest_range
 from tests.harness.ground_truth import assert_matches_ground_truth
 
 
@@ -29,6 +30,23 @@ def test_backup_and_segments_suffice_on_a_new_machine(testbed, simulator):
     simulator.chain.post("counters/reset")
     assert_matches_ground_truth(indexer.start(), simulator.chain)
     assert simulator.chain.get("served", to_block=last_block)["events_served"] == 0
+
+
+def test_restored_segments_are_served_without_a_provider(testbed):
+    simulator = testbed.start_simulator("small", {"chain.block_count": 100_000, "chain.event_count": 20_000})
+    indexer = testbed.start_indexer(simulator.config_path)
+    last_block = indexer.wait_for_head()["finalized_block"]
+    expected = simulator.chain.get("truth", to_block=last_block)
+    arguments = testbed.directory / "metadata.backup", indexer.data_directory, testbed.directory / "segments"
+    back_up_metadata(*arguments)
+    indexer.kill()
+    simulator.close()
+    shutil.rmtree(indexer.data_directory)
+    (indexer.data_directory / "objects").mkdir(parents=True)
+
+    restore_metadata(*arguments)
+
+    assert digest_range(indexer.start().api, (0, last_block)).hex == expected["digest"]
 
 
 def test_backup_replaces_only_a_backup_and_never_with_an_empty_store(testbed, simulator):

@@ -85,8 +85,10 @@ def restore_metadata(
     from chainfill.metastore.connect import FORMAT_VERSION_KEY, RESTORING, create_metadata_store
     from chainfill.supervisor.data_directory import (
         OBJECTS_DIRECTORY,
+        check_identity,
         get_embedded_locations,
         read_store_locations,
+        write_identity,
     )
 
     try:
@@ -110,5 +112,8 @@ def restore_metadata(
     if segment_directory is not None and not segment_directory.is_dir():
         raise BackupError(f"--segments {segment_directory} is not a directory")
     errors = asyncio.run(write_store())
+    # Otherwise the next start counts as the first, which fails without a reachable provider.
+    if not check_identity(data_directory, {}):
+        write_identity(data_directory, {})
     print(f"Restored {len(backup.items):,} metadata items from {path}.")
     _report_damaged_segments(errors)
