@@ -47,6 +47,6 @@ With 33 address lists, pooling gave 2.5, each list's own history 1.96 and the we
 
 ## Size
 
-`ingest/sources/get_logs` went from 2,989 lines and 81 numeric constants to about 3,500 and 74. The aim was fewer lines. The growth
+`ingest/sources/get_logs` went from 2,989 lines and 81 numeric constants to 3,745 and 75. The aim was fewer lines. The growth
 includes the audit's workarounds, skipped block numbers, and proofs that hold in any numbering of the logs.
 The backfill and the head still have separate retry loops and completeness rules.
