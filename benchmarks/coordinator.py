@@ -113,7 +113,7 @@ class SimulatedWorker:
                     TaskStatus(task.id, last_block, task.last_block, 1, 0, 48 / (20 * step), 1, b"")
                 )
             record = await self.build_record(task, first_block, last_block)
-            await self.link.offer(
+            await self.link.request_commit(
                 CommitRequest(
                     task.chain,
                     task.id,

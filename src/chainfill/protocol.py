@@ -26,8 +26,8 @@ MAX_HEARTBEATS_PER_SECOND = 400
 MIN_BATCH_SECONDS = 0.03
 MAX_BATCH_SECONDS = 2.0
 MAX_BATCHES_PER_SECOND = 1000
-MIN_SPARE_LIFETIME_SECONDS = 1.0
-BATCHES_PER_SPARE_LIFETIME = 4
+MIN_PREFETCH_LIFETIME_SECONDS = 1.0
+BATCHES_PER_PREFETCH_LIFETIME = 4
 MAX_MESSAGE_BYTES = 256 << 20
 
 AwaitedBlocks = dict[str, list[tuple[RecordKind, int]]]
@@ -187,7 +187,7 @@ class SplitTask(Struct, frozen=True, tag=12):
 
 class CommitResult(Struct, frozen=True, tag=13):
     record_id: str
-    refusal: str | None
+    rejection_reason: str | None
 
 
 class GrantPermit(Struct, frozen=True, tag=14):
@@ -208,7 +208,7 @@ class ShedTasks(Struct, frozen=True, tag=16):
 
 
 class RevokePrefetchedPermits(Struct, frozen=True, tag=17):
-    """The limits in the worker's spare permits are outdated."""
+    """The limits in the worker's prefetched permits are outdated."""
 
     chain: str
 
@@ -233,8 +233,8 @@ def get_batch_seconds(worker_count: int) -> float:
 
 
 def get_prefetch_lifetime(worker_count: int) -> float:
-    """Return the seconds for which a worker may use spare permits, unless the leader revokes them."""
-    return max(MIN_SPARE_LIFETIME_SECONDS, BATCHES_PER_SPARE_LIFETIME * get_batch_seconds(worker_count))
+    """Return the seconds for which a worker may use prefetched permits that are not revoked."""
+    return max(MIN_PREFETCH_LIFETIME_SECONDS, BATCHES_PER_PREFETCH_LIFETIME * get_batch_seconds(worker_count))
 
 
 WorkerMessage = (

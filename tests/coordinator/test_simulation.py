@@ -11,7 +11,7 @@ from chainfill.metastore.preconditions import records, sources
 from tests.coordinator.operator_model import OperatedWorld
 
 STEP_COUNT = 300
-SEEDS_PER_TEST = 100
+SEEDS_PER_TEST = 125
 SEED_COUNT = int(os.environ.get("CHAINFILL_SIMULATION_SEEDS", SEEDS_PER_TEST))
 
 

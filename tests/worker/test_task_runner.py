@@ -21,8 +21,8 @@ class RecordingLink:
         self.send_later = self.statuses.put_nowait
         self.records = []
 
-    async def offer(self, offer):
-        self.records.append(offer.record)
+    async def request_commit(self, request):
+        self.records.append(request.record)
 
 
 async def test_stopped_task_saves_exactly_its_fetched_prefix(testbed):

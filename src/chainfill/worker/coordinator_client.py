@@ -142,9 +142,9 @@ class LeaderLink:
         else:
             self.send_later(ReportCall(report))
 
-    async def offer(self, offer: CommitRequest) -> str | None:
+    async def request_commit(self, request: CommitRequest) -> str | None:
         """Return None once the record is committed, or the reason of its rejection."""
-        rejection_reason: str | None = await self._request(offer.record.id, offer)
+        rejection_reason: str | None = await self._request(request.record.id, request)
         return rejection_reason
 
     async def run(self) -> None:

@@ -2,7 +2,7 @@
 
 from collections import defaultdict, deque
 
-from chainfill.protocol import MIN_SPARE_LIFETIME_SECONDS
+from chainfill.protocol import MIN_PREFETCH_LIFETIME_SECONDS
 from chainfill.rpc.endpoints.permits import (
     CallReport,
     Outcome,
@@ -17,7 +17,7 @@ _Key = tuple[str, bool]
 
 class PrefetchedPermits:
     def __init__(self) -> None:
-        self.lifetime_seconds = MIN_SPARE_LIFETIME_SECONDS
+        self.lifetime_seconds = MIN_PREFETCH_LIFETIME_SECONDS
         self._permits: defaultdict[_Key, deque[tuple[float, Permit]]] = defaultdict(deque)
         self._request_times: defaultdict[_Key, deque[float]] = defaultdict(deque)
         self._refilling_keys: set[_Key] = set()
@@ -41,8 +41,8 @@ class PrefetchedPermits:
     def add(self, request: PermitRequest, permit: Permit, now: float) -> None:
         self._refilling_keys.discard(_get_key(request))
         self._permits[_get_key(request)].extend(
-            (now, Permit(spare_id, permit.endpoint_index, 1, permit.limits))
-            for spare_id in permit.prefetched_ids
+            (now, Permit(permit_id, permit.endpoint_index, 1, permit.limits))
+            for permit_id in permit.prefetched_ids
         )
 
     def release(self, now: float, outdated_chain: str | None = None) -> list[CallReport]:

@@ -50,7 +50,7 @@ MIN_TICK_SECONDS = 0.02
 FRAMES_PER_ITERATION = 32
 """A commit takes about ten iterations of the event loop, so overload must not lengthen them."""
 REVOCATION_INTERVAL_SECONDS = 1.0
-"""Each revocation of spare permits costs every worker a round trip."""
+"""Each revocation of prefetched permits costs every worker a round trip."""
 
 
 class _ChainGuard:
@@ -86,7 +86,7 @@ class Dispatcher:
         self._frame_slots = asyncio.Semaphore(FRAMES_PER_ITERATION)
         self._frame_count = 0
         self._revocations = dict.fromkeys(self._chain_names, (0, 0.0))
-        """The limits epoch and the time of each chain's last revocation of spare permits."""
+        """The limits epoch and the time of each chain's last revocation of prefetched permits."""
         self._connections: dict[asyncio.Task[object], Channel[WorkerMessage]] = {}
 
     async def serve_chain(self, chain: ChainLeader) -> None:
@@ -135,7 +135,7 @@ class Dispatcher:
                 is_adopting = now < min(self._adoption_time + ADOPTION_SECONDS, adoption_deadline)
                 for assigner in self._assigners.values():
                     with self._guards[assigner.chain.key]:
-                        self._revoke_spares(assigner.chain.name, now)
+                        self._revoke_prefetched_permits(assigner.chain.name, now)
                         assigner.update_workers(is_heartbeat_due)
                         is_throttled |= is_adopting or assigner.assign_tasks(now, is_heartbeat_due)
                         if is_heartbeat_due and not is_adopting:
@@ -267,7 +267,7 @@ class Dispatcher:
             case LateChild() if message.chain in self._assigners:
                 self._assigners[message.chain].chain.report_late_child(message)
 
-    def _revoke_spares(self, chain_name: str, now: float) -> None:
+    def _revoke_prefetched_permits(self, chain_name: str, now: float) -> None:
         epoch = self._permits.get_limits_epoch(chain_name)
         revoked_epoch, revocation_time = self._revocations[chain_name]
         if epoch > revoked_epoch and now - revocation_time >= REVOCATION_INTERVAL_SECONDS:
@@ -320,5 +320,5 @@ class Dispatcher:
                 chain.stall_detector.record_failure(f"no worker can save segments: {error}", now)
 
 
-def _send_commit_result(session: WorkerSession, record_id: str, refusal: str | None) -> None:
-    session.channel.send(CommitResult(record_id, refusal))
+def _send_commit_result(session: WorkerSession, record_id: str, rejection_reason: str | None) -> None:
+    session.channel.send(CommitResult(record_id, rejection_reason))

@@ -14,8 +14,8 @@ class PermitServer:
         self._send_message = send_message
         self._requests: dict[int, tuple[int, PermitRequest]] = {}
         """By `request_id`, with the pool's ticket."""
-        self._spare_epochs: dict[str, int] = {}
-        """By chain name, the limits epoch of the oldest spare permits that the worker may hold."""
+        self._prefetch_epochs: dict[str, int] = {}
+        """By chain name, the limits epoch of the oldest prefetched permits that the worker may hold."""
 
     def enqueue_request(self, message: AcquirePermit) -> None:
         ticket = self._permits.enqueue(message.request, partial(self._send_permit, message.request_id))
@@ -32,8 +32,8 @@ class PermitServer:
         return any(request.chain == chain_name and request.priority in blocks for _, request in requests)
 
     def revoke_outdated_permits(self, chain_name: str, limits_epoch: int) -> None:
-        if self._spare_epochs.get(chain_name, limits_epoch) < limits_epoch:
-            del self._spare_epochs[chain_name]
+        if self._prefetch_epochs.get(chain_name, limits_epoch) < limits_epoch:
+            del self._prefetch_epochs[chain_name]
             self._send_message(RevokePrefetchedPermits(chain_name))
 
     def close(self) -> None:
@@ -43,5 +43,5 @@ class PermitServer:
     def _send_permit(self, request_id: int, permit: Permit) -> None:
         _, request = self._requests.pop(request_id)
         if permit.prefetched_ids:
-            self._spare_epochs.setdefault(request.chain, self._permits.get_limits_epoch(request.chain))
+            self._prefetch_epochs.setdefault(request.chain, self._permits.get_limits_epoch(request.chain))
         self._send_message(GrantPermit(request_id, permit))

@@ -337,7 +337,7 @@ class TaskRunner:
         if task.is_repair:
             difference = await compare_records(self._resources.blobs, task.replaces[0], record)
         request = CommitRequest(task.chain, task.id, context, record, replaces, difference)
-        if (reason := await self._resources.link.offer(request)) is not None:
+        if (reason := await self._resources.link.request_commit(request)) is not None:
             raise TaskError(f"blocks {record.first_block} to {record.last_block} were rejected: {reason}")
 
 
