@@ -27,6 +27,7 @@ from tests.rpc.fake_provider import (
 )
 
 HEAD_BLOCK = 30_000
+SENDER = f"0x{'ab' * 20}"
 OWN_ADDRESS = f"0x{ADDRESS.hex()}"
 
 
@@ -65,6 +66,8 @@ class FaultyNode(FakeProvider):
         for log in logs:
             bloom |= compute_bloom(log["address"]) | compute_bloom(log["topics"][0])
         fields = {"logsBloom": f"0x{bloom:0512x}", "transactions": [log["transactionHash"] for log in logs]}
+        if has_full_transactions:
+            fields["transactions"] = [{"hash": value, "from": SENDER} for value in fields["transactions"]]
         return self.edit_header(super()._format_header(number, False) | fields)
 
     def _list_true_logs(self, first_block, last_block, parameters=None):

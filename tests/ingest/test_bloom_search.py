@@ -15,7 +15,7 @@ from tests.ingest.faulty_node import (
     open_nodes,
     run_backfill,
 )
-from tests.rpc.fake_provider import EVENT
+from tests.rpc.fake_provider import ADDRESS, EVENT
 
 
 @pytest.fixture(params=range(3))
@@ -28,7 +28,9 @@ async def run_audit(node):
     """Return the omission and the number of calls."""
     async with open_nodes(node) as (client, _):
         endpoint = client.select_endpoint(0, 0)
-        report = await audit_history(endpoint, range(HEAD_BLOCK), (), LogFilter((EVENT.topic0,), None))
+        report = await audit_history(
+            endpoint, range(HEAD_BLOCK), [ADDRESS], LogFilter((EVENT.topic0,), None), has_all_addresses=True
+        )
     return report.omission, endpoint.call_count
 
 
@@ -66,6 +68,17 @@ async def test_short_pruned_prefix_without_state_roots_is_found(seed):
     node.omits = lambda log, _: get_block(log) < node.blocks[3]
     omission, _ = await run_audit(node)
     assert omission.block_number in node.blocks[:3]
+
+
+@pytest.mark.parametrize("is_pruned", [False, True])
+async def test_absent_code_replaces_the_search_only_if_the_state_is_not_zeroed(is_pruned, seed):
+    node = FaultyNode(100, seed=seed, first_block=1 if is_pruned else 5_000)
+    first_block = next(block for block in node.blocks if block >= 5_000)
+    node.has_state_roots, node.state_start = False, first_block * is_pruned
+    node.omits = lambda log, _: get_block(log) < first_block
+    omission, call_count = await run_audit(node)
+    assert (omission is not None) == is_pruned
+    assert is_pruned or call_count <= 50
 
 
 @pytest.mark.parametrize(("deployment_block", "max_call_count"), [(0, 40), (20_000, 850)])

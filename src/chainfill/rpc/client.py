@@ -35,7 +35,7 @@ __all__ = ["BlockHeader", "ChainClient", "RpcTransport"]
 
 MAX_HEADER_TIMEOUT = 60.0
 
-HistoryAuditor = Callable[[EndpointClient, range, Sequence[bytes]], Awaitable[AuditReport]]
+HistoryAuditor = Callable[..., Awaitable[AuditReport]]
 
 
 class ChainClient:
@@ -207,7 +207,10 @@ class ChainClient:
                 last_block = max(head.number - DEFAULT_FINALITY_DEPTH, finalized.number if finalized else 0)
                 probe_call_count = client.call_count
                 report.audit = await audit_history(
-                    client, range(start_block, last_block + 1), permit.probe_addresses
+                    client,
+                    range(start_block, last_block + 1),
+                    permit.probe_addresses,
+                    has_all_addresses=permit.has_all_addresses,
                 )
                 report.audit.call_count = client.call_count - probe_call_count
             report.outcome = Outcome.SUCCESS

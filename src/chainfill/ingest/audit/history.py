@@ -39,6 +39,7 @@ from chainfill.rpc.endpoints.audit_findings import (
 from chainfill.rpc.errors import RpcError
 from chainfill.rpc.headers import ZERO_HASH
 from chainfill.rpc.log_filter import UNFILTERED, LogFilter
+from chainfill.rpc.parser.values import parse_quantity
 from chainfill.rpc.reference_logs import build_reference_filter, build_reference_log, has_reference_log
 from chainfill.rpc.validation import MIN_HIDDEN_CAP
 
@@ -59,13 +60,17 @@ BISECTION_STEPS = 12
 
 
 async def audit_history(
-    client: EndpointClient, blocks: range, addresses: Sequence[bytes], log_filter: LogFilter
+    client: EndpointClient,
+    blocks: range,
+    addresses: Sequence[bytes],
+    log_filter: LogFilter,
+    has_all_addresses: bool = False,
 ) -> AuditReport:
-    """`blocks` are the finalized ones that the sources need, and `addresses` some of their contracts.
+    """`blocks` are the finalized ones that the sources need, and `addresses` some or all of their contracts.
 
     Raises `RpcError`.
     """
-    audit = _HistoryAudit(client, blocks, addresses, log_filter)
+    audit = _HistoryAudit(client, blocks, addresses, log_filter, has_all_addresses)
     if blocks:
         await audit.run()
     audit.report.has_exact_blooms = audit.reader.has_exact_blooms
@@ -74,8 +79,14 @@ async def audit_history(
 
 class _HistoryAudit:
     def __init__(
-        self, client: EndpointClient, blocks: range, addresses: Sequence[bytes], log_filter: LogFilter
+        self,
+        client: EndpointClient,
+        blocks: range,
+        addresses: Sequence[bytes],
+        log_filter: LogFilter,
+        has_all_addresses: bool,
     ) -> None:
+        self._has_all_addresses = has_all_addresses
         self._addresses = addresses
         self.reader = AuditReader(client, log_filter)
         self._client = client
@@ -335,6 +346,8 @@ class _HistoryAudit:
         if not candidates and headers[0].header.state_root != headers[-1].header.state_root:
             candidates = await self._find_state_change(headers[0], headers[-1])
         is_idle = headers[0].header.state_root == headers[-1].header.state_root != self._recent_state_root
+        if not (candidates or is_idle) and len(blocks) > REGION_BLOCK_COUNT:
+            is_idle = await self._are_contracts_undeployed(blocks[-1])
         if not (candidates or is_idle):
             candidates = await self._search_below_logs(blocks)
         if not (candidates or is_idle):
@@ -389,6 +402,24 @@ class _HistoryAudit:
         calls = [Call("eth_getCode", (f"0x{address.hex()}", hex(block_number))) for address in addresses]
         results = zip(addresses, await self._client.call(calls, is_conclusive), strict=True)
         return {address: result.value != "0x" for address, result in results if result.value}
+
+    async def _are_contracts_undeployed(self, block_number: int) -> bool:
+        """Whether the state at `block_number`, just below a log, rules out earlier logs of any source."""
+        if not (self._has_all_addresses and self._addresses):
+            return False
+        deployments = await self._read_deployments(self._addresses, block_number)
+        if any(deployments.get(address, True) for address in self._addresses):
+            return False
+        # Some nodes serve pruned state as zeros, so a sender of the next block must have a balance.
+        [block] = await self._client.call(
+            [Call("eth_getBlockByNumber", (hex(block_number + 1), True))], is_conclusive
+        )
+        try:
+            call = Call("eth_getBalance", (block.value["transactions"][-1]["from"], hex(block_number)))
+            [balance] = await self._client.call([call], is_conclusive)
+            return parse_quantity(balance.value) > 0
+        except (LookupError, TypeError, ValueError):
+            return False
 
     async def _find_state_change(self, lower: SampledHeader, upper: SampledHeader) -> list[SampledHeader]:
         """Bisect for the first block with a transaction, if idle blocks keep their state root."""

@@ -441,7 +441,9 @@ class EndpointPool:
             if (ticket := next(waiting, None)) is None:
                 continue
             self._remove(chain, ticket)
-            state.trust.audit.set_sources_checksum(zlib.crc32(b"".join(sorted(set(chain.list_addresses())))))
+            addresses = chain.list_addresses()
+            has_wildcard = any(source.matches_any_address for source in chain.config.definition.sources)
+            state.trust.audit.set_sources_checksum(zlib.crc32(b"".join(sorted(set(addresses))), has_wildcard))
             state.probe_id, state.next_probe_time = ticket, now + PROBE_TIMEOUT
             permits.append(
                 Permit(
@@ -451,7 +453,8 @@ class EndpointPool:
                     state.get_limits(),
                     chain.start_block,
                     not checks_history,
-                    tuple(chain.list_addresses()[-MAX_PROBE_ADDRESSES:]),
+                    tuple(addresses[-MAX_PROBE_ADDRESSES:]),
+                    has_all_addresses=len(addresses) <= MAX_PROBE_ADDRESSES and not has_wildcard,
                 )
             )
         return permits
