@@ -74,3 +74,12 @@ def test_recovers_from_refused_batches_if_the_provider_states_a_short_delay(rate
             seed=seed,
         )
         assert result.accepted_count >= 0.95 * rate * SECONDS
+
+
+def test_ignores_the_refusal_of_a_grant_from_the_clock_tick_of_the_pause():
+    limiter = RateLimiter(100)
+    grants = [limiter.take(1, False, 1.0) for _ in range(2)]
+    limiter.record_refusal(grants[0], 1, 0.5, 1.0)
+    expected = limiter.rate, limiter.get_ready_time(False)
+    limiter.record_refusal(grants[1], 1, 0.5, 1.1)
+    assert (limiter.rate, limiter.get_ready_time(False)) == expected

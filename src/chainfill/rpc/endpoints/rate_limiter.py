@@ -126,7 +126,7 @@ class RateLimiter:
         self.estimated_limit, self._progress, self._pause = None, 0.0, MIN_PAUSE
 
     def record_success(self, grant: Grant, call_count: int) -> None:
-        if grant.time < self._pause_time:
+        if grant.time <= self._pause_time:
             return
         score = self._refusal_score - 2 * self._noise_share * call_count
         if score <= 0 < self._refusal_score and self._noise_share == MIN_NOISE_SHARE:
@@ -144,7 +144,7 @@ class RateLimiter:
         self.rate = min(rate, self.max_rate)
 
     def record_refusal(self, grant: Grant, call_count: int, retry_after: float, now: float) -> None:
-        if grant.time < self._pause_time:
+        if grant.time <= self._pause_time:
             return
         self._refused_count += call_count
         self._refusal_score += call_count
