@@ -121,7 +121,8 @@ def choose_edge_blocks(log_blocks: NDArray[np.int64], first_block: int, max_coun
     following = bounds[index : index + SPACING_SAMPLE_COUNT]
     spacing = float(following[-1] - following[0]) / (len(following) - 1)
     edge = int(following[0])
-    if edge - bounds[index - 1] < SURPRISING_GAP_SPACINGS * spacing:
+    # The widest of n random gaps is about log(n) spacings long.
+    if edge - bounds[index - 1] < (SURPRISING_GAP_SPACINGS + math.log(index)) * spacing:
         return range(0)
     return range(edge - count_edge_headers(spacing, max_count), edge)
 
