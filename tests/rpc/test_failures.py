@@ -168,6 +168,11 @@ def test_signature_ignores_numbers():
     )
 
 
+def test_signature_is_the_same_inside_a_batch():
+    error = {"code": -32005, "message": "rate limit exceeded"}
+    assert classify_error(error, 429).signature == classify_error(error).signature
+
+
 def test_secrets_and_control_characters_are_removed():
     url = "https://user:password1@host/v2/pathsecret?key=querysecret"
     endpoint = Endpoint(url, "host", headers=(("Authorization", "Bearer tokensecret"),))

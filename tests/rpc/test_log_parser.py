@@ -156,6 +156,13 @@ def test_different_logs_with_one_negative_index_are_invalid():
     assert (reply.logs, [log.key for log in reply.invalid_logs]) == (build_batch([LOG]), ["logIndex"] * 2)
 
 
+def test_a_null_transaction_index_is_invalid_if_zero_is_taken():
+    log = replace(LOG, transaction_index=0)
+    other = format_log(replace(LOG, transaction_hash=b"x" * 32)) | {"transactionIndex": None}
+    [reply] = parse_response(encode_reply([format_log(log), other]))
+    assert (reply.logs, len(reply.invalid_logs)) == (build_batch([log]), 1)
+
+
 def test_irregular_logs_keep_their_position_in_every_chunk_size():
     logs = [replace(LOG, log_index=index, data=b"" if index % 3 else LOG.data) for index in range(20)]
     result = json.dumps(list(map(format_log, logs))).replace('"0x"', '""').encode()

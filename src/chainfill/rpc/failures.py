@@ -88,7 +88,7 @@ _DELAY = re.compile(
     r'(?:backoff_seconds":|try_again_in":"?|(?:retry|try again) (?:in|after) )'
     r"(?:(\d+)m(?!s))?(\d+(?:\.\d+)?)? ?(ms|milli)?"
 )
-_VARIABLE_PART = re.compile(r"(?<!HTTP )(?<!code )(?<![\w-])[\w-]*\d[\w.,-]*")
+_VARIABLE_PART = re.compile(r"^HTTP \d+, (?=code)|(?<!HTTP )(?<!code )(?<![\w-])[\w-]*\d[\w.,-]*")
 
 
 @dataclass(frozen=True, slots=True)
@@ -102,7 +102,7 @@ class Failure:
 
     @property
     def signature(self) -> int:
-        """Equal for errors that differ only in their numbers and request ids."""
+        """Equal for errors that differ only in numbers, request ids, or the status that a batch hides."""
         return zlib.crc32(_VARIABLE_PART.sub("", self.message).encode(errors="replace"))
 
 

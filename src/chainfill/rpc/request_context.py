@@ -145,14 +145,14 @@ class RequestContext:
     def _amend_failure(self, call: Call, failure: Failure, is_batch_suspect: bool) -> Failure:
         """Remove secrets from the message, and replace a class that a search has refuted."""
         failure = self._redact_failure(failure)
-        max_block_count = dict(self.limits.range_errors).get(failure.signature)
-        if max_block_count is not None and measure_shape(call, 1).block_count > max_block_count:
-            return Failure(Outcome.RANGE_TOO_WIDE, failure.message)
         if self._probe.is_oversized(call, failure) and failure.outcome not in (
             Outcome.PRUNED,
             Outcome.UNKNOWN_BLOCK,
         ):
             return Failure(Outcome.TOO_MANY_RESULTS, failure.message)
+        max_block_count = dict(self.limits.range_errors).get(failure.signature)
+        if max_block_count is not None and measure_shape(call, 1).block_count > max_block_count:
+            return Failure(Outcome.RANGE_TOO_WIDE, failure.message)
         if self.limits.requires_address and measure_shape(call, 1).is_topic_scan:
             return Failure(Outcome.ADDRESS_REQUIRED, failure.message)
         if is_batch_suspect:

@@ -53,7 +53,7 @@ def insert_irregular_logs(
             else:
                 invalid_logs.append(_describe_log(row, invalid_key))
     invalid_logs += _narrow_indexes(logs, rows)
-    invalid_logs += _remove_collisions(rows)
+    invalid_logs += _remove_collisions(logs, rows)
     rows = [row for row in rows if not row["removed"]]
     order = np.insert(
         np.arange(len(logs)), [row["position"] for row in rows], len(logs) + np.arange(len(rows))
@@ -183,7 +183,7 @@ def _narrow_indexes(logs: LogBatch, rows: list[dict[str, Any]]) -> Iterator[Inva
         row.update({column: row[column] % _INDEX_RANGE for column in columns[1:]})
 
 
-def _remove_collisions(rows: list[dict[str, Any]]) -> Iterator[InvalidLog]:
+def _remove_collisions(logs: LogBatch, rows: list[dict[str, Any]]) -> Iterator[InvalidLog]:
     """Yield the logs that share a position with a different one: an index such as -1 may mean "unknown"."""
     get_position = itemgetter("block_number", "transaction_index", "log_index")
     contents = defaultdict(set)
@@ -191,6 +191,12 @@ def _remove_collisions(rows: list[dict[str, Any]]) -> Iterator[InvalidLog]:
         contents[get_position(row)].add(
             (row["transaction_hash"], row["address"], row["data"], *row["topics"])
         )
+    for index, position in enumerate(
+        zip(logs.block_number.tolist(), logs.transaction_index.tolist(), logs.log_index.tolist(), strict=True)
+    ):
+        if position in contents:
+            identity = logs.transaction_hash[index].tobytes(), logs.address[index].tobytes()
+            contents[position].add((*identity, logs.get_data(index), *logs.get_topics(index)))
     for row in rows:
         if len(contents[get_position(row)]) > 1 and not row["removed"]:
             row["removed"] = True

@@ -186,6 +186,7 @@ def _read_log(text: Span, position: int, depth: int, required_keys: int, output:
             return position
 
     # Go encodes an empty slice as null. For any other key, null means absent.
+    required_keys |= null_keys & json.TRANSACTION_INDEX  # `irregular` checks that 0 collides with no log.
     if position < 0 or required_keys & (~seen_keys | null_keys & ~(json.TOPICS | json.DATA)):
         return encode_failure(position, json.INVALID_VALUE)
     if not is_removed:
