@@ -55,6 +55,7 @@ PREFIX_HEADER_COUNT = 10
 SEARCHED_SPACINGS = 30
 MAX_SEARCHED_HEADER_COUNT = 10_000
 STATELESS_SPACINGS = 7
+SPACING_ERROR_LOG_COUNT = 4
 MAX_STATELESS_HEADER_COUNT = 4_096
 BISECTION_STEPS = 12
 
@@ -513,6 +514,10 @@ def _choose_stateless_blocks(blocks: range, samples: list[Sample]) -> range:
     log_block_count = sum(len(np.unique(sample.logs.block_number)) for sample in samples)
     spacing = sampled_count / log_block_count if log_block_count else math.inf
     count = min(len(blocks), STATELESS_SPACINGS * spacing)
+    # Under a range cap the samples have few logs, so the true spacing may be much shorter.
+    min_spacing = sampled_count / (log_block_count + SPACING_ERROR_LOG_COUNT)
+    if log_block_count and STATELESS_SPACINGS * min_spacing <= MAX_STATELESS_HEADER_COUNT:
+        count = min(count, MAX_STATELESS_HEADER_COUNT)
     if (
         MAX_HEADER_COUNT < len(blocks) < EDGE_SPACINGS * spacing
         or not 2 * PREFIX_HEADER_COUNT < count <= MAX_STATELESS_HEADER_COUNT
