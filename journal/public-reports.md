@@ -56,18 +56,17 @@ which exceeds the audit's budget: 122 calls where 70 were allowed.
 
 | The node | Result | Why |
 |---|---|---|
-| Prunes one contract that has a log in every 35th or 131st block, and keeps the others | Lost logs | It looks like a late deployment, and the budget allows 14 headers |
-| All log queries lack a fifth of a chain that has a log in every 15th block | Lost logs | The headers are counted from the density at the head, which was seven times higher |
+| All log queries lack a fifth of a chain that has a log in every 15th block | Timeout | It is found, but the whole history is then read from receipts |
 | Serves system logs only by block hash | Lost logs | Blooms, receipts and ranges agree |
 | Gives two different logs one position | Stall | An invented index would depend on the filter |
-| Its log index ends 600 blocks before the last one | Lost logs in some runs | Not diagnosed |
 | Refuses or empties the ranges that span one block boundary | Stall; if empty, in some runs | Not diagnosed |
 | A head block's only log is malformed and unrelated | Stall at the head | Not diagnosed |
 
-In the last pass 162 of the 172 runs were right.
+In the last pass 162 of the 172 runs were right, before the [bloom search](bloom-search.md).
 
 ## The fault campaign
 
 Two batches of 500 fresh seeds, at different commits, had 5 and then 11 wrong digests. Five of the 11 were pruned contracts that the samples missed.
 If pruned logs share no block with the others, only a header shows them, and at one block in ten it takes about 60 headers to miss them once in 500.
 That exceeds the audit's 50 calls. Three headers in each stratum, instead of eight in the oldest, broke the budget and missed another case.
+The [bloom search](bloom-search.md) gives up that budget on sparse chains.
