@@ -14,20 +14,25 @@ from chainfill.testbed.http import request_json
 def deployment(module_testbed):
     settings = {"chain.block_count": 1_500, "chain.event_count": 6_000, "chain.block_time": 0}
     simulator = module_testbed.start_simulator(
-        "small,nested", settings, arguments=["--endpoint", "default", "--endpoint", "default"]
+        "small,nested", settings, arguments=["--endpoint", "default"] * 3
     )
     chain = simulator.chain
-    request_json(f"{chain.url}/control/sim/provider", {"endpoint": 0}, {"dropped_share": 0.02})
-    dropping_url, complete_url = chain.get_status()["rpc_urls"]
+    # With receipts, the audit would detect the omissions and the indexer would store every event.
+    for index, has_receipts in enumerate([False, True]):
+        provider = {"dropped_share": 0.02, "receipts": has_receipts}
+        request_json(f"{chain.url}/control/sim/provider", {"endpoint": index}, provider)
+    dropping_url, receipts_url, complete_url = chain.get_status()["rpc_urls"]
     text = re.sub(r"rpc_urls = \[[^]]*]", f'rpc_urls = ["{dropping_url}"]', simulator.config_path.read_text())
     simulator.config_path.write_text(text)
+    verify_config_path = simulator.config_path.with_name("verify.toml")
+    verify_config_path.write_text(text.replace(dropping_url, receipts_url))
     indexer = module_testbed.start_indexer(simulator.config_path)
     indexer.wait_for_status(
         lambda status: (status["finalized_block"] or 0) >= 1_400, "block 1,400 to be final"
     )
 
     def run_verify(*arguments):
-        arguments = ["verify", simulator.config_path, "--url", indexer.api.url, *arguments]
+        arguments = ["verify", verify_config_path, "--url", indexer.api.url, *arguments]
         return CliRunner().invoke(app, list(map(str, arguments)), catch_exceptions=False)
 
     def list_missing_events(first_block, last_block):

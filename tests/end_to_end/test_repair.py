@@ -51,7 +51,10 @@ def read_state(indexer):
 
 
 def test_repair_restores_logs_that_a_provider_dropped(testbed):
-    simulator = testbed.start_simulator("small,dropped-logs", {"chain.block_time": 0})
+    # With receipts, the audit may detect the omissions before the repair.
+    simulator = testbed.start_simulator(
+        "small,dropped-logs", {"chain.block_time": 0, "provider.receipts": False}
+    )
     chain = simulator.chain
     indexer = testbed.start_indexer(simulator.config_path)
     watermark = indexer.wait_for_paused_head(chain)["watermark"]
