@@ -1,9 +1,11 @@
 """Logs without timestamps reach the head at once, and every response still has exact timestamps."""
 
+import threading
 from datetime import UTC, datetime
 
 import pytest
 
+from chainfill.cli import api_requests
 from chainfill.testbed.http import HttpError, request_json
 from chainfill.testbed.waiting import wait_until
 from tests.end_to_end.test_consumers import FIRST, Consumer, add_ping, format_source
@@ -181,6 +183,7 @@ def start_chain_with_unavailable_header(testbed, unavailable_blocks):
     chain.get_timestamp = get_timestamp
     indexer = testbed.start_indexer(testbed.write_config(chain.format_config("main") + format_source()))
     indexer.wait_for_status(lambda status: (status["timestamp_frontier"] or 0) > 1000, "the first page")
+    indexer.wait_for_watermark(50_000)
     return indexer
 
 
@@ -209,6 +212,17 @@ def test_eth_get_logs_is_refused_until_it_has_every_timestamp(testbed):
     unavailable_blocks.clear()
     logs = wait_until(lambda: request_json(f"{api.chain_url}/rpc", body=call).get("result"), "the logs", 120)
     assert [int(log["blockTimestamp"], 16) - START_TIME for log in logs] == [1000, 20]
+
+
+def test_commands_wait_for_timestamps_beyond_the_request_timeout(testbed):
+    unavailable_blocks = {40_011}
+    api = start_chain_with_unavailable_header(testbed, unavailable_blocks).api
+    threading.Timer(1, unavailable_blocks.clear).start()
+
+    path = "/v1/chains/main/events?from_block=2000&to_block=45000&timeout=0.3"
+    events = api_requests.request_json(api.url, None, path)["events"]
+
+    assert list_times(events) == [(40_011, 0, START_TIME + 20)]
 
 
 def test_time_filter_finds_a_head_block_that_is_earlier_than_the_ordered_history(testbed):

@@ -21,7 +21,8 @@ from chainfill.runtime.errors import ChainfillError
 DEFAULT_API_URL = "http://127.0.0.1:8080"
 SILENCE_TIMEOUT_SECONDS = 1900
 """Above the longest time limit that a server can give a SQL query."""
-MAX_QUOTA_WAIT_SECONDS = 120
+MAX_RETRY_SECONDS = 120
+"""For an exhausted quota, and for timestamps that are not fetched yet."""
 KEEPALIVE_INTERVAL_SECONDS = 4
 """Linux closes the connection after 9 unanswered probes."""
 
@@ -118,7 +119,7 @@ def open_response(
         if not re.fullmatch(r"[!-~]*", api_key.strip()):
             raise ApiRequestError("--api-key has a character that no key has. Copy the key again.")
         headers["Authorization"] = f"Bearer {api_key.strip()}"
-    deadline = time.monotonic() + MAX_QUOTA_WAIT_SECONDS
+    deadline = time.monotonic() + MAX_RETRY_SECONDS
     try:
         while True:
             with closing(_open_connection(api_url, timeout)) as connection:
@@ -127,8 +128,12 @@ def open_response(
                     if response.status == HTTPStatus.OK:
                         yield response
                         return
-                    if response.status != HTTPStatus.TOO_MANY_REQUESTS or time.monotonic() > deadline:
-                        raise ApiRequestError(_describe_refusal(api_url, response))
+                    error = _read_error(response)
+                    is_retryable = (
+                        response.status == HTTPStatus.TOO_MANY_REQUESTS or "missing_timestamp_block" in error
+                    )
+                    if not is_retryable or time.monotonic() > deadline:
+                        raise ApiRequestError(_describe_refusal(api_url, response, error))
             time.sleep(1)
     except TimeoutError:
         raise ApiRequestError(f"The connection to {api_url} timed out.") from None
@@ -153,13 +158,19 @@ def request_json(
             raise ApiRequestError(f"{api_url} is not a chainfill API server.") from None
 
 
-def _describe_refusal(api_url: str, response: HTTPResponse) -> str:
+def _read_error(response: HTTPResponse) -> dict[str, Any]:
+    try:
+        return dict(json.load(response)["error"])
+    except (ValueError, LookupError, TypeError):
+        return {}
+
+
+def _describe_refusal(api_url: str, response: HTTPResponse, error: dict[str, Any]) -> str:
     if response.status == HTTPStatus.UNAUTHORIZED:
         return (
             f"{api_url} answered HTTP 401. Pass --api-key with a key from `chainfill keys create`, "
             "or on the node itself its --data-dir."
         )
-    try:
-        return str(json.load(response)["error"]["message"]).replace("to_block=", "--to-block ")
-    except (ValueError, LookupError, TypeError):
-        return f"{api_url} answered HTTP {response.status}, and is not a chainfill API server."
+    if "message" in error:
+        return str(error["message"]).replace("to_block=", "--to-block ")
+    return f"{api_url} answered HTTP {response.status}, and is not a chainfill API server."

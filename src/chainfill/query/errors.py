@@ -59,6 +59,7 @@ class MissingTimestampsError(IncompleteRangeError):
             f"The timestamp of block {request.blocks[0]} is not fetched yet. Retry, raise timeout, "
             "or set to_block to the status's timestamp_frontier.",
             watermark=watermark,
+            missing_timestamp_block=request.blocks[0],
         )
         self.request = request
 
