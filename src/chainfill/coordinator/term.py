@@ -177,11 +177,7 @@ class Term:
 
     async def _publish_progress(self) -> None:
         while True:
-            # Findings are saved at once, since a repeated audit would fetch committed blocks again.
-            with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(PROGRESS_INTERVAL_SECONDS):
-                    await self._permits.findings_changed.wait()
-            self._permits.findings_changed.clear()
+            await asyncio.sleep(PROGRESS_INTERVAL_SECONDS)
             progress = Progress(
                 leader=self._node,
                 term=self._leadership.term,

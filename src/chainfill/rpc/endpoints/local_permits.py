@@ -30,8 +30,6 @@ class LocalPermitSource:
         self._dispatch_handle: asyncio.Handle | None = None
         self._is_dispatch_imminent = False
         self._is_closed = False
-        self.findings_changed = asyncio.Event()
-        """Set when an audit has passed that the next leader need not repeat."""
 
     async def acquire(self, request: PermitRequest) -> Permit:
         granted: asyncio.Queue[Permit] = asyncio.Queue()
@@ -59,8 +57,6 @@ class LocalPermitSource:
 
     def report(self, report: CallReport) -> None:
         self._pool.record_report(report, self._loop.time())
-        if (audit := report.audit) is not None and (audit.history is not None or audit.shape is not None):
-            self.findings_changed.set()
         self._request_dispatch()
 
     def set_endpoint_excluded(self, chain: str, endpoint_index: int, reason: str | None) -> None:
