@@ -13,11 +13,11 @@ An API key is read from CHAINFILL_API_KEY.
 
 import argparse
 import csv
-import dataclasses
 import json
 import os
 import sys
 import time
+from operator import attrgetter
 from pathlib import Path
 
 from remote_lookups import measure_lookups
@@ -29,6 +29,7 @@ from chainfill.testbed.timeline import ChainTimeline, follow_backfill
 from chainfill.testbed.verification import split_blocks, verify_ranges
 
 PRINT_INTERVAL_SECONDS = 10
+CSV_FIELDS = ("seconds", "watermark", "event_count", "discovery_frontier")
 
 
 def parse_shard(text):
@@ -84,9 +85,9 @@ def watch_backfill(options, chains):
         if options.csv:
             with options.csv.open("w", newline="") as file:
                 writer = csv.writer(file)
-                writer.writerow(["chain", "seconds", "watermark", "event_count", "discovery_frontier"])
+                writer.writerow(["chain", *CSV_FIELDS])
                 for chain, timeline in zip(chains, timelines, strict=True):
-                    writer.writerows([chain, *dataclasses.astuple(sample)] for sample in timeline.samples)
+                    writer.writerows([chain, *attrgetter(*CSV_FIELDS)(sample)] for sample in timeline.samples)
     for chain, timeline in zip(chains, timelines, strict=True):
         figures = {
             "chain": chain,
