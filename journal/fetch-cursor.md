@@ -50,3 +50,15 @@ With 33 address lists, pooling gave 2.5, each list's own history 1.96 and the we
 `ingest/sources/get_logs` went from 2,989 lines and 81 numeric constants to 3,745 and 75. The aim was fewer lines. The growth
 includes the audit's workarounds, skipped block numbers, and proofs that hold in any numbering of the logs.
 The backfill and the head still have separate retry loops and completeness rules.
+
+## A cut start with added logs
+
+Three cases lost logs, and `tests/ingest/test_cut_start.py` covers them:
+
+- A narrow range is rarely padded. Its response lacked known logs of the first block, which exposed the cap, but its span still joined
+  the proof. The first block of such a response is now a run of its own.
+- If all logs of the first block are added, nothing contradicts the response. The first one that a constant cap cuts is the largest so
+  far, so that one is treated alike. A cap that begins later, below an earlier count, still shows only at the next padded range.
+  Padding every range would close that, at the cost in the first table.
+- A pruned backend answered a query by hash with two of the block's logs. After an omission, the backfill compares such a block with
+  its receipts.

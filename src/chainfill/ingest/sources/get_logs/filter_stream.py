@@ -511,7 +511,9 @@ class FilterStream:
         cursor, client = self._cursor, self._select_endpoint(context.permit.endpoint_index)
         block_count = CONCURRENT_BLOCK_COUNT if self._needs_receipts(context.limits) else 1
         numbers = range(cursor.proof.next_block, self._bounds.get_last_block() + 1)[:block_count]
-        suspect_count = 0 if context.limits.audit.workaround.reads_blocks else MIN_HIDDEN_CAP
+        # An endpoint that omits logs may send any part of a block, so its response needs a second route.
+        min_partial_count = 1 if context.limits.has_omitted_logs else MIN_HIDDEN_CAP
+        suspect_count = 0 if context.limits.audit.workaround.reads_blocks else min_partial_count
         try:
             headers = list(filter(None, await client.get_headers(numbers)))
             if len(headers) < len(numbers):

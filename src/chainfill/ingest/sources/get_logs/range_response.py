@@ -38,8 +38,11 @@ class RangeResponse(NamedTuple):
     has_unrequested_logs: bool
     """This response or an earlier one of the endpoint had logs that were not requested."""
 
-    def list_runs(self, limits: EndpointLimits) -> list[range]:
-        """Return three runs of rows. An endpoint may have added the first and the last to a cut response."""
+    def list_runs(self, limits: EndpointLimits, first_block_log_count: int) -> list[range]:
+        """Return three runs of rows. An endpoint may have added the first and the last to a cut response.
+
+        `first_block_log_count` logs are known in the query's first block. A response with fewer was cut.
+        """
         query, blocks = self.query, self.blocks
         start, stop = blocks.searchsorted((query.first_block + 1, query.last_block)).tolist()
         # An endpoint's first added logs may all match the filter, and be all that it sends for a range.
@@ -49,6 +52,7 @@ class RangeResponse(NamedTuple):
             stop = len(blocks)
         if not (
             query.is_padded
+            or start < first_block_log_count
             or (has_added_logs and start <= MAX_UNREQUESTED_LOG_COUNT)
             or self._may_lack_logs_after(start, limits)
         ):
@@ -86,6 +90,9 @@ class RangeResponse(NamedTuple):
             return False
         if needs_padding(limits) or len(blocks) < MIN_HIDDEN_CAP:
             return needs_padding(limits)
+        # The first response that a cap cuts is at least as large as all earlier ones.
+        if len(self.blocks) >= limits.max_log_count:
+            return True
         expected_count = (blocks[0] - self.query.first_block - 1) * len(blocks) / (blocks[-1] - blocks[0] + 1)
         is_round = is_suspicious_count(len(blocks), limits) and is_possibly_truncated(len(blocks) - 1, limits)
         return is_round or expected_count >= max(SURPRISING_GAP_LOG_COUNT, len(blocks) / 2)

@@ -1,0 +1,57 @@
+"""An endpoint that cuts the start of a response, and adds logs of the first block."""
+
+import asyncio
+
+import numpy as np
+import pytest
+
+from chainfill.ingest.sources.get_logs.log_buffer import LogBuffer
+from chainfill.ingest.sources.get_logs.range_proof import RangeProof
+from chainfill.ingest.sources.get_logs.range_response import RangeQuery, RangeResponse
+from chainfill.rpc.endpoints.permits import EndpointLimits
+from chainfill.rpc.log_filter import UNFILTERED
+from tests.ingest.fake_backfill import HEAD_BLOCK, fetch_keys
+from tests.rpc.fake_provider import FakeProvider, open_client
+
+LOGS_PER_BLOCK = 7
+
+
+@pytest.mark.parametrize(
+    ("added_count", "cut_count", "max_log_count", "expected_next_block"),
+    [
+        pytest.param(2, 17, 1_000, 10, id="lacks known logs of the first block"),
+        pytest.param(LOGS_PER_BLOCK, 17, 100, 10, id="largest response so far"),
+        pytest.param(0, 0, 1_000, 29, id="whole response"),
+    ],
+)
+async def test_first_cut_of_an_unpadded_range_proves_no_block(
+    added_count, cut_count, max_log_count, expected_next_block
+):
+    provider = FakeProvider(list(range(30)) * LOGS_PER_BLOCK, HEAD_BLOCK)
+    async with open_client(provider) as (client, _):
+        [result] = await client.select_endpoint(0, 10).call([UNFILTERED.build_range_call(10, 29)])
+    buffer = LogBuffer()
+    proof = RangeProof(10, buffer, 1, {0: EndpointLimits(is_new=False, max_log_count=max_log_count)})
+
+    def add_response(query, rows):
+        logs = result.logs.take(np.array(rows))
+        response = RangeResponse(query, logs.block_number, len(logs), True, False)
+        has_new_logs = buffer.add_logs(logs).new_count > 0
+        proof.start_batch([])
+        proof.add_response(response, None, has_new_logs, 0, is_fallback=False, is_forward=False)
+
+    for _ in range(2):
+        add_response(RangeQuery(9, 10), range(LOGS_PER_BLOCK))
+    add_response(RangeQuery(10, 29), [*range(added_count), *range(cut_count, len(result.logs))])
+    assert proof.next_block == expected_next_block
+
+
+async def test_block_of_an_endpoint_that_omits_logs_is_compared_with_its_receipts():
+    provider = FakeProvider(list(range(200)) * 3, HEAD_BLOCK)
+    async with open_client(provider) as (client, _):
+        await fetch_keys(client, 100, 101)
+        client.report(omission_count=1)
+        provider.corrupt_block = lambda logs: logs[:2]
+        provider.corrupt = lambda logs, first_block, _: logs[:2] + logs[3:] if first_block == 0 else logs
+        async with asyncio.timeout(60):
+            assert await fetch_keys(client, 0, 19) == provider.list_keys(0, 19)
