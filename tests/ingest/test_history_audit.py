@@ -1,14 +1,25 @@
 """Faults that the audit of an endpoint's history must find and report."""
 
 import random
+from collections import Counter
 
 import pytest
+from msgspec.structs import replace
 
 from chainfill.ingest.audit.diagnosis import bisect_boundary
 from chainfill.ingest.audit.verdicts import Verdict, find_pruned_block
-from tests.ingest.faulty_node import FaultyNode, StalledError, get_block, get_range, open_nodes, run_backfill
+from chainfill.rpc.log_filter import build_head_filter
+from tests.ingest.faulty_node import (
+    FaultyNode,
+    StalledError,
+    get_block,
+    get_index,
+    get_range,
+    open_nodes,
+    run_backfill,
+)
 from tests.ingest.test_wrong_answers import wait_for_stall_reason
-from tests.rpc.fake_provider import list_batch_keys
+from tests.rpc.fake_provider import DEFINITION, SOURCE, list_batch_keys
 
 
 @pytest.fixture(autouse=True)
@@ -85,3 +96,30 @@ def test_complete_blocks_above_the_pruned_ones_do_not_dilute_their_share():
         for block in range(128)
     ]
     assert find_pruned_block(verdicts) == 60
+
+
+@pytest.mark.parametrize("get_unit", [get_block, get_index])
+async def test_head_filter_without_addresses_is_audited_although_the_backfill_lists_them(get_unit):
+    node = FaultyNode(1, 1, head_block=3_000)
+    node.omits = lambda log, query: query is not None and "address" not in query and get_unit(log) % 2
+    # A source for any address removes the addresses from the head filter, but starts above the backfill.
+    later = replace(SOURCE, name="Later", addresses=(), matches_any_address=True, start_block=10_000)
+    definition = replace(DEFINITION, sources=(SOURCE, later))
+    async with open_nodes(node, definition=definition) as (client, permits):
+        assert list_batch_keys(await run_backfill(client, permits, 2_900)) == node.list_keys(0, 2_900)
+        headers = await client.get_headers(range(2_901, 3_001), 0)
+        logs = await client.get_block_logs(headers, build_head_filter(definition.sources), 0)
+    assert list_batch_keys(logs) == node.list_keys(2_901, 3_000)
+
+
+async def test_fault_of_wide_ranges_is_found_although_each_narrow_window_is_empty_at_first():
+    def empty_first_response(logs, first_block, last_block):
+        request_counts[first_block, last_block] += 1
+        return [] if last_block - first_block < 100 and request_counts[first_block, last_block] == 1 else logs
+
+    node, request_counts = FaultyNode(6, head_block=6_000), Counter()
+    node.max_range, node.corrupt = 500, empty_first_response
+    node.omits = lambda log, query: len(get_range(query)) > 100 and get_block(log) % 2
+    node.edit_header = lambda header: header | {"logsBloom": "0x" + "00" * 256}
+    async with open_nodes(node) as (client, permits):
+        assert list_batch_keys(await run_backfill(client, permits, 6_000)) == node.list_keys(0, 6_000)

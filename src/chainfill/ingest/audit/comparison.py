@@ -1,10 +1,11 @@
 """One sample: logs from the second routes, and their comparison with a query."""
 
 import random
+from collections import Counter
 from dataclasses import dataclass
 
-from chainfill.ingest.audit.diagnosis import diagnose_omission
-from chainfill.ingest.audit.reader import AuditReader, SampledHeader, unite_logs
+from chainfill.ingest.audit.diagnosis import TRIAL_ATTEMPT_COUNT, diagnose_omission
+from chainfill.ingest.audit.reader import AuditReader, SampledHeader, Window, unite_logs
 from chainfill.ingest.audit.sampling import (
     SURPRISING_GAP_SPACINGS,
     Query,
@@ -17,11 +18,12 @@ from chainfill.ingest.audit.sampling import (
 from chainfill.ingest.audit.verdicts import BlockReading, find_missing_logs
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.endpoints.audit_findings import FilterShape, Omission
-from chainfill.rpc.log_filter import UNFILTERED, LogFilter, match_topics
+from chainfill.rpc.log_filter import UNFILTERED, LogFilter, build_head_filter, match_topics, pack_addresses
 from chainfill.rpc.validation import drop_unrequested_logs
 
 NARROW_WINDOW_LOG_COUNT = 3
 REFERENCE_EVENT_COUNT = 8
+LISTED_ADDRESS_COUNT = 5
 
 
 @dataclass
@@ -56,14 +58,30 @@ class Sample:
                 await self.add_block(reader, sampled)
 
 
+async def read_checked_window(
+    reader: AuditReader, log_filter: LogFilter, blocks: range, known_logs: LogBatch | None
+) -> Window:
+    """Repeat an empty response that `known_logs` refute. A wider window may share the audited fault."""
+    blocks, logs = await reader.read_window(log_filter, blocks)
+    query = Query(log_filter, blocks)
+    if logs is not None and not logs and known_logs and query.select_logs(known_logs):
+        logs, _ = await _fetch_nonempty_logs(reader, query)
+    return Window(blocks, logs)
+
+
 async def read_sample(
-    reader: AuditReader, log_filter: LogFilter, blocks: range, log_density: float, bounds: range = range(0)
+    reader: AuditReader,
+    log_filter: LogFilter,
+    blocks: range,
+    log_density: float,
+    bounds: range = range(0),
+    known_logs: LogBatch | None = None,
 ) -> Sample:
     """`log_density` is the logs per block that `log_filter` is expected to have.
 
     If `blocks` have far fewer, more of `bounds` is read.
     """
-    blocks, logs = await reader.read_window(log_filter, blocks)
+    blocks, logs = await read_checked_window(reader, log_filter, blocks, known_logs)
     if logs is None:
         return Sample(blocks, LogBatch.empty(), [])
     if 32 * len(logs) < len(blocks) * log_density and len(bounds) > 2 * len(blocks):
@@ -107,13 +125,54 @@ async def check_query_shape(
     log_filter = build_filter_for_logs(query.log_filter, logs, shape.address_count, shape.topic_count)
     query = Query(log_filter, query.blocks)
     reference = query.select_logs(reference)
-    if (served := (await reader.send_query(query)).logs) is None:
+    served, empty_count = await _fetch_nonempty_logs(reader, query)
+    if served is None:
         return False
     if not (missing := find_missing_logs(reference, served)):
-        reader.client.report(reference_log_count=1)
+        reader.client.report(reference_log_count=int(not empty_count))
         return True
     inner = drop_unrequested_logs(served, query.log_filter, query.blocks[0] + 1, query.blocks[-1] - 1)
     if inner and not any(map(reader.may_be_capped, (len(served), len(inner)))):
         span = range(inner.block_number.min() + 1, inner.block_number.max())
         reader.has_inner_omission |= any(block in span for block in missing.block_number.tolist())
     return await diagnose_omission(reader, query, reference, missing, is_proven=False) or False
+
+
+async def _fetch_nonempty_logs(reader: AuditReader, query: Query) -> tuple[LogBatch | None, int]:
+    """Return the logs of a `query` that is known to have some, and the count of empty responses.
+
+    A response that is empty by chance does not show which logs a persistent fault omits.
+    """
+    for empty_count in range(TRIAL_ATTEMPT_COUNT):
+        if (logs := (await reader.send_query(query)).logs) is None or logs:
+            return logs, empty_count
+    return logs, TRIAL_ATTEMPT_COUNT
+
+
+async def check_head_scan(reader: AuditReader, sample: Sample) -> Omission | None:
+    """Test a head filter without addresses on the logs that the unfiltered `sample` lacks.
+
+    The backfill may list the addresses in all of its queries, so no other audit covers that filter.
+    """
+    limits, head_filter = reader.client.limits, build_head_filter(reader.client.definition.sources)
+    is_scan_avoided = limits.requires_address or reader.workaround.reads_blocks
+    if head_filter.addresses is not None or is_scan_avoided or not sample.logs:
+        return None
+    address_count = min(LISTED_ADDRESS_COUNT, limits.max_addresses)
+    addresses = dict(Counter(map(bytes, sample.logs.address)).most_common(address_count))
+    query = Query(LogFilter(None, pack_addresses(addresses)), sample.blocks)
+    listed, _ = await _fetch_nonempty_logs(reader, query)
+    if not listed or not (missing := find_missing_logs(listed, sample.logs)):
+        return None
+    # A hidden cap may have cut the sample. The rarest event in few blocks is least likely to reach that cap.
+    topics = list(map(bytes, missing.topics[:, 0]))
+    topic, _ = Counter(topics).most_common()[-1]
+    block = int(missing.block_number[topics.index(topic)])
+    reference = Query(LogFilter((topic,), None), sample.blocks).select_logs(listed)
+    log_filter = head_filter.apply_workaround(reader.workaround).partition(limits)[0]
+    for margin in (1, 0):
+        blocks = range(max(sample.blocks.start, block - margin), min(sample.blocks.stop, block + margin + 1))
+        query = Query(log_filter, blocks)
+        if result := await check_query_shape(reader, query, query.shape, reference, prefers_own=True):
+            break
+    return result if isinstance(result, Omission) and result.workaround else None

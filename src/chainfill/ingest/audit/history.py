@@ -16,7 +16,13 @@ from chainfill.ingest.audit.bloom_search import (
     is_sparse,
     plan_bloom_searches,
 )
-from chainfill.ingest.audit.comparison import Sample, check_query_shape, read_sample
+from chainfill.ingest.audit.comparison import (
+    Sample,
+    check_head_scan,
+    check_query_shape,
+    read_checked_window,
+    read_sample,
+)
 from chainfill.ingest.audit.diagnosis import bisect_boundary, diagnose_omission
 from chainfill.ingest.audit.reader import CONFIRMATION_COUNT, REGION_BLOCK_COUNT, AuditReader, SampledHeader
 from chainfill.ingest.audit.sampling import EDGE_SPACINGS, Query, divide_blocks, draw_window
@@ -230,9 +236,8 @@ class _HistoryAudit:
         windows = [strata[0][: max(1, int(min(width, len(strata[0]))))]]
         windows += [draw_window(stratum, width) for stratum in strata[1:]]
         samples = await asyncio.gather(*map(self._read_sample, windows, strata))
-        if omission := await self._check_scan_cap(
-            max((*samples, recent), key=lambda sample: len(sample.logs))
-        ):
+        largest = max((*samples, recent), key=lambda sample: len(sample.logs))
+        if omission := await self._check_scan_cap(largest):
             return omission
         lowest_block = min(
             (int(sample.logs.block_number.min()) for sample in (*samples, recent) if sample.logs),
@@ -252,6 +257,8 @@ class _HistoryAudit:
             if omission is not None:
                 return omission
         if omission := await self._search_strata(strata, samples[1:-1], lowest_block):
+            return omission
+        if omission := await check_head_scan(reader, largest):
             return omission
         if logs := LogBatch.concatenate([sample.logs for sample in samples]):
             lowest = build_reference_log(logs, int(logs.block_number.argmin()))
@@ -308,7 +315,8 @@ class _HistoryAudit:
         inner = range(blocks.min() + 1, blocks.max()) if len(blocks) else range(0)
         if len(inner) <= NARROW_WINDOW_WIDTH or self._previous.audit.workaround.reads_blocks:
             return None
-        logs = (await self.reader.read_window(UNFILTERED, draw_window(inner, NARROW_WINDOW_WIDTH))).logs
+        window = draw_window(inner, NARROW_WINDOW_WIDTH)
+        logs = (await read_checked_window(self.reader, UNFILTERED, window, sample.logs)).logs
         if not logs or not (missing := find_missing_logs(logs, sample.logs)):
             return None
         omission = await diagnose_omission(

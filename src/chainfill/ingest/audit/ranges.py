@@ -269,6 +269,5 @@ class _RangeAudit:
         if len(gap) > len(blocks) // 4 and len(gap) * density > SURPRISING_GAP_SPACINGS:
             blocks = gap[1:] if gap.start == blocks.start and len(gap) > 1 else gap
         window = draw_window(blocks, reader.get_window_width(density))
-        return await read_sample(
-            reader, log_filter, window, density, blocks if log_filter is UNFILTERED else range(0)
-        )
+        bounds = blocks if log_filter is UNFILTERED else range(0)
+        return await read_sample(reader, log_filter, window, density, bounds, self._served.logs)
