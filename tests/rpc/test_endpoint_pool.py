@@ -4,7 +4,7 @@ import msgspec
 import pytest
 
 from chainfill.model.config.model import ChainConfig, Endpoint
-from chainfill.rpc.endpoints.audit_findings import AuditReport, HistoryReport
+from chainfill.rpc.endpoints.audit_findings import AuditReport, HistoryReport, Omission
 from chainfill.rpc.endpoints.limits import INFERRED_LIMIT_LIFETIME
 from chainfill.rpc.endpoints.permits import (
     HEAD_PRIORITY,
@@ -276,3 +276,11 @@ def test_trailing_endpoint_serves_the_start_of_a_request_that_a_pruned_one_lacks
     assert permit.endpoint_index == 0 and 500 <= permit.limits.max_block < 10**6
     permit = driver.acquire(500, last_block=2 * 10**6, is_log_query=True)
     assert (permit.endpoint_index, permit.limits.max_block) == (1, None)
+
+
+@pytest.mark.parametrize("outcome", [Outcome.SUCCESS, Outcome.RATE_LIMITED, Outcome.CANCELLED])
+def test_omission_makes_every_served_range_of_a_batch_suspect(outcome):
+    driver = Driver(build_chain())
+    driver.finish(driver.acquire(), outcome, query=QueryShape(0, 499), served_ranges=((0, 499), (500, 999)))
+    driver.report(audit=AuditReport(omission=Omission(7, "it omits a log")))
+    assert driver.pool.list_trust_states("test")[0].audit.suspect_blocks == (0, 999)

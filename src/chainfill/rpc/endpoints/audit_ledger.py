@@ -46,9 +46,11 @@ class AuditLedger(Struct, omit_defaults=True):
         self.credit -= SAMPLE_CALL_COUNT * is_sampled
         return is_sampled
 
-    def record_query(self, blocks: BlockRange, call_count: int, is_outdated: bool) -> None:
-        """`is_outdated` tells that its permit was granted before the last omission was known."""
+    def add_credit(self, call_count: int) -> None:
         self.credit += CALL_SHARE * call_count
+
+    def record_query(self, blocks: BlockRange, is_outdated: bool) -> None:
+        """`is_outdated` tells that its permit was granted before the last omission was known."""
         if is_outdated:
             self.suspect_blocks = _extend_range(self.suspect_blocks, blocks)
         else:

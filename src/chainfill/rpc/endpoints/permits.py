@@ -171,6 +171,8 @@ class CallReport(Struct, omit_defaults=True):
     stated_limit: int | None = None
     uncapped_range: int = 0
     query: QueryShape | None = None
+    served_ranges: tuple[tuple[int, int], ...] = ()
+    """The first and last block of each query whose response was used, even if another call failed."""
     stalled_block: int | None = None
     stall_reason: str | None = None
     """Why the caller makes no progress at `stalled_block`. None when it does again."""

@@ -167,6 +167,8 @@ class EndpointState:
     def record_exchange(self, report: CallReport, grant: Grant, now: float) -> None:
         outcome = report.outcome
         self._call_count += report.call_count
+        for blocks in report.served_ranges:
+            self.trust.audit.record_query(blocks, grant.time < self._omission_time)
         if (
             outcome is Outcome.CANCELLED
             and report.failed_count
@@ -181,9 +183,8 @@ class EndpointState:
 
         if outcome is Outcome.SUCCESS:
             self.caps.record_success(report)
-            if (query := report.query) is not None:
-                blocks = query.first_block, query.last_block
-                self.trust.audit.record_query(blocks, report.call_count, grant.time < self._omission_time)
+            if report.query is not None:
+                self.trust.audit.add_credit(report.call_count)
             self._record_success(report, now)
         else:
             self._error_count += 1

@@ -400,6 +400,7 @@ class FilterStream:
         endpoint_index = self._endpoint_index = context.permit.endpoint_index
         requested = drop_unrequested_logs(result.logs, self._query_filter, *query[:2])
         logs = sort_logs(requested)
+        report.served_ranges += ((query.first_block, query.last_block),)
         report.has_unrequested_logs |= len(requested) < len(result.logs)
         report.log_count, report.is_empty = max(report.log_count, len(logs)), not logs
         if logs:
