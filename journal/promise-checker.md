@@ -197,3 +197,11 @@ Garbage collection waits an hour. The checker replaces that constant with 3 s in
 | `prune --wait` did not return in 120 s with a fault every 9 s, since each new leader started its grace period again | The grace period continues across leaders |
 | Foreign creation logs were committed just after a switch of 2.4 s that the leader had seen | An exclusion stops neither prefetched permits nor calls that name the endpoint; which of them it was is not known. Uncommitted fetches are discarded again when the endpoint returns |
 | A descending cursor ended with 441 events missing, once in 118,000 answers | A repair of other sources had lowered the watermark, and the cursor's tag was resolved below its position. It now waits |
+
+| Whole round of `operate` | Operations | Faults | Reorgs | Answers | Copies | Violations |
+|---|---|---|---|---|---|---|
+| 5321d1e, seed 41 | 52 | 71 | 243 | 117,987 | 384 | 1: the descending cursor |
+| 4fea74d, seed 42 | 52 | 75 | 235 | 120,176 | 384 | 46, after the foreign creation logs |
+| b71d538, seed 51 | 50 | 74 | 237 | 119,601 | 368 | None |
+
+After the switch of 0.2 s, the first response was to make each switch last 1 s. Seed 42 ran that way and failed all the same.
