@@ -2,6 +2,7 @@
 
 import asyncio
 import subprocess
+import time
 from http.client import IncompleteRead
 
 import pytest
@@ -140,7 +141,8 @@ def test_unfinalized_records_leave_the_metadata_store_and_can_still_be_rolled_ba
     assert_matches_ground_truth(indexer, chain, timeout=240)
 
 
-def test_first_omission_of_an_endpoint_repairs_the_ranges_that_had_only_two_votes(testbed):
+@pytest.mark.parametrize("stall_seconds", [0, 2])
+def test_first_omission_of_an_endpoint_repairs_the_ranges_that_had_only_two_votes(testbed, stall_seconds):
     chain = testbed.start_scripted_chain(head_block=20_000, finality_depth=10)
     logs = [chain.add_log(number, build_log(CHILD, "Ping()")) for number in (1, 15_050, 19_990)]
     omitted_logs, get_logs = [logs[1]], chain._eth_getlogs
@@ -161,6 +163,7 @@ def test_first_omission_of_an_endpoint_repairs_the_ranges_that_had_only_two_vote
     omitted_logs[:] = logs  # The next task's checks fail.
     chain.head_block += 10_000
     indexer.wait_for_status(lambda status: status["stall_reason"], "a stall")
+    time.sleep(stall_seconds)
     omitted_logs.clear()
 
     wait_until(lambda: len(indexer.api.list_events(to_block=19_990, timeout=10)) == 3, "the omitted event")

@@ -89,6 +89,8 @@ class FilterStream:
         self._bounds = bounds._replace(get_last_block=lambda: max(bounds.get_last_block(), self.next_block))
         self._is_scan_avoidable = is_scan_avoidable
         self._stall = StallTracker(client.report)
+        self._failed_check_count = 0
+        """Batches in a row, among those with checks, in which one has failed."""
         self._endpoint_index = 0
         """Of the last response."""
         self._failed_endpoints = 0
@@ -383,6 +385,10 @@ class FilterStream:
         elif len(checks) < len(batch.checks):
             self._record_failure(context, batch, context.report.error)
         if checks:
+            if not failed and self._failed_check_count > MAX_PROMPT_RETRIES:
+                # An outage has ended. The gap's many confirmations must not inherit its backoff.
+                self._idle_count = 0
+            self._failed_check_count = self._failed_check_count + 1 if failed else 0
             self._omission_count = self._omission_count + 1 if failed else 0
             passed_count = sum(check.has_passed and check.has_log_array for check in checks)
             self._client.report(
