@@ -9,7 +9,7 @@ from pathlib import Path
 
 from aiohttp import web
 
-from chainfill.api.admission.fair_queue import FairQueue
+from chainfill.api.admission.ledger import Ledger
 from chainfill.api.auth.access import AccessControl, Client
 from chainfill.api.live_feed import LiveFeed
 from chainfill.api.progress_cache import ProgressCache
@@ -29,6 +29,10 @@ from chainfill.query.errors import UnavailableError, UnknownChainError
 from chainfill.query.event_counter import EventCount, EventCounter, OutdatedSnapshotError
 from chainfill.query.scan.scanner import Scanner
 from chainfill.query.snapshots import ChainReader
+from chainfill.runtime.fairness.accounts import get_ticket
+from chainfill.runtime.fairness.cpu_scheduler import CpuScheduler
+from chainfill.runtime.fairness.errors import OverloadedError
+from chainfill.runtime.fairness.fair_queue import FairQueue
 from chainfill.runtime.fault_isolation import FaultBoundary
 from chainfill.settings import ProcessSettings
 from chainfill.storage import BlobStore, ObjectStoreError
@@ -157,9 +161,11 @@ class Context:
         self.replica_probe = ReplicaProbe(settings, blobs.objects)
         self.access = AccessControl(settings, config, self.shared_directory / "quotas")
         self.metrics = RequestMetrics(settings.name, self.shared_directory)
-        self.lookup_queue = FairQueue(capacity=256, client_capacity=128, target_delay=0.5, max_delay=10)
+        self.ledger = Ledger(self.shared_directory / "loads")
+        self.scheduler = CpuScheduler()
+        self.lookup_queue = FairQueue(capacity=256, max_delay=2)
         """Pages, most of whose time is spent waiting for the object store."""
-        self.bulk_queue = FairQueue(capacity=16, client_capacity=8, target_delay=2, max_delay=30)
+        self.bulk_queue = FairQueue(capacity=16, max_delay=30)
         """Exports and other work that holds much memory."""
         self.bulk_launcher = BulkLauncher(settings, config)
         self.readers = ReaderClient(self.bulk_launcher.connect, count_readers(config))
@@ -199,8 +205,10 @@ class Context:
     @contextlib.asynccontextmanager
     async def admit_lookup(self, client: Client) -> AsyncIterator[None]:
         try:
-            async with self.lookup_queue.acquire(client.name), asyncio.timeout(LOOKUP_TIMEOUT_SECONDS):
+            async with self.lookup_queue.acquire(get_ticket()), asyncio.timeout(LOOKUP_TIMEOUT_SECONDS):
                 yield
+        except OverloadedError as error:
+            raise UnavailableError(str(error)) from None
         except TimeoutError:
             raise UnavailableError(f"The read took more than {LOOKUP_TIMEOUT_SECONDS:g} seconds.") from None
 

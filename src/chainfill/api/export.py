@@ -11,7 +11,7 @@ from collections.abc import AsyncGenerator, Iterable
 
 from aiohttp import HttpVersion11, web
 
-from chainfill.api.context import CLIENT, CONTEXT, Chain, Context
+from chainfill.api.context import CONTEXT, Chain, Context
 from chainfill.api.parameters import Query
 from chainfill.api.responses import WRITE_TIMEOUT_SECONDS, abort_connection
 from chainfill.metastore.object_keys import MAX_SNAPSHOT_AGE_SECONDS
@@ -31,6 +31,7 @@ from chainfill.query.filters import EventFilter
 from chainfill.query.positions import Position, get_position
 from chainfill.query.selection import Selection
 from chainfill.query.snapshots import PinnedRange, RangeRequest
+from chainfill.runtime.fairness.accounts import get_ticket
 from chainfill.storage import MissingObjectError
 
 logger = logging.getLogger(__name__)
@@ -209,7 +210,7 @@ async def export_events(
     export = _Export(request, chain, selection, output_format, range_request)
     export.response.content_type = CONTENT_TYPES[format_name]
     try:
-        async with request.app[CONTEXT].bulk_queue.acquire(request[CLIENT].name):
+        async with request.app[CONTEXT].bulk_queue.acquire(get_ticket()):
             await export.send_events(pinned)
     except BaseException as error:
         if not export.response.prepared:

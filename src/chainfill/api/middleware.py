@@ -7,17 +7,18 @@ from aiohttp import hdrs, web
 from aiohttp.http import HttpProcessingError
 from aiohttp.typedefs import Handler
 
+from chainfill.api.admission.ledger import LedgerAccount
 from chainfill.api.context import CLIENT, CONTEXT
 from chainfill.api.responses import create_error_response, create_query_error_response
 from chainfill.model.abi import ArgumentError
-from chainfill.query.errors import InvalidRequestError, QueryError
+from chainfill.query.errors import InvalidRequestError, QueryError, UnavailableError
 from chainfill.query.filters import InvalidFilterError
+from chainfill.runtime.fairness.errors import OverloadedError
 
 logger = logging.getLogger(__name__)
 
 OPEN_ROUTES = frozenset({"/", "/dashboard/{name}", "/openapi.json", "/healthz", "/readyz"})
 """They reveal nothing about the data, so they need no key."""
-LOOKUP_ROUTES = frozenset(f"/v1/chains/{{chain}}/{name}" for name in ("events", "children", "rpc"))
 STREAM_ROUTE = "/v1/chains/{chain}/stream"
 EXPOSED_HEADERS = "Retry-After, Chainfill-To-Block, Chainfill-Watermark, Chainfill-Config-Version"
 PREFLIGHT_HEADERS = {
@@ -34,9 +35,14 @@ def is_server_error(record: logging.LogRecord) -> bool:
     )
 
 
+async def _call(handler: Handler, request: web.Request) -> web.StreamResponse:
+    return await handler(request)
+
+
 async def _run_handler(request: web.Request, handler: Handler, route: str) -> tuple[web.StreamResponse, str]:
     """Return the response and its outcome label."""
-    access = request.app[CONTEXT].access
+    context = request.app[CONTEXT]
+    access = context.access
     try:
         if request.method == hdrs.METH_OPTIONS:
             return web.Response(status=web.HTTPNoContent.status_code, headers=PREFLIGHT_HEADERS), "ok"
@@ -45,10 +51,12 @@ async def _run_handler(request: web.Request, handler: Handler, route: str) -> tu
         query_token = request.query.get("access_token", "") if route == STREAM_ROUTE else ""
         request[CLIENT] = client = access.authenticate(request, query_token)
         access.charge(client)
-        if route in LOOKUP_ROUTES:
-            request.app[CONTEXT].lookup_queue.check_backlog(client.name)
         with access.open_request(client):
-            return await handler(request), "ok"
+            return await context.scheduler.run(
+                LedgerAccount(context.ledger, client), _call(handler, request)
+            ), "ok"
+    except OverloadedError as error:
+        return create_query_error_response(UnavailableError(str(error))), UnavailableError.code
     except (InvalidFilterError, ArgumentError) as error:
         return create_query_error_response(InvalidRequestError(str(error))), InvalidRequestError.code
     except web.RequestPayloadError:

@@ -13,13 +13,13 @@ from urllib.parse import urlsplit
 
 from aiohttp import web
 
-from chainfill.api.admission.fair_queue import decrement_count
 from chainfill.api.auth.keys import REFRESH_INTERVAL_SECONDS, REVISION_KEY, ApiKey, hash_token, list_keys
 from chainfill.api.responses import RateLimitedError, UnauthorizedError
 from chainfill.api.shared_memory import map_shared_file
 from chainfill.metastore.store import MetadataStore, MetadataUnavailableError
 from chainfill.model.config.model import ApiConfig
 from chainfill.query.errors import UnavailableError
+from chainfill.runtime.fairness.fair_queue import decrement_count
 from chainfill.settings import ProcessSettings
 
 BURST_SECONDS = 2.0

@@ -10,7 +10,6 @@ import msgspec
 from aiohttp import web
 from msgspec import Meta, Struct
 
-from chainfill.api.admission.fair_queue import FairQueue
 from chainfill.api.context import CLIENT, CONTEXT, Chain, Context
 from chainfill.api.parameters import MAX_TIMEOUT_SECONDS, check_no_parameters
 from chainfill.api.responses import create_json_response
@@ -35,6 +34,8 @@ from chainfill.query.snapshots import (
 from chainfill.query.sql import messages
 from chainfill.query.sql.client import call_engine, list_query_messages
 from chainfill.query.sql.tables import EventTable, list_tables
+from chainfill.runtime.fairness.accounts import get_ticket
+from chainfill.runtime.fairness.fair_queue import FairQueue
 from chainfill.storage import MissingObjectError, ObjectStoreError
 
 MAX_QUERY_LENGTH = 100_000
@@ -63,12 +64,7 @@ class SqlService:
     def __init__(self, context: Context) -> None:
         config = context.api_config
         self._context = context
-        self._queue = FairQueue(
-            messages.MAX_CONCURRENT_QUERIES,
-            messages.MAX_CONCURRENT_QUERIES,
-            target_delay=2,
-            max_delay=config.sql_timeout_seconds,
-        )
+        self._queue = FairQueue(messages.MAX_CONCURRENT_QUERIES, config.sql_timeout_seconds)
         self._tables: dict[str, list[EventTable]] = {}
 
     async def run_query(self, request: web.Request) -> web.Response:
@@ -100,7 +96,7 @@ class SqlService:
         return self._tables[definition.version]
 
     async def _call_engine(self, requests: Iterable[messages.Request], client: str) -> messages.Reply:
-        async with self._queue.acquire(client):
+        async with self._queue.acquire(get_ticket()):
             reply = await call_engine(self._context.bulk_launcher, self._context.api_config, requests)
         if isinstance(reply, messages.QueryFailure):
             raise (UnavailableError if reply.is_temporary else InvalidRequestError)(reply.message)

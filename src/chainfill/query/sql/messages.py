@@ -6,7 +6,7 @@ from chainfill.metastore.manifest import ManifestEntry
 from chainfill.metastore.snapshot import PartitionKey, Snapshot
 from chainfill.metastore.timestamp_requests import TimestampRequest
 
-MAX_CONCURRENT_QUERIES = 2
+MAX_CONCURRENT_QUERIES = 4
 """Per API process."""
 MEMORY_LIMIT_MESSAGE = "The query exceeded its memory limit, api.sql_memory_mib."
 MAX_RESULT_BYTES = 64 << 20

@@ -1,0 +1,82 @@
+"""The cost of a request, and the load of its client.
+
+A cost is in CPU seconds, with bytes converted to them. A client's load is its cost per second, as an
+exponential moving average. Every queue serves the lowest load first and rejects the highest first.
+"""
+
+import asyncio
+import time
+from collections.abc import Callable
+from contextvars import ContextVar
+from typing import TypeVar, TypeVarTuple
+
+from msgspec import Struct
+
+LOAD_WINDOW_SECONDS = 5.0
+"""The time constant of the moving average."""
+BYTES_PER_CPU_SECOND = 125e6
+"""A core is worth 1 Gbit/s, which is about the ratio of a cloud machine."""
+
+Result = TypeVar("Result")
+Arguments = TypeVarTuple("Arguments")
+
+
+class Ticket(Struct, frozen=True, array_like=True):
+    """What another process needs to order a client's work."""
+
+    client: str = ""
+    load: float = 0.0
+
+
+def compute_cost(cpu_seconds: float, byte_count: int) -> float:
+    return cpu_seconds + byte_count / BYTES_PER_CPU_SECOND
+
+
+class Account:
+    """The usage of one request in one process."""
+
+    def __init__(self, client: str, load: float) -> None:
+        self.client = client
+        self.load = load
+        self.cpu_seconds = 0.0
+
+    @staticmethod
+    def from_ticket(ticket: Ticket) -> "Account":
+        return Account(ticket.client, ticket.load)
+
+    def charge(self, cpu_seconds: float, byte_count: int = 0) -> None:
+        self.cpu_seconds += cpu_seconds
+        self.load += compute_cost(cpu_seconds, byte_count) / LOAD_WINDOW_SECONDS
+
+
+current_account: ContextVar[Account | None] = ContextVar("current_account", default=None)
+"""Set by `CpuScheduler.run`. None in background work, which nobody is charged for."""
+
+
+def get_ticket() -> Ticket:
+    account = current_account.get()
+    return Ticket() if account is None else Ticket(account.client, account.load)
+
+
+def charge_cpu(cpu_seconds: float) -> None:
+    """Charge the current request for work in another task, thread or process."""
+    if (account := current_account.get()) is not None:
+        account.charge(cpu_seconds)
+
+
+def charge_bytes(byte_count: int) -> None:
+    """Charge the current request for bytes sent to its client."""
+    if (account := current_account.get()) is not None:
+        account.charge(0.0, byte_count)
+
+
+async def run_in_thread(function: Callable[[*Arguments], Result], *arguments: *Arguments) -> Result:
+    """`asyncio.to_thread` that charges the thread's CPU time to the current request."""
+
+    def run_timed() -> tuple[Result, float]:
+        start_time = time.thread_time()
+        return function(*arguments), time.thread_time() - start_time
+
+    result, cpu_seconds = await asyncio.to_thread(run_timed)
+    charge_cpu(cpu_seconds)
+    return result

@@ -1,0 +1,78 @@
+"""The order in which waiting work is served, and the decision to reject more. No I/O and no clock."""
+
+import math
+from collections import OrderedDict
+from collections.abc import Iterator
+from dataclasses import dataclass
+from typing import Generic, TypeVar
+
+LEVEL_COUNT = 24
+MIN_LOAD = 2.0**-10
+"""Lower loads are all at level 0. Each further level doubles the load."""
+BURST_SECONDS = 0.25
+"""A backlog that has not been empty for this long is an overload, not a burst."""
+MAX_BURST_LENGTH = 1024
+MAX_OVERLOAD_LENGTH = 32
+
+Item = TypeVar("Item")
+
+
+def get_level(load: float) -> int:
+    return min(int(load / MIN_LOAD).bit_length(), LEVEL_COUNT - 1)
+
+
+@dataclass(slots=True, eq=False)
+class Entry(Generic[Item]):
+    item: Item
+    level: int
+    """Of the client's load."""
+    priority: int
+    """The lowest is served first, and equal ones in order of arrival."""
+    arrival_time: float
+
+
+class Backlog(Generic[Item]):
+    """A client sees only the entries at or below its level, so heavier clients never get it rejected."""
+
+    def __init__(self) -> None:
+        self._queues: dict[int, OrderedDict[Entry[Item], None]] = {}
+        """By priority. None is empty."""
+        self._level_counts: dict[int, int] = {}
+        self._busy_times = [math.inf] * LEVEL_COUNT
+        """By level, since when there has been an entry at or below it."""
+        self.length = 0
+
+    def __iter__(self) -> Iterator[Entry[Item]]:
+        """Iterate in the order of service."""
+        for priority in sorted(self._queues):
+            yield from self._queues[priority]
+
+    def __contains__(self, entry: Entry[Item]) -> bool:
+        return entry in self._queues.get(entry.priority, ())
+
+    def add(self, entry: Entry[Item]) -> None:
+        for level in range(entry.level, min(self._level_counts, default=LEVEL_COUNT)):
+            self._busy_times[level] = entry.arrival_time
+        self._queues.setdefault(entry.priority, OrderedDict())[entry] = None
+        self._level_counts[entry.level] = self._level_counts.get(entry.level, 0) + 1
+        self.length += 1
+
+    def remove(self, entry: Entry[Item]) -> None:
+        del self._queues[entry.priority][entry]
+        if not self._queues[entry.priority]:
+            del self._queues[entry.priority]
+        self._level_counts[entry.level] -= 1
+        if not self._level_counts[entry.level]:
+            del self._level_counts[entry.level]
+        self.length -= 1
+
+    def get_oldest(self) -> Entry[Item]:
+        heads = (next(iter(queue)) for queue in self._queues.values())
+        return min(heads, key=lambda entry: entry.arrival_time)
+
+    def is_full(self, level: int, now: float) -> bool:
+        if self.length < MAX_OVERLOAD_LENGTH:
+            return False
+        length = sum(count for other_level, count in self._level_counts.items() if other_level <= level)
+        is_burst = now - self._busy_times[level] < BURST_SECONDS
+        return length >= (MAX_BURST_LENGTH if is_burst else MAX_OVERLOAD_LENGTH)

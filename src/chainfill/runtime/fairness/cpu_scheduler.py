@@ -1,0 +1,135 @@
+"""Time slices for the requests on an event loop.
+
+The loop itself runs callbacks in order of arrival, so a client with a hundred long scans would get a hundred
+times the CPU time of a client with one lookup. Here each step of a request's coroutine is timed and charged,
+and a request that has used its time slice waits in a backlog for the next.
+"""
+
+import asyncio
+import time
+import types
+from collections.abc import Coroutine, Generator
+from typing import Any, NamedTuple, TypeVar
+
+from chainfill.runtime.fairness.accounts import Account, current_account
+from chainfill.runtime.fairness.backlog import Backlog, Entry, get_level
+from chainfill.runtime.fairness.errors import OverloadedError
+
+TIME_SLICE_SECONDS = 0.001
+SHORT_REQUEST_SECONDS = 0.004
+"""Beyond this CPU time, each doubling lowers a request's priority as a doubling of its client's load does."""
+MAX_DEMOTION = 8
+IDLE_ITERATIONS = 3
+"""Between time slices. A new request takes as many loop iterations from its socket to the scheduler."""
+STARVATION_SECONDS = 0.1
+STARVATION_INTERVAL = 4
+"""One time slice in this many goes to the oldest entry, if that has waited `STARVATION_SECONDS`."""
+MAX_START_DELAY_SECONDS = 1.0
+"""A request that has not started by then is rejected if a new one would be."""
+
+Result = TypeVar("Result")
+
+
+class _Waiter(NamedTuple):
+    grant: asyncio.Future[bool]
+    has_started: bool
+
+
+class CpuScheduler:
+    def __init__(self) -> None:
+        self._backlog: Backlog[_Waiter] = Backlog()
+        self._is_dispatching = False
+        self._idle_count = 0
+        self._grant_count = 0
+        self._unscheduled_seconds = 0.0
+        """Since the last grant, of steps that used the rest of an earlier time slice."""
+
+    @property
+    def waiting_count(self) -> int:
+        return self._backlog.length
+
+    def is_full(self, load: float) -> bool:
+        return self._backlog.is_full(get_level(load), time.monotonic())
+
+    async def run(self, account: Account, coroutine: Coroutine[Any, Any, Result]) -> Result:
+        """Run `coroutine` on `account`, or raise `OverloadedError` before it starts.
+
+        Tasks that it creates see the account as the current one, but their steps are not timed.
+        """
+        token = current_account.set(account)
+        try:
+            if not self._is_dispatching:
+                self._schedule_dispatch()
+            elif self.is_full(account.load) or not await self._request_slice(account, has_started=False):
+                raise OverloadedError
+            return await self._run_steps(account, coroutine)
+        finally:
+            coroutine.close()
+            current_account.reset(token)
+
+    @types.coroutine
+    def _run_steps(
+        self, account: Account, coroutine: Coroutine[Any, Any, Result]
+    ) -> Generator[Any, None, Result]:
+        used_seconds = 0.0
+        error: BaseException | None = None
+        while True:
+            start_time = time.thread_time()
+            try:
+                awaited = coroutine.send(None) if error is None else coroutine.throw(error)
+            except StopIteration as stop:
+                return stop.value  # type: ignore[no-any-return]
+            finally:
+                error = None
+                seconds = time.thread_time() - start_time
+                account.charge(seconds)
+                self._idle_count = 0
+                self._unscheduled_seconds += seconds if used_seconds else 0.0
+            used_seconds += seconds
+            try:
+                yield awaited
+                if used_seconds >= TIME_SLICE_SECONDS:
+                    used_seconds = 0.0
+                    yield from self._request_slice(account, has_started=True)
+            except (Exception, asyncio.CancelledError) as raised:
+                error = raised
+
+    def _request_slice(self, account: Account, has_started: bool) -> asyncio.Future[bool]:
+        waiter = _Waiter(asyncio.get_running_loop().create_future(), has_started)
+        level = get_level(account.load)
+        demotion = min(int(account.cpu_seconds / SHORT_REQUEST_SECONDS).bit_length(), MAX_DEMOTION)
+        self._backlog.add(Entry(waiter, level, level + demotion, time.monotonic()))
+        self._schedule_dispatch()
+        return waiter.grant
+
+    def _schedule_dispatch(self) -> None:
+        if not self._is_dispatching:
+            self._is_dispatching = True
+            asyncio.get_running_loop().call_soon(self._dispatch)
+
+    def _dispatch(self) -> None:
+        """Runs once per loop iteration. In between the loop reads its sockets, so a backlog builds up here,
+        where it can be reordered and rejected, and not in the kernel's buffers."""
+        self._is_dispatching = False
+        if not self._backlog.length:
+            return
+        self._idle_count += 1
+        if self._idle_count > IDLE_ITERATIONS or self._unscheduled_seconds >= TIME_SLICE_SECONDS:
+            self._idle_count, self._unscheduled_seconds = 0, 0.0
+            self._grant_slice(time.monotonic())
+        self._schedule_dispatch()
+
+    def _grant_slice(self, now: float) -> None:
+        self._grant_count += 1
+        while self._backlog.length:
+            entry = next(iter(self._backlog))
+            if self._grant_count % STARVATION_INTERVAL == 0:
+                oldest = self._backlog.get_oldest()
+                entry = oldest if now - oldest.arrival_time > STARVATION_SECONDS else entry
+            self._backlog.remove(entry)
+            grant, has_started = entry.item
+            if not grant.cancelled():
+                is_late = not has_started and now - entry.arrival_time > MAX_START_DELAY_SECONDS
+                grant.set_result(not (is_late and self._backlog.is_full(entry.level, now)))
+                if grant.result():
+                    return

@@ -1,0 +1,10 @@
+"""The rejection of work for which there is no capacity."""
+
+from chainfill.runtime.errors import ChainfillError
+
+
+class OverloadedError(ChainfillError):
+    """Clients whose load is not above this client's use all of the capacity."""
+
+    def __init__(self, message: str = "The server is overloaded.") -> None:
+        super().__init__(message)
