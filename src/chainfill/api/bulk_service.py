@@ -36,5 +36,4 @@ async def run_bulk_service(application: web.Application) -> AsyncIterator[None]:
     task = asyncio.create_task(_start_after_backfill(context))
     yield
     task.cancel()
-    context.readers.close()
     context.bulk_launcher.close()

@@ -22,7 +22,7 @@ from chainfill.metastore.store import MetadataStore
 from chainfill.model.abi import EventRenderer
 from chainfill.model.config.model import ApiConfig, ChainDefinition
 from chainfill.query.bulk.launcher import BulkLauncher, count_readers
-from chainfill.query.bulk.parallel_scan import ReaderClient
+from chainfill.query.bulk.reader_client import ReaderClient
 from chainfill.query.cache_filler import maintain_cache
 from chainfill.query.children import ChildLister
 from chainfill.query.errors import UnavailableError, UnknownChainError

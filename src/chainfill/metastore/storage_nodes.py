@@ -24,6 +24,10 @@ class StorageNode(Struct, frozen=True):
     is_draining: bool = False
     has_garage_files: bool = False
     """Release 0.1.0 has left segments in Garage."""
+    lookup_port: int = 0
+    task_port: int = 0
+    """Of the processes that scan its segments. 0 if there are none."""
+    core_count: int = 0
 
     @property
     def failure_domain(self) -> str:

@@ -3,8 +3,8 @@
 import asyncio
 from concurrent.futures import ThreadPoolExecutor
 
-from chainfill.query.bulk.parallel_scan import ReaderClient
-from chainfill.query.bulk.reader import PartitionReader
+from chainfill.query.bulk.reader_client import ReaderClient
+from chainfill.query.scan.scanner import Scanner
 from chainfill.settings import DirectoryLocation
 from chainfill.storage import BlobStore, ObjectStore
 
@@ -14,10 +14,10 @@ class LocalReaders(ReaderClient):
         """`directory` is that of a `StoredChain`."""
         super().__init__(connect=None, reader_count=3)
         objects = ObjectStore.open(DirectoryLocation(directory / "store"))
-        self._reader = PartitionReader(BlobStore(objects, directory / "cache", None))
+        self._scanner = Scanner(BlobStore(objects, directory / "cache", None))
         self._thread = ThreadPoolExecutor(1)
         self.task_count = 0
 
-    def submit_task(self, task):
+    async def run_task(self, task):
         self.task_count += 1
-        return self._thread.submit(lambda: asyncio.run(self._reader.read_partition(task)))
+        return await asyncio.wrap_future(self._thread.submit(lambda: asyncio.run(task.run(self._scanner))))

@@ -75,4 +75,4 @@ def test_consumer_that_stops_after_one_partition_causes_one_read(tmp_path, task,
     monkeypatch.setattr(partitions, "MIN_PARTITION_ROWS", 100)
     readers = LocalReaders(tmp_path)
     assert next(ParallelScan(task, readers).read_partitions()).batch_bytes < 1000
-    assert (readers.task_count, readers.scans) == (1, set())
+    assert (readers.task_count, readers.scan_count) == (1, 0)

@@ -1,53 +1,26 @@
 """Runs one scan on many reader processes, and returns its partitions in order."""
 
 import asyncio
-import logging
-import socket
-from collections.abc import AsyncGenerator, Callable, Iterator
-from concurrent.futures import Future, ThreadPoolExecutor
-from contextlib import contextmanager
+import threading
+from collections.abc import AsyncGenerator, Iterator
+from functools import cache
 
 from chainfill.query.bulk.partitions import PartitionPlanner
-from chainfill.query.bulk.reader import request_partition
-from chainfill.query.bulk.sockets import Role
+from chainfill.query.bulk.reader_client import ReaderClient
 from chainfill.query.bulk.tasks import Partition, ScanTask
-from chainfill.query.errors import UnavailableError
 from chainfill.query.positions import ScanRange
 
-logger = logging.getLogger(__name__)
-
-PARTITIONS_PER_READER = 2
-"""In flight or waiting to be consumed, over all scans of a client. This bounds its memory."""
+MAX_WINDOW = 32
+"""Partitions in flight or waiting to be consumed, over all scans of a client. This bounds its memory."""
 MIN_WINDOW = 2
 WINDOW_GROWTH_FACTOR = 8
 
 
-class ReaderClient:
-    def __init__(self, connect: Callable[[Role], socket.socket], reader_count: int) -> None:
-        self.reader_count = reader_count
-        self._connect = connect
-        self._executor = ThreadPoolExecutor(PARTITIONS_PER_READER * reader_count, "partition")
-        self.scans: set[ParallelScan] = set()
-
-    @property
-    def max_window(self) -> int:
-        return PARTITIONS_PER_READER * self.reader_count // len(self.scans)
-
-    def close(self) -> None:
-        self._executor.shutdown(wait=False, cancel_futures=True)
-
-    def submit_task(self, task: ScanTask) -> Future[Partition]:
-        return self._executor.submit(self._read_partition, task)
-
-    def _read_partition(self, task: ScanTask) -> Partition:
-        """The second attempt replaces a reader, or a whole service, that was killed."""
-        for _ in range(2):
-            try:
-                with self._connect(Role.READER) as connection:
-                    return request_partition(connection, task)
-            except (EOFError, OSError) as error:
-                logger.warning("A reader process did not answer: %r", error)
-        raise UnavailableError("A reader process stopped. The server's log may have the cause.")
+@cache
+def _start_background_loop() -> asyncio.AbstractEventLoop:
+    loop = asyncio.new_event_loop()
+    threading.Thread(target=loop.run_forever, daemon=True).start()
+    return loop
 
 
 class ParallelScan:
@@ -56,45 +29,47 @@ class ParallelScan:
     def __init__(self, task: ScanTask, readers: ReaderClient) -> None:
         self._task = task.narrow_range(task.scan_range.narrow_blocks())
         self._readers = readers
-        self._planner = PartitionPlanner(self._task, readers.reader_count)
+        self._planner = PartitionPlanner(self._task, readers.reader_count, readers.remote_reader_count > 0)
         self._pending_ranges = [self._task.scan_range]
-        self._futures: dict[ScanRange, Future[Partition]] = {}
+        self._futures: dict[ScanRange, asyncio.Task[Partition]] = {}
         self._window = 1
 
     def read_partitions(self) -> Iterator[Partition]:
-        """Yield at least one partition. Raises the `ChainfillError` of a reader."""
-        with self._register_scan():
-            while self._pending_ranges:
-                self._submit_window().result()
-                yield self._take_partition()
+        """`stream_partitions` for a thread without an event loop."""
+        partitions, loop = self.stream_partitions(may_stop_early=True), _start_background_loop()
 
-    async def stream_partitions(self) -> AsyncGenerator[Partition]:
-        """`read_partitions` for an event loop, and for a consumer that needs all of them."""
-        with self._register_scan():
-            self._resize_window()
-            while self._pending_ranges:
-                await asyncio.wrap_future(self._submit_window())
-                yield self._take_partition()
+        async def read_next() -> Partition | None:
+            return await anext(partitions, None)
 
-    @contextmanager
-    def _register_scan(self) -> Iterator[None]:
-        self._readers.scans.add(self)
         try:
-            yield
+            while (partition := asyncio.run_coroutine_threadsafe(read_next(), loop).result()) is not None:
+                yield partition
         finally:
-            self._readers.scans.remove(self)
+            asyncio.run_coroutine_threadsafe(partitions.aclose(), loop).result()
+
+    async def stream_partitions(self, may_stop_early: bool = False) -> AsyncGenerator[Partition]:
+        """Yield at least one partition. Raises the `ChainfillError` of a reader."""
+        self._readers.scan_count += 1
+        try:
+            if not may_stop_early:
+                self._resize_window()
+            while self._pending_ranges:
+                await self._submit_window()
+                yield self._take_partition()
+        finally:
+            self._readers.scan_count -= 1
             for future in self._futures.values():
                 future.cancel()
+            await asyncio.gather(*self._futures.values(), return_exceptions=True)
 
-    def _submit_window(self) -> Future[Partition]:
+    def _submit_window(self) -> asyncio.Task[Partition]:
         """Return the future of the first pending range."""
         ranges = self._pending_ranges
         for index in range(self._window):
             if index < len(ranges) and ranges[index] not in self._futures:
                 ranges[index : index + 1] = self._planner.split_range(ranges[index])
-                self._futures[ranges[index]] = self._readers.submit_task(
-                    self._task.narrow_range(ranges[index])
-                )
+                task = self._task.narrow_range(ranges[index])
+                self._futures[ranges[index]] = asyncio.create_task(self._readers.run_task(task))
         return self._futures[ranges[0]]
 
     def _resize_window(self) -> None:
@@ -103,7 +78,8 @@ class ParallelScan:
             self._window *= WINDOW_GROWTH_FACTOR
         elif 2 * sum(future.done() for future in self._futures.values()) > len(self._futures):
             self._window -= 1
-        self._window = max(min(self._window, self._readers.max_window), MIN_WINDOW)
+        max_window = min(self._readers.max_window, MAX_WINDOW) // self._readers.scan_count
+        self._window = max(min(self._window, max_window), MIN_WINDOW)
 
     def _take_partition(self) -> Partition:
         scan_range = self._pending_ranges.pop(0)

@@ -1,6 +1,8 @@
 """Cuts a scan into partitions, each sized by the output of those before it."""
 
 import math
+from collections.abc import Iterator
+from itertools import pairwise
 
 import numpy as np
 
@@ -20,8 +22,9 @@ MAX_GROWTH_FACTOR = 16
 class PartitionPlanner:
     """Sizes are in stored rows of the filter's sources, which are assumed even within a record."""
 
-    def __init__(self, task: ScanTask, reader_count: int) -> None:
-        """`task` has only the records of its range."""
+    def __init__(self, task: ScanTask, reader_count: int, is_distributed: bool = False) -> None:
+        """`task` has only the records of its range. If `is_distributed`, partitions end with a record."""
+        self._is_distributed = is_distributed
         self._target_bytes = task.encoder.partition_bytes
         curves = []
         for key, records in task.snapshot.partitions.items():
@@ -47,8 +50,21 @@ class PartitionPlanner:
         else:
             row = self._count_rows_before(first_block) + self._next_rows
         cut = min(max(int(np.interp(row, self._rows_before, self._blocks)), first_block + 1), last_block)
+        if self._is_distributed:
+            bounds = self._list_bounds(
+                *((cut - 1, last_block) if scan_range.descending else (first_block, cut))
+            )
+            cut = bounds[0 if scan_range.descending else -1] if bounds else cut
         ranges = [scan_range._replace(last_block=cut - 1), scan_range._replace(first_block=cut)]
         return ranges[::-1] if scan_range.descending else ranges
+
+    def split_at_records(self, scan_range: ScanRange) -> Iterator[tuple[ScanRange, float]]:
+        """Yield ascending ranges within which no record starts or ends, each with its number of rows."""
+        first_block, last_block = scan_range.first_block, scan_range.last_block
+        bounds = [first_block, *self._list_bounds(first_block, last_block), last_block + 1]
+        row_counts = np.diff(np.interp(bounds, self._blocks, self._rows_before)).tolist()
+        for (start, stop), row_count in zip(pairwise(bounds), row_counts, strict=True):
+            yield scan_range._replace(first_block=start, last_block=stop - 1), row_count
 
     def record_result(self, scan_range: ScanRange, partition: Partition) -> None:
         row_count = self._count_rows(scan_range)
@@ -56,6 +72,11 @@ class PartitionPlanner:
             row_count -= self._count_rows(partition.remainder)
         factor = min(self._target_bytes / max(partition.batch_bytes, 1), MAX_GROWTH_FACTOR)
         self._next_rows = max(min(row_count * factor, self._max_rows), MIN_PARTITION_ROWS)
+
+    def _list_bounds(self, first_block: int, last_block: int) -> list[int]:
+        """Return the blocks after `first_block`, through `last_block`, at which a record starts."""
+        start, stop = self._blocks.searchsorted([first_block, last_block], "right")
+        return list(map(int, self._blocks[start:stop]))
 
     def _count_rows_before(self, block_number: int) -> float:
         return float(np.interp(block_number, self._blocks, self._rows_before))

@@ -2,20 +2,27 @@
 
 from abc import ABC, abstractmethod
 from collections.abc import Sequence
+from contextlib import aclosing
 from dataclasses import replace
 from typing import Any, ClassVar, Generic, NamedTuple, Protocol, TypeVar
 
 import msgspec
 
-from chainfill.metastore.manifest import RecordKind
+from chainfill.metastore.manifest import ObjectBlob, RecordKind
 from chainfill.metastore.snapshot import Snapshot
 from chainfill.model.config.model import ChainDefinition
 from chainfill.model.logs import LogBatch
 from chainfill.query.bulk.frames import Buffer
+from chainfill.query.errors import MissingTimestampsError
 from chainfill.query.filters import EventFilter
 from chainfill.query.planning.catalog import find_overlap
-from chainfill.query.positions import Position, ScanRange
+from chainfill.query.positions import Position, ScanRange, get_position
+from chainfill.query.scan.scanner import Scanner
+from chainfill.storage.reader import is_segment
 from chainfill.storage.timestamp_reader import list_time_bounds
+
+MAX_OVERSIZE_FACTOR = 2
+"""A partition ends early at this multiple of the encoder's `partition_bytes`."""
 
 
 class SizedBatch(Protocol):
@@ -24,6 +31,16 @@ class SizedBatch(Protocol):
 
 
 Batch = TypeVar("Batch", bound=SizedBatch)
+Result_co = TypeVar("Result_co", covariant=True)
+
+
+class HolderTask(Protocol[Result_co]):
+    """Work for a reader process. The task and its result are pickled, and it may run more than once."""
+
+    def list_blobs(self) -> Sequence[ObjectBlob]:
+        """Return the segments that it reads, which decide where it runs."""
+
+    async def run(self, scanner: Scanner) -> Result_co: ...
 
 
 class Encoder(ABC, Generic[Batch]):
@@ -43,6 +60,8 @@ class Encoder(ABC, Generic[Batch]):
 
 
 class ScanTask(NamedTuple):
+    """A `HolderTask` that encodes the matching rows of a range, or a first part of them."""
+
     snapshot: Snapshot
     event_filter: EventFilter
     scan_range: ScanRange
@@ -59,6 +78,35 @@ class ScanTask(NamedTuple):
         snapshot = replace(snapshot, timestamps=timeline)
         event_filter = replace(self.event_filter, definition=snapshot.definition)
         return ScanTask(snapshot, event_filter, scan_range, self.encoder)
+
+    def list_blobs(self) -> list[ObjectBlob]:
+        records = self.snapshot.get_records(RecordKind.EVENTS, *self.scan_range.narrow_blocks()[:2])
+        return [record.logs for record in records if is_segment(record.logs)]
+
+    async def run(self, scanner: Scanner) -> "Partition":
+        encoder = self.encoder
+        batches = []
+        byte_count = 0
+        positions: tuple[Position, Position] | None = None
+        is_complete = False
+        try:
+            async with aclosing(scanner.scan(self.snapshot, self.event_filter, self.scan_range)) as scan:
+                async for logs in scan:
+                    batches.append(encoder.convert_logs(logs, self.finalized_block))
+                    byte_count += batches[-1].nbytes
+                    first_position = positions[0] if positions else get_position(logs, 0)
+                    positions = first_position, get_position(logs, len(logs) - 1)
+                    if byte_count >= MAX_OVERSIZE_FACTOR * encoder.partition_bytes:
+                        break
+                else:
+                    is_complete = True
+        except MissingTimestampsError:
+            if positions is None:
+                raise
+        remainder = None
+        if positions is not None and not is_complete:
+            remainder = self.scan_range._replace(after=positions[1]).narrow_blocks()
+        return Partition(encoder.serialize_batches(batches), positions, byte_count, remainder)
 
 
 class Partition(NamedTuple):

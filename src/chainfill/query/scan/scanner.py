@@ -196,6 +196,11 @@ class Scanner:
                         self._catalogs[key] = PartitionCatalog(catalog.partition, locations, catalog)
                 await asyncio.sleep(0 if has_worked else POLL_INTERVAL_SECONDS)
 
+    def refresh_indexes(self) -> None:
+        """Open the runs that another process has written."""
+        for index in self._indexes.values():
+            index.refresh()
+
     def get_index(self, snapshot: Snapshot) -> MergedIndex:
         chain_key = snapshot.definition.key
         if chain_key not in self._indexes:

@@ -13,7 +13,8 @@ from pyarrow import acero
 from chainfill.metastore.snapshot import Snapshot
 from chainfill.model.logs import LogBatch
 from chainfill.query.bulk.frames import Buffer, view_buffer
-from chainfill.query.bulk.parallel_scan import ParallelScan, ReaderClient
+from chainfill.query.bulk.parallel_scan import ParallelScan
+from chainfill.query.bulk.reader_client import ReaderClient
 from chainfill.query.bulk.tasks import Encoder, ScanTask
 from chainfill.query.sql.pushdown import plan_lookup
 from chainfill.query.sql.tables import EventTable, TableDecoder

@@ -19,7 +19,7 @@ from chainfill.model.config.model import ApiConfig
 from chainfill.query.bulk.dispatcher import WorkerChannel, exit_on_hangup
 from chainfill.query.bulk.frames import receive_frame, send_frame
 from chainfill.query.bulk.launcher import count_readers
-from chainfill.query.bulk.parallel_scan import ReaderClient
+from chainfill.query.bulk.reader_client import ReaderClient
 from chainfill.query.bulk.sockets import open_connection
 from chainfill.query.errors import InvalidRequestError, MissingTimestampsError, UnavailableError
 from chainfill.query.sql import messages
@@ -41,7 +41,7 @@ def serve_queries(settings: ProcessSettings, config: ApiConfig, channel: WorkerC
     reader_count = count_readers(config)
     while True:
         readers = ReaderClient(partial(open_connection, settings), reader_count)
-        with closing(QueryEngine(config, reader_count)) as engine, closing(readers):
+        with closing(QueryEngine(config, reader_count)) as engine:
             while not engine.is_used:
                 with channel.receive_connection() as connection, suppress(EOFError, ConnectionError):
                     signal.setitimer(signal.ITIMER_REAL, config.sql_timeout_seconds + TIMEOUT_MARGIN_SECONDS)

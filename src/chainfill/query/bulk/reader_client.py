@@ -1,0 +1,142 @@
+"""Runs tasks in the reader processes of the nodes that hold their segments."""
+
+import asyncio
+import logging
+import socket
+import ssl
+from collections import Counter, defaultdict
+from collections.abc import Callable
+from functools import cached_property
+from itertools import chain, zip_longest
+from typing import TypeVar, cast
+
+from chainfill.query.bulk.partitions import PartitionPlanner
+from chainfill.query.bulk.sockets import Role
+from chainfill.query.bulk.task_connection import TaskConnection, TaskReply
+from chainfill.query.bulk.tasks import HolderTask, ScanTask
+from chainfill.query.errors import UnavailableError
+from chainfill.query.holders.directory import Holder, HolderDirectory
+from chainfill.query.holders.scatter import HedgeDelay, HolderError, Scatter
+from chainfill.runtime.fairness.accounts import charge_cpu
+from chainfill.storage import ObjectStoreError
+
+logger = logging.getLogger(__name__)
+
+TASKS_PER_READER = 2
+"""In flight, so that a reader finds its next task waiting."""
+MIN_HEDGE_SECONDS = 0.5
+WORK_UNIT_BYTES = 16 << 20
+"""Of segments. A task is expected to take `WORK_UNIT_SECONDS` for each, until some have been timed."""
+WORK_UNIT_SECONDS = 0.1
+REPLY_TIMEOUT_SECONDS = 300
+RANGES_PER_TIME_SLICE = 32
+
+Result = TypeVar("Result")
+
+
+async def _request_result(connection: TaskConnection, task: HolderTask[Result]) -> Result:
+    try:
+        connection.send_message(task)
+        async with asyncio.timeout(REPLY_TIMEOUT_SECONDS):
+            reply: TaskReply = await connection.receive_message()
+    finally:
+        connection.transport.abort()
+    charge_cpu(reply.cpu_seconds)
+    if reply.error is not None:
+        raise reply.error
+    return cast(Result, reply.result)
+
+
+class ReaderClient:
+    def __init__(
+        self,
+        connect: Callable[[Role], socket.socket],
+        reader_count: int,
+        directory: HolderDirectory | None = None,
+    ) -> None:
+        """`connect` and `reader_count` are those of the local readers, which run what no holder does."""
+        self.reader_count = reader_count
+        self.scan_count = 0
+        self._connect = connect
+        self._directory = directory
+        self._hedge_delays: dict[type, HedgeDelay] = defaultdict(
+            lambda: HedgeDelay(MIN_HEDGE_SECONDS, WORK_UNIT_SECONDS)
+        )
+
+    @property
+    def remote_reader_count(self) -> int:
+        return self._directory.remote_core_count if self._directory else 0
+
+    @property
+    def max_window(self) -> int:
+        """The number of tasks in flight that keeps every reader of the cluster busy."""
+        return TASKS_PER_READER * (self.reader_count + self.remote_reader_count)
+
+    async def run_task(self, task: HolderTask[Result]) -> Result:
+        """Return the task's result or raise its `ChainfillError`. The task may run more than once."""
+        scatter = Scatter(
+            [self._rank_holders(task)],
+            lambda holder, _: asyncio.create_task(self._run_on_holder(holder, task)),
+            lambda _: self._run_locally(task),
+        )
+        unit_count = 1 + sum(blob.size for blob in task.list_blobs()) / WORK_UNIT_BYTES
+        return (await scatter.gather_results(self._hedge_delays[type(task)], unit_count))[0]
+
+    async def split_by_holder(self, task: ScanTask, max_rows: float) -> list[list[ScanTask]]:
+        """Divide the range into groups of about `max_rows` stored rows, each with the same holders.
+
+        Successive groups go to different holders.
+        """
+        task = task.narrow_range(task.scan_range.narrow_blocks())
+        groups: dict[Holder | None, list[list[ScanTask]]] = defaultdict(list)
+        open_groups: dict[object, tuple[list[ScanTask], float]] = {}
+        ranges = PartitionPlanner(task, self.reader_count).split_at_records(task.scan_range)
+        for count, (scan_range, row_count) in enumerate(ranges, 1):
+            part = task.narrow_range(scan_range)
+            holders = self._rank_holders(part)
+            key = holders[0] if holders else None, frozenset(holders)
+            group, group_row_count = open_groups.pop(key, ([], 0.0))
+            if not group:
+                groups[key[0]].append(group)
+            group.append(part)
+            if group_row_count + row_count < max_rows:
+                open_groups[key] = group, group_row_count + row_count
+            if count % RANGES_PER_TIME_SLICE == 0:
+                await asyncio.sleep(0)
+        return [group for group in chain(*zip_longest(*groups.values())) if group]
+
+    def _rank_holders(self, task: HolderTask[Result]) -> list[Holder]:
+        """Return the nodes that hold most of the task's bytes. They download the rest."""
+        sizes: Counter[Holder] = Counter()
+        total_size = 0
+        for blob in task.list_blobs():
+            total_size += blob.size
+            for holder in self._directory.list_holders(blob) if self._directory else ():
+                sizes[holder] += blob.size
+        return [holder for holder, size in sizes.most_common() if 2 * size >= total_size]
+
+    @cached_property
+    def _tls(self) -> ssl.SSLContext:
+        assert self._directory is not None
+        return self._directory.tls.create_client_context()
+
+    async def _run_on_holder(self, holder: Holder, task: HolderTask[Result]) -> Result:
+        try:
+            _, connection = await asyncio.get_running_loop().create_connection(
+                TaskConnection, holder.host, holder.node.task_port, ssl=self._tls
+            )
+            return await _request_result(connection, task)
+        except (EOFError, OSError, ObjectStoreError) as error:
+            raise HolderError(f"{holder.node.name} did not run a task: {error!r}") from None
+
+    async def _run_locally(self, task: HolderTask[Result]) -> Result:
+        """The second attempt replaces a reader, or a whole service, that was killed."""
+        for _ in range(2):
+            try:
+                _, connection = await asyncio.get_running_loop().create_unix_connection(
+                    TaskConnection, sock=await asyncio.to_thread(self._connect, Role.READER)
+                )
+                return await _request_result(connection, task)
+            except (EOFError, OSError) as error:
+                logger.warning("A reader process did not answer: %r", error)
+        raise UnavailableError("A reader process stopped. The server's log may have the cause.")

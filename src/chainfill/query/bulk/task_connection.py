@@ -1,0 +1,68 @@
+"""A connection to a reader process. It carries one pickled task, then one pickled `TaskReply`.
+
+Both ends are processes of the cluster: the socket is in a private directory, or uses mutual TLS.
+"""
+
+import asyncio
+import io
+import pickle
+import struct
+from itertools import accumulate, pairwise
+from typing import Any, NamedTuple
+
+from chainfill.query.holders.framing import FrameProtocol
+
+_ALIGNMENT = 16
+
+
+class TaskReply(NamedTuple):
+    result: Any
+    error: Exception | None
+    cpu_seconds: float
+
+
+def _view_bytes(buffer: pickle.PickleBuffer) -> memoryview:
+    return memoryview(buffer)
+
+
+class _Pickler(pickle.Pickler):
+    def reducer_override(self, value: object) -> Any:
+        return (_view_bytes, (pickle.PickleBuffer(value),)) if type(value) is memoryview else NotImplemented
+
+
+class TaskConnection(FrameProtocol):
+    """A frame is a count, that many sizes, the pickle, and its out-of-band buffers, which are not copied."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        loop = asyncio.get_running_loop()
+        self._received_frame: asyncio.Future[memoryview | None] = loop.create_future()
+        self.closed: asyncio.Future[None] = loop.create_future()
+
+    def send_message(self, message: object) -> None:
+        buffers: list[pickle.PickleBuffer] = []
+        _Pickler(file := io.BytesIO(), 5, buffer_callback=buffers.append).dump(message)
+        parts = [file.getbuffer(), *(buffer.raw() for buffer in buffers)]
+        parts.insert(0, memoryview(struct.pack(f"<{len(parts) + 1}Q", len(parts), *map(len, parts))))
+        padded = [item for part in parts for item in (part, memoryview(bytes(-len(part) % _ALIGNMENT)))]
+        self.send_frame(*filter(len, padded))
+
+    async def receive_message(self) -> Any:
+        """Raises `EOFError` if the peer has closed the connection."""
+        if (frame := await self._received_frame) is None:
+            raise EOFError
+        (count,) = struct.unpack_from("<Q", frame)
+        sizes = (8 * (count + 1), *struct.unpack_from(f"<{count}Q", frame, 8))
+        bounds = pairwise(accumulate((size + -size % _ALIGNMENT for size in sizes), initial=0))
+        _, content, *buffers = (
+            frame[start:stop][:size] for (start, stop), size in zip(bounds, sizes, strict=True)
+        )
+        return pickle.loads(content, buffers=buffers)
+
+    def handle_frame(self, frame: memoryview | None) -> None:
+        if not self._received_frame.done():
+            self._received_frame.set_result(frame)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self.handle_frame(None)
+        self.closed.set_result(None)

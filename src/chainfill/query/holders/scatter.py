@@ -1,0 +1,122 @@
+"""Sends each part of a read to its best holder, and to the next one if that fails or is slow."""
+
+import asyncio
+import time
+from collections import defaultdict
+from collections.abc import Awaitable, Callable, Iterable, Sequence
+from typing import Generic, TypeVar
+
+from chainfill.query.holders.directory import Holder
+from chainfill.runtime.errors import ChainfillError
+from chainfill.runtime.fairness.errors import OverloadedError
+
+HEDGE_LATENCY_FACTOR = 3
+HEDGE_BACKOFF_FACTOR = 4
+"""When the next holder is slow too, the cause is load, which further requests only raise."""
+LATENCY_SAMPLE_WEIGHT = 0.05
+
+Result = TypeVar("Result")
+
+
+class HolderError(ChainfillError):
+    """A holder cannot be reached, or cannot read a segment. Another one may be able to."""
+
+
+class HedgeDelay:
+    """Follows the latency per unit of work, so that a busy cluster does not add hedges to its load."""
+
+    def __init__(self, min_seconds: float, unit_seconds: float) -> None:
+        self._min_seconds = min_seconds
+        self._unit_seconds = unit_seconds
+
+    def get_seconds(self, unit_count: float) -> float:
+        return self._min_seconds + HEDGE_LATENCY_FACTOR * self._unit_seconds * unit_count
+
+    def record_latency(self, unit_count: float, seconds: float) -> None:
+        self._unit_seconds += LATENCY_SAMPLE_WEIGHT * (seconds / unit_count - self._unit_seconds)
+
+
+class Scatter(Generic[Result]):
+    """Parts are named by their index in `holder_lists`. One that has no holder left is read locally.
+
+    The local read goes through the object store, which finds any copy that exists. So only its errors
+    are final, and a result never lacks a part.
+    """
+
+    def __init__(
+        self,
+        holder_lists: Sequence[list[Holder]],
+        send_request: Callable[[Holder, list[int]], asyncio.Future[Result]],
+        read_locally: Callable[[list[int]], Awaitable[Result]],
+    ) -> None:
+        """This consumes the lists. The callbacks get ascending indexes."""
+        self._holder_lists = holder_lists
+        self._send_request = send_request
+        self._read_locally = read_locally
+        self._missing_parts = set(range(len(holder_lists)))
+        self._overloaded_parts: set[int] = set()
+        self._requests: dict[asyncio.Future[Result], tuple[Holder, list[int]]] = {}
+        self._results: list[Result] = []
+
+    async def gather_results(self, delay: HedgeDelay, unit_count: float) -> list[Result]:
+        """Return results that cover every part. After a hedge, two may cover the same one."""
+        start_time, interval = time.monotonic(), delay.get_seconds(unit_count)
+        hedge_time = start_time + interval
+        overdue: set[asyncio.Future[Result]] = set()
+        try:
+            await self._dispatch_parts(range(len(self._holder_lists)))
+            while self._missing_parts:
+                finished, pending = await asyncio.wait(
+                    self._requests,
+                    timeout=hedge_time - time.monotonic(),
+                    return_when=asyncio.FIRST_COMPLETED if overdue else asyncio.FIRST_EXCEPTION,
+                )
+                retried_parts = {part for request in finished for part in self._collect_result(request)}
+                if not finished:
+                    interval *= HEDGE_BACKOFF_FACTOR
+                    hedge_time, overdue, retried_parts = (
+                        time.monotonic() + interval,
+                        pending,
+                        self._missing_parts,
+                    )
+                await self._dispatch_parts(sorted(retried_parts & self._missing_parts))
+            for request in overdue.intersection(self._requests):
+                self._requests[request][0].record_failure()
+            delay.record_latency(unit_count, time.monotonic() - start_time)
+            return self._results
+        finally:
+            for request in self._requests:
+                if not request.cancel():
+                    request.exception()  # Or asyncio would log it.
+
+    async def _dispatch_parts(self, parts: Iterable[int]) -> None:
+        groups: dict[Holder | None, list[int]] = defaultdict(list)
+        for part in parts:
+            holders = self._holder_lists[part]
+            groups[holders.pop(0) if holders else None].append(part)
+        for holder, group in groups.items():
+            if holder is not None:
+                self._requests[self._send_request(holder, group)] = holder, group
+        if local_parts := groups.get(None):
+            if not self._overloaded_parts.isdisjoint(local_parts):
+                raise OverloadedError
+            self._results.append(await self._read_locally(local_parts))
+            self._missing_parts.difference_update(local_parts)
+
+    def _collect_result(self, request: asyncio.Future[Result]) -> list[int]:
+        """Return the parts of a request that has failed."""
+        holder, parts = self._requests.pop(request)
+        try:
+            result = request.result()
+        except OverloadedError:
+            if not self._overloaded_parts.isdisjoint(parts):
+                raise
+            self._overloaded_parts.update(parts)
+            return parts
+        except HolderError:
+            holder.record_failure()
+            return parts
+        if not self._missing_parts.isdisjoint(parts):
+            self._results.append(result)
+            self._missing_parts.difference_update(parts)
+        return []
