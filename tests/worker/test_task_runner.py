@@ -28,7 +28,7 @@ class RecordingLink:
 async def test_stopped_task_saves_exactly_its_fetched_prefix(testbed):
     simulator = testbed.start_simulator("small", {"provider.max_block_range": 1_000})
     async with open_driver(simulator) as driver, asyncio.timeout(120):
-        await driver.backfill(0, 3_000)  # The probe and the first refusals must not meet the stall.
+        await driver.backfill(0, 3_000)  # The probe and the first rejections must not meet the stall.
         stall = {"first_block": STALLED_BLOCK, "last_block": STALLED_BLOCK, "seconds": 600}
         simulator.chain.post("provider", stalls=[stall])
         definition, link = driver.chain.definition, RecordingLink(driver.permits)

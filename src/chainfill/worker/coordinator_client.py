@@ -213,8 +213,8 @@ class LeaderLink:
             PrefetchedPermits()
         )  # This session could not revoke those of an earlier one.
         try:
-            for greeting in self._start_session():
-                channel.send(greeting)
+            for message in self._start_session():
+                channel.send(message)
             for message, future in self._requests.values():
                 if not future.done():
                     channel.send(message)

@@ -23,7 +23,7 @@ class PrefetchedPermits:
         self._refilling_keys: set[_Key] = set()
 
     def take(self, request: PermitRequest, now: float) -> Permit | None:
-        """Return a permit for `request`, or else set its `prefetch_count` from the recent demand."""
+        """Return a permit for `request`, or else set its `prefetch_count` from the recent requests."""
         if request.endpoint_index is not None or request.avoided_endpoints or request.call_count > 1:
             return None
         key = _get_key(request)
@@ -33,7 +33,7 @@ class PrefetchedPermits:
         times.append(now)
         if permits and now - permits[-1][0] <= self.lifetime_seconds:
             return permits.pop()[1]
-        # Requests that miss together must not each ask for the whole demand.
+        # Requests that miss together must not each ask for the whole count.
         request.prefetch_count = len(times) - 1 if key not in self._refilling_keys else 0
         self._refilling_keys.add(key)
         return None

@@ -113,7 +113,7 @@ def _build_address_table(sources: Sequence[Source]) -> AddressTable:
     for index, source in enumerate(sources):
         for address in source.addresses:
             masks[address] |= 1 << index
-    # Spare capacity keeps probes short: most addresses that are looked up here are absent.
+    # A low load factor keeps probes short: most addresses that are looked up here are absent.
     table = create_table(4 * len(masks))
     addresses = np.frombuffer(b"".join(masks), np.uint8).reshape(-1, 20)
     insert_minimum(table, 0, view_words(addresses), np.array(list(masks.values()), np.uint64).view(np.int64))

@@ -36,7 +36,7 @@ from chainfill.runtime.thread_clock import read_idle_seconds
 MAX_RESPONSE_BYTES = 64 << 20
 RECEIVE_BUDGET_BYTES = 48 << 20
 CHUNK_RESERVE_BYTES = 1 << 20
-"""Covers the spare rows that the parser needs for one chunk."""
+"""Covers the additional rows that the parser needs for one chunk."""
 ERROR_PREFIX_BYTES = 4 * MAX_MESSAGE_LENGTH
 BODY_IDLE_TIMEOUT = 10.0
 

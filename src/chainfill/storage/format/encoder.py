@@ -269,11 +269,11 @@ def _write_columns(
             values, words = output + parquet.DICTIONARY_PAGE_HEADER_SIZE, work + 4 * SCRATCH_SLOT_SIZE
             stride = size * MAX_TOPIC_COUNT if column >= layout.TOPIC0 else size
             length = _find_distinct_values(source, stride, size, rows, count, work)
-            spare = work + SCRATCH_SLOT_SIZE
+            temporary = work + SCRATCH_SLOT_SIZE
             if column == layout.SOURCE_MASK:
-                stop, keys = _write_masks(values, words, length, keys, spare)
+                stop, keys = _write_masks(values, words, length, keys, temporary)
             else:
-                stop, keys = _write_references(values, column, words, length, keys, dictionary, spare)
+                stop, keys = _write_references(values, column, words, length, keys, dictionary, temporary)
             if stop == 0:
                 return _DICTIONARY_FULL, keys
             parquet.write_page_header(output, stop, length, parquet.PLAIN, True)

@@ -5,28 +5,27 @@ import logging
 import random
 import time
 from collections.abc import Awaitable, Callable, Collection, Mapping
+from contextlib import AbstractAsyncContextManager, nullcontext
 from dataclasses import dataclass
 
 from chainfill.metastore.manifest import ManifestEntry, RecordKind
 from chainfill.model.logs import LogBatch
 from chainfill.model.matching import Children
-from chainfill.runtime.budget import Budget
 from chainfill.storage import ObjectStoreError
 from chainfill.storage.record_builder import MAX_INLINE_BYTES, RecordBuilder
 
 logger = logging.getLogger(__name__)
 
 SEGMENT_ROW_COUNT = 448 * 1024
-"""Usually a whole task. Each object costs Garage dozens of synced metadata writes."""
+"""Larger segments save no space, and a crash loses more. See journal/segment-size.md."""
 SEGMENT_AGE_SECONDS = 10.0
 """Bounds the work that a crash loses."""
 AWAITED_AGE_SECONDS = 0.5
 """For the record that the watermark or a frontier waits for."""
 OPEN_BYTES = 80 << 20
+"""Of all segments that a worker is still writing."""
 UPLOAD_BYTES = 40 << 20
-MIN_WINDOW_BYTES = 1 << 20
-MAX_WINDOW_BYTES = 32 << 20
-"""Of the pending uploads, at most this much is being sent."""
+"""Of the finished segments that are not committed yet. Above it, fetching stops."""
 MIN_RETRY_SECONDS = 0.5
 MAX_RETRY_SECONDS = 4.0
 ERROR_SECONDS = 6.0
@@ -52,7 +51,7 @@ class SinkPool:
     def __init__(self) -> None:
         self.sinks: set[RecordSink] = set()
         self._upload_bytes = 0
-        self._window = Budget(MAX_WINDOW_BYTES)
+        self._retry_lock = asyncio.Lock()
         self._has_filled = False
         self._has_capacity = asyncio.Event()
         self._has_capacity.set()
@@ -103,25 +102,20 @@ class SinkPool:
         await target.request_commit(await self._upload_record(builder, target))
 
     async def _upload_record(self, builder: RecordBuilder, target: SinkTarget) -> ManifestEntry:
-        """An overloaded store times out, and immediate retries at full concurrency keep it overloaded."""
-        size, window, delay = builder.nbytes, self._window, MIN_RETRY_SECONDS
-        if size <= MAX_INLINE_BYTES:
-            size = 0
+        """Retries run one at a time, since concurrent ones would keep an overloaded store timing out."""
+        delay = MIN_RETRY_SECONDS
+        lock: AbstractAsyncContextManager[None] = nullcontext()
         while True:
-            if size:
-                await window.acquire(size)
             try:
-                record = await target.upload_record(builder)
+                async with lock:
+                    record = await target.upload_record(builder)
             except ObjectStoreError as error:
                 self.set_error(error)
-                window.capacity = max(MIN_WINDOW_BYTES, window.capacity // 2)
+                lock = self._retry_lock
             else:
-                if size:
+                if builder.nbytes > MAX_INLINE_BYTES:
                     self._error = None
-                    window.capacity = min(MAX_WINDOW_BYTES, window.capacity + size // 4)
                 return record
-            finally:
-                window.release(size)
             await asyncio.sleep(delay * random.uniform(0.5, 1))
             delay = min(2 * delay, MAX_RETRY_SECONDS)
 
