@@ -3,8 +3,8 @@
     python benchmarks/kernels.py [--libraries] [--children 2000000] [--logs 1000]
 
 The responses imitate Uniswap V2 pairs, with a few pairs far busier than the rest. Each step's result is
-checked against the generated values. Exits with status 1 if a step misses its target, as
-match + select does: see docs/performance.md.
+checked against the generated values. The exit status is 0 if all results are right and all targets are
+met, 1 if a step misses its target, and 2 if a result is wrong.
 """
 
 import argparse
@@ -54,11 +54,11 @@ class Response:
 
 
 def generate_response(
-    random: np.random.Generator, children: np.ndarray, log_count: int, decoy_share: float
+    random: np.random.Generator, children: np.ndarray, log_count: int, false_positive_share: float
 ) -> Response:
     # Log-uniform ranks follow Zipf's law.
     address = children[(len(children) ** random.random(log_count)).astype(np.int64) - 1]
-    is_child = random.random(log_count) >= decoy_share
+    is_child = random.random(log_count) >= false_positive_share
     address[~is_child] = random.integers(0, 256, (np.count_nonzero(~is_child), 20), np.uint8)
     logs, all_data = [], []
     block_number = 18_000_000
@@ -180,7 +180,9 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--logs", type=int, default=10_000, help="logs per response")
     parser.add_argument("--children", type=int, default=180_000)
-    parser.add_argument("--decoy-share", type=float, default=0.1, help="share of logs that do not match")
+    parser.add_argument(
+        "--false-positive-share", type=float, default=0.1, help="share of logs that do not match"
+    )
     parser.add_argument("--seed", type=int, default=secrets.randbits(32))
     parser.add_argument("--libraries", action="store_true", help="also time json and msgspec")
     parser.add_argument("--default-allocator", action="store_true", help="keep glibc's malloc thresholds")
@@ -192,7 +194,7 @@ def main() -> int:
     children = random.integers(0, 256, (arguments.children, 20), np.uint8)
     matcher = build_matcher(children)
     responses = [
-        generate_response(random, children, arguments.logs, arguments.decoy_share)
+        generate_response(random, children, arguments.logs, arguments.false_positive_share)
         for _ in range(-(-TOTAL_LOG_COUNT // arguments.logs))
     ]
     bodies = [response.body for response in responses]
@@ -212,8 +214,11 @@ def main() -> int:
     measure_step("sort_unique (sorted input)", LogBatch.sort_unique, bodies, log_count, parse_logs)
     for response in responses:
         logs = parse_logs(response.body)
-        assert logs.data.tobytes() == response.data
-        assert np.array_equal(match_and_select(logs).address, response.address[response.is_child])
+        if logs.data.tobytes() != response.data or not np.array_equal(
+            match_and_select(logs).address, response.address[response.is_child]
+        ):
+            print("error: a result differs from the generated values", file=sys.stderr)
+            return 2
 
     if arguments.libraries:
         measure_step("json.loads, no columns", json.loads, bodies, log_count, repeat_count=3)

@@ -20,7 +20,7 @@ from pathlib import Path
 
 from installation import install_peer
 from runners import RUNNERS, Run
-from workload import PROFILE, SETTINGS, Workload
+from workload import CHAINS, SETTINGS, Workload
 
 from chainfill.runtime.errors import ChainfillError
 from chainfill.testbed.simulator import Simulator
@@ -54,7 +54,8 @@ def parse_options():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     add = parser.add_argument
     add("entries", nargs="*", type=parse_entry, default=DEFAULT_ENTRIES, metavar="INDEXER[=FRACTION]")
-    add("--seed", type=int, default=secrets.randbelow(2**31), help="default: a fresh one")
+    add("--chain", choices=CHAINS, default="smooth")
+    add("--seed", type=int, default=secrets.randbelow(2**31), help="of the first round; default: a fresh one")
     add("--runs", type=int, default=3, help="the indexers take turns")
     add("--core-count", type=int, default=8, help="cores of each indexer")
     add("--timeout", type=float, default=3600, help="seconds for one run")
@@ -79,7 +80,7 @@ def run_indexer(name, workload, cores, timeout):
         tempfile.TemporaryDirectory(prefix="chainfill-peers-") as directory,
         Simulator(
             Path(directory),
-            PROFILE,
+            workload.profile,
             seed=workload.seed,
             scale=workload.scale,
             node_count=len(os.sched_getaffinity(0)),
@@ -119,12 +120,19 @@ def compare_indexers(options):
     )
     if "chainfill" in dict(options.entries):
         # Untimed, like the peers' installation: the first start on a machine compiles the kernels.
-        run_indexer("chainfill", Workload(options.seed, WARMUP_FRACTION), cores, options.timeout)
-    workloads = {fraction: Workload(options.seed, fraction) for _, fraction in options.entries}
+        run_indexer(
+            "chainfill", Workload(options.chain, options.seed, WARMUP_FRACTION), cores, options.timeout
+        )
     print_row(COLUMN_WIDTHS)
-    for name, fraction in options.entries * options.runs:
-        result = run_indexer(name, workloads[fraction], cores, options.timeout)
-        print_result(name, workloads[fraction].event_count, result)
+    verdicts = set()
+    for seed in range(options.seed, options.seed + options.runs):
+        workloads = {fraction: Workload(options.chain, seed, fraction) for _, fraction in options.entries}
+        for name, fraction in options.entries:
+            result = run_indexer(name, workloads[fraction], cores, options.timeout)
+            print_result(name, workloads[fraction].event_count, result)
+            verdicts.add(result.verdict)
+    if verdicts != {"exact"}:
+        raise ChainfillError("a result differs from the ground truth")
 
 
 def main():

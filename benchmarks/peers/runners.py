@@ -185,7 +185,7 @@ def convert_to_byte_rows(column, width):
 
 
 def compute_cryo_checksums(run, output_directory):
-    """cryo does not follow factories, so its decoys are removed here, after the clock has stopped."""
+    """cryo does not follow factories, so its false positives are removed here, after the timing."""
     first_blocks = {
         child["address"]: child["creation_block"] for child in run.simulator.chain.list_children()
     }

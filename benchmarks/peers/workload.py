@@ -17,9 +17,8 @@ from chainfill.simulator.profiles import resolve_profiles
 from chainfill.simulator.timeline import Segment
 from chainfill.simulator.truth import Scope, count_by_block
 
-PROFILE = "full"
-SCALE = 0.0101
-"""Gives at least 20 million events on 404,000 blocks."""
+CHAINS = {"smooth": ("full", 0.0101), "bursty": ("full,bursty", 0.0045)}
+"""Profiles and scale: about 20 million events on 404,000 blocks, and 9 million on 180,000."""
 SETTINGS = [
     'chain.factories=["v2"]',
     "chain.block_time=0",
@@ -66,10 +65,11 @@ def build_checksum_query(shape):
 class Workload:
     """`fraction` scales the blocks, events and pairs alike, so the density stays the same."""
 
-    def __init__(self, seed, fraction):
+    def __init__(self, chain_name, seed, fraction):
         self.seed = seed
-        self.scale = SCALE * fraction
-        (settings,) = resolve_profiles(PROFILE, self.scale, SETTINGS)
+        self.profile, scale = CHAINS[chain_name]
+        self.scale = scale * fraction
+        (settings,) = resolve_profiles(self.profile, self.scale, SETTINGS)
         self.max_results = settings.providers[0].max_results
         self.last_block = settings.chain.block_count
         self._scope = Scope(Chain(seed, settings).get_view((Segment(0, 0),)), 0, self.last_block)
