@@ -1,6 +1,186 @@
+import asyncio
+import json
+import socket
+
 import pytest
 
-from chainfill.api import context
+from chainfill.api import export, responses
+from chainfill.api.admission import control, early_rejection, usage_saver
+from chainfill.api.auth import access, keys
+from chainfill.api.auth.usage import read_usage
+from chainfill.query.scan.scanner import Scanner
+from tests.api.deployment import LOCAL_API_KEY
+from tests.api.test_access import build_headers
+from tests.harness.waiting import wait_until_async
+
+LOCAL_HEADERS = build_headers(LOCAL_API_KEY)
+
+
+async def open_connection(server):
+    """Its small receive buffer makes the server see at once when the client stops reading."""
+    connection = socket.socket()
+    connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 64 << 10)
+    connection.connect(("127.0.0.1", int(server.url.rpartition(":")[2])))
+    return await asyncio.open_connection(sock=connection)
+
+
+def build_request(query, *header_lines, version="1.1"):
+    lines = [f"GET /v1/chains/test/events?{query} HTTP/{version}", "Host: localhost", *header_lines]
+    return "\r\n".join([*lines, "", ""]).encode()
+
+
+async def read_head(reader):
+    status_line, *lines = (await reader.readuntil(b"\r\n\r\n")).decode().strip().split("\r\n")
+    return int(status_line.split()[1]), dict(line.split(": ", 1) for line in lines)
+
+
+async def read_response(reader):
+    status, headers = await read_head(reader)
+    return status, headers, await reader.readexactly(int(headers["Content-Length"]))
+
+
+@pytest.fixture
+async def dense_leader(leader):
+    """About 12 MB of JSON, in several batches."""
+    leader.swaps_per_pool = 150
+    await leader.save_blocks(0, 49)
+    await leader.save_blocks(50, 100)
+    return leader
+
+
+async def test_usage_is_summed_over_processes(deployment, dense_leader, monkeypatch):
+    monkeypatch.setattr(usage_saver, "MIN_INTERVAL_SECONDS", 0.05)
+    rates = {"large": 100, "limited": 0.001, "unused": 1}
+    large, limited, _ = [await keys.create_key(deployment.store, *item, 1) for item in rates.items()]
+    byte_count = 0
+    for parameters in ({"limit": 10_000}, {"format": "ndjson"}):
+        server = await deployment.start_server()
+        async with server.request(
+            "events", headers=build_headers(large), to_block=100, **parameters
+        ) as response:
+            byte_count += len(await response.read())
+        await server.request("events", headers=build_headers(limited), to_block=100, limit=1)
+
+    async def get_complete_usage():
+        usage = await read_usage(deployment.store)
+        return usage if 2 in usage and usage[2].request_count == 2 else None
+
+    usage = await wait_until_async(get_complete_usage)
+    assert {key_id: item[:2] for key_id, item in usage.items()} == {1: (2, 0), 2: (2, 1)}
+    assert usage[1].byte_count == byte_count
+    assert usage[1].cpu_seconds > usage[2].cpu_seconds > 0
+
+
+async def test_early_rejection_equals_the_ordinary_one_and_keeps_the_framing(deployment, leader, monkeypatch):
+    monkeypatch.setattr(early_rejection, "ACTIVE_SECONDS", 600)
+    await leader.save_blocks(0, 100)
+    limited = f"Authorization: Bearer {await keys.create_key(deployment.store, 'a', 0.001, 1)}"
+    local = f"Authorization: Bearer {LOCAL_API_KEY}"
+    reader, writer = await open_connection(await deployment.start_server())
+    lookup = build_request("to_block=9", limited)
+
+    async def send_parts(*parts):
+        for part in parts:
+            writer.write(part)
+            await asyncio.sleep(0.02)
+        return await read_response(reader)
+
+    assert (await send_parts(lookup))[0] == 200
+    ordinary, early = await send_parts(lookup), await send_parts(lookup)
+    assert ordinary[1].keys() - early[1].keys() == {"Date", "Server"}
+    assert (early[0], early[2]) == (429, ordinary[2])
+    assert (await send_parts(build_request("to_block=9", local)))[0] == 200
+    assert (await send_parts(build_request("to_block=9")))[0] == 401
+    _, headers, _ = await send_parts(build_request("to_block=9", limited, "Origin: https://app.example"))
+    assert headers["Access-Control-Allow-Origin"] == "https://app.example"
+
+    # A body that looks like a request gets no response of its own.
+    head = f"POST /v1/chains/test/rpc HTTP/1.1\r\nHost: x\r\n{local}\r\nContent-Length: {len(lookup)}\r\n\r\n"
+    assert b"Parse error" in (await send_parts(head.encode(), lookup))[2]
+    assert "Server" not in (await send_parts(lookup))[1]
+
+    # A rejection does not overtake the response to an earlier request.
+    assert (await send_parts(build_request("to_block=999&timeout=0.3", local), lookup))[0] == 503
+    assert (await read_response(reader))[0] == 429
+    writer.close()
+
+
+async def test_slow_store_gets_few_lookups_and_the_others_are_refused(deployment, leader, monkeypatch):
+    monkeypatch.setattr(control, "MAX_LOOKUP_DELAY_SECONDS", 0.2)
+    await leader.save_blocks(0, 100)
+    server, is_warm, read_page = await deployment.start_server(), asyncio.Event(), Scanner.read_page
+
+    async def read_cold_page(self, snapshot, event_filter, scan_range, *arguments, **options):
+        if scan_range.last_block == 9:
+            await is_warm.wait()
+        return await read_page(self, snapshot, event_filter, scan_range, *arguments, **options)
+
+    monkeypatch.setattr(Scanner, "read_page", read_cold_page)
+    results = asyncio.as_completed([server.request("events", to_block=9) for _ in range(100)], timeout=20)
+    slot_count = control.MIN_LOOKUP_SLOTS // 2
+    for _ in range(100 - slot_count):
+        response = await next(results)
+        assert (response.status, response.headers["Retry-After"]) == (503, "1")
+    await server.get("events", to_block=10, headers=LOCAL_HEADERS)
+    is_warm.set()
+    assert [(await result).status for result in results] == [200] * slot_count
+
+
+@pytest.mark.parametrize("order", ["asc", "desc"])
+async def test_slow_downloaders_hold_no_slot_and_get_their_whole_export(
+    deployment, dense_leader, monkeypatch, order
+):
+    monkeypatch.setattr(control, "EXPORT_READ_SLOTS", 1)
+    monkeypatch.setattr(export, "SLOW_CLIENT_SECONDS", 0.01)
+    server = await deployment.start_server()
+    expected = dense_leader.list_events()[:: 1 if order == "asc" else -1]
+    connections = [await open_connection(server) for _ in range(2)]
+    async with asyncio.timeout(25):
+        for reader, writer in connections:
+            writer.write(build_request(f"to_block=100&format=ndjson&order={order}", version="1.0"))
+            assert (await read_head(reader))[0] == 200
+        response = await server.request(
+            "events", to_block=100, format="ndjson", order=order, headers=LOCAL_HEADERS
+        )
+        body = await response.read()
+    assert list(map(json.loads, body.splitlines())) == expected
+    for reader, writer in connections:
+        assert await reader.read() == body
+        writer.close()
+
+
+@pytest.mark.parametrize("query", ["format=ndjson&to_block=40", "limit=10000&to_block=100"])
+async def test_steady_reader_may_take_longer_than_the_write_timeout(
+    deployment, dense_leader, monkeypatch, query
+):
+    """The reader takes 1.8 MB per timeout, as one at 60 KB/s does under the default."""
+    monkeypatch.setattr(responses, "WRITE_TIMEOUT_SECONDS", 1.0)
+    server = await deployment.start_server()
+    expected = await (await server.request(f"events?{query}")).read()
+    reader, writer = await open_connection(server)
+    writer.write(build_request(query, version="1.0"))
+    await read_head(reader)
+    parts = []
+    while part := await reader.read(60_000):
+        parts.append(part)
+        await asyncio.sleep(len(part) / 1.8e6)
+    writer.close()
+    assert len(expected) > 4e6
+    assert b"".join(parts) == expected
+
+
+async def test_client_that_leaves_its_pages_unread_is_refused(deployment, dense_leader, monkeypatch):
+    monkeypatch.setattr(access, "MAX_UNSENT_BYTES_PER_CLIENT", 1 << 20)
+    server = await deployment.start_server()
+    reader, writer = await open_connection(server)
+    writer.write(build_request("limit=10000&to_block=100"))
+    _, headers = await read_head(reader)
+    assert "unread responses" in (await server.get_error("events", 503, to_block=9))["message"]
+    await server.get("events", to_block=9, headers=LOCAL_HEADERS)
+    await reader.readexactly(int(headers["Content-Length"]))
+    writer.write(build_request("to_block=9"))
+    assert (await read_response(reader))[0] == 200
+    writer.close()
 
 
 @pytest.mark.parametrize(
@@ -10,7 +190,7 @@ async def test_busy_process_closes_one_connection_per_interval_if_it_has_peers(
     deployment, monkeypatch, process_count, queue_length, expected_count
 ):
     server = await deployment.start_server(api_process_count=process_count)
-    monkeypatch.setattr(context, "MIN_REBALANCED_QUEUE_LENGTH", queue_length)
-    monkeypatch.setattr(context, "REBALANCE_INTERVAL_SECONDS", 3600)
+    monkeypatch.setattr(control, "MIN_REBALANCED_QUEUE_LENGTH", queue_length)
+    monkeypatch.setattr(control, "REBALANCE_INTERVAL_SECONDS", 3600)
     responses = [await server.request("/healthz") for _ in range(3)]
     assert [response.headers.get("Connection") for response in responses].count("close") == expected_count

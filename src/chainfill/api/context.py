@@ -3,13 +3,12 @@
 import asyncio
 import contextlib
 import functools
-import time
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import Awaitable, Callable
 from pathlib import Path
 
 from aiohttp import web
 
-from chainfill.api.admission.ledger import Ledger
+from chainfill.api.admission.control import AdmissionControl
 from chainfill.api.auth.access import AccessControl, Client
 from chainfill.api.live_feed import LiveFeed
 from chainfill.api.progress_cache import ProgressCache
@@ -29,18 +28,11 @@ from chainfill.query.errors import UnavailableError, UnknownChainError
 from chainfill.query.event_counter import EventCount, EventCounter, OutdatedSnapshotError
 from chainfill.query.scan.scanner import Scanner
 from chainfill.query.snapshots import ChainReader
-from chainfill.runtime.fairness.accounts import get_ticket
-from chainfill.runtime.fairness.cpu_scheduler import CpuScheduler
-from chainfill.runtime.fairness.errors import OverloadedError
-from chainfill.runtime.fairness.fair_queue import FairQueue
 from chainfill.runtime.fault_isolation import FaultBoundary
 from chainfill.settings import ProcessSettings
 from chainfill.storage import BlobStore, ObjectStoreError
 from chainfill.storage.child_index import ChildIndex
 
-LOOKUP_TIMEOUT_SECONDS = 30.0
-MIN_REBALANCED_QUEUE_LENGTH = 6
-REBALANCE_INTERVAL_SECONDS = 0.05
 HEAD_POLL_INTERVAL_SECONDS = 1.0
 CHILD_COUNT_TIMEOUT_SECONDS = 2.0
 
@@ -150,7 +142,6 @@ class Context:
     ) -> None:
         self.settings = settings
         self.api_config = config
-        self._next_rebalance_time = 0.0
         self.store = store
         self.blobs = blobs
         self.scanner = Scanner(blobs)
@@ -161,12 +152,7 @@ class Context:
         self.replica_probe = ReplicaProbe(settings, blobs.objects)
         self.access = AccessControl(settings, config, self.shared_directory / "quotas")
         self.metrics = RequestMetrics(settings.name, self.shared_directory)
-        self.ledger = Ledger(self.shared_directory / "loads")
-        self.scheduler = CpuScheduler()
-        self.lookup_queue = FairQueue(capacity=256, max_delay=2)
-        """Pages, most of whose time is spent waiting for the object store."""
-        self.bulk_queue = FairQueue(capacity=16, max_delay=30)
-        """Exports and other work that holds much memory."""
+        self.admission = AdmissionControl(self.shared_directory, settings.api_process_count)
         self.bulk_launcher = BulkLauncher(settings, config)
         self.readers = ReaderClient(self.bulk_launcher.connect, count_readers(config))
 
@@ -177,21 +163,6 @@ class Context:
         path.mkdir(parents=True, exist_ok=True)
         return path
 
-    def should_close_connection(self) -> bool:
-        """Move a client of a busy process to any process of the node, by making it connect again.
-
-        The kernel spreads connections at random, which leaves one process with twice the load of another.
-        """
-        if (
-            self.lookup_queue.waiting_count < MIN_REBALANCED_QUEUE_LENGTH
-            or self.settings.api_process_count == 1
-        ):
-            return False
-        if time.monotonic() < self._next_rebalance_time:
-            return False
-        self._next_rebalance_time = time.monotonic() + REBALANCE_INTERVAL_SECONDS
-        return True
-
     def create_chain(self, definition: ChainDefinition) -> Chain:
         reported = ReportedSequences(self.shared_directory / f"{definition.key}.reported", self.settings.name)
         return Chain(definition, self.store, self.blobs, self.scanner, reported, self.shared_directory)
@@ -201,16 +172,6 @@ class Context:
         if name not in self.chains:
             raise UnknownChainError(f"Unknown chain {name!r}. The chains are {', '.join(self.chains)}.")
         return self.chains[name]
-
-    @contextlib.asynccontextmanager
-    async def admit_lookup(self, client: Client) -> AsyncIterator[None]:
-        try:
-            async with self.lookup_queue.acquire(get_ticket()), asyncio.timeout(LOOKUP_TIMEOUT_SECONDS):
-                yield
-        except OverloadedError as error:
-            raise UnavailableError(str(error)) from None
-        except TimeoutError:
-            raise UnavailableError(f"The read took more than {LOOKUP_TIMEOUT_SECONDS:g} seconds.") from None
 
 
 CONTEXT = web.AppKey("context", Context)

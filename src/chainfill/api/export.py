@@ -4,16 +4,15 @@ import asyncio
 import contextlib
 import dataclasses
 import logging
-import socket
-import struct
 import time
-from collections.abc import AsyncGenerator, Iterable
+from collections.abc import AsyncGenerator
 
-from aiohttp import HttpVersion11, web
+from aiohttp import web
 
+from chainfill.api.admission.unsent_data import UnsentData
 from chainfill.api.context import CONTEXT, Chain, Context
 from chainfill.api.parameters import Query
-from chainfill.api.responses import WRITE_TIMEOUT_SECONDS, abort_connection
+from chainfill.api.responses import WRITE_TIMEOUT_SECONDS, drain_connection, reset_connection, write_chunk
 from chainfill.metastore.object_keys import MAX_SNAPSHOT_AGE_SECONDS
 from chainfill.query.bulk.frames import Buffer
 from chainfill.query.bulk.launcher import is_large_chain
@@ -31,7 +30,8 @@ from chainfill.query.filters import EventFilter
 from chainfill.query.positions import Position, get_position
 from chainfill.query.selection import Selection
 from chainfill.query.snapshots import PinnedRange, RangeRequest
-from chainfill.runtime.fairness.accounts import get_ticket
+from chainfill.runtime.fairness.accounts import get_ticket, run_in_thread
+from chainfill.runtime.fairness.errors import OverloadedError
 from chainfill.storage import MissingObjectError
 
 logger = logging.getLogger(__name__)
@@ -39,8 +39,11 @@ logger = logging.getLogger(__name__)
 MAX_LOCAL_SECONDS = 0.25
 DENSE_BATCH_ROWS = 10_000
 """After that time or a batch of this size, the bulk service's readers continue on a large chain."""
-MAX_WRITE_BYTES = 3 << 20
-"""The branch is confirmed before each write, and the event loop serves other requests after it."""
+SLOW_CLIENT_SECONDS = 1.0
+"""A client that takes longer for a partition gets the rest from a temporary file, and no read-ahead."""
+MAX_SLOT_SECONDS = 2.0
+"""An export that has read for this long gives its slot to one that waits."""
+OVERLOAD_RETRY_SECONDS = 0.5
 
 
 async def _read_partitions(
@@ -60,7 +63,7 @@ async def _read_partitions(
                     return
                 except TimeoutError:
                     break
-                buffers = await asyncio.to_thread(task.encoder.encode_logs, logs, task.finalized_block)
+                buffers = await run_in_thread(task.encoder.encode_logs, logs, task.finalized_block)
                 positions = get_position(logs, 0), get_position(logs, len(logs) - 1)
                 yield Partition(buffers, positions)
                 task = task._replace(scan_range=task.scan_range._replace(after=positions[1]))
@@ -81,13 +84,17 @@ class _Export:
         range_request: RangeRequest,
     ) -> None:
         self.response = web.StreamResponse()
+        self.drain_task: asyncio.Task[None] | None = None
+        """Outlives a timeout, since aiohttp cannot wait again after a cancelled `drain`."""
         self._request = request
         self._chain = chain
         self._selection = selection
         self._format = output_format
         self._range_request = range_request
-        self._timestamp_deadline = range_request.deadline
+        self._timestamp_deadline: float | None = range_request.deadline
         self._last_sent: tuple[PinnedRange, Position] | None = None
+        self._highest_block = -1
+        """Of the partition that is being sent."""
 
     async def send_events(self, pinned: PinnedRange) -> None:
         """Send the range. After a reorg above the last sent event, continue on the new branch."""
@@ -97,10 +104,17 @@ class _Export:
                 if await self._send_range(pinned):
                     return
             except MissingTimestampsError:
+                if self._timestamp_deadline is None:
+                    timeout = max(self._range_request.timeout, WRITE_TIMEOUT_SECONDS)
+                    self._timestamp_deadline = time.monotonic() + timeout
                 if not await self._chain.reader.wait_for_timestamps(
                     pinned.snapshot, self._timestamp_deadline
                 ):
                     raise
+            except OverloadedError:
+                if not self.response.prepared:
+                    raise
+                await asyncio.sleep(OVERLOAD_RETRY_SECONDS)
             except ReorgError:
                 pass
             range_request = dataclasses.replace(self._range_request, start_time=time.monotonic())
@@ -118,34 +132,79 @@ class _Export:
         expiry_time = time.monotonic() + MAX_SNAPSHOT_AGE_SECONDS / 2
         event_filter = self._selection.get_filter(pinned.snapshot.definition)
         task = ScanTask(pinned.snapshot, event_filter, pinned.scan_range, self._format.encoder)
-        partitions = _read_partitions(self._request.app[CONTEXT], task, self._format.needs_readers)
-        async with self._chain.reader.guard_reads(), contextlib.aclosing(partitions):
-            try:
-                async for partition in partitions:
-                    await self._send_partition(pinned, partition)
-                    if partition.positions is not None and time.monotonic() > expiry_time:
+        context = self._request.app[CONTEXT]
+        is_complete = False
+        while not is_complete:
+            if self._last_sent is not None and self._last_sent[0] is pinned:
+                task = task._replace(scan_range=task.scan_range._replace(after=self._last_sent[1]))
+            with contextlib.closing(UnsentData()) as unsent:
+                async with (
+                    context.admission.export_reads.acquire(get_ticket()),
+                    self._chain.reader.guard_reads(),
+                ):
+                    if time.monotonic() > expiry_time:
                         return False
-            except MissingObjectError as error:
-                if error.key in self._chain.reader.replica.state.objects.blobs:
-                    raise
-                return False
+                    try:
+                        is_complete = await self._send_partitions(pinned, task, unsent, expiry_time)
+                    except MissingObjectError as error:
+                        if error.key in self._chain.reader.replica.state.objects.blobs:
+                            raise
+                        return False
+                    await unsent.spool(context.settings.scratch_directory)
+                await self._send_chunks(pinned, unsent)
         # A complete response also states that the rest of the range has no events.
         await self._confirm_block(pinned, pinned.last_block)
         await self._write(pinned, self._format.build_suffix())
+        await drain_connection(self._request)
         return True
 
-    async def _send_partition(self, pinned: PinnedRange, partition: Partition) -> None:
-        if partition.positions is None:
-            self._format.append_partition(partition.buffers)
-            return
-        highest_block = max(partition.positions).block_number
-        await self._confirm_block(pinned, highest_block)
-        # From here on, a reorg of the partition's blocks aborts the response.
-        self._last_sent = pinned, partition.positions[1]
-        for data in _split_buffers(self._format.append_partition(partition.buffers)):
-            await self._confirm_block(pinned, highest_block)
-            await self._write(pinned, data)
-            await asyncio.sleep(0)
+    async def _send_partitions(
+        self, pinned: PinnedRange, task: ScanTask, unsent: UnsentData, expiry_time: float
+    ) -> bool:
+        """Return True at the end of the range, or False to give up the slot and the read-ahead."""
+        context, slot_end_time = self._request.app[CONTEXT], time.monotonic() + MAX_SLOT_SECONDS
+        is_long = self._last_sent is not None and is_large_chain(pinned.snapshot)
+        partitions = _read_partitions(context, task, self._format.needs_readers or is_long)
+        is_fast_client = False
+        async with contextlib.aclosing(partitions):
+            async for partition in partitions:
+                if partition.positions is None:
+                    self._format.append_partition(partition.buffers)
+                    continue
+                self._highest_block = max(partition.positions).block_number
+                await self._confirm_block(pinned, self._highest_block)
+                # From here on, a reorg of the partition's blocks aborts the response.
+                self._last_sent = pinned, partition.positions[1]
+                unsent.append_buffers(self._format.append_partition(partition.buffers))
+                deadline = time.monotonic() + SLOW_CLIENT_SECONDS
+                is_fast_client = await self._send_chunks(pinned, unsent, deadline, is_fast_client)
+                is_slot_due = (
+                    context.admission.export_reads.waiting_count and time.monotonic() > slot_end_time
+                )
+                if not is_fast_client or is_slot_due or time.monotonic() > expiry_time:
+                    return False
+        return True
+
+    async def _send_chunks(
+        self,
+        pinned: PinnedRange,
+        unsent: UnsentData,
+        deadline: float | None = None,
+        is_fast_client: bool = False,
+    ) -> bool:
+        """Return whether the client has taken all of `unsent` by `deadline`."""
+        while True:
+            if self.drain_task is not None:
+                await asyncio.wait([self.drain_task], timeout=deadline and deadline - time.monotonic())
+                if not self.drain_task.done():
+                    return False
+                self.drain_task.result()
+            if not (chunk := await unsent.take_chunk()):
+                return True
+            await self._confirm_block(pinned, self._highest_block)
+            # A view would keep its whole partition in memory for as long as a slow client takes for it.
+            await self._write(pinned, chunk if is_fast_client else bytes(chunk))
+            self.drain_task = asyncio.create_task(drain_connection(self._request))
 
     async def _confirm_block(self, pinned: PinnedRange, block_number: int) -> None:
         deadline = time.monotonic() + self._range_request.timeout
@@ -160,38 +219,9 @@ class _Export:
             self.response.headers["Chainfill-Config-Version"] = snapshot.definition.version
             await self.response.prepare(self._request)
             await self.response.write(self._format.prefix)
-        await _write_without_copy(self._request, data)
+        write_chunk(self._request, data)
         # A response that has begun can no longer be refused, so it goes on while timestamps arrive.
-        self._timestamp_deadline = time.monotonic() + max(self._range_request.timeout, WRITE_TIMEOUT_SECONDS)
-
-
-async def _write_without_copy(request: web.Request, data: Buffer) -> None:
-    """Before Python 3.12.9, aiohttp copies each chunk to frame it, which takes a fifth of the loop's time."""
-    transport = request.transport
-    if transport is None or transport.is_closing():
-        raise ConnectionResetError("the client has disconnected")
-    is_chunked = data and request.version >= HttpVersion11
-    for part in (b"%x\r\n" % len(data), data, b"\r\n") if is_chunked else (data,):
-        transport.write(part)
-    async with asyncio.timeout(WRITE_TIMEOUT_SECONDS):
-        await request.writer.drain()
-
-
-def _split_buffers(buffers: Iterable[Buffer]) -> list[memoryview]:
-    return [
-        memoryview(buffer)[start : start + MAX_WRITE_BYTES]
-        for buffer in buffers
-        for start in range(0, len(buffer), MAX_WRITE_BYTES)
-    ]
-
-
-def _reset_connection(request: web.Request) -> None:
-    """HTTP/1.0, which proxies use, has no final chunk. Only a TCP reset shows that the body is incomplete."""
-    if request.transport is not None and not request.transport.is_closing():
-        with contextlib.suppress(OSError):
-            connection = request.transport.get_extra_info("socket")
-            connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
-    abort_connection(request)
+        self._timestamp_deadline = None
 
 
 async def export_events(
@@ -210,12 +240,14 @@ async def export_events(
     export = _Export(request, chain, selection, output_format, range_request)
     export.response.content_type = CONTENT_TYPES[format_name]
     try:
-        async with request.app[CONTEXT].bulk_queue.acquire(get_ticket()):
+        async with request.app[CONTEXT].admission.open_exports.acquire(get_ticket()):
             await export.send_events(pinned)
     except BaseException as error:
         if not export.response.prepared:
             raise
-        _reset_connection(request)
+        reset_connection(request)
+        if export.drain_task is not None:
+            export.drain_task.cancel()
         if not isinstance(error, QueryError | TimeoutError | ConnectionError):
             raise
         logger.info("Aborted an export of chain %s: %r", chain.name, error)

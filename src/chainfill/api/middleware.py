@@ -7,18 +7,34 @@ from aiohttp import hdrs, web
 from aiohttp.http import HttpProcessingError
 from aiohttp.typedefs import Handler
 
+from chainfill.api.admission.early_rejection import RejectingProtocol
 from chainfill.api.admission.ledger import LedgerAccount
 from chainfill.api.context import CLIENT, CONTEXT
-from chainfill.api.responses import create_error_response, create_query_error_response
+from chainfill.api.responses import (
+    COMMON_HEADERS,
+    RateLimitedError,
+    create_error_response,
+    create_query_error_response,
+    reset_connection,
+    time_out_if_stalled,
+)
 from chainfill.model.abi import ArgumentError
 from chainfill.query.errors import InvalidRequestError, QueryError, UnavailableError
 from chainfill.query.filters import InvalidFilterError
+from chainfill.runtime.fairness.accounts import charge_bytes
 from chainfill.runtime.fairness.errors import OverloadedError
 
 logger = logging.getLogger(__name__)
 
 OPEN_ROUTES = frozenset({"/", "/dashboard/{name}", "/openapi.json", "/healthz", "/readyz"})
 """They reveal nothing about the data, so they need no key."""
+QUERY_ROUTES = frozenset(
+    {"/v1/sql", *(f"/v1/chains/{{chain}}/{name}" for name in ("events", "children", "rpc"))}
+)
+"""The others wait under overload: monitoring is needed most then, and `EventSource` gives up at a 503."""
+REJECTION_CODES = (RateLimitedError.code, UnavailableError.code)
+LARGE_RESPONSE_BYTES = 128 << 10
+"""The kernel may not take more at once, and the rest stays in this process until the client reads."""
 STREAM_ROUTE = "/v1/chains/{chain}/stream"
 EXPOSED_HEADERS = "Retry-After, Chainfill-To-Block, Chainfill-Watermark, Chainfill-Config-Version"
 PREFLIGHT_HEADERS = {
@@ -35,26 +51,47 @@ def is_server_error(record: logging.LogRecord) -> bool:
     )
 
 
-async def _call(handler: Handler, request: web.Request) -> web.StreamResponse:
-    return await handler(request)
+async def _call_handler(request: web.Request, handler: Handler) -> web.StreamResponse:
+    response = await handler(request)
+    byte_count = response.content_length or 0
+    charge_bytes(byte_count)
+    if byte_count > LARGE_RESPONSE_BYTES:
+        try:
+            with request.app[CONTEXT].access.hold_response(request[CLIENT], byte_count):
+                async with time_out_if_stalled(request):
+                    await response.prepare(request)
+                    await response.write_eof()
+        except TimeoutError:
+            reset_connection(request)
+    return response
+
+
+async def _admit_request(request: web.Request, handler: Handler, route: str) -> web.StreamResponse:
+    access, admission = request.app[CONTEXT].access, request.app[CONTEXT].admission
+    query_token = request.query.get("access_token", "") if route == STREAM_ROUTE else ""
+    request[CLIENT] = client = access.authenticate(request, query_token)
+    admission.ledger.count_request(client.slot)
+    try:
+        access.charge(client)
+        with access.open_request(client):
+            account = LedgerAccount(admission.ledger, client)
+            return await admission.scheduler.run(
+                account, _call_handler(request, handler), route in QUERY_ROUTES
+            )
+    except (QueryError, OverloadedError) as error:
+        if isinstance(error.__cause__ or error, RateLimitedError | OverloadedError):
+            admission.ledger.count_rejection(client.slot)
+        raise
 
 
 async def _run_handler(request: web.Request, handler: Handler, route: str) -> tuple[web.StreamResponse, str]:
     """Return the response and its outcome label."""
-    context = request.app[CONTEXT]
-    access = context.access
     try:
         if request.method == hdrs.METH_OPTIONS:
             return web.Response(status=web.HTTPNoContent.status_code, headers=PREFLIGHT_HEADERS), "ok"
-        if route in OPEN_ROUTES:
-            return await handler(request), "ok"
-        query_token = request.query.get("access_token", "") if route == STREAM_ROUTE else ""
-        request[CLIENT] = client = access.authenticate(request, query_token)
-        access.charge(client)
-        with access.open_request(client):
-            return await context.scheduler.run(
-                LedgerAccount(context.ledger, client), _call(handler, request)
-            ), "ok"
+        return await (
+            handler(request) if route in OPEN_ROUTES else _admit_request(request, handler, route)
+        ), "ok"
     except OverloadedError as error:
         return create_query_error_response(UnavailableError(str(error))), UnavailableError.code
     except (InvalidFilterError, ArgumentError) as error:
@@ -87,19 +124,19 @@ async def handle_request(request: web.Request, handler: Handler) -> web.StreamRe
     resource = request.match_info.route.resource
     route = "unknown" if resource is None else resource.canonical
     response, outcome = await _run_handler(request, handler, route)
-    seconds = None if response.prepared else time.monotonic() - start_time
+    seconds = time.monotonic() - start_time if isinstance(response, web.Response) else None
     context = request.app[CONTEXT]
     context.metrics.record_response(route, outcome, seconds)
-    if context.should_close_connection():
+    if context.admission.should_close_connection() and not response.prepared:
         response.force_close()
+    if request.transport and isinstance(protocol := request.transport.get_protocol(), RejectingProtocol):
+        protocol.record_response(request, request.get(CLIENT), outcome in REJECTION_CODES)
     return response
 
 
 async def add_common_headers(request: web.Request, response: web.StreamResponse) -> None:
     headers = response.headers
-    # A cached answer could outlive its branch.
-    headers[hdrs.CACHE_CONTROL] = "no-store"
-    headers["X-Content-Type-Options"] = "nosniff"
+    headers.update(COMMON_HEADERS)
     origin = request.headers.get(hdrs.ORIGIN)
     if origin is not None and request.app[CONTEXT].access.allows_origin(origin):
         headers[hdrs.ACCESS_CONTROL_ALLOW_ORIGIN] = origin

@@ -1,17 +1,23 @@
 """JSON responses, query errors and guarded writes."""
 
 import asyncio
+import contextlib
 import math
-from collections.abc import Callable, Sequence
+import socket
+import struct
+from collections.abc import AsyncIterator, Callable, Sequence
 
 import msgspec
-from aiohttp import web
+from aiohttp import HttpVersion11, web
 
 from chainfill.query.errors import QueryError
+from chainfill.runtime.fairness.accounts import charge_bytes
 
 ROWS_PER_SLICE = 256
 WRITE_TIMEOUT_SECONDS = 30.0
 """A client that accepts no data for this long is disconnected."""
+COMMON_HEADERS = {"Cache-Control": "no-store", "X-Content-Type-Options": "nosniff"}
+"""A cached answer could outlive its branch."""
 
 
 class UnauthorizedError(QueryError):
@@ -73,9 +79,62 @@ async def encode_in_slices(
     return msgspec.Raw(b"[%b]" % b",".join(parts))
 
 
-async def write_with_timeout(response: web.StreamResponse, data: bytes | memoryview) -> None:
-    async with asyncio.timeout(WRITE_TIMEOUT_SECONDS):
-        await response.write(data)
+async def send_chunk(request: web.Request, data: bytes | memoryview) -> None:
+    write_chunk(request, data)
+    await drain_connection(request)
+
+
+def write_chunk(request: web.Request, data: bytes | memoryview) -> None:
+    """Continue a prepared response of unknown length.
+
+    Before Python 3.12.9, aiohttp copies each chunk to frame it, which takes a fifth of an export's time.
+    """
+    transport = request.transport
+    if transport is None or transport.is_closing():
+        raise ConnectionResetError("the client has disconnected")
+    is_chunked = data and request.version >= HttpVersion11
+    transport.writelines((b"%x\r\n" % len(data), data, b"\r\n") if is_chunked else (data,))
+    charge_bytes(len(data))
+
+
+def _count_unsent_bytes(request: web.Request) -> int:
+    return 0 if request.transport is None else request.transport.get_write_buffer_size()
+
+
+@contextlib.asynccontextmanager
+async def time_out_if_stalled(request: web.Request) -> AsyncIterator[None]:
+    """Raise `TimeoutError` once the write buffer has kept its size for `WRITE_TIMEOUT_SECONDS`."""
+    timer: asyncio.TimerHandle
+
+    def check_progress(previous_count: int) -> None:
+        nonlocal timer
+        if (byte_count := _count_unsent_bytes(request)) == previous_count != 0:
+            timeout.reschedule(loop.time())
+        else:
+            timer = loop.call_later(WRITE_TIMEOUT_SECONDS, check_progress, byte_count)
+
+    loop = asyncio.get_running_loop()
+    async with asyncio.timeout(None) as timeout:
+        timer = loop.call_later(WRITE_TIMEOUT_SECONDS, check_progress, _count_unsent_bytes(request))
+        try:
+            yield
+        finally:
+            timer.cancel()
+
+
+async def drain_connection(request: web.Request) -> None:
+    if _count_unsent_bytes(request):
+        async with time_out_if_stalled(request):
+            await request.writer.drain()
+
+
+def reset_connection(request: web.Request) -> None:
+    """HTTP/1.0, which proxies use, has no final chunk. Only a TCP reset shows that the body is incomplete."""
+    if request.transport is not None and not request.transport.is_closing():
+        with contextlib.suppress(OSError):
+            connection = request.transport.get_extra_info("socket")
+            connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+    abort_connection(request)
 
 
 def abort_connection(request: web.Request) -> None:

@@ -9,6 +9,8 @@ from aiohttp import web
 from aiohttp.log import server_logger
 
 from chainfill.api import openapi
+from chainfill.api.admission.early_rejection import EarlyRejecter, RejectingProtocol
+from chainfill.api.admission.usage_saver import run_usage_saver
 from chainfill.api.bulk_service import run_bulk_service
 from chainfill.api.context import CONTEXT, Chain, Context
 from chainfill.api.jsonrpc import routes as rpc_routes
@@ -36,7 +38,9 @@ MAX_BODY_BYTES = 1 << 20
 LISTEN_BACKLOG = 4096
 ACCEPTS_PER_ITERATION = 32
 """libuv accepts one connection per descriptor and loop iteration. With one descriptor, new clients of an
-overloaded server would wait for seconds in the kernel's backlog, ahead of the fair queue."""
+overloaded server would wait for seconds in the kernel's backlog, ahead of the scheduler."""
+MAX_UNSENT_KERNEL_BYTES = 512 << 10
+"""Per connection. By default a client must read over a megabyte before this process sees its progress."""
 
 
 def create_application(context: Context) -> web.Application:
@@ -86,21 +90,27 @@ async def _follow_config(context: Context, active: ActiveConfig, is_loaded: asyn
 
 async def _publish_metrics(context: Context) -> None:
     while True:
-        waiting_count = context.lookup_queue.waiting_count + context.bulk_queue.waiting_count
-        await context.metrics.publish(context.access.stream_count, waiting_count)
+        await context.metrics.publish(context.access.stream_count, context.admission.waiting_count)
         await asyncio.sleep(PUBLISH_INTERVAL_SECONDS)
 
 
-async def _start_listeners(runner: web.AppRunner, settings: ProcessSettings) -> None:
-    host, port = settings.bind_host, settings.port
+async def _accept_connections(server: web.Server, context: Context) -> None:
+    """Listen until cancelled."""
+    host, port = context.settings.bind_host, context.settings.port
     family = socket.AF_INET6 if ":" in host else socket.AF_INET
     try:
         listener = socket.create_server((host, port), family=family, reuse_port=True)
     except OSError as error:
         raise ChainfillError(f"The API cannot listen on {host}:{port}: {error}") from None
-    with listener:
+    loop, rejecter = asyncio.get_running_loop(), EarlyRejecter(context)
+    with listener, contextlib.ExitStack() as stack:
+        listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, MAX_UNSENT_KERNEL_BYTES)
         for _ in range(ACCEPTS_PER_ITERATION):
-            await web.SockSite(runner, listener.dup(), backlog=LISTEN_BACKLOG).start()
+            acceptor = await loop.create_server(
+                lambda: RejectingProtocol(server(), rejecter), sock=listener.dup(), backlog=LISTEN_BACKLOG
+            )
+            stack.callback(acceptor.close)
+        await loop.create_future()
 
 
 async def run_api(settings: ProcessSettings, config: Config) -> None:
@@ -134,7 +144,10 @@ async def run_api(settings: ProcessSettings, config: Config) -> None:
                 tasks.create_task(_follow_config(context, active, is_loaded))
                 tasks.create_task(context.access.run(store))
                 tasks.create_task(_publish_metrics(context))
+                ledger = context.admission.ledger
+                tasks.create_task(run_usage_saver(store, ledger, context.access, context.shared_directory))
                 await is_loaded.wait()
-                await _start_listeners(runner, settings)
+                assert runner.server is not None
+                await _accept_connections(runner.server, context)
         except* ChainfillError as errors:
             raise errors.exceptions[0] from None

@@ -37,19 +37,33 @@ def create_key(
 
 @app.command("list")
 def list_keys(data_directory: DataDirectoryOption = DEFAULT_DATA_DIRECTORY) -> None:
-    """List the keys with their quotas."""
+    """List the keys with their quotas, and their usage on all nodes since they were created."""
     from rich.console import Console
+    from rich.filesize import decimal
     from rich.table import Table
 
     from chainfill.api.auth import keys
+    from chainfill.api.auth.usage import Usage, read_usage
 
     table = Table("Name", "Requests/s", "Streams", "Created (UTC)", "State", box=None)
+    for heading in ("Requests", "Refused", "CPU (s)", "Sent"):
+        table.add_column(heading, justify="right")
+    usage_by_id = run_on_store(data_directory, read_usage)
     for key in run_on_store(data_directory, keys.list_keys):
-        created = f"{datetime.fromtimestamp(key.creation_time, UTC):%Y-%m-%d %H:%M}"
-        state = "revoked" if key.revoked else "active"
-        table.add_row(key.name, f"{key.requests_per_second:g}", str(key.max_streams), created, state)
-    table.columns[0].overflow = "fold"
-    Console(markup=False, emoji=False).print(table)
+        usage = usage_by_id.get(key.id, Usage())
+        table.add_row(
+            key.name,
+            f"{key.requests_per_second:g}",
+            str(key.max_streams),
+            f"{datetime.fromtimestamp(key.creation_time, UTC):%Y-%m-%d %H:%M}",
+            "revoked" if key.revoked else "active",
+            f"{usage.request_count:.0f}",
+            f"{usage.rejected_count:.0f}",
+            f"{usage.cpu_seconds:.2f}",
+            decimal(int(usage.byte_count)),
+        )
+    # At the width of a narrow terminal or a pipe, the figures would be cut.
+    Console(markup=False, emoji=False, width=400).print(table)
 
 
 @app.command("revoke")

@@ -16,7 +16,7 @@ REORG_REASON = "reorg"
 PRUNE_REASON = "prune"
 
 
-class InlineBlob(Struct, frozen=True, array_like=True, tag=0, gc=False):
+class InlineBlob(Struct, frozen=True, array_like=True, tag=0, weakref=True):
     data: bytes
 
 

@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 from typing import TypeGuard
+from weakref import WeakKeyDictionary
 
 from chainfill.metastore.manifest import Blob, InlineBlob, ObjectBlob
 from chainfill.model.logs import LogBatch
@@ -22,13 +23,15 @@ DICTIONARY_CACHE_BYTES = 64 << 20
 class Segment:
     """An open segment. One that was converted from an inline blob is held in memory."""
 
-    __slots__ = ("blob", "content", "footer", "page_read_count")
+    __slots__ = ("blob", "content", "footer", "page_read_count", "postings")
 
     def __init__(self, blob: ObjectBlob, footer: Footer, content: bytes | None = None) -> None:
         self.blob = blob
         self.footer = footer
         self.content = content
         self.page_read_count = 0
+        self.postings: Postings | None = None
+        """Of a converted segment, once they are decoded."""
 
 
 def is_segment(blob: Blob | None) -> TypeGuard[ObjectBlob]:
@@ -42,13 +45,15 @@ class SegmentReader:
         self.blobs = blobs
         self._segments: LruCache[Segment] = LruCache(FOOTER_CACHE_BYTES)
         self._converted_segments: LruCache[Segment] = LruCache(CONVERTED_CACHE_BYTES)
+        self._inline_segments: WeakKeyDictionary[InlineBlob, Segment] = WeakKeyDictionary()
+        """An entry is freed with its manifest entry, which a compaction or a reorg soon removes."""
         self._postings: LruCache[tuple[Postings, int]] = LruCache(KEY_CACHE_BYTES)
         self._dictionaries: LruCache[bytes] = LruCache(DICTIONARY_CACHE_BYTES)
 
     def open_local_segment(self, blob: Blob) -> Segment | None:
         """Return the segment unless that needs a download."""
         if isinstance(blob, InlineBlob):
-            return self._converted_segments.get(blob) or self._convert_logs(blob, blob.data)
+            return self._inline_segments.get(blob) or self._convert_logs(blob, blob.data)
         if not blob.footer_size:
             return self._converted_segments.get(blob)
         segment = self._segments.get(blob)
@@ -104,8 +109,13 @@ class SegmentReader:
             return entry
         segment = await self.open_segment(blob)
         footer = segment.footer
+        if segment.postings is not None:
+            return segment.postings, footer.row_group_count
         (data,) = await self.read_parts(segment, [footer.index])
         postings = SegmentIndex(data, footer.row_group_count, footer.key_count).decode_postings()
+        if segment.content is not None:
+            segment.postings = postings
+            return postings, footer.row_group_count
         return self._postings.put(blob, (postings, footer.row_group_count), postings.nbytes)
 
     def _add_segment(self, blob: ObjectBlob, footer: bytes) -> Segment:
@@ -117,4 +127,6 @@ class SegmentReader:
         encoded = writer.finish()
         footer = Footer("inline", encoded.data[-encoded.footer_size :])
         segment = Segment(ObjectBlob("inline", len(encoded.data), 0), footer, encoded.data)
+        if isinstance(blob, InlineBlob):
+            return self._inline_segments.setdefault(blob, segment)
         return self._converted_segments.put(blob, segment, len(data) + len(encoded.data))

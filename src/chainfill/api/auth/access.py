@@ -5,6 +5,7 @@ import contextlib
 import functools
 import ipaddress
 import time
+import zlib
 from collections import Counter
 from collections.abc import Iterator
 from dataclasses import dataclass
@@ -19,15 +20,20 @@ from chainfill.api.shared_memory import map_shared_file
 from chainfill.metastore.store import MetadataStore, MetadataUnavailableError
 from chainfill.model.config.model import ApiConfig
 from chainfill.query.errors import UnavailableError
+from chainfill.runtime.fairness.errors import OverloadedError
 from chainfill.runtime.fairness.fair_queue import decrement_count
 from chainfill.settings import ProcessSettings
 
 BURST_SECONDS = 2.0
 """An idle key may spend this many seconds of its quota at once."""
-QUOTA_SLOT_COUNT = 1 << 17
+KEY_SLOT_COUNT = 1 << 17
+ADDRESS_SLOT_COUNT = 1 << 14
+CLIENT_SLOT_COUNT = KEY_SLOT_COUNT + ADDRESS_SLOT_COUNT
 MAX_STREAMS_PER_PROCESS = 20_000
 MAX_OPEN_REQUESTS_PER_CLIENT = 1024
 """On one process, without streams. A request that waits for its range takes CPU time at every commit."""
+MAX_UNSENT_BYTES_PER_CLIENT = 64 << 20
+"""On one process, of large responses that the client has not read yet."""
 
 
 @dataclass(frozen=True)
@@ -35,6 +41,13 @@ class Client:
     name: str
     """The unit of fair queuing: a key, or without one a network address."""
     key: ApiKey | None = None
+
+    @functools.cached_property
+    def slot(self) -> int:
+        """The index in the node's shared tables. Addresses may share one with each other, not with a key."""
+        if self.key is None:
+            return KEY_SLOT_COUNT + zlib.crc32(self.name.encode()) % ADDRESS_SLOT_COUNT
+        return self.key.id % KEY_SLOT_COUNT
 
 
 def is_loopback(host: str | None) -> bool:
@@ -59,21 +72,28 @@ class QuotaTable:
     """
 
     def __init__(self, path: Path) -> None:
-        self._arrival_times = map_shared_file(path, 8 * QUOTA_SLOT_COUNT).cast("d")
+        self._arrival_times = map_shared_file(path, 8 * KEY_SLOT_COUNT).cast("d")
+
+    def _get_delay(self, key: ApiKey, now: float) -> float:
+        """Return the seconds of quota that `key` would owe after one more request."""
+        interval = 1 / key.requests_per_second
+        delay = self._arrival_times[key.id % KEY_SLOT_COUNT] - now
+        # A delay beyond the burst is from before the clock was set back.
+        return interval + (delay if 0 < delay < max(BURST_SECONDS, interval) + 1 else 0.0)
+
+    def find_error(self, key: ApiKey, now: float) -> RateLimitedError | None:
+        rate = key.requests_per_second
+        excess = self._get_delay(key, now) - max(BURST_SECONDS, 1 / rate)
+        return (
+            RateLimitedError(f"The key's quota is {rate:g} requests a second.", excess)
+            if excess > 0
+            else None
+        )
 
     def charge(self, key: ApiKey, now: float) -> None:
-        slot, interval = key.id % QUOTA_SLOT_COUNT, 1 / key.requests_per_second
-        burst = max(BURST_SECONDS, interval)
-        theoretical_arrival_time = self._arrival_times[slot]
-        # A time beyond the burst is from before the clock was set back.
-        delay = (
-            max(theoretical_arrival_time - now, 0.0) if theoretical_arrival_time < now + burst + 1 else 0.0
-        )
-        if delay + interval > burst:
-            raise RateLimitedError(
-                f"The key's quota is {key.requests_per_second:g} requests a second.", delay + interval - burst
-            )
-        self._arrival_times[slot] = now + delay + interval
+        if (error := self.find_error(key, now)) is not None:
+            raise error
+        self._arrival_times[key.id % KEY_SLOT_COUNT] = now + self._get_delay(key, now)
 
 
 class AccessControl:
@@ -82,21 +102,26 @@ class AccessControl:
         self._is_loopback = is_loopback(settings.bind_host)
         self._local_digest = hash_token(settings.local_api_key) if settings.local_api_key else None
         self._quotas = QuotaTable(quota_path)
-        self._keys: dict[bytes, ApiKey] = {}
+        self._clients: dict[bytes, Client] = {}
+        """Of the keys that are not revoked, by digest."""
+        self.key_count = 0
         self._revision: bytes | None = None
         self._stream_counts: Counter[str] = Counter()
         self._request_counts: Counter[str] = Counter()
+        self._unsent_byte_counts: Counter[str] = Counter()
         self.stream_count = 0
 
     @property
     def is_local_only(self) -> bool:
         """Without keys and without `public`, only the programs of this machine are served."""
-        return self._is_loopback and not self._keys and not self._config.public
+        return self._is_loopback and not self.key_count and not self._config.public
 
     async def refresh_keys(self, store: MetadataStore) -> None:
         revision = await store.get(REVISION_KEY)
         if revision != self._revision:
-            self._keys = {key.digest: key for key in await list_keys(store)}
+            keys = await list_keys(store)
+            self._clients = {key.digest: Client(f"key {key.id}", key) for key in keys if not key.revoked}
+            self.key_count = len(keys)
             self._revision = revision
 
     async def run(self, store: MetadataStore) -> None:
@@ -106,17 +131,17 @@ class AccessControl:
             with contextlib.suppress(MetadataUnavailableError):
                 await self.refresh_keys(store)
 
+    def find_client(self, token: str) -> Client | None:
+        digest = hash_token(token)
+        return Client("local") if digest == self._local_digest else self._clients.get(digest)
+
     def authenticate(self, request: web.Request, query_token: str = "") -> Client:
         """`query_token` is the key of a request that has no `Authorization` header."""
         scheme, _, token = request.headers.get("Authorization", f"Bearer {query_token}").partition(" ")
-        digest = hash_token(token.strip()) if scheme.lower() == "bearer" and token.strip() else None
-        if digest is not None:
-            if digest == self._local_digest:
-                return Client("local")
-            key = self._keys.get(digest)
-            if key is None or key.revoked:
+        if scheme.lower() == "bearer" and token.strip():
+            if (client := self.find_client(token.strip())) is None:
                 raise UnauthorizedError("The API key is unknown or revoked.")
-            return Client(f"key {key.id}", key)
+            return client
         if self._config.public:
             return Client(request.remote or "")
         # The Host and Origin checks keep out web pages, also those whose DNS name resolves to loopback.
@@ -133,11 +158,11 @@ class AccessControl:
         if client.key is not None:
             self._quotas.charge(client.key, time.time())
 
+    def find_quota_error(self, client: Client) -> RateLimitedError | None:
+        return None if client.key is None else self._quotas.find_error(client.key, time.time())
+
     def is_revoked(self, client: Client) -> bool:
-        if client.key is None:
-            return False
-        key = self._keys.get(client.key.digest)
-        return key is None or key.revoked
+        return client.key is not None and client.key.digest not in self._clients
 
     def allows_origin(self, origin: str) -> bool:
         origins = self._config.cors_origins
@@ -163,11 +188,23 @@ class AccessControl:
     def open_request(self, client: Client) -> Iterator[None]:
         name = client.name
         if self._request_counts[name] - self._stream_counts[name] >= MAX_OPEN_REQUESTS_PER_CLIENT:
-            raise UnavailableError(
+            raise OverloadedError(
                 f"The client has its maximum of {MAX_OPEN_REQUESTS_PER_CLIENT} open requests."
+            )
+        if self._unsent_byte_counts[name] > MAX_UNSENT_BYTES_PER_CLIENT:
+            raise OverloadedError(
+                f"The client has over {MAX_UNSENT_BYTES_PER_CLIENT >> 20} MiB of unread responses."
             )
         self._request_counts[name] += 1
         try:
             yield
         finally:
             decrement_count(self._request_counts, name)
+
+    @contextlib.contextmanager
+    def hold_response(self, client: Client, byte_count: int) -> Iterator[None]:
+        self._unsent_byte_counts[client.name] += byte_count
+        try:
+            yield
+        finally:
+            decrement_count(self._unsent_byte_counts, client.name, byte_count)

@@ -164,7 +164,7 @@ class _Batch:
             first_block = self._resolve_block(fields.from_block, pinned)
             if first_block > last_block:
                 raise InvalidRequestError(f"fromBlock ({first_block}) is above toBlock ({last_block}).")
-            async with self._context.admit_lookup(self._client):
+            async with self._context.admission.admit_lookup():
                 await self._chain.children.synchronize(snapshot)
                 check_coverage(snapshot.definition, self._chain.children.child_sets, log_filter, first_block)
                 event_filter = selection.get_filter(snapshot.definition)

@@ -6,7 +6,7 @@ from functools import partial
 import msgspec
 from aiohttp import web
 
-from chainfill.api.context import CLIENT, CONTEXT
+from chainfill.api.context import CONTEXT
 from chainfill.api.export import export_events
 from chainfill.api.parameters import CHILD_PARAMETERS, EVENT_PARAMETERS, Query
 from chainfill.api.responses import create_json_response, encode_in_slices, join_json_array
@@ -66,7 +66,7 @@ async def get_events(request: web.Request) -> web.StreamResponse:
     async def read_page(pinned: PinnedRange) -> web.Response:
         definition = pinned.snapshot.definition
         renderer = chain.get_renderer(definition)
-        async with context.admit_lookup(request[CLIENT]):
+        async with context.admission.admit_lookup():
             logs, resume = await context.scanner.read_page(
                 pinned.snapshot,
                 selection.get_filter(definition),
@@ -111,7 +111,7 @@ async def get_children(request: web.Request) -> web.Response:
     async def read_page(pinned: PinnedRange) -> web.Response:
         definition = pinned.snapshot.definition
         renderer = chain.get_renderer(definition)
-        async with context.admit_lookup(request[CLIENT]):
+        async with context.admission.admit_lookup():
             page = await context.child_lister.read_page(
                 pinned.snapshot,
                 selection.get_filter(definition),

@@ -5,6 +5,7 @@ changed, and otherwise sends what follows it. History and the live head are the 
 is no handover at which an event could be lost or repeated.
 """
 
+import asyncio
 import contextlib
 
 import msgspec
@@ -13,7 +14,7 @@ from aiohttp import web
 from chainfill.api.context import CLIENT, CONTEXT, Chain
 from chainfill.api.live_feed import MAX_SHARED_BLOCKS
 from chainfill.api.parameters import STREAM_PARAMETERS, Query
-from chainfill.api.responses import abort_connection, join_json_array, write_with_timeout
+from chainfill.api.responses import abort_connection, join_json_array, send_chunk
 from chainfill.metastore.snapshot import Snapshot
 from chainfill.query.cursor_checks import find_cursor_change
 from chainfill.query.cursors import Cursor, decode_cursor, encode_cursor
@@ -23,6 +24,7 @@ from chainfill.query.positions import AFTER_LAST, Position, ScanRange, get_block
 from chainfill.query.scan.row_filter import filter_logs
 from chainfill.query.selection import Selection
 from chainfill.query.snapshots import ChainReader, PinnedRange, RangeRequest
+from chainfill.runtime.fairness.accounts import start_next_message
 
 HISTORY_PAGE_ROWS = 1000
 STREAM_HEADERS = {"Content-Type": "text/event-stream", "X-Accel-Buffering": "no"}
@@ -54,6 +56,7 @@ class _Subscription:
         finalized_only: bool,
     ) -> None:
         self.response = web.StreamResponse(headers=STREAM_HEADERS)
+        self._request = request
         self._context = request.app[CONTEXT]
         self._client = request[CLIENT]
         self._chain = chain
@@ -106,7 +109,7 @@ class _Subscription:
                 logs = filter_logs(shared.logs, event_filter)
                 shared.rendered[key] = renderer.render_json(logs, key[1], b",") if len(logs) else b""
             return shared.rendered[key], shared.resume
-        async with self._context.admit_lookup(self._client), self._chain.reader.guard_reads():
+        async with self._context.admission.admit_lookup(), self._chain.reader.guard_reads():
             page = await self._context.scanner.read_page(
                 snapshot, event_filter, scan_range, HISTORY_PAGE_ROWS, allows_short_page=True
             )
@@ -158,7 +161,7 @@ class _Subscription:
     async def _flush_messages(self) -> None:
         if self._messages:
             data, self._messages = b"".join(self._messages), []
-            await write_with_timeout(self.response, data)
+            await send_chunk(self._request, data)
 
     async def run(self) -> None:
         reader = self._chain.reader
@@ -180,7 +183,10 @@ class _Subscription:
                 self._add_status_messages(snapshot)
             await self._flush_messages()
             if not has_advanced:
+                start_next_message()
                 await self._chain.feed.wait_for_update(version)
+            elif self._complete_block < (snapshot.finalized_block or 0):
+                await asyncio.sleep(0)  # Reading history need not suspend, so it would keep the event loop.
 
 
 @routes.get("/v1/chains/{chain}/stream", allow_head=False)

@@ -70,6 +70,12 @@ def charge_bytes(byte_count: int) -> None:
         account.charge(0.0, byte_count)
 
 
+def start_next_message() -> None:
+    """Schedule the rest of the current request as a new one, so that a stream's age does not demote it."""
+    if (account := current_account.get()) is not None:
+        account.cpu_seconds = 0.0
+
+
 async def run_in_thread(function: Callable[[*Arguments], Result], *arguments: *Arguments) -> Result:
     """`asyncio.to_thread` that charges the thread's CPU time to the current request."""
 

@@ -11,8 +11,8 @@ MIN_LOAD = 2.0**-10
 """Lower loads are all at level 0. Each further level doubles the load."""
 BURST_SECONDS = 0.25
 """A backlog that has not been empty for this long is an overload, not a burst."""
-MAX_BURST_LENGTH = 1024
-MAX_OVERLOAD_LENGTH = 32
+MAX_BURST_WEIGHT = 1024
+MAX_OVERLOAD_WEIGHT = 128
 
 Item = TypeVar("Item")
 
@@ -30,6 +30,11 @@ class Entry(Generic[Item]):
     """The lowest is served first, and equal ones in order of arrival."""
     arrival_time: float
 
+    @property
+    def weight(self) -> int:
+        """A request that was demoted for its CPU time is likely to need much more."""
+        return 1 + self.priority - self.level
+
 
 class Backlog(Generic[Item]):
     """A client sees only the entries at or below its level, so heavier clients never get it rejected."""
@@ -37,7 +42,7 @@ class Backlog(Generic[Item]):
     def __init__(self) -> None:
         self._queues: dict[int, OrderedDict[Entry[Item], None]] = {}
         """By priority. None is empty."""
-        self._level_counts: dict[int, int] = {}
+        self._level_weights: dict[int, int] = {}
         self._busy_times = [math.inf] * LEVEL_COUNT
         """By level, since when there has been an entry at or below it."""
         self.length = 0
@@ -51,28 +56,33 @@ class Backlog(Generic[Item]):
         return entry in self._queues.get(entry.priority, ())
 
     def add(self, entry: Entry[Item]) -> None:
-        for level in range(entry.level, min(self._level_counts, default=LEVEL_COUNT)):
+        for level in range(entry.level, min(self._level_weights, default=LEVEL_COUNT)):
             self._busy_times[level] = entry.arrival_time
         self._queues.setdefault(entry.priority, OrderedDict())[entry] = None
-        self._level_counts[entry.level] = self._level_counts.get(entry.level, 0) + 1
+        self._level_weights[entry.level] = self._level_weights.get(entry.level, 0) + entry.weight
         self.length += 1
 
     def remove(self, entry: Entry[Item]) -> None:
         del self._queues[entry.priority][entry]
         if not self._queues[entry.priority]:
             del self._queues[entry.priority]
-        self._level_counts[entry.level] -= 1
-        if not self._level_counts[entry.level]:
-            del self._level_counts[entry.level]
+        self._level_weights[entry.level] -= entry.weight
+        if not self._level_weights[entry.level]:
+            del self._level_weights[entry.level]
         self.length -= 1
 
-    def get_oldest(self) -> Entry[Item]:
-        heads = (next(iter(queue)) for queue in self._queues.values())
-        return min(heads, key=lambda entry: entry.arrival_time)
+    def find_overdue(self, arrival_limit: float, max_priority: float = math.inf) -> Entry[Item] | None:
+        """Return the oldest entry up to `max_priority`, if it arrived before `arrival_limit`."""
+        oldest = None
+        for priority, queue in self._queues.items():
+            if priority <= max_priority and (head := next(iter(queue))).arrival_time < arrival_limit:
+                oldest, arrival_limit = head, head.arrival_time
+        return oldest
 
     def is_full(self, level: int, now: float) -> bool:
-        if self.length < MAX_OVERLOAD_LENGTH:
-            return False
-        length = sum(count for other_level, count in self._level_counts.items() if other_level <= level)
+        total_weight = 0
+        for other_level, weight in self._level_weights.items():
+            if other_level <= level:
+                total_weight += weight
         is_burst = now - self._busy_times[level] < BURST_SECONDS
-        return length >= (MAX_BURST_LENGTH if is_burst else MAX_OVERLOAD_LENGTH)
+        return total_weight >= (MAX_BURST_WEIGHT if is_burst else MAX_OVERLOAD_WEIGHT)

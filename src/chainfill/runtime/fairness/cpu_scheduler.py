@@ -32,7 +32,7 @@ Result = TypeVar("Result")
 
 class _Waiter(NamedTuple):
     grant: asyncio.Future[bool]
-    has_started: bool
+    can_reject: bool
 
 
 class CpuScheduler:
@@ -51,8 +51,10 @@ class CpuScheduler:
     def is_full(self, load: float) -> bool:
         return self._backlog.is_full(get_level(load), time.monotonic())
 
-    async def run(self, account: Account, coroutine: Coroutine[Any, Any, Result]) -> Result:
-        """Run `coroutine` on `account`, or raise `OverloadedError` before it starts.
+    async def run(
+        self, account: Account, coroutine: Coroutine[Any, Any, Result], can_reject: bool = True
+    ) -> Result:
+        """Run `coroutine` on `account`. With `can_reject`, `OverloadedError` may be raised before it starts.
 
         Tasks that it creates see the account as the current one, but their steps are not timed.
         """
@@ -60,7 +62,9 @@ class CpuScheduler:
         try:
             if not self._is_dispatching:
                 self._schedule_dispatch()
-            elif self.is_full(account.load) or not await self._request_slice(account, has_started=False):
+            elif (can_reject and self.is_full(account.load)) or not await self._request_slice(
+                account, can_reject
+            ):
                 raise OverloadedError
             return await self._run_steps(account, coroutine)
         finally:
@@ -85,17 +89,18 @@ class CpuScheduler:
                 account.charge(seconds)
                 self._idle_count = 0
                 self._unscheduled_seconds += seconds if used_seconds else 0.0
-            used_seconds += seconds
+            # `start_next_message` resets the account, and with it the time slice.
+            used_seconds = min(used_seconds + seconds, account.cpu_seconds)
             try:
                 yield awaited
                 if used_seconds >= TIME_SLICE_SECONDS:
                     used_seconds = 0.0
-                    yield from self._request_slice(account, has_started=True)
+                    yield from self._request_slice(account, can_reject=False)
             except (Exception, asyncio.CancelledError) as raised:
                 error = raised
 
-    def _request_slice(self, account: Account, has_started: bool) -> asyncio.Future[bool]:
-        waiter = _Waiter(asyncio.get_running_loop().create_future(), has_started)
+    def _request_slice(self, account: Account, can_reject: bool) -> asyncio.Future[bool]:
+        waiter = _Waiter(asyncio.get_running_loop().create_future(), can_reject)
         level = get_level(account.load)
         demotion = min(int(account.cpu_seconds / SHORT_REQUEST_SECONDS).bit_length(), MAX_DEMOTION)
         self._backlog.add(Entry(waiter, level, level + demotion, time.monotonic()))
@@ -124,12 +129,11 @@ class CpuScheduler:
         while self._backlog.length:
             entry = next(iter(self._backlog))
             if self._grant_count % STARVATION_INTERVAL == 0:
-                oldest = self._backlog.get_oldest()
-                entry = oldest if now - oldest.arrival_time > STARVATION_SECONDS else entry
+                entry = self._backlog.find_overdue(now - STARVATION_SECONDS) or entry
             self._backlog.remove(entry)
-            grant, has_started = entry.item
+            grant, can_reject = entry.item
             if not grant.cancelled():
-                is_late = not has_started and now - entry.arrival_time > MAX_START_DELAY_SECONDS
+                is_late = can_reject and now - entry.arrival_time > MAX_START_DELAY_SECONDS
                 grant.set_result(not (is_late and self._backlog.is_full(entry.level, now)))
                 if grant.result():
                     return

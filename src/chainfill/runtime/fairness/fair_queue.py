@@ -10,12 +10,12 @@ from chainfill.runtime.fairness.accounts import Ticket
 from chainfill.runtime.fairness.backlog import Backlog, Entry, get_level
 from chainfill.runtime.fairness.errors import OverloadedError
 
-_Waiter = tuple[str, asyncio.Future[bool]]
+_Waiter = tuple[str, asyncio.Future[None]]
 
 
-def decrement_count(counts: Counter[str], client: str) -> None:
+def decrement_count(counts: Counter[str], client: str, amount: int = 1) -> None:
     """Remove a count that reaches zero, so that `counts` does not grow with the number of past clients."""
-    counts[client] -= 1
+    counts[client] -= amount
     if not counts[client]:
         del counts[client]
 
@@ -26,7 +26,8 @@ class FairQueue:
     So one client holds at most half of the slots, and a second one half of the rest.
     """
 
-    def __init__(self, capacity: int, max_delay: float) -> None:
+    def __init__(self, capacity: int, max_delay: float | None) -> None:
+        """With a `max_delay` of None, nothing is rejected."""
         self.capacity = capacity
         self._max_delay = max_delay
         self._backlog: Backlog[_Waiter] = Backlog()
@@ -37,8 +38,13 @@ class FairQueue:
     def waiting_count(self) -> int:
         return self._backlog.length
 
-    def is_full(self, load: float) -> bool:
-        return self._backlog.is_full(get_level(load), time.monotonic())
+    def is_full(self, ticket: Ticket) -> bool:
+        """Return whether `acquire` would fail at once, because the wait would be likely to time out."""
+        if self._max_delay is None or self._has_slot(ticket.client):
+            return False
+        level, now = get_level(ticket.load), time.monotonic()
+        is_delayed = self._backlog.find_overdue(now - self._max_delay / 2, level) is not None
+        return is_delayed or self._backlog.is_full(level, now)
 
     @contextlib.asynccontextmanager
     async def acquire(self, ticket: Ticket) -> AsyncIterator[None]:
@@ -53,24 +59,23 @@ class FairQueue:
             self._release_slot(ticket.client)
 
     async def _wait_for_slot(self, ticket: Ticket) -> None:
-        if self.is_full(ticket.load):
+        if self.is_full(ticket):
             raise OverloadedError
         loop, level = asyncio.get_running_loop(), get_level(ticket.load)
-        grant: asyncio.Future[bool] = loop.create_future()
+        grant: asyncio.Future[None] = loop.create_future()
         entry = Entry((ticket.client, grant), level, level, time.monotonic())
         self._backlog.add(entry)
-        timer = loop.call_later(self._max_delay, lambda: None if grant.done() else grant.set_result(False))
         try:
-            if not await grant:
-                raise OverloadedError
-        except BaseException:
+            async with asyncio.timeout(self._max_delay):
+                await grant
+        except BaseException as error:
             if entry in self._backlog:
                 self._backlog.remove(entry)
             else:
                 self._release_slot(ticket.client)
+            if isinstance(error, TimeoutError):
+                raise OverloadedError from None
             raise
-        finally:
-            timer.cancel()
 
     def _has_slot(self, client: str) -> bool:
         return self._running_counts.get(client, 0) < self.capacity - self.running_count
@@ -91,4 +96,4 @@ class FairQueue:
                 return
             self._backlog.remove(entry)
             self._take_slot(client)
-            grant.set_result(True)
+            grant.set_result(None)

@@ -1,0 +1,84 @@
+"""The queues in which the clients of one API process share its capacity."""
+
+import asyncio
+import contextlib
+import math
+import time
+from collections.abc import AsyncIterator
+from pathlib import Path
+
+from chainfill.api.admission.ledger import Ledger
+from chainfill.api.auth.access import Client
+from chainfill.query.errors import UnavailableError
+from chainfill.runtime.fairness.accounts import Ticket, get_ticket
+from chainfill.runtime.fairness.cpu_scheduler import CpuScheduler
+from chainfill.runtime.fairness.errors import OverloadedError
+from chainfill.runtime.fairness.fair_queue import FairQueue
+
+LOOKUP_TIMEOUT_SECONDS = 30.0
+MIN_LOOKUP_SLOTS = 64
+LOOKUP_WINDOW_SECONDS = 0.5
+"""As many further lookups may be in progress as have ended in this time, so a slow store gets few."""
+MAX_LOOKUP_DELAY_SECONDS = 2.0
+EXPORT_READ_SLOTS = 16
+MAX_OPEN_EXPORTS = 128
+MAX_EXPORT_DELAY_SECONDS = 30.0
+MIN_REBALANCED_QUEUE_LENGTH = 6
+REBALANCE_INTERVAL_SECONDS = 0.05
+
+
+class AdmissionControl:
+    def __init__(self, directory: Path, process_count: int) -> None:
+        """`directory` is shared by the node's `process_count` API processes."""
+        self.ledger = Ledger(directory)
+        self.scheduler = CpuScheduler()
+        self.open_exports = FairQueue(MAX_OPEN_EXPORTS, MAX_EXPORT_DELAY_SECONDS)
+        """Each may have one partition in a temporary file."""
+        self.export_reads = FairQueue(EXPORT_READ_SLOTS, max_delay=None)
+        """Exports that hold partitions in memory."""
+        self._lookups = FairQueue(MIN_LOOKUP_SLOTS, MAX_LOOKUP_DELAY_SECONDS)
+        self._recent_lookup_count = self._lookup_end_time = 0.0
+        self._next_rebalance_time = 0.0 if process_count > 1 else math.inf
+
+    @property
+    def waiting_count(self) -> int:
+        queues = (self._lookups, self.open_exports, self.export_reads)
+        return self.scheduler.waiting_count + sum(queue.waiting_count for queue in queues)
+
+    def is_overloaded(self, client: Client) -> bool:
+        """Return whether a new lookup of `client` would be rejected."""
+        load = self.ledger.get_load(client.slot, time.time())
+        return self.scheduler.is_full(load) or self._lookups.is_full(Ticket(client.name, load))
+
+    @contextlib.asynccontextmanager
+    async def admit_lookup(self) -> AsyncIterator[None]:
+        try:
+            async with self._lookups.acquire(get_ticket()), asyncio.timeout(LOOKUP_TIMEOUT_SECONDS):
+                self._resize_lookup_queue(ended_count=0)
+                yield
+                self._resize_lookup_queue(ended_count=1)
+        except OverloadedError as error:
+            raise UnavailableError(str(error)) from error
+        except TimeoutError:
+            raise UnavailableError(f"The read took more than {LOOKUP_TIMEOUT_SECONDS:g} seconds.") from None
+
+    def _resize_lookup_queue(self, ended_count: int) -> None:
+        now = time.monotonic()
+        decay = math.exp((self._lookup_end_time - now) / LOOKUP_WINDOW_SECONDS)
+        self._recent_lookup_count, self._lookup_end_time = (
+            self._recent_lookup_count * decay + ended_count,
+            now,
+        )
+        self._lookups.capacity = MIN_LOOKUP_SLOTS + int(self._recent_lookup_count)
+
+    def should_close_connection(self) -> bool:
+        """Move a client of a busy process to any process of the node, by making it connect again.
+
+        The kernel spreads connections at random, which leaves one process with twice the load of another.
+        """
+        if self.scheduler.waiting_count < MIN_REBALANCED_QUEUE_LENGTH:
+            return False
+        if time.monotonic() < self._next_rebalance_time:
+            return False
+        self._next_rebalance_time = time.monotonic() + REBALANCE_INTERVAL_SECONDS
+        return True

@@ -1,0 +1,183 @@
+import asyncio
+import time
+
+import pytest
+
+from chainfill.runtime.fairness import accounts, cpu_scheduler
+from chainfill.runtime.fairness.accounts import Account, Ticket
+from chainfill.runtime.fairness.backlog import (
+    BURST_SECONDS,
+    MAX_BURST_WEIGHT,
+    MAX_OVERLOAD_WEIGHT,
+    Backlog,
+    Entry,
+)
+from chainfill.runtime.fairness.cpu_scheduler import TIME_SLICE_SECONDS, CpuScheduler
+from chainfill.runtime.fairness.errors import OverloadedError
+from chainfill.runtime.fairness.fair_queue import FairQueue
+
+HEAVY, LIGHT = Ticket("heavy", 1.0), Ticket("light", 0.0)
+
+
+def use_cpu(seconds):
+    end_time = time.thread_time() + seconds
+    while time.thread_time() < end_time:
+        pass
+
+
+async def use_slices(order, name, slice_count):
+    for _ in range(slice_count):
+        use_cpu(TIME_SLICE_SECONDS)
+        order.append(name)
+        await asyncio.sleep(0)
+
+
+async def hold_slot(queue, ticket, release):
+    async with queue.acquire(ticket):
+        await release.wait()
+
+
+def test_backlog_rejects_after_a_burst_and_never_for_heavier_clients():
+    backlog = Backlog()
+    entries = [Entry(None, 5, 5, 10.0) for _ in range(MAX_OVERLOAD_WEIGHT)]
+    for entry in entries:
+        backlog.add(entry)
+    assert not backlog.is_full(5, 10.0)
+    assert [backlog.is_full(level, 10 + BURST_SECONDS) for level in (4, 5, 6)] == [False, True, True]
+
+    # The standing backlog of level 5 does not shorten the burst of level 2.
+    for _ in range(MAX_BURST_WEIGHT):
+        assert not backlog.is_full(2, 20.0)
+        backlog.add(Entry(None, 2, 2, 20.0))
+    assert backlog.is_full(2, 20.0)
+    assert next(iter(backlog)).level == 2
+    assert backlog.find_overdue(15.0) is entries[0]
+    assert backlog.find_overdue(15.0, max_priority=4) is None
+
+
+async def test_light_client_overtakes_the_long_requests_of_a_heavy_one(monkeypatch):
+    monkeypatch.setattr(cpu_scheduler, "STARVATION_SECONDS", 60)
+    scheduler, order = CpuScheduler(), []
+    scans = [scheduler.run(Account.from_ticket(HEAVY), use_slices(order, "heavy", 3)) for _ in range(20)]
+    await asyncio.gather(*scans, scheduler.run(Account.from_ticket(LIGHT), use_slices(order, "light", 3)))
+    assert order == ["heavy"] + ["light"] * 3 + ["heavy"] * 59
+
+
+async def test_short_request_overtakes_a_long_one_of_its_own_client(monkeypatch):
+    monkeypatch.setattr(cpu_scheduler, "STARVATION_SECONDS", 60)
+    scheduler, order = CpuScheduler(), []
+    scan = asyncio.create_task(scheduler.run(Account.from_ticket(HEAVY), use_slices(order, "long", 40)))
+    while len(order) < 30:
+        await asyncio.sleep(0)
+    await scheduler.run(Account.from_ticket(HEAVY), use_slices(order, "short", 3))
+    await scan
+    assert order[order.index("short") :][:4] == ["short"] * 3 + ["long"]
+
+
+async def test_heavy_client_is_not_starved():
+    scheduler, order = CpuScheduler(), []
+
+    async def send_lookups():
+        while order.count("heavy") < 3:
+            await scheduler.run(Account.from_ticket(LIGHT), use_slices(order, "light", 1))
+
+    async with asyncio.timeout(30):
+        scan = scheduler.run(Account.from_ticket(HEAVY), use_slices(order, "heavy", 3))
+        await asyncio.gather(*(send_lookups() for _ in range(8)), scan)
+    assert order.count("light") > order.count("heavy") == 3
+
+
+async def test_request_is_charged_for_its_cpu_time_and_not_for_that_of_others():
+    scheduler, account = CpuScheduler(), Account.from_ticket(LIGHT)
+
+    async def answer_request():
+        use_cpu(0.02)
+        await asyncio.create_task(use_slices([], "background", 100))
+        await accounts.run_in_thread(use_cpu, 0.02)
+        accounts.charge_cpu(1.0)
+        accounts.charge_bytes(int(accounts.BYTES_PER_CPU_SECOND))
+        return accounts.get_ticket()
+
+    ticket = await scheduler.run(account, answer_request())
+    assert 1.04 <= account.cpu_seconds < 1.13
+    assert 2.04 <= ticket.load * accounts.LOAD_WINDOW_SECONDS < 2.13
+    assert accounts.get_ticket() == Ticket()
+
+
+@pytest.mark.parametrize("iteration_count", range(1, 14, 2))
+async def test_cancellation_reaches_a_request_that_waits_for_a_time_slice(iteration_count):
+    scheduler, open_names = CpuScheduler(), set()
+
+    async def run_scan(name):
+        open_names.add(name)
+        try:
+            await use_slices([], name, 1000)
+        finally:
+            await asyncio.sleep(0)
+            open_names.remove(name)
+
+    tasks = [asyncio.create_task(scheduler.run(Account(name, 0), run_scan(name))) for name in "abc"]
+    for _ in range(iteration_count):
+        await asyncio.sleep(0)
+    for task in tasks:
+        task.cancel()
+    await asyncio.wait(tasks)
+    assert all(task.cancelled() for task in tasks)
+    assert open_names == set()
+    assert await scheduler.run(Account("d", 0), asyncio.sleep(0, "answer")) == "answer"
+
+
+async def test_scheduler_rejects_the_excess_of_a_burst():
+    scheduler = CpuScheduler()
+    requests = [scheduler.run(Account("a", 1), asyncio.sleep(0)) for _ in range(MAX_BURST_WEIGHT + 11)]
+    requests += [scheduler.run(Account("a", 1), asyncio.sleep(0), can_reject=False)]
+    requests += [scheduler.run(Account("b", 0), asyncio.sleep(0))]
+    results = await asyncio.gather(*requests, return_exceptions=True)
+    assert [isinstance(result, OverloadedError) for result in results[-12:]] == [True] * 10 + [False] * 2
+
+
+async def test_slot_goes_to_the_lowest_load():
+    queue, order = FairQueue(capacity=1, max_delay=60), []
+
+    async def run_request(ticket):
+        async with queue.acquire(ticket):
+            order.append(ticket.client)
+            await asyncio.sleep(0)
+
+    await asyncio.gather(*map(run_request, [HEAVY] * 100 + [LIGHT]))
+    assert order == ["heavy", "light"] + ["heavy"] * 99
+
+
+async def test_one_client_gets_half_of_the_slots():
+    queue, release = FairQueue(capacity=4, max_delay=60), asyncio.Event()
+    heavy = asyncio.gather(*(hold_slot(queue, HEAVY, release) for _ in range(10)))
+    await asyncio.sleep(0)
+    async with queue.acquire(LIGHT):
+        assert (queue.running_count, queue.waiting_count) == (3, 8)
+    release.set()
+    await heavy
+
+
+async def test_queue_with_stuck_slots_rejects_on_arrival_and_after_its_delay():
+    queue = FairQueue(capacity=1, max_delay=0.1)
+    async with queue.acquire(HEAVY):
+        waiter = asyncio.create_task(hold_slot(queue, HEAVY, asyncio.Event()))
+        await asyncio.sleep(0)
+        use_cpu(0.06)
+        assert (queue.is_full(HEAVY), queue.is_full(LIGHT)) == (True, False)
+        with pytest.raises(OverloadedError):
+            await waiter
+    assert (queue.running_count, queue.waiting_count) == (0, 0)
+
+
+@pytest.mark.parametrize("iteration_count", range(1, 6))
+async def test_cancellation_at_any_point_frees_the_slot(iteration_count):
+    queue, release = FairQueue(capacity=2, max_delay=60), asyncio.Event()
+    tasks = [asyncio.create_task(hold_slot(queue, HEAVY, release)) for _ in range(9)]
+    for _ in range(iteration_count):
+        await asyncio.sleep(0)
+        release.set()
+    for task in tasks:
+        task.cancel()
+    await asyncio.wait(tasks)
+    assert (queue.running_count, queue.waiting_count) == (0, 0)
