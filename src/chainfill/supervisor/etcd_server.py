@@ -72,8 +72,8 @@ async def start_etcd(
         "auto-compaction-mode": "periodic",
         "auto-compaction-retention": "1m",
         "quota-backend-bytes": QUOTA_BYTES,
-        # etcd keeps this many entries in memory, and ours can be large.
-        "snapshot-count": 5000,
+        # etcd keeps up to this many entries in memory, plus a fixed 5,000, and ours can be large.
+        "snapshot-count": 500,
         "max-wals": 2,
         "logger": "zap",
         "log-outputs": "stderr",
@@ -91,6 +91,8 @@ async def start_etcd(
     environment = {
         # Idle Go threads spin. One is enough for the few clients of a small cluster on one machine.
         "GOMAXPROCS": os.environ.get("GOMAXPROCS", "1" if is_small_cluster else "4"),
+        # By default the heap doubles between collections. It is mostly entries, which need no scanning.
+        "GOGC": os.environ.get("GOGC", "50"),
     }
     write_certificates(plan)
     working_directory = plan.peer_socket_directory or plan.runtime_directory
