@@ -1,6 +1,7 @@
 """Wrong, missing or scattered stored data is replaced without a wrong answer in between."""
 
 import asyncio
+import json
 import subprocess
 import time
 from http.client import IncompleteRead
@@ -142,7 +143,7 @@ def test_unfinalized_records_leave_the_metadata_store_and_can_still_be_rolled_ba
 
 
 @pytest.mark.parametrize("stall_seconds", [0, 2])
-def test_first_omission_of_an_endpoint_repairs_the_ranges_that_had_only_two_votes(testbed, stall_seconds):
+def test_first_omission_of_an_endpoint_repairs_the_ranges_with_two_confirmations(testbed, stall_seconds):
     chain = testbed.start_scripted_chain(head_block=20_000, finality_depth=10)
     logs = [chain.add_log(number, build_log(CHILD, "Ping()")) for number in (1, 15_050, 19_990)]
     omitted_logs, get_logs = [logs[1]], chain._eth_getlogs
@@ -186,3 +187,38 @@ def test_second_head_block_at_a_new_hidden_cap_repairs_the_first(testbed):
         lambda: len(indexer.api.list_events(from_block=201, to_block=202, timeout=10)) == 105,
         "the omitted events",
     )
+    time.sleep(2)
+    assert indexer.process.read_log().count("Repairing blocks 20") == 1
+
+
+def test_blocks_that_are_known_to_lack_logs_are_refused_until_their_repair_ends(testbed):
+    chain = testbed.start_scripted_chain(head_block=200, finality_depth=10)
+    for block_number in [*range(1, 190), *[201] * 60, *[202] * 45]:
+        chain.add_log(block_number, build_log(CHILD, "Ping()"))
+    indexer = testbed.start_indexer(testbed.write_config(chain.format_config("main") + CONTRACT_SOURCE))
+    indexer.wait_for_watermark(200)
+    get_logs, answer = chain._eth_getlogs, chain.answer
+    chain._eth_getlogs = lambda log_filter: get_logs(log_filter)[:37]
+    chain.head_block = 201
+    first_status = indexer.wait_for_watermark(201)
+
+    def refuse_cut_block(request):
+        reply = answer(request)
+        is_refused = f'"blockNumber": "{hex(201)}"' in json.dumps(reply)
+        return (
+            {"id": request["id"], "error": {"code": -32603, "message": "internal error"}}
+            if is_refused
+            else reply
+        )
+
+    chain.answer, chain.head_block = refuse_cut_block, 202
+    status = indexer.wait_for_status(lambda status: status["watermark"] == 200, "a lower watermark")
+    assert status["branch_epoch"] > first_status["branch_epoch"]
+    indexer.kill()
+    indexer.start()
+    with pytest.raises(HttpError, match="incomplete_range"):
+        indexer.api.list_events(to_block=201, timeout=3)
+    assert len(indexer.api.list_events(to_block="finalized")) == 189
+
+    chain.answer = answer
+    assert len(indexer.api.list_events(from_block=201, to_block=202, timeout=55)) == 105

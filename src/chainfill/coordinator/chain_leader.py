@@ -3,7 +3,7 @@
 import asyncio
 import logging
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from functools import partial
 
 from chainfill.coordinator.committer import CommitCallback, Committer
@@ -14,6 +14,7 @@ from chainfill.coordinator.maintenance.repair.driver import RepairDriver
 from chainfill.coordinator.maintenance.repair.unfinalized import UnfinalizedFetcher
 from chainfill.coordinator.maintenance.replication.driver import maintain_copies
 from chainfill.coordinator.maintenance.scrubbing import Scrubber
+from chainfill.coordinator.maintenance.suspect_ranges import SuspectRanges
 from chainfill.coordinator.progress.reporter import ProgressReporter
 from chainfill.coordinator.progress.stall_detector import StallDetector
 from chainfill.coordinator.scheduling.scheduler import ProviderLimits, Scheduler
@@ -26,6 +27,7 @@ from chainfill.metastore.manifest import (
     RecordKind,
     ReportHead,
     SetStallReason,
+    SetSuspectRanges,
 )
 from chainfill.metastore.operations import (
     ActivateConfig,
@@ -49,6 +51,7 @@ from chainfill.storage.record_builder import create_id
 
 logger = logging.getLogger(__name__)
 
+ENDPOINT_STATE_KEY = "endpoints"
 MAINTENANCE_SECONDS = 0.25
 MERGE_INTERVAL_SECONDS = 5.0
 MERGE_SCAN_RECORDS_PER_SECOND = 4000
@@ -78,6 +81,11 @@ class ChainLeader:
         self.state = replica.state
         self.scheduler = Scheduler(self.state, create_id)
         self.committer = Committer(self.state, replica.log, leadership, self._handle_commit)
+        self._suspect_ranges = SuspectRanges(
+            self.key, self.state, self.scheduler.repairs, partial(permits.list_trust_states, self.name)
+        )
+        self.committer.decide_bookkeeping = self._suspect_ranges.decide_additions
+        self.committer.build_puts = self._build_puts
         self.on_change: Callable[[], None] = lambda: None
         self.worker_error: str | None = None
         self.cancels_tasks = False
@@ -220,7 +228,16 @@ class ChainLeader:
             or self.worker_error
             or self.stall_detector.get_stall_reason(time.monotonic())
         )
-        return [SetStallReason(stall_reason)] if stall_reason != state.stall_reason else []
+        operations = self._suspect_ranges.decide_additions() or self._suspect_ranges.decide_progress()
+        if stall_reason != state.stall_reason:
+            operations.append(SetStallReason(stall_reason))
+        return operations
+
+    def _build_puts(self, operations: Sequence[Operation]) -> dict[str, bytes]:
+        """A leader that continued a repair without knowing the endpoint's fault would repeat the fault."""
+        if any(isinstance(operation, SetSuspectRanges) for operation in operations):
+            return {ENDPOINT_STATE_KEY: self._permits.export_state()}
+        return {}
 
     def _log_stall(self, reason: str | None) -> None:
         if reason is None:
@@ -232,13 +249,14 @@ class ChainLeader:
     def _handle_commit(self, operations: list[Operation]) -> None:
         for operation in operations:
             self.scheduler.repairs.handle_commit(operation)
+            self._suspect_ranges.handle_commit(operation)
             if isinstance(operation, Append) and not operation.is_head:
                 self.stall_detector.reset(time.monotonic())
             match operation:
                 case Append(record) if record.kind is RecordKind.EVENTS:
                     self.progress.saved_events.total += record.row_count
                     continue
-                case ReportHead() | AppendTimestamps() | CompactTimestamps():
+                case ReportHead() | AppendTimestamps() | CompactTimestamps() | SetSuspectRanges():
                     continue
                 case Reorg(ancestor=ancestor, reason=reason):
                     level = logging.INFO if reason == REORG_REASON else logging.ERROR

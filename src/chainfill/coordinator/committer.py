@@ -12,7 +12,7 @@ from chainfill.metastore.chain_state import ChainState, count_inline_bytes
 from chainfill.metastore.commit_log import MAX_PAYLOAD_BYTES, CommitLog
 from chainfill.metastore.election import Leadership
 from chainfill.metastore.operations import Operation
-from chainfill.metastore.preconditions import PendingEntry, Rejection, build_entry
+from chainfill.metastore.preconditions import PendingEntry, Rejection, add_operation, build_entry
 from chainfill.metastore.store import MetadataUnavailableError
 from chainfill.protocol import CommitRequest
 
@@ -39,6 +39,10 @@ class Committer:
         on_commit: Callable[[list[Operation]], None],
     ) -> None:
         self.worker_count = 0
+        self.decide_bookkeeping: Callable[[], Sequence[Operation]] = list
+        """Returns what must be committed no later than the workers' next records."""
+        self.build_puts: Callable[[Sequence[Operation]], dict[str, bytes]] = lambda _: {}
+        """Returns the keys outside the log that must be written together with these operations."""
         self._state = state
         self._log = log
         self.leadership = leadership
@@ -95,7 +99,7 @@ class Committer:
         if entry.mutations:
             payload = msgspec.msgpack.encode(entry.mutations)
             sequence = self._state.sequence + 1
-            await self._log.append(self.leadership, sequence, payload)
+            await self._log.append(self.leadership, sequence, payload, self.build_puts(entry.operations))
             self._state.apply(sequence, entry.mutations)
             self._log_bytes += len(payload) + ENTRY_OVERHEAD_BYTES
             self._on_commit(entry.operations)
@@ -105,6 +109,8 @@ class Committer:
         while await self._has_commit_requests.wait():
             async with self._lock:
                 batch, entry = self._take_batch(), PendingEntry(self._state)
+                for operation in self.decide_bookkeeping():
+                    add_operation(entry, operation)
                 rejections = [add_commit_request(entry, request) for request, _ in batch]
                 await self._append(entry)
             for (_, callback), rejection in zip(batch, rejections, strict=True):

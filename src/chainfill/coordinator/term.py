@@ -10,12 +10,11 @@ from functools import partial
 import msgspec
 
 from chainfill.coordinator.chain_cache import ChainCache
-from chainfill.coordinator.chain_leader import ChainLeader
+from chainfill.coordinator.chain_leader import ENDPOINT_STATE_KEY, ChainLeader
 from chainfill.coordinator.committer import Committer
 from chainfill.coordinator.maintenance.garbage_collection import GarbageCollector
 from chainfill.coordinator.maintenance.pruning import prune_sources
 from chainfill.coordinator.maintenance.replication.driver import maintain_copies
-from chainfill.coordinator.maintenance.suspect_ranges import repair_suspect_ranges
 from chainfill.coordinator.scheduling.dispatcher import Dispatcher
 from chainfill.metastore.commit_log import list_log_names
 from chainfill.metastore.connect import raise_format_version
@@ -34,7 +33,6 @@ from chainfill.storage import ObjectStore, ObjectStoreError
 
 logger = logging.getLogger(__name__)
 
-ENDPOINT_STATE_KEY = "endpoints"
 PROGRESS_INTERVAL_SECONDS = 1.0
 LOAD_TIMEOUT_SECONDS = 3.0
 """How long the workers of a loaded chain wait for the other chains to load."""
@@ -125,7 +123,6 @@ class Term:
                         await self._update_repairs(leader)
 
     async def _update_repairs(self, leader: ChainLeader) -> None:
-        await repair_suspect_ranges(self._store, leader.state, self._permits.list_trust_states(leader.name))
         chain_keys = {chain.definition.key for chain in self._chains.values()}
         for request in await list_repair_requests(self._store):
             if request.chain_key not in chain_keys or (

@@ -60,6 +60,7 @@ from chainfill.metastore.manifest import (
     SetPlacements,
     SetReplication,
     SetStallReason,
+    SetSuspectRanges,
 )
 from chainfill.metastore.object_catalog import ObjectCatalog, ObjectHistory
 from chainfill.metastore.snapshot import PartitionKey, RollbackEntry, Snapshot, find_ancestor, find_records
@@ -99,6 +100,7 @@ class _Checkpoint(Struct):
     previous_definitions: dict[str, ChainDefinition] = field(default_factory=dict)
     object_history: ObjectHistory = field(default_factory=ObjectHistory)
     timestamps: TimestampTimeline = field(default_factory=TimestampTimeline)
+    suspect_ranges: SetSuspectRanges = SetSuspectRanges()
 
 
 class ChainState:
@@ -127,6 +129,7 @@ class ChainState:
         self.confirmation: ReportHead | None = None
         """The last report that confirmed blocks."""
         self.stall_reason: str | None = None
+        self.suspect_ranges = SetSuspectRanges()
         self.objects = ObjectCatalog()
         self.end_block: BlockId | None = None
         self.unverified_records: dict[str, int] = {}
@@ -205,7 +208,9 @@ class ChainState:
         ancestor = self.get_ancestor(epoch)
         return ancestor is not None and ancestor < block_number
 
-    def _get_prefix_end(self, definition: ChainDefinition, kinds: Iterable[RecordKind]) -> int | None:
+    def _get_prefix_end(
+        self, definition: ChainDefinition, kinds: Iterable[RecordKind], max_block: int = MAX_BLOCK
+    ) -> int | None:
         if self.tip is None:
             return None
         limit = (
@@ -213,11 +218,11 @@ class ChainState:
         )
         parts = definition.parts.sources
         ends = (self.coverage.get_prefix_end(kind, part) for kind in kinds for part in parts)
-        end = min([limit, *ends])
+        end = min([limit, max_block, *ends])
         return None if end < min(source.start_block for source in definition.sources) <= limit else end
 
     def get_watermark(self, definition: ChainDefinition) -> int | None:
-        return self._get_prefix_end(definition, RecordKind)
+        return self._get_prefix_end(definition, RecordKind, self.suspect_ranges.first_pending_block - 1)
 
     def get_watermark_hash(self, watermark: int) -> bytes | None:
         if self.end_block is not None and self.end_block.number == watermark:
@@ -339,6 +344,11 @@ class ChainState:
                 self.query_definition, self.pending_query_definition = self.pending_query_definition, None
             case SetStallReason(reason):
                 self.stall_reason = reason
+            case SetSuspectRanges(_, first_pending_block):
+                if first_pending_block < self.suspect_ranges.first_pending_block:
+                    # The watermark falls only with a new epoch. No row has changed yet, so cursors continue.
+                    self.feed = self.feed.append_changes([], self.finalized_block)
+                self.suspect_ranges = mutation
             case RaiseObjectGeneration(unix_time):
                 self.objects.raise_generation(unix_time)
             case SetReplication(copy_count, disk_ids):

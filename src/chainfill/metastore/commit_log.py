@@ -64,8 +64,10 @@ class CommitLog:
         self._manifest_key = self._prefix + "checkpoint"
         self._page_entry_count = MIN_PAGE_ENTRY_COUNT
 
-    async def append(self, leadership: Leadership, sequence: int, payload: bytes) -> None:
-        """Commit entry `sequence`, which must follow the last one.
+    async def append(
+        self, leadership: Leadership, sequence: int, payload: bytes, puts: dict[str, bytes] | None = None
+    ) -> None:
+        """Commit entry `sequence`, which must follow the last one, in one transaction with `puts`.
 
         Raises `NotLeaderError` if it cannot. The entry may then still be committed, but not after the
         next leader has been elected.
@@ -74,7 +76,8 @@ class CommitLog:
             raise ValueError(f"payload has {len(payload)} bytes, over the limit of {MAX_PAYLOAD_BYTES}")
         key = self._get_entry_key(sequence)
         conditions = {self._head_key: _encode_head(sequence - 1)}
-        await self._write(leadership, conditions, {self._head_key: b"%d" % sequence, key: payload}, key)
+        puts = {**(puts or {}), self._head_key: b"%d" % sequence, key: payload}
+        await self._write(leadership, conditions, puts, key)
 
     async def read(self, after_sequence: int) -> LogTail:
         """Return everything after `after_sequence` that was committed before this call."""

@@ -206,6 +206,21 @@ class SetStallReason(Struct, frozen=True, array_like=True, tag=9):
     reason: str | None
 
 
+class SuspectRange(Struct, frozen=True, array_like=True):
+    first_block: int
+    last_block: int
+    is_incomplete: bool
+    """A known fault applies to it. Otherwise it passed its checks, with fewer responses than now apply."""
+
+
+class SetSuspectRanges(Struct, frozen=True, array_like=True, tag=33):
+    """The block ranges that may lack logs, and are being fetched again."""
+
+    ranges: frozenset[SuspectRange] = frozenset()
+    first_pending_block: int = MAX_BLOCK
+    """Of the incomplete ranges. The watermark stays below it."""
+
+
 class RaiseObjectGeneration(Struct, frozen=True, array_like=True, tag=10):
     """Objects two or more generations old can no longer be committed, so orphans can be deleted."""
 
@@ -359,6 +374,7 @@ Mutation = (
     | ProposeDefinition
     | ActivateDefinition
     | SetStallReason
+    | SetSuspectRanges
     | RaiseObjectGeneration
     | SetObjectNamespace
     | SetReplication

@@ -46,6 +46,7 @@ from chainfill.metastore.manifest import (
     SetPlacements,
     SetReplication,
     SetStallReason,
+    SetSuspectRanges,
     TimestampPage,
 )
 from chainfill.metastore.timestamps import PAGE_BLOCK_COUNT, TimestampTimeline
@@ -220,6 +221,7 @@ Bookkeeping = (
     | ProposeDefinition
     | DeactivateDefinitions
     | SetStallReason
+    | SetSuspectRanges
     | RaiseObjectGeneration
     | SetObjectNamespace
     | SetReplication

@@ -77,7 +77,8 @@ async def _fetch_untruncated(
         except InvalidResponseError as error:
             cause = str(error)
             continue
-        is_truncated = len(logs) > len(partial)
+        if is_truncated := len(logs) > len(partial):
+            client.peak_counts.discard_count(len(partial))
         if len(partial):
             client.report(log_count=len(partial), truncation_count=len(partial) if is_truncated else None)
         if earlier_block is not None and is_truncated:

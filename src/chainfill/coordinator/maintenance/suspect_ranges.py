@@ -1,19 +1,84 @@
-"""Requests the repair of an endpoint's unconfirmed ranges once it has omitted a log."""
+"""Repairs the blocks of an endpoint that has omitted logs, with the watermark below the incomplete ones.
 
-from collections.abc import Sequence
+No I/O and no clock. The ranges are in the commit log, so a new leader continues their repair.
+"""
 
+import logging
+from collections.abc import Callable, Iterable, Sequence
+
+from chainfill.coordinator.maintenance.repair.tracker import RepairTracker
 from chainfill.metastore.chain_state import ChainState
-from chainfill.metastore.repair_requests import RepairRequest, submit_repair_request
-from chainfill.metastore.store import MetadataStore
+from chainfill.metastore.manifest import SetSuspectRanges, SuspectRange
+from chainfill.metastore.operations import Operation
+from chainfill.metastore.repair_requests import RepairRequest
+from chainfill.model.config.model import MAX_BLOCK
 from chainfill.rpc.endpoints.omission_stats import EndpointOmissionStats
 
+logger = logging.getLogger(__name__)
 
-async def repair_suspect_ranges(
-    store: MetadataStore, state: ChainState, trust_states: Sequence[EndpointOmissionStats]
-) -> None:
-    """Raises `MetadataUnavailableError`."""
-    for trust in trust_states:
-        for blocks in trust.list_suspect_ranges():
-            if state.definitions:
-                await submit_repair_request(store, RepairRequest(state.definitions[0].key, None, *blocks))
-                trust.discard_suspect_range(blocks)
+
+class SuspectRanges:
+    def __init__(
+        self,
+        chain_key: str,
+        state: ChainState,
+        tracker: RepairTracker,
+        list_omission_stats: Callable[[], Sequence[EndpointOmissionStats]],
+    ) -> None:
+        self._chain_key = chain_key
+        self._state = state
+        self._tracker = tracker
+        self._list_omission_stats = list_omission_stats
+        self._uncommitted: list[tuple[EndpointOmissionStats, SuspectRange]] = []
+
+    def decide_additions(self) -> list[Operation]:
+        """Return the operation that saves the endpoints' new suspect ranges, if they have any."""
+        self._uncommitted = [
+            (stats, SuspectRange(*blocks, is_incomplete=blocks == stats.audit.suspect_blocks))
+            for stats in self._list_omission_stats()
+            for blocks in stats.list_suspect_ranges()
+        ]
+        if not (added := {blocks for _, blocks in self._uncommitted}):
+            return []
+        saved = self._state.suspect_ranges
+        first_block = min(saved.first_pending_block, self._get_first_incomplete_block(added))
+        return [SetSuspectRanges(saved.ranges | added, first_block)]
+
+    def decide_progress(self) -> list[Operation]:
+        """Return the operations that raise the watermark over the repaired blocks."""
+        saved = self._state.suspect_ranges
+        ranges = set(saved.ranges)
+        prunes: Sequence[Operation] = []
+        for blocks in saved.ranges:
+            # A log entry holds at most one `Prune`.
+            if self._get_first_pending_block(blocks) == MAX_BLOCK and not prunes:
+                prunes = self._tracker.finish_request(self._create_request(blocks))
+                ranges.remove(blocks)
+        # A new leader starts each range again, which is no reason to lower the watermark.
+        first_block = max(saved.first_pending_block, self._get_first_incomplete_block(ranges))
+        update = SetSuspectRanges(frozenset(ranges), first_block)
+        return [] if update == saved else [*prunes, update]
+
+    def handle_commit(self, operation: Operation) -> None:
+        if isinstance(operation, SetSuspectRanges):
+            for stats, blocks in self._uncommitted:
+                bounds = blocks.first_block, blocks.last_block
+                logger.warning("Repairing blocks %d to %d of chain %s", *bounds, self._chain_key)
+                # This also restarts the repair of a range that has become suspect again.
+                self._tracker.add_request(self._create_request(blocks))
+                stats.discard_suspect_range(bounds)
+            self._uncommitted = []
+
+    def _create_request(self, blocks: SuspectRange) -> RepairRequest:
+        return RepairRequest(self._chain_key, None, blocks.first_block, blocks.last_block)
+
+    def _get_first_incomplete_block(self, ranges: Iterable[SuspectRange]) -> int:
+        return min(
+            (self._get_first_pending_block(item) for item in ranges if item.is_incomplete), default=MAX_BLOCK
+        )
+
+    def _get_first_pending_block(self, blocks: SuspectRange) -> int:
+        request = self._create_request(blocks)
+        if not self._tracker.has_request(request):
+            self._tracker.add_request(request)
+        return self._tracker.get_first_pending_block(request)

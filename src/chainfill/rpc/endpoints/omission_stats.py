@@ -122,7 +122,9 @@ class EndpointOmissionStats:
                 self.omission_count, self._recent_omission_share, self._nonempty_count = 0, 0.0, 0
             if report.audit.history is not None:
                 self.highest_reference_log = report.audit.history.highest_reference_log
-        if report.unconfirmed_blocks is not None:
+        if report.unconfirmed_blocks is not None and report.omission_count:
+            self.audit.record_query(report.unconfirmed_blocks, is_outdated=True)  # The omission is in them.
+        elif report.unconfirmed_blocks is not None:
             self.unconfirmed_ranges.add_range(report.unconfirmed_blocks)
         if report.lowest_log_block is not None and (
             self.lowest_log_block is None or report.lowest_log_block < self.lowest_log_block

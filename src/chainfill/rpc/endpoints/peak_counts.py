@@ -13,3 +13,7 @@ class PeakCounts:
             count: block for count, block in self._blocks_by_count.items() if count > log_count
         } | {log_count: block_number}
         return None if earlier_block == block_number else earlier_block
+
+    def discard_count(self, log_count: int) -> None:
+        """Its block was read by another route too, so a cap cannot have cut it."""
+        self._blocks_by_count.pop(log_count, None)

@@ -88,10 +88,17 @@ class RepairTracker:
             if request.command_id:
                 self._failures.pop(record.id, None)
         self._pending[request] = pending
+        for key, attempt in self.attempts.items():
+            self.attempts[key] = attempt._replace(requests=tuple(set(attempt.requests) - {request}))
         return records
 
     def is_complete(self, request: RepairRequest) -> bool:
         return not any(self._iterate_ranges(self._pending[request], RecordKind))
+
+    def get_first_pending_block(self, request: RepairRequest) -> int:
+        """Return `MAX_BLOCK` if `request` is complete."""
+        ranges = self._iterate_ranges(self._pending[request], RecordKind)
+        return min((first_block for _, (first_block, _) in ranges), default=MAX_BLOCK)
 
     def finish_request(self, request: RepairRequest) -> list[Prune]:
         """Forget `request`, and return the operation that drops the sources that it could not repair.
