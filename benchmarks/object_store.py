@@ -1,13 +1,14 @@
-"""Time writes and small reads of the replicated store alone, on a local cluster of three nodes.
+"""Time writes and reads of the replicated store alone, on a local cluster of three nodes.
 
     python benchmarks/object_store.py [--gigabytes 1] [--cores 0-3]
 
-CPU time is that of this client and all storage processes. Every read is compared with what was written.
+CPU time is that of this client and all storage processes. Small reads are compared with what was written.
 """
 
 import argparse
 import asyncio
 import contextlib
+import dataclasses
 import json
 import os
 import random
@@ -62,6 +63,25 @@ async def measure_store(location, processes, total_bytes, writer_count):
     return {**figures, "read_p50_milliseconds": percentiles[49], "read_p99_milliseconds": percentiles[98]}
 
 
+async def measure_whole_reads(location, reader_count):
+    """Over TLS, as from other machines. Every fourth read is cancelled, as one that loses to its hedge."""
+
+    async def read_object(index):
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(None if index % 4 else random.uniform(0, 3)):
+                return len(await objects.client.read_copy(node, random.choice(keys), 0, 5_000_000))
+        return 0
+
+    async with contextlib.aclosing(
+        ObjectStore.open(dataclasses.replace(location, socket_nodes=()))
+    ) as objects:
+        node = (await objects.membership.read_nodes(""))[0]
+        keys = list((await objects.client.get_inventory(node, "benchmark")).keys)
+        start_time = time.monotonic()
+        sizes = await asyncio.gather(*map(read_object, range(reader_count)))
+    return sum(sizes) / 1e6 / (time.monotonic() - start_time)
+
+
 def read_peak_mebibytes(process):
     return int(Path(f"/proc/{process.pid}/status").read_text().split("VmHWM:")[1].split()[0]) / 1024
 
@@ -70,6 +90,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--gigabytes", type=float, default=1)
     parser.add_argument("--writers", type=int, default=4, help="objects in flight")
+    parser.add_argument("--readers", type=int, default=16, help="reads of 5 MB from one node at once")
     parser.add_argument("--cores", type=parse_cores, default=[], help="pin the client and the servers")
     options = parser.parse_args()
     if options.cores:
@@ -85,6 +106,7 @@ def main():
         location = read_store_locations(indexer.data_directory).objects
         processes = [psutil.Process(entry["pid"]) for entry in indexer.list_processes("storage")]
         figures = uvloop.run(measure_store(location, processes, 1e9 * options.gigabytes, options.writers))
+        figures["read_megabytes_per_second"] = uvloop.run(measure_whole_reads(location, options.readers))
         figures["peak_node_mebibytes"] = max(map(read_peak_mebibytes, processes))
     print(json.dumps({name: round(value, 2) for name, value in figures.items()}))
 

@@ -20,6 +20,7 @@ from chainfill.storage.errors import MissingObjectError, ObjectStoreError
 from chainfill.storage.object_store.replicated.client import get_transfer_timeout, open_socket_address
 from chainfill.storage.object_store.replicated.messages import MISSING_STATUS, Deletion, IndexProbe
 from chainfill.storage.object_store.replicated.store import ReplicatedStore
+from chainfill.storage_node.copy_sender import CopySender
 from chainfill.storage_node.disk import Disk
 from chainfill.storage_node.index_probes import probe_index
 
@@ -28,7 +29,7 @@ logger = logging.getLogger(__name__)
 REGISTRATION_INTERVAL_SECONDS = 2.0
 REGISTRATION_RETRY_SECONDS = 0.1
 BLOCK_BYTES = 4 << 20
-"""Objects are received and sent in blocks, so that memory does not grow with their size."""
+"""Objects are received in blocks, so that memory does not grow with their size."""
 MAX_MESSAGE_BYTES = 16 << 20
 
 _KEY_PATTERN = re.compile(r"([\w-][\w.-]*/)*([\w-][\w.-]*)?")
@@ -50,6 +51,7 @@ class StorageService:
     def __init__(self, disk: Disk, peers: ReplicatedStore) -> None:
         self._disk = disk
         self._peers = peers
+        self._sender = CopySender(disk.files)
 
     @contextlib.asynccontextmanager
     async def serve(self, settings: ProcessSettings, location: ReplicatedLocation) -> AsyncIterator[int]:
@@ -109,20 +111,7 @@ class StorageService:
 
     async def _send_copy(self, request: web.Request) -> web.StreamResponse:
         key, start, stop = request.match_info["key"], int(request.query["start"]), int(request.query["stop"])
-        block = await self._disk.files.get_range(key, start, min(stop, start + BLOCK_BYTES))
-        if len(block) < BLOCK_BYTES:
-            return web.Response(body=block)
-        await (response := web.StreamResponse()).prepare(request)
-        try:
-            while block:
-                await response.write(block)
-                start += len(block)
-                block = await self._disk.files.get_range(key, start, min(stop, start + BLOCK_BYTES))
-        except (ObjectStoreError, ConnectionError):
-            # The status has been sent, so only a broken connection can tell that the body is incomplete.
-            if request.transport is not None:
-                request.transport.abort()
-        return response
+        return await self._sender.send_range(request, key, start, stop)
 
     async def _receive_copy(self, request: web.Request) -> web.Response:
         async def receive_block(remaining_size: int) -> bytes:
