@@ -152,6 +152,19 @@ async def test_restored_backup_and_its_original_keep_the_objects_of_each_other(d
     assert len(kept_keys) == 4
 
 
+async def test_inherited_objects_are_deleted_on_request_unless_needed_or_pinned(leader, deployments):
+    restored = deployments[1]
+    keys = {name: await leader.add_record(name) for name in ("pruned", "pinned", "recent", "kept")}
+    await restore_backup(restored.store, await create_backup(leader.store))
+    await (await restored.start_term()).collector.pin_inherited_objects()
+    await restored.objects.put("chain.pins/chain.0123", keys["pinned"].encode())
+    await restored.append_mutation(RemoveRecords(("pruned", "pinned")))
+    assert await restored.collect_garbage(2) == set(keys.values())
+    await restored.append_mutation(RemoveRecords(("recent",)))
+    await restored.collector.collect_inherited_objects()
+    assert await restored.collect_garbage(0) == set(keys.values()) - {keys["pruned"]}
+
+
 async def test_backup_restored_into_an_exclusive_store_deletes_what_it_has_inherited(leader, deployments):
     restored = deployments[1]
     await leader.add_record("pruned")

@@ -19,12 +19,24 @@ def prune_events(
         bool, typer.Option("--yes", help="Delete them. Otherwise only list them.")
     ] = False,
     waits: Annotated[bool, typer.Option("--wait", help="Return when the disk space is free.")] = False,
+    deletes_inherited: Annotated[
+        bool,
+        typer.Option(
+            "--inherited", help="After a restore into a bucket: the original deployment is gone for good."
+        ),
+    ] = False,
 ) -> None:
     """Delete the stored events that the config no longer matches."""
-    run_on_store(data_directory, lambda store: _prune_events(store, is_confirmed, waits), must_exist=True)
+    run_on_store(
+        data_directory,
+        lambda store: _prune_events(store, is_confirmed, waits, deletes_inherited),
+        must_exist=True,
+    )
 
 
-async def _prune_events(store: "MetadataStore", is_confirmed: bool, waits: bool) -> None:
+async def _prune_events(
+    store: "MetadataStore", is_confirmed: bool, waits: bool, deletes_inherited: bool
+) -> None:
     import secrets
 
     from chainfill.metastore.commit_log import list_log_names
@@ -43,7 +55,14 @@ async def _prune_events(store: "MetadataStore", is_confirmed: bool, waits: bool)
             print(f"{names[key]}: the active config keeps its events until the applied one has caught up.")
         if unused := (find_unused_fingerprints if key in names else find_stored_fingerprints)(state):
             print(f"{names.get(key, f'{key} (removed chain)')}: {_describe_rows(state, unused)}")
-            requests.append(PruneRequest(key, secrets.token_hex(8), frozenset(unused)))
+            if not deletes_inherited and not all(map(state.objects.is_owned, state.objects.blobs)):
+                print(
+                    "Restored segments are kept for the original deployment. Add --inherited if it is gone."
+                )
+        if unused or (deletes_inherited and state.objects.history.is_restored):
+            requests.append(
+                PruneRequest(key, secrets.token_hex(8), frozenset(unused), None, deletes_inherited)
+            )
     if not is_confirmed:
         print("Add --yes to delete them." if requests else "Nothing to prune.")
         return

@@ -106,6 +106,8 @@ class ObjectCatalog:
             and parsed.generation >= self.generation - 1
         )
 
+    def is_needed(self, key: str) -> bool:
+        return key in self.blobs or key in self.history.release_generations or self.can_commit(key)
+
     def is_garbage(self, key: str) -> bool:
-        is_needed = key in self.blobs or key in self.history.release_generations or self.can_commit(key)
-        return not is_needed and self.is_owned(key)
+        return not self.is_needed(key) and self.is_owned(key)

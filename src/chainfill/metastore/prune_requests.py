@@ -15,6 +15,8 @@ class PruneRequest(Struct, frozen=True):
     """The sources that the command has listed. Those that are in use again are kept."""
     object_generation: int | None = None
     """Set by the leader once no record needs their objects: the generation of that time."""
+    deletes_inherited: bool = False
+    """The operator has declared that the original of this restored deployment is gone."""
 
     @property
     def key(self) -> str:

@@ -28,6 +28,10 @@ class GarbageCollector:
         self._objects = objects
         self._pin_prefix = f"{chain_key}.pins/"
 
+    @property
+    def _pin_key(self) -> str:
+        return self._pin_prefix + self._catalog.namespace
+
     def decide_namespace(self) -> list[Operation]:
         """Return the operation that gives a new, upgraded or restored chain its namespace."""
         if self._catalog.namespace:
@@ -49,10 +53,9 @@ class GarbageCollector:
 
     async def pin_inherited_objects(self) -> None:
         """Keep the original of a restored backup from deleting the objects that both name."""
-        pin_key = self._pin_prefix + self._catalog.namespace
         keys = [key for key in self._catalog.blobs if not self._catalog.is_owned(key)]
-        if keys and pin_key not in await self._objects.list_keys(self._pin_prefix):
-            await self._objects.put(pin_key, "\n".join(keys).encode())
+        if keys and self._pin_key not in await self._objects.list_keys(self._pin_prefix):
+            await self._objects.put(self._pin_key, "\n".join(keys).encode())
 
     async def collect_garbage(self) -> None:
         catalog = self._catalog
@@ -61,6 +64,12 @@ class GarbageCollector:
         namespaces = {catalog.namespace, *(key.partition("/")[0] for key in catalog.history.adopted_keys)}
         keys = [key for namespace in namespaces for key in await self._objects.list_keys(f"{namespace}/")]
         await self._delete_unpinned({key for key in keys if catalog.is_garbage(key)})
+
+    async def collect_inherited_objects(self) -> None:
+        """Delete the unneeded objects of the original deployment, which must be gone for good."""
+        if self._pin_key in await self._objects.list_keys(self._pin_prefix):
+            keys = await self._read_pin(self._pin_key)
+            await self._delete_unpinned({key for key in keys if not self._catalog.is_needed(key)})
 
     async def collect_now(self, generation: int, grace_seconds: float) -> None:
         """Delete what was unreferenced in `generation`, after `grace_seconds` for queries and uploads."""
@@ -81,12 +90,14 @@ class GarbageCollector:
         if generation == self._catalog.generation:
             await self.raise_generation()
 
+    async def _read_pin(self, pin_key: str) -> set[str]:
+        return set((await self._objects.get(pin_key)).decode(errors="replace").split("\n"))
+
     async def _delete_unpinned(self, keys: set[str]) -> None:
+        pattern = re.escape(f"{self._pin_prefix}{self._chain_key}.") + "[0-9a-f]+"
         for pin_key in await self._objects.list_keys(self._pin_prefix) if keys else ():
-            if re.fullmatch(re.escape(f"{self._pin_prefix}{self._chain_key}.") + "[0-9a-f]+", pin_key):
-                keys.difference_update(
-                    (await self._objects.get(pin_key)).decode(errors="replace").split("\n")
-                )
+            if pin_key != self._pin_key and re.fullmatch(pattern, pin_key):
+                keys -= await self._read_pin(pin_key)
         if keys:
             await self._objects.delete(sorted(keys))
             logger.info("Deleted %d unreferenced objects of chain %s", len(keys), self._chain_key)

@@ -36,3 +36,5 @@ async def prune_sources(
         await submit_prune_request(store, replace(request, object_generation=generation))
     # An API server may start a query from a replica that is a few seconds old.
     await collector.collect_now(generation, max(MIN_GRACE_SECONDS, query_timeout) + MAX_REPORT_AGE_SECONDS)
+    if request.deletes_inherited:
+        await collector.collect_inherited_objects()
