@@ -13,16 +13,20 @@ import aiohttp
 import pytest
 
 from chainfill.coordinator.maintenance.replication import driver
+from chainfill.metastore.backup import Backup, create_backup
 from chainfill.metastore.election import NotLeaderError
 from chainfill.metastore.manifest import ObjectBlob
 from chainfill.metastore.preconditions.placement import check_majority
 from chainfill.metastore.repair_requests import list_repair_requests
-from chainfill.metastore.storage_nodes import StorageNode, set_draining
+from chainfill.metastore.storage_nodes import NODE_PREFIX, StorageNode, set_draining
+from chainfill.metastore.store import get_prefix_range
 from chainfill.storage import MissingObjectError, ObjectStoreError
 from chainfill.storage.format.layout import compute_checksum
 from chainfill.storage.object_store import local
 from chainfill.storage.object_store.replicated.messages import Deletion
 from chainfill.storage.object_store.replicated.placement import build_copysets
+from chainfill.storage.segment_backup import register_absent_nodes
+from chainfill.storage_node import copy_sender
 from tests.storage.storage_nodes import StorageCluster
 
 
@@ -176,6 +180,37 @@ async def test_provider_is_asked_only_when_no_node_can_have_a_copy(cluster, monk
         await cluster.objects.read_whole_blob(blob)
 
 
+@pytest.mark.parametrize("late_names", ["c", "abc"])
+async def test_object_is_not_lost_while_its_nodes_have_not_started_after_a_restore(cluster, late_names):
+    (blob,) = await cluster.commit_objects(1)
+    await cluster.run_until_stable()
+    await cluster.start_nodes("def")
+    backup = Backup.decode((await create_backup(cluster.store)).encode())
+    for name in late_names:
+        await cluster.stop_node(name)
+        await cluster.store.transact({}, {}, [get_prefix_range(NODE_PREFIX + name)])
+    assert await register_absent_nodes(backup, cluster.location) == ([] if late_names == "c" else list("abc"))
+    await cluster.driver.run_round()
+    assert await list_repair_requests(cluster.store) == []
+    await cluster.start_node("c")
+    assert await cluster.objects.read_whole_blob(blob) == cluster.contents[blob.key]
+
+
+async def test_paused_readers_neither_exceed_the_send_budget_nor_block_others(cluster, monkeypatch):
+    monkeypatch.setattr(copy_sender, "BUDGET_BYTES", 2 * copy_sender.BLOCK_BYTES)
+    await cluster.start_node("d")
+    node, client, data = await cluster.get_node("d"), cluster.objects.client, bytes(range(256)) * 100_000
+    blob = ObjectBlob("chain.0/0/a.parquet", len(data), compute_checksum(data))
+    await client.write_copy(node, blob, data)
+    url = f"https://{node.address}/{node.disk_id}/objects/{blob.key}?start=0&stop={blob.size}"
+    async with aiohttp.ClientSession() as session, asyncio.timeout(60):
+        context = cluster.location.tls.create_client_context()
+        paused = [await session.get(url, ssl=context) for _ in range(3)]
+        assert await client.read_copy(node, blob.key, 1, blob.size + 5) == data[1:]
+        results = await asyncio.gather(*(response.read() for response in paused), return_exceptions=True)
+    assert sum(isinstance(result, aiohttp.ClientError) for result in results) >= 2
+
+
 async def test_copies_of_a_dead_node_are_replaced_once_it_is_given_up(cluster, monkeypatch):
     await cluster.commit_objects(4)
     await cluster.run_until_stable()
@@ -200,6 +235,31 @@ async def test_added_nodes_get_a_share_and_drained_ones_lose_theirs(cluster):
     assert await cluster.run_until_stable() == [set("def")] * 24
     # The records still name the first three disks.
     assert [await cluster.objects.read_whole_blob(blob) for blob in blobs] == list(cluster.contents.values())
+
+
+@pytest.mark.parametrize("activity", ["repair", "drain", "rebalance"])
+@pytest.mark.parametrize("last_request", ["fetch_copy", "delete_copies"])
+async def test_next_leader_completes_the_work_of_one_that_died(cluster, monkeypatch, activity, last_request):
+    async def send_and_die(*arguments, **options):
+        await send_request(*arguments, **options)
+        leader.cancel()
+
+    await cluster.commit_objects(12)
+    await cluster.run_until_stable()
+    await cluster.start_node("d")
+    if activity == "repair":
+        await cluster.replace_disk("a")
+    elif activity == "drain":
+        await set_draining(cluster.store, await cluster.get_node("a"), True)
+    send_request = getattr(cluster.objects.client, last_request)
+    with monkeypatch.context() as patch:
+        patch.setattr(cluster.objects.client, last_request, send_and_die)
+        await asyncio.wait([leader := asyncio.create_task(cluster.driver.run())], timeout=60)
+    assert leader.cancelled()
+    await cluster.start_term()
+    holders = await cluster.run_until_stable()
+    assert {len(names) for names in holders} == {3}
+    assert set().union(*holders) == set("bcd" if activity == "drain" else "abcd")
 
 
 async def test_old_and_new_objects_are_spread_over_zones(cluster):

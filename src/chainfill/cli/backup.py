@@ -56,6 +56,21 @@ async def _copy_segments(
     return list(map(str, errors))
 
 
+async def _restore_segments(
+    backup: "Backup", directory: Path | None, target: ObjectStoreLocation
+) -> list[str]:
+    from chainfill.storage.segment_backup import register_absent_nodes
+
+    if directory is not None:
+        return await _copy_segments(backup, DirectoryLocation(directory), target)
+    if names := await register_absent_nodes(backup, target):
+        print(
+            f"Some segments are on no running storage node. Start {', '.join(names)}, "
+            "or `chainfill drain` each one that is lost, to fetch those blocks again."
+        )
+    return []
+
+
 def _report_damaged_segments(errors: list[str]) -> None:
     if errors:
         raise ChainfillError(
@@ -104,8 +119,8 @@ def restore_metadata(
     async def write_store() -> list[str]:
         errors = []
         async with create_metadata_store(locations.metadata) as store:
-            if segment_directory is not None and await store.get(FORMAT_VERSION_KEY) in (None, RESTORING):
-                errors = await _copy_segments(backup, DirectoryLocation(segment_directory), locations.objects)
+            if await store.get(FORMAT_VERSION_KEY) in (None, RESTORING):
+                errors = await _restore_segments(backup, segment_directory, locations.objects)
             await restore_backup(store, backup)
         return errors
 

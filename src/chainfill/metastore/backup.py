@@ -10,7 +10,7 @@ from chainfill.metastore.commit_log import LOG_PREFIX, CommitLog, list_log_names
 from chainfill.metastore.connect import FORMAT_VERSION_KEY, RESTORING
 from chainfill.metastore.election import ELECTION_PREFIX
 from chainfill.metastore.manifest import FORMAT_VERSION, MarkRestored
-from chainfill.metastore.storage_nodes import STORAGE_PREFIX
+from chainfill.metastore.storage_nodes import STORAGE_PREFIX, list_storage_nodes
 from chainfill.metastore.store import MetadataStore, get_prefix_range
 from chainfill.runtime.errors import ChainfillError
 
@@ -25,6 +25,8 @@ class BackupError(ChainfillError):
 class Backup(msgspec.Struct, frozen=True):
     format_version: int
     items: dict[str, bytes]
+    disk_ids: dict[str, int] = {}
+    """Of the storage nodes, by name."""
 
     def encode(self) -> bytes:
         return gzip.compress(msgspec.msgpack.encode(self), compresslevel=1)
@@ -54,8 +56,9 @@ async def create_backup(store: MetadataStore) -> Backup:
     }
     for name in await list_log_names(store):
         items |= await CommitLog(store, name).export_items()
+    disk_ids = {node.name: node.disk_id for node in await list_storage_nodes(store)}
     # Read last, since a leader raises the version before it writes its first entry.
-    return Backup(int(await store.get(FORMAT_VERSION_KEY) or FORMAT_VERSION), items)
+    return Backup(int(await store.get(FORMAT_VERSION_KEY) or FORMAT_VERSION), items, disk_ids)
 
 
 def _mark_restored(store: MetadataStore, backup: Backup) -> dict[str, bytes]:

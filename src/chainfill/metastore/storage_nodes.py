@@ -1,6 +1,6 @@
 """The storage nodes of direct replication, and what the leader has found on them.
 
-These keys describe machines and not data, so backups leave them out.
+These keys describe machines and not data, so a restore does not copy them.
 """
 
 import msgspec
@@ -18,6 +18,7 @@ MAX_MEMBERSHIP_AGE_SECONDS = 3.0
 class StorageNode(Struct, frozen=True):
     name: str
     address: str
+    """Empty for a node of a restored backup that has not started yet."""
     disk_id: int
     """Random. An empty disk gets a new one, so no placement names it."""
     zone: str = ""

@@ -1,4 +1,4 @@
-"""Copies the objects that a metadata backup names from one object store to another."""
+"""Finds the objects of a metadata backup that an object store lacks, and copies them from another."""
 
 import contextlib
 import tempfile
@@ -9,10 +9,12 @@ from chainfill.metastore.backup import Backup, restore_backup
 from chainfill.metastore.commit_log import list_log_names
 from chainfill.metastore.manifest import ObjectBlob
 from chainfill.metastore.replica import ChainReplica
+from chainfill.metastore.storage_nodes import StorageNode, register_storage_node
 from chainfill.settings import ObjectStoreLocation
 from chainfill.storage.blob_store import gather_or_cancel
 from chainfill.storage.errors import CorruptObjectError, MissingObjectError, ObjectStoreError
 from chainfill.storage.object_store.interface import ObjectStore
+from chainfill.storage.object_store.replicated.store import ReplicatedStore
 
 CONCURRENT_COPIES = 4
 
@@ -28,6 +30,31 @@ async def _list_blobs(backup: Backup) -> list[ObjectBlob]:
     return blobs
 
 
+async def _find_absent_blobs(backup: Backup, objects: ObjectStore) -> list[ObjectBlob]:
+    blobs = await _list_blobs(backup)
+    namespaces = {blob.key.partition("/")[0] for blob in blobs}
+    present = {key for namespace in namespaces for key in await objects.list_keys(f"{namespace}/")}
+    return [blob for blob in blobs if blob.key not in present]
+
+
+async def register_absent_nodes(backup: Backup, location: ObjectStoreLocation) -> list[str]:
+    """If the running storage nodes lack an object of `backup`, list its other nodes as down. Return these.
+
+    Otherwise the object would count as lost. Any of them may hold it, since copies move after a backup.
+    """
+    async with contextlib.aclosing(ObjectStore.open(location)) as objects:
+        if not isinstance(objects, ReplicatedStore):
+            return []
+        names = backup.disk_ids.keys() - {node.name for node in await objects.membership.read_nodes("")}
+        if not names or not await _find_absent_blobs(backup, objects):
+            return []
+        for name in names:
+            await register_storage_node(
+                objects.membership.store, StorageNode(name, "", backup.disk_ids[name])
+            )
+        return sorted(names)
+
+
 async def copy_objects(
     backup: Backup, source_location: ObjectStoreLocation, target_location: ObjectStoreLocation
 ) -> tuple[int, list[ObjectStoreError]]:
@@ -36,10 +63,7 @@ async def copy_objects(
         contextlib.aclosing(ObjectStore.open(source_location)) as source,
         contextlib.aclosing(ObjectStore.open(target_location)) as target,
     ):
-        blobs = await _list_blobs(backup)
-        namespaces = {blob.key.partition("/")[0] for blob in blobs}
-        present = {key for namespace in namespaces for key in await target.list_keys(f"{namespace}/")}
-        absent = [blob for blob in blobs if blob.key not in present]
+        absent = await _find_absent_blobs(backup, target)
         queue, errors = iter(absent), list[ObjectStoreError]()
 
         async def copy_queued_objects() -> None:

@@ -52,6 +52,8 @@ class CopySender:
             self._budget.release(size)
 
     async def _write_data(self, request: web.Request, response: web.StreamResponse, data: memoryview) -> None:
+        timer: asyncio.TimerHandle
+
         def check_waiters() -> None:
             nonlocal timer
             if self._budget.has_waiters:

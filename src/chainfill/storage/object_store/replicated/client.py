@@ -1,5 +1,6 @@
 """Requests to single storage nodes, over the cluster's mutual TLS or, on this machine, a Unix socket."""
 
+import asyncio
 import contextlib
 import os
 from collections.abc import AsyncIterator, Iterator
@@ -7,6 +8,7 @@ from typing import Any
 
 import aiohttp
 import msgspec
+from aiohttp.connector import Connection
 
 from chainfill.metastore.manifest import ObjectBlob
 from chainfill.metastore.storage_nodes import StorageNode
@@ -39,8 +41,28 @@ def get_transfer_timeout(size: int) -> float:
     return TRANSFER_TIMEOUT_SECONDS + min(size, MAX_TIMED_BYTES) / TRANSFER_TIMEOUT_BYTES_PER_SECOND
 
 
+class _ShieldedConnector(aiohttp.TCPConnector):
+    """Completes the TLS handshake of a cancelled request, and keeps the connection for the next one.
+
+    Hedges cancel many requests, and uvloop logs an error if a connection closes as its handshake ends.
+    """
+
+    async def connect(self, *arguments: Any, **options: Any) -> Connection:
+        attempt = asyncio.create_task(super().connect(*arguments, **options))
+        try:
+            return await asyncio.shield(attempt)
+        except asyncio.CancelledError:
+            attempt.add_done_callback(_release_connection)
+            raise
+
+
+def _release_connection(attempt: asyncio.Task[Connection]) -> None:
+    if not attempt.cancelled() and attempt.exception() is None:
+        attempt.result().release()
+
+
 def _create_session(connector: aiohttp.BaseConnector) -> aiohttp.ClientSession:
-    """Reading never pauses, because uvloop logs an error when a paused TLS connection is closed."""
+    """Reading never pauses, since every body is read whole."""
     return aiohttp.ClientSession(
         connector=connector, cookie_jar=aiohttp.DummyCookieJar(), read_bufsize=MAX_TIMED_BYTES
     )
@@ -63,7 +85,7 @@ class StorageClient:
 
     def __init__(self, location: ReplicatedLocation) -> None:
         context = location.tls.create_client_context()
-        self._session = _create_session(aiohttp.TCPConnector(ssl=context, limit=0, keepalive_timeout=60))
+        self._session = _create_session(_ShieldedConnector(ssl=context, limit=0, keepalive_timeout=60))
         self._descriptors = contextlib.ExitStack()
         self._local_sessions = {
             name: _create_session(
@@ -126,11 +148,16 @@ class StorageClient:
     async def _request(
         self, node: StorageNode, method: str, path: str, key: str, timeout: float, **options: Any
     ) -> bytes:
+        if not node.address:
+            raise ObjectStoreError(key, f"{node.name} has not started since the restore")
         session = self._local_sessions.get(node.name, self._session)
         url = f"{'https' if session is self._session else 'http'}://{node.address}/{node.disk_id}/{path}"
         try:
             async with session.request(
-                method, url, timeout=aiohttp.ClientTimeout(timeout), **options
+                method,
+                url,
+                timeout=aiohttp.ClientTimeout(timeout, connect=TRANSFER_TIMEOUT_SECONDS),
+                **options,
             ) as response:
                 body = await response.read()
         except TimeoutError:
