@@ -6,8 +6,8 @@ import pytest
 from rich.console import Console
 
 from chainfill.api.auth import keys
+from chainfill.api_requests import ApiRequestError
 from chainfill.cli import progress
-from chainfill.cli.api_requests import ApiRequestError
 from chainfill.cli.status import show_status
 from tests.harness.waiting import wait_until_async
 

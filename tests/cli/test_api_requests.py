@@ -2,7 +2,7 @@
 
 import socket
 
-from chainfill.cli.api_requests import open_response
+from chainfill.api_requests import open_response
 
 
 def test_connection_probes_a_silent_server(testbed):

@@ -5,7 +5,7 @@ from datetime import UTC, datetime
 
 import pytest
 
-from chainfill.cli import api_requests
+from chainfill import api_requests
 from chainfill.testbed.http import HttpError, request_json
 from chainfill.testbed.waiting import wait_until
 from tests.end_to_end.test_consumers import FIRST, Consumer, add_ping, format_source

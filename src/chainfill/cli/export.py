@@ -10,14 +10,8 @@ from typing import Annotated, Any
 
 import typer
 
-from chainfill.cli.api_requests import (
-    ApiKeyOption,
-    ApiUrlOption,
-    LocalNodeOption,
-    open_response,
-    request_json,
-    resolve_api_access,
-)
+from chainfill.api_requests import open_response, request_json
+from chainfill.cli.api_options import ApiKeyOption, ApiUrlOption, LocalNodeOption, resolve_api_access
 from chainfill.cli.sql import ToBlockOption
 from chainfill.runtime.errors import ChainfillError
 

@@ -11,7 +11,7 @@ from rich import get_console
 from rich.progress import BarColumn, Progress, TaskID, TextColumn
 from rich.table import Column
 
-from chainfill.cli.api_requests import ApiRequestError
+from chainfill.api_requests import ApiRequestError
 from chainfill.cli.status import fetch_statuses, format_count, format_state
 
 logger = logging.getLogger(__name__)

@@ -6,13 +6,8 @@ from typing import Annotated, Any
 
 import typer
 
-from chainfill.cli.api_requests import (
-    ApiKeyOption,
-    ApiUrlOption,
-    LocalNodeOption,
-    request_json,
-    resolve_api_access,
-)
+from chainfill.api_requests import request_json
+from chainfill.cli.api_options import ApiKeyOption, ApiUrlOption, LocalNodeOption, resolve_api_access
 
 ToBlockOption = Annotated[
     str,

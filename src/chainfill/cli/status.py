@@ -6,14 +6,8 @@ from typing import Annotated, Any
 
 import typer
 
-from chainfill.cli.api_requests import (
-    ApiKeyOption,
-    ApiRequestError,
-    ApiUrlOption,
-    LocalNodeOption,
-    request_json,
-    resolve_api_access,
-)
+from chainfill.api_requests import ApiRequestError, request_json
+from chainfill.cli.api_options import ApiKeyOption, ApiUrlOption, LocalNodeOption, resolve_api_access
 
 REQUEST_TIMEOUT_SECONDS = 10
 

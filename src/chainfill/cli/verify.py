@@ -4,7 +4,7 @@ from typing import Annotated
 
 import typer
 
-from chainfill.cli.api_requests import ApiKeyOption, ApiUrlOption, LocalNodeOption, resolve_api_access
+from chainfill.cli.api_options import ApiKeyOption, ApiUrlOption, LocalNodeOption, resolve_api_access
 from chainfill.cli.run import ConfigArgument
 
 

@@ -13,7 +13,7 @@ import pyarrow as pa
 from rich.console import Console
 from rich.progress import Progress
 
-from chainfill.cli.api_requests import open_response, request_json
+from chainfill.api_requests import open_response, request_json
 from chainfill.ingest.verification import VerificationReport, Verifier
 from chainfill.model.abi.renderer import restore_logs
 from chainfill.model.config import load_config

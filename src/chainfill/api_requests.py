@@ -9,16 +9,11 @@ from collections.abc import Iterator
 from contextlib import closing, contextmanager
 from http import HTTPStatus
 from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection
-from pathlib import Path
-from typing import Annotated, Any
+from typing import Any
 from urllib.parse import urlsplit
 
-import typer
-
-from chainfill.cli.run import DEFAULT_DATA_DIRECTORY
 from chainfill.runtime.errors import ChainfillError
 
-DEFAULT_API_URL = "http://127.0.0.1:8080"
 SILENCE_TIMEOUT_SECONDS = 1900
 """Above the longest time limit that a server can give a SQL query."""
 MAX_RETRY_SECONDS = 120
@@ -26,49 +21,14 @@ MAX_RETRY_SECONDS = 120
 KEEPALIVE_INTERVAL_SECONDS = 4
 """Linux closes the connection after 9 unanswered probes."""
 
-ApiUrlOption = Annotated[
-    str | None,
-    typer.Option(
-        "--url",
-        envvar="CHAINFILL_URL",
-        help="URL of an API server.",
-        show_default=f"that of --data-dir, or {DEFAULT_API_URL}",
-    ),
-]
-LocalNodeOption = Annotated[
-    Path | None,
-    typer.Option(
-        "--data-dir", help="Data directory of a node on this machine, whose API then needs no --api-key."
-    ),
-]
-ApiKeyOption = Annotated[str | None, typer.Option("--api-key", envvar="CHAINFILL_API_KEY", help="API key.")]
-
 
 class ApiRequestError(ChainfillError):
     """The API server cannot be reached, or it refused."""
 
-
-def resolve_api_access(
-    api_url: str | None, api_key: str | None, data_directory: Path | None
-) -> tuple[str, str | None]:
-    """Return the URL and the key to use. The key of a data directory goes only to that node's own URLs."""
-    from chainfill.supervisor.local_api import read_local_api
-
-    local_api = read_local_api(data_directory or DEFAULT_DATA_DIRECTORY)
-    if data_directory is not None:
-        if local_api is None or not local_api.urls:
-            raise ApiRequestError(
-                f"--data-dir {data_directory} is not readable, or no API server has started in it."
-            )
-        api_url = api_url or local_api.urls[0]
-    api_url = DEFAULT_API_URL if api_url is None else api_url
-    if (
-        local_api is not None
-        and api_url.rstrip("/").replace("//localhost:", "//127.0.0.1:") in local_api.urls
-    ):
-        # `localhost` may resolve to ::1, where another user could listen on the same port.
-        return api_url.replace("//localhost:", "//127.0.0.1:"), api_key or local_api.key
-    return api_url, api_key
+    def __init__(self, message: str, code: str | None = None) -> None:
+        """`code` is the API's error code, or None if the server sent none."""
+        super().__init__(message)
+        self.code = code
 
 
 def _check_url(api_url: str) -> None:
@@ -133,7 +93,7 @@ def open_response(
                         response.status == HTTPStatus.TOO_MANY_REQUESTS or "missing_timestamp_block" in error
                     )
                     if not is_retryable or time.monotonic() > deadline:
-                        raise ApiRequestError(_describe_refusal(api_url, response, error))
+                        raise ApiRequestError(_describe_refusal(api_url, response, error), error.get("code"))
             time.sleep(1)
     except TimeoutError:
         raise ApiRequestError(f"The connection to {api_url} timed out.") from None
