@@ -34,6 +34,13 @@ def find_bulk_service():
     return next(iter(services), None)
 
 
+def list_confined_processes():
+    """Return the engines and fragment processes, which are the bulk service's grandchildren."""
+    if (service := find_bulk_service()) is None:
+        return []
+    return list(set(service.children(recursive=True)) - set(service.children()))
+
+
 @dataclass
 class Message:
     name: str

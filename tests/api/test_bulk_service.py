@@ -76,7 +76,8 @@ async def test_api_processes_share_one_service_and_replace_it(deployment, server
     assert await asyncio.gather(*map(count_swaps, 2 * servers)) == 4 * [expected]
     service = find_bulk_service()
 
-    for worker in (workers := service.children()):
+    workers = [process for process in service.children(recursive=True) if not process.children()]
+    for worker in workers:
         worker.kill()
     await wait_for_exit(workers)
     assert await count_swaps(server) == expected

@@ -1,13 +1,15 @@
 import asyncio
+import json
+import os
 import time
 from collections import Counter
 from datetime import UTC, datetime
+from pathlib import Path
 
 import pytest
 
-from chainfill.model.config import ApiConfig
-from chainfill.query.sql.engine import QueryEngine
-from tests.api.deployment import find_bulk_service
+from chainfill.query.sql.engine.statement import find_references, parse_statement
+from tests.api.deployment import find_bulk_service, list_confined_processes
 from tests.api.scripted_leader import (
     GENESIS_TIME,
     POOL_A,
@@ -19,6 +21,7 @@ from tests.api.scripted_leader import (
 )
 from tests.harness.waiting import wait_until_async
 from tests.model.logs.builders import format_hex
+from tests.query.sql.local_engine import LocalEngine
 
 MAX_UINT256 = 2**256 - 1
 ENDLESS_QUERY = "SELECT max(hash(i)) FROM range(1000000000000000) AS r(i)"
@@ -71,7 +74,11 @@ async def test_tables_hold_the_events_with_types_and_finality(server, leader):
     assert await fetch_rows(server, f"SELECT DISTINCT name FROM {sources[0]['events'][0]['table']}") == [
         [POOL_NAME]
     ]
-    assert await fetch_rows(server, "SHOW TABLES") == [["test", "Factory_PoolCreated"], ["test", "Pool_Swap"]]
+    assert await fetch_rows(server, "SHOW TABLES") == [
+        ["test", "Factory_PoolCreated"],
+        ["test", "Pool_Swap"],
+        ["test", "events"],
+    ]
     joined = "SELECT pool, count(*) FROM pool_swap s JOIN factory_poolcreated ON s.address = pool GROUP BY 1"
     assert dict(await fetch_rows(server, joined)) == Counter(event["address"] for event in list_swaps(leader))
 
@@ -179,8 +186,7 @@ async def test_limits_refuse_a_query_and_the_next_one_works(deployment):
 
 async def test_running_query_leaves_lookups_alone_and_ends_with_its_request(server):
     async def list_busy_engines():
-        workers = service.children() if (service := find_bulk_service()) else []
-        return [worker for worker in workers if worker.cpu_times().user > 0.5]
+        return [worker for worker in list_confined_processes() if worker.cpu_times().user > 0.5]
 
     request = asyncio.create_task(post_query(server, ENDLESS_QUERY))
     (process,) = await wait_until_async(list_busy_engines, timeout=120)
@@ -203,7 +209,7 @@ async def test_running_query_leaves_lookups_alone_and_ends_with_its_request(serv
     ],
 )
 def test_only_a_qualifier_restricts_a_table_to_one_chain(query, expected_chain):
-    references = QueryEngine(ApiConfig(), 1).find_references(query).tables
+    references = find_references(parse_statement(LocalEngine().database.parser, query)).tables
     assert [chain or None for chain, name in references if name == "pool_swap"] == [expected_chain]
 
 
@@ -259,3 +265,73 @@ async def test_table_of_a_pending_source_is_refused_while_the_others_answer(depl
 async def test_unknown_table_error_refers_to_the_list_of_tables(server):
     message = (await fetch_error(server, "SELECT * FROM swap"))["message"]
     assert "swap does not exist" in message and message.endswith("SHOW TABLES lists them.")
+
+
+async def test_events_table_has_every_event_as_the_api_labels_it(server, leader):
+    names = ["block_number", "log_index", "address", "source", "event", "finalized"]
+    result = await post_query(server, f"SELECT {', '.join(names)}, args FROM test.events")
+    assert [[*row[:-1], json.loads(row[-1])] for row in result["rows"]] == [
+        [event[name] for name in (*names, "args")] for event in leader.list_events()
+    ]
+    assert result["columns"][-1] == {"name": "args", "type": "JSON"}
+    query = "SELECT sum((args->>'amount')::BIGNUM) FROM events WHERE event = 'Swap' AND source = 'Pool'"
+    assert await fetch_rows(server, query) == [[sum_amounts(leader)]]
+    query = "SELECT count(*) FROM events WHERE event IN ('PoolCreated', 'Unknown') AND args IS NOT NULL"
+    assert await fetch_rows(server, query) == [[3]]
+
+
+@pytest.mark.usefixtures("server")
+async def test_query_that_excludes_a_dead_chain_is_answered(deployment, leader):
+    dead_chain = f"""
+        [chains.dead]
+        chain_id = 78
+        rpc_urls = ["http://127.0.0.1:1"]
+        [sources.Factory.chains.dead]
+        addresses = ["{format_hex(POOL_A)}"]"""
+    server = await deployment.start_server(build_config(dead_chain))
+    count = "SELECT count(*) FROM Pool_Swap"
+    for query in (
+        f"{count} WHERE chain = 'test'",
+        f"{count} WHERE chain <> 'dead' AND block_number >= 0",
+        f"{count} WHERE upper(chain) IN ('TEST', 'BASE')",
+        f"{count} WHERE (chain = 'test' AND log_index >= 0) OR (chain = 'base' AND log_index = 1)",
+        f"{count} s JOIN Factory_PoolCreated USING (chain) WHERE s.address = pool AND chain = 'test'",
+        "SELECT n FROM (SELECT chain, count(*) AS n FROM Pool_Swap GROUP BY 1) WHERE chain = 'test'",
+        "SELECT count(*) FROM events WHERE chain = 'test' AND event = 'Swap'",
+        "WITH events AS (FROM test.Pool_Swap) SELECT count(*) FROM events",
+    ):
+        result = await post_query(server, query)
+        assert (result["rows"], result["to_block"]) == ([[len(list_swaps(leader))]], {"test": 110}), query
+    for query in (count, f"{count} WHERE chain = 'dead'", f"{count} WHERE chain = 'test' OR log_index = 1"):
+        assert (await fetch_error(server, query, 503, timeout=0))["code"] == "incomplete_range"
+    assert await fetch_rows(server, count, chain="test") == [[len(list_swaps(leader))]]
+    assert "does not exist" in (await fetch_error(server, "FROM test.events", chain="dead"))["message"]
+    assert (await fetch_error(server, count, 404, chain="other"))["code"] == "unknown_chain"
+
+
+def search_memory(process, content):
+    with open(f"/proc/{process.pid}/mem", "rb", buffering=0) as memory:
+        for region in process.memory_maps(grouped=False):
+            start, stop = (int(address, 16) for address in region.addr.split("-"))
+            if region.perms.startswith("rw") and region.rss:
+                for offset in range(start, stop, 1 << 24):
+                    if content in os.pread(
+                        memory.fileno(), min(stop - offset, (1 << 24) + len(content)), offset
+                    ):
+                        return True
+    return False
+
+
+async def test_processes_that_run_sql_are_confined_and_hold_no_secret(server, deployment, monkeypatch):
+    monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", secret := "secret-of-the-bucket")
+    assert await fetch_rows(server, "SELECT count(*) > 0 FROM Pool_Swap WHERE log_index > 0") == [[True]]
+    # Whatever has the node's settings has the paths in them.
+    secrets = secret.encode(), bytes(deployment.objects.path.parent.name, "ascii")
+    assert all(search_memory(find_bulk_service(), content) for content in secrets)
+    processes = list_confined_processes()
+    assert len(processes) >= 2
+    for process in processes:
+        assert "Seccomp:\t2" in Path(f"/proc/{process.pid}/status").read_text()
+        assert not any(search_memory(process, content) for content in secrets)
+        targets = [os.readlink(path) for path in Path(f"/proc/{process.pid}/fd").iterdir()]
+        assert all(target.startswith(("socket:", "pipe:")) for target in targets)

@@ -1,3 +1,4 @@
+from contextlib import aclosing
 from dataclasses import replace
 from random import Random
 
@@ -49,7 +50,7 @@ def get_position(log):
     return Position(log.block_number, 0, log.log_index)
 
 
-def test_partitions_hold_each_row_of_the_range_once_and_in_order(tmp_path, task, logs, monkeypatch):
+async def test_partitions_hold_each_row_of_the_range_once_and_in_order(tmp_path, task, logs, monkeypatch):
     monkeypatch.setattr("chainfill.query.scan.scanner.BATCH_ROWS", 100)
     random, readers = Random(2), LocalReaders(tmp_path)
     remainder_count = 0
@@ -64,15 +65,17 @@ def test_partitions_hold_each_row_of_the_range_once_and_in_order(tmp_path, task,
             expected = [log for log in reversed(expected) if after is None or get_position(log) < after]
         else:
             expected = [log for log in expected if after is None or get_position(log) > after]
-        results = list(ParallelScan(task._replace(scan_range=scan_range), readers).read_partitions())
+        scan = ParallelScan(task._replace(scan_range=scan_range), readers)
+        results = [partition async for partition in scan.stream_partitions(may_stop_early=True)]
         content = b"".join(buffer for partition in results for buffer in partition.buffers)
         assert np.frombuffer(content, np.uint32).tolist() == [log.log_index for log in expected], scan_range
         remainder_count += sum(partition.remainder is not None for partition in results)
     assert remainder_count
 
 
-def test_consumer_that_stops_after_one_partition_causes_one_read(tmp_path, task, monkeypatch):
+async def test_consumer_that_stops_after_one_partition_causes_one_read(tmp_path, task, monkeypatch):
     monkeypatch.setattr(partitions, "MIN_PARTITION_ROWS", 100)
     readers = LocalReaders(tmp_path)
-    assert next(ParallelScan(task, readers).read_partitions()).batch_bytes < 1000
+    async with aclosing(ParallelScan(task, readers).stream_partitions(may_stop_early=True)) as stream:
+        assert (await anext(stream)).batch_bytes < 1000
     assert (readers.task_count, readers.scan_count) == (1, 0)

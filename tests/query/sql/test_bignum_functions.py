@@ -12,10 +12,9 @@ from random import Random
 import duckdb
 import pytest
 
-from chainfill.model.config import ApiConfig
 from chainfill.query.errors import InvalidRequestError
-from chainfill.query.sql.engine import QueryEngine
 from chainfill.query.sql.tables import quote_identifier
+from tests.query.sql.local_engine import LocalEngine
 
 REFUSED = object()
 ARGUMENT_LISTS = ["a", "a, b", "a, 2", "2, a", "a, 0.5", "a, b, a"]
@@ -134,11 +133,11 @@ AGGREGATE_REFERENCES = expand_names(
 def fetch_rows():
     def run_query(query):
         try:
-            return json.loads(engine.run_query(query, {}).rows)
+            return json.loads(engine.run_query(query).rows)
         except (InvalidRequestError, duckdb.Error):
             return REFUSED
 
-    with closing(QueryEngine(ApiConfig(), 2)) as engine:
+    with closing(LocalEngine()) as engine:
         yield run_query
 
 

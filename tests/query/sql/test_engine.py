@@ -1,6 +1,7 @@
 """The engine on stored chains, in this process."""
 
 import json
+from contextlib import closing
 from dataclasses import replace
 from random import Random
 
@@ -9,11 +10,9 @@ import pytest
 from msgspec.structs import replace as replace_struct
 
 from chainfill.model.abi import parse_signature
-from chainfill.model.config import ApiConfig
 from chainfill.query.bulk import partitions
-from chainfill.query.sql import scan
-from chainfill.query.sql.engine import QueryEngine
 from chainfill.query.sql.tables import EventTable, TableDecoder, list_tables
+from chainfill.query.sql.tasks import TableEncoder
 from tests.model.abi.generators import (
     decode_with_reference,
     encode_log,
@@ -23,6 +22,7 @@ from tests.model.abi.generators import (
 )
 from tests.model.logs.builders import build_batch
 from tests.query.bulk.local_readers import LocalReaders
+from tests.query.sql.local_engine import LocalEngine, LocalSession, use_local_fragments
 from tests.query.stored_chain import StoredChain, parse_definition
 
 SOURCES = """
@@ -38,17 +38,15 @@ SENDERS = [f"0x{index:040x}" for index in range(0xA0, 0xC0)]
 
 
 @pytest.fixture
-def run_query(tmp_path):
-    readers = LocalReaders(tmp_path)
+def run_query(tmp_path, monkeypatch):
+    use_local_fragments(monkeypatch)
 
     def run(query, *chains):
-        group = scan.ScanGroup(readers)
-        datasets = {
-            table: scan.TableDataset(table, chain.snapshot, chain.snapshot.watermark, group)
-            for chain in chains
-            for table in list_tables(chain.definition)
-        }
-        return json.loads(QueryEngine(ApiConfig(), 2).run_query(query, datasets).rows)
+        with (
+            closing(LocalEngine()) as engine,
+            closing(LocalSession(LocalReaders(tmp_path), chains)) as session,
+        ):
+            return json.loads(engine.run_query(query, session).rows)
 
     return run
 
@@ -76,7 +74,7 @@ async def store_swaps(directory, definition, row_count):
 
 async def test_divided_scan_returns_every_row_once_and_in_order(tmp_path, run_query, monkeypatch):
     monkeypatch.setattr(partitions, "MIN_PARTITION_ROWS", 100)
-    monkeypatch.setattr(scan.TableEncoder, "partition_bytes", 1)
+    monkeypatch.setattr(TableEncoder, "partition_bytes", 1)
     monkeypatch.setattr("chainfill.query.scan.scanner.BATCH_ROWS", 100)
     chain, values = await store_swaps(tmp_path, parse_definition(SOURCES), 8000)
     assert run_query("SELECT sender, amount, detail.fee FROM my_pool_Swap", chain) == [
@@ -103,6 +101,17 @@ async def test_unqualified_table_spans_all_chains(tmp_path, run_query):
     assert run_query(query.format("my_pool_swap"), first, second) == [["arb-one", 20], ["test", 10]]
     table = list_tables(second.definition)[0]
     assert run_query(query.format(table.qualified_name), first, second) == [["arb-one", 20]]
+
+
+@pytest.mark.parametrize("name", ["memory", "temp", "System", "main"])
+async def test_chain_can_have_a_name_that_duckdb_uses(tmp_path, run_query, name):
+    definition = parse_definition(SOURCES)
+    first, _ = await store_swaps(tmp_path, definition, 10)
+    second, _ = await store_swaps(tmp_path, replace_struct(definition, name=name, version="2"), 20)
+    table = list_tables(second.definition)[0].qualified_name
+    assert run_query(f"SELECT count({table}.amount) FROM {table}", first, second) == [[20]]
+    assert run_query("SELECT count(*) FROM my_pool_Swap", first, second) == [[30]]
+    assert run_query(f"DESCRIBE {table}", first, second)[0][0] == "block_number"
 
 
 async def test_checksummed_address_matches_hex_columns_and_strings(tmp_path, run_query):

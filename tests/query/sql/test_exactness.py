@@ -3,9 +3,8 @@ from contextlib import closing
 
 import pytest
 
-from chainfill.model.config import ApiConfig
 from chainfill.query.errors import InvalidRequestError
-from chainfill.query.sql.engine import QueryEngine
+from tests.query.sql.local_engine import LocalEngine
 
 LOCAL_TIME = "'2024-05-01 00:30:00+02:00'"
 
@@ -16,9 +15,9 @@ def evaluate_expression():
 
     def select_expression(expression, clause=""):
         query = f"SELECT {expression} FROM (SELECT '1000000000000000001'::BIGNUM AS a) {clause}"
-        return json.loads(engine.run_query(query, {}).rows)[0][0]
+        return json.loads(engine.run_query(query).rows)[0][0]
 
-    with closing(QueryEngine(ApiConfig(), 1)) as engine:
+    with closing(LocalEngine()) as engine:
         yield select_expression
 
 
@@ -95,9 +94,9 @@ def test_rewritten_expression_stays_equal_to_its_copy_in_group_by(evaluate_expre
     ],
 )
 def test_edit_leaves_the_rest_of_a_query_unchanged(query):
-    with closing(QueryEngine(ApiConfig(), 1)) as engine:
-        edited = engine.run_query(f"FROM ({query}) WHERE abs(-1::BIGNUM) < 1e30", {})
-        assert edited.rows == engine.run_query(query, {}).rows != b"[]"
+    with closing(LocalEngine()) as engine:
+        edited = engine.run_query(f"FROM ({query}) WHERE abs(-1::BIGNUM) < 1e30")
+        assert edited.rows == engine.run_query(query).rows != b"[]"
 
 
 @pytest.mark.parametrize(

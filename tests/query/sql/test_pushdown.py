@@ -4,7 +4,8 @@ import duckdb
 import pyarrow.dataset
 import pytest
 
-from chainfill.query.sql.pushdown import plan_lookup
+from chainfill.query.sql.engine.predicates import find_conditions
+from chainfill.query.sql.lookups import plan_lookup
 from chainfill.query.sql.tables import TableDecoder, list_tables
 from chainfill.storage.format import layout
 from tests.query.stored_chain import parse_definition
@@ -25,7 +26,7 @@ class RecordingDataset(pyarrow.dataset.Dataset):
         self.lookup = None
 
     def scanner(self, columns, filter):
-        self.lookup = plan_lookup(TABLE, DEFINITION, 1000, str(filter))
+        self.lookup = plan_lookup(TABLE, DEFINITION, 1000, find_conditions(str(filter)))
         return pyarrow.dataset.Scanner.from_batches(self.schema.empty_table().select(columns).to_reader())
 
 

@@ -1,14 +1,22 @@
 """The entry point of the bulk service. It lowers its priority before the imports, which take a second."""
 
 import os
+import pickle
 import signal
+import sys
+
+from chainfill.query.sql.sandbox.launcher import start_sandbox
 
 NICENESS = 15
 """Lookups and indexing get the CPU first."""
 
 if __name__ == "__main__":
-    os.nice(NICENESS)
     signal.signal(signal.SIGINT, signal.SIG_IGN)
+    try:
+        start_sandbox(pickle.load(sys.stdin.buffer))
+    except EOFError:
+        sys.exit()  # The parent ended before it sent the options.
+    os.nice(NICENESS)
 
     from chainfill.query.bulk.service import run_service
 

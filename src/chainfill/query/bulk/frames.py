@@ -16,13 +16,18 @@ def view_buffer(buffer: pa.Buffer) -> memoryview:
     return memoryview(buffer).cast("B")
 
 
-async def write_frame(writer: asyncio.StreamWriter, payload: bytes) -> None:
-    writer.writelines([_HEADER.pack(len(payload)), payload])
+async def write_frame(writer: asyncio.StreamWriter, *parts: Buffer) -> None:
+    if writer.is_closing():
+        raise ConnectionResetError("the peer has closed the connection")
+    writer.writelines([_HEADER.pack(sum(map(len, parts))), *filter(len, parts)])
     await writer.drain()
 
 
-async def read_frame(reader: asyncio.StreamReader) -> bytes:
-    return await reader.readexactly(*_HEADER.unpack(await reader.readexactly(_HEADER.size)))
+async def read_frame(reader: asyncio.StreamReader, max_size: int) -> bytes:
+    (size,) = _HEADER.unpack(await reader.readexactly(_HEADER.size))
+    if size > max_size:
+        raise ConnectionError(f"a frame of {size} bytes exceeds max_size {max_size}")
+    return await reader.readexactly(size)
 
 
 def send_frame(connection: socket.socket, *parts: Buffer) -> None:

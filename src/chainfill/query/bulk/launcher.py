@@ -12,6 +12,8 @@ from dataclasses import replace
 from chainfill.metastore.snapshot import Snapshot
 from chainfill.model.config.model import ApiConfig
 from chainfill.query.bulk.sockets import Role, create_listener, open_connection, open_socket_directory
+from chainfill.query.sql.messages import MAX_CONCURRENT_QUERIES, Limits
+from chainfill.query.sql.sandbox.launcher import Pool, SandboxOptions
 from chainfill.settings import ProcessSettings, count_usable_cores
 
 MAX_DEFAULT_READERS = 16
@@ -25,6 +27,12 @@ def is_large_chain(snapshot: Snapshot) -> bool:
 
 def count_readers(config: ApiConfig) -> int:
     return config.sql_threads or min(count_usable_cores(), MAX_DEFAULT_READERS)
+
+
+def get_sql_limits(config: ApiConfig) -> Limits:
+    return Limits(
+        count_readers(config), config.sql_memory_mib, config.sql_max_rows, config.sql_timeout_seconds
+    )
 
 
 class BulkLauncher:
@@ -76,5 +84,11 @@ class BulkLauncher:
                 command, stdin=subprocess.PIPE, pass_fds=list(listeners.values())
             )
         assert self._process.stdin is not None
+        sandbox_options = SandboxOptions(
+            get_sql_limits(self._config),
+            engines=Pool(listeners[Role.ENGINE], MAX_CONCURRENT_QUERIES * self._settings.api_process_count),
+            fragments=Pool(listeners[Role.FRAGMENT], 2 * count_readers(self._config)),
+        )
+        pickle.dump(sandbox_options, self._process.stdin)
         pickle.dump((self._settings, self._config, listeners), self._process.stdin)
         self._process.stdin.flush()

@@ -1,13 +1,11 @@
 """Runs one scan on many reader processes, and returns its partitions in order."""
 
 import asyncio
-import threading
-from collections.abc import AsyncGenerator, Iterator
-from functools import cache
+from collections.abc import AsyncGenerator, Callable
 
 from chainfill.query.bulk.partitions import PartitionPlanner
 from chainfill.query.bulk.reader_client import ReaderClient
-from chainfill.query.bulk.tasks import Partition, ScanTask
+from chainfill.query.bulk.tasks import HolderTask, Partition, ScanTask
 from chainfill.query.positions import ScanRange
 
 MAX_WINDOW = 32
@@ -16,36 +14,23 @@ MIN_WINDOW = 2
 WINDOW_GROWTH_FACTOR = 8
 
 
-@cache
-def _start_background_loop() -> asyncio.AbstractEventLoop:
-    loop = asyncio.new_event_loop()
-    threading.Thread(target=loop.run_forever, daemon=True).start()
-    return loop
-
-
 class ParallelScan:
     """The read-ahead grows only while the consumer waits, so a small LIMIT or a slow client reads little."""
 
-    def __init__(self, task: ScanTask, readers: ReaderClient) -> None:
+    def __init__(
+        self,
+        task: ScanTask,
+        readers: ReaderClient,
+        wrap_task: Callable[[ScanTask], HolderTask[Partition]] | None = None,
+    ) -> None:
+        """`wrap_task` returns what to run for a partition in place of its plain scan."""
+        self._wrap_task = wrap_task or (lambda task: task)
         self._task = task.narrow_range(task.scan_range.narrow_blocks())
         self._readers = readers
         self._planner = PartitionPlanner(self._task, readers.reader_count, readers.remote_reader_count > 0)
         self._pending_ranges = [self._task.scan_range]
         self._futures: dict[ScanRange, asyncio.Task[Partition]] = {}
         self._window = 1
-
-    def read_partitions(self) -> Iterator[Partition]:
-        """`stream_partitions` for a thread without an event loop."""
-        partitions, loop = self.stream_partitions(may_stop_early=True), _start_background_loop()
-
-        async def read_next() -> Partition | None:
-            return await anext(partitions, None)
-
-        try:
-            while (partition := asyncio.run_coroutine_threadsafe(read_next(), loop).result()) is not None:
-                yield partition
-        finally:
-            asyncio.run_coroutine_threadsafe(partitions.aclose(), loop).result()
 
     async def stream_partitions(self, may_stop_early: bool = False) -> AsyncGenerator[Partition]:
         """Yield at least one partition. Raises the `ChainfillError` of a reader."""
@@ -68,7 +53,7 @@ class ParallelScan:
         for index in range(self._window):
             if index < len(ranges) and ranges[index] not in self._futures:
                 ranges[index : index + 1] = self._planner.split_range(ranges[index])
-                task = self._task.narrow_range(ranges[index])
+                task = self._wrap_task(self._task.narrow_range(ranges[index]))
                 self._futures[ranges[index]] = asyncio.create_task(self._readers.run_task(task))
         return self._futures[ranges[0]]
 

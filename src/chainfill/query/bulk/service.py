@@ -4,22 +4,18 @@ import gc
 import pickle
 import socket
 import sys
-from contextlib import closing
 from functools import partial
 
 import pyarrow.parquet  # noqa: F401 (for the readers)
 
 from chainfill.model.abi import EventRenderer, parse_signature
-from chainfill.model.config.model import ApiConfig
 from chainfill.model.logs import LogBatch
 from chainfill.query.bulk.dispatcher import Dispatcher
-from chainfill.query.bulk.launcher import count_readers
+from chainfill.query.bulk.launcher import count_readers, get_sql_limits
 from chainfill.query.bulk.reader import serve_partitions
-from chainfill.query.bulk.sockets import Role
-from chainfill.query.sql.engine import QueryEngine
-from chainfill.query.sql.messages import MAX_CONCURRENT_QUERIES
+from chainfill.query.bulk.sockets import Role, open_connection
 from chainfill.query.sql.tables import EventTable, TableDecoder
-from chainfill.query.sql.worker import serve_queries
+from chainfill.query.sql.tasks import FragmentClient
 from chainfill.query.warm_up import warm_up
 
 
@@ -30,8 +26,6 @@ def _load_code() -> None:
     table = EventTable("chain", "table", "source", (event,), event)
     TableDecoder(table, table.column_names, use_bignum=True).build_batch(LogBatch.empty(), -1)
     EventRenderer([]).to_arrow(LogBatch.empty(), -1)
-    with closing(QueryEngine(ApiConfig(), thread_count=1)) as engine:
-        engine.run_query("SELECT 1", {})
     gc.freeze()
 
 
@@ -42,15 +36,12 @@ def run_service() -> None:
     except EOFError:
         return  # The API process ended before it sent them.
     _load_code()
+    FragmentClient.connect = partial(open_connection, settings, Role.FRAGMENT)
+    FragmentClient.limits = get_sql_limits(config)
     dispatcher = Dispatcher()
     dispatcher.add_pool(
         socket.socket(fileno=listeners[Role.READER]),
         partial(serve_partitions, settings),
         count_readers(config),
-    )
-    dispatcher.add_pool(
-        socket.socket(fileno=listeners[Role.ENGINE]),
-        partial(serve_queries, settings, config),
-        MAX_CONCURRENT_QUERIES * settings.api_process_count,
     )
     dispatcher.run_until_readable(sys.stdin.fileno())

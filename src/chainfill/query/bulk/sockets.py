@@ -12,6 +12,7 @@ from chainfill.settings import ProcessSettings
 class Role(StrEnum):
     READER = "reader"
     ENGINE = "engine"
+    FRAGMENT = "fragment"
 
 
 @contextmanager

@@ -3,43 +3,26 @@
 import tempfile
 from collections.abc import Sequence
 from dataclasses import dataclass
-from functools import cache, cached_property, lru_cache
+from functools import cache, cached_property
 from typing import TYPE_CHECKING
 
-import numpy as np
 import pyarrow as pa
 
-from chainfill.model.abi import Event, EventRenderer
+from chainfill.model.abi import EventRenderer
 from chainfill.model.logs import LogBatch
 from chainfill.query.bulk.frames import Buffer, view_buffer
 from chainfill.query.bulk.tasks import Encoder
-from chainfill.query.sql.tables import (
-    LEADING_COLUMNS,
-    EventTable,
-    TableDecoder,
-    build_leading_column,
-    build_raw_data,
-    build_raw_topics,
-    quote_identifier,
-)
+from chainfill.query.sql.identifiers import quote_identifier
+from chainfill.query.sql.tables import Decoder, EventTable, Sources, Table, get_renderer
 
 if TYPE_CHECKING:
     import duckdb
-
-Sources = tuple[tuple[str, tuple[Event, ...]], ...]
-"""The name and the events of each source of a definition."""
 
 ARROW_MESSAGE_ROWS = 4096
 """A message then fits one HTTP chunk, which spares the client a copy."""
 
 _REPETITIVE_COLUMNS = ["block_hash", "address", "chain", "source", "event", "decode_error"]
 _SORTED_COLUMNS = ["block_number", "block_timestamp"]
-_RENDERED_COLUMNS = ["source", "event", "args", "finalized", "decode_error"]
-
-
-@lru_cache(maxsize=64)
-def _get_renderer(sources: Sources) -> EventRenderer:
-    return EventRenderer(sources)
 
 
 @dataclass
@@ -47,7 +30,7 @@ class NdjsonEncoder(Encoder[memoryview]):
     sources: Sources
 
     def convert_logs(self, logs: LogBatch, finalized_block: int) -> memoryview:
-        return _get_renderer(self.sources).render_json_view(logs, finalized_block, b"\n")
+        return get_renderer(self.sources).render_json_view(logs, finalized_block, b"\n")
 
     def serialize_batches(self, batches: Sequence[memoryview]) -> Sequence[Buffer]:
         return batches
@@ -61,7 +44,7 @@ class ArrowEncoder(Encoder[pa.RecordBatch]):
     include_args: bool
 
     def convert_logs(self, logs: LogBatch, finalized_block: int) -> pa.RecordBatch:
-        return _get_renderer(self.sources).to_arrow(logs, finalized_block, self.include_args)
+        return get_renderer(self.sources).to_arrow(logs, finalized_block, self.include_args)
 
     def serialize_batches(self, batches: Sequence[pa.RecordBatch]) -> Sequence[Buffer]:
         table = pa.Table.from_batches(batches, EventRenderer.arrow_schema)
@@ -70,34 +53,24 @@ class ArrowEncoder(Encoder[pa.RecordBatch]):
 
 @dataclass
 class _ColumnEncoder(Encoder[pa.RecordBatch]):
-    sources: Sources
-    table: EventTable | None
-    """With a table each argument is a column, and without one `args` is JSON."""
+    table: Table
 
     @cached_property
     def schema(self) -> pa.Schema:
         return self.convert_logs(LogBatch.empty(), -1).schema
 
     @cached_property
-    def _decoder(self) -> TableDecoder | None:
-        table = self.table
-        return None if table is None else TableDecoder(table, table.column_names, use_bignum=False)
+    def _decoder(self) -> Decoder:
+        return self.table.create_decoder(self.column_names, use_sql_types=False)
 
     def convert_logs(self, logs: LogBatch, finalized_block: int) -> pa.RecordBatch:
-        if self._decoder is not None:
-            return self._decoder.build_batch(logs, finalized_block)
-        batch = _get_renderer(self.sources).to_arrow(logs, finalized_block)
-        rows, is_needed = np.arange(len(logs)), np.ones(len(logs), np.bool_)
-        columns = [build_leading_column(name, logs, rows) for name in LEADING_COLUMNS]
-        columns += batch.select(_RENDERED_COLUMNS).columns
-        columns += [build_raw_topics(logs, rows, is_needed), build_raw_data(logs, rows, is_needed)]
-        return pa.RecordBatch.from_arrays(columns, self.column_names)
+        return self._decoder.build_batch(logs, finalized_block)
 
     @property
-    def column_names(self) -> tuple[str, ...]:
-        if self.table is not None:
-            return self.table.column_names
-        return *LEADING_COLUMNS, *_RENDERED_COLUMNS, "raw_topics", "raw_data"
+    def column_names(self) -> list[str]:
+        return [
+            name for name in self.table.column_names if name != "chain" or isinstance(self.table, EventTable)
+        ]
 
 
 class ParquetEncoder(_ColumnEncoder):
@@ -139,7 +112,7 @@ class CsvEncoder(_ColumnEncoder):
         name = quote_identifier(field.name)
         if pa.types.is_nested(field.type):
             return f"to_json({name})"
-        if self.table is not None and field.name in self.table.list_columns("string"):
+        if isinstance(self.table, EventTable) and field.name in self.table.list_columns("string"):
             # Anyone can emit a string, and a spreadsheet would run one that looks like a formula.
             return rf"regexp_replace({name}, '^(\s*[=+@-]|[\t\r''])', '''\1')"
         return name
@@ -147,6 +120,6 @@ class CsvEncoder(_ColumnEncoder):
 
 @cache
 def _connect_duckdb() -> "duckdb.DuckDBPyConnection":
-    from chainfill.query.sql.engine import open_database  # Not in API processes.
+    from chainfill.query.sql.engine.connections import open_connection  # Not in API processes.
 
-    return open_database(thread_count=1)
+    return open_connection(thread_count=1)

@@ -10,7 +10,7 @@ from chainfill.query.bulk.tasks import Encoder
 from chainfill.query.export.encoders import ArrowEncoder, CsvEncoder, NdjsonEncoder, ParquetEncoder
 from chainfill.query.export.parquet_concatenation import ParquetConcatenation
 from chainfill.query.filters import EventFilter
-from chainfill.query.sql.tables import EventTable, list_tables
+from chainfill.query.sql.tables import Table, create_chain_table, list_sources, list_tables
 from chainfill.storage.format.parquet import MAGIC
 
 CONTENT_TYPES = {
@@ -54,20 +54,20 @@ class _ParquetFormat(ExportFormat):
 
 def create_format(name: str, event_filter: EventFilter, include_args: bool) -> ExportFormat:
     """`name` is a key of `CONTENT_TYPES`. `include_args` applies to Arrow."""
-    sources = tuple((source.name, source.events) for source in event_filter.definition.sources)
+    sources = list_sources(event_filter.definition)
     if name == "ndjson":
         return ExportFormat(NdjsonEncoder(sources))
     if name == "arrow":
         schema = EventRenderer.arrow_schema.serialize().to_pybytes()
         return ExportFormat(ArrowEncoder(sources, include_args), schema, _ARROW_END_OF_STREAM)
     if name == "parquet":
-        return _ParquetFormat(ParquetEncoder(sources, _find_only_table(event_filter)))
-    encoder = CsvEncoder(sources, _find_only_table(event_filter))
+        return _ParquetFormat(ParquetEncoder(_select_table(event_filter)))
+    encoder = CsvEncoder(_select_table(event_filter))
     return ExportFormat(encoder, f"{','.join(encoder.column_names)}\n".encode(), needs_readers=True)
 
 
-def _find_only_table(event_filter: EventFilter) -> EventTable | None:
-    """Return the table if the filter selects exactly one event of one source."""
+def _select_table(event_filter: EventFilter) -> Table:
+    """Return the typed table if the filter selects one event of one source, or else that of all events."""
     tests = event_filter.event_tests
     selected = {
         (source.name, event)
@@ -79,4 +79,4 @@ def _find_only_table(event_filter: EventFilter) -> EventTable | None:
     tables = [
         table for table in list_tables(event_filter.definition) if (table.source, table.event) in selected
     ]
-    return tables[0] if len(tables) == 1 else None
+    return tables[0] if len(tables) == 1 else create_chain_table(event_filter.definition)

@@ -1,49 +1,80 @@
-"""What an API process and an engine process send each other as MessagePack, after the engine's pid."""
+"""What confined processes and their clients send each other as MessagePack.
 
-from msgspec import Struct
+An engine receives a `QueryRequest`, makes calls that are each answered with one frame, and ends with a
+`Result` or a `Failure`. Nothing that a confined process sends is unpickled or parsed as Arrow outside one.
+"""
 
-from chainfill.metastore.manifest import ManifestEntry
-from chainfill.metastore.snapshot import PartitionKey, Snapshot
-from chainfill.metastore.timestamp_requests import TimestampRequest
+from typing import Annotated
+
+from msgspec import Meta, Struct
 
 MAX_CONCURRENT_QUERIES = 4
-"""Per API process."""
+"""Per API process. One client gets half of them."""
 MEMORY_LIMIT_MESSAGE = "The query exceeded its memory limit, api.sql_memory_mib."
 MAX_RESULT_BYTES = 64 << 20
 
+Bound = Annotated[int, Meta(ge=-(2**63), le=2**63 - 1)]
 
-class ReferencesRequest(Struct, tag=True):
-    """Precedes the query, on a connection of its own, so that the API process runs no SQL parser."""
 
+class Limits(Struct, frozen=True):
+    thread_count: int
+    memory_mib: int
+    max_rows: int
+    timeout_seconds: float
+
+
+class QueryRequest(Struct):
     query: str
 
 
 class References(Struct, tag=True):
+    """The first call of a query that names tables. It is answered with a list of `TableSchema`."""
+
     tables: set[tuple[str, str]]
     """The qualifier, or "", and the name of each table in the query, in lower case."""
     reads_rows: bool
     reads_catalog: bool
+    may_exclude_chains: bool
+    """The query uses the column `chain`, so only its scans tell which chains it needs."""
 
 
-class PartitionRecords(Struct, tag=True):
-    """The next records of a partition."""
-
+class TableSchema(Struct, frozen=True):
     chain: str
-    key: PartitionKey
-    records: tuple[ManifestEntry, ...]
+    name: str
+    arrow_schema: bytes
+    string_names: tuple[str, ...]
+    """The columns and struct fields that hold `string` arguments."""
 
 
-class ChainInput(Struct):
-    snapshot: Snapshot
-    """Without its partitions, which `PartitionRecords` has sent."""
-    last_block: int | None
-    """None if the query only describes the tables."""
-    table_names: list[str]
+class Conditions(Struct):
+    """What every row that a scan needs is known to satisfy, by column. Bounds are inclusive."""
+
+    values: dict[str, list[str]] = {}
+    lower_bounds: dict[str, Bound] = {}
+    upper_bounds: dict[str, Bound] = {}
 
 
-class QueryRequest(Struct, tag=True):
-    query: str
-    chains: list[ChainInput]
+class Scan(Struct):
+    chain: str
+    table: str
+    columns: list[str]
+    conditions: Conditions
+    fragment: bytes | None = None
+    """A pickled `engine.fragments.Fragment` to apply to the rows, on the node that reads them."""
+
+
+class OpenScan(Struct, tag=True):
+    """Answered like the first `ReadScan`."""
+
+    scan_id: int
+    scan: Scan
+    closed_scan_ids: list[int]
+
+
+class ReadScan(Struct, tag=True):
+    """Answered with Arrow IPC messages, one per record batch, or with no bytes at the end of the scan."""
+
+    scan_id: int
 
 
 class Column(Struct):
@@ -57,21 +88,12 @@ class Result(Struct, tag=True):
     """A JSON array of arrays."""
 
 
-class QueryFailure(Struct, tag=True):
+class FragmentResult(Struct, tag=True):
+    """The next frame has the record batches."""
+
+
+class Failure(Struct, tag=True):
     message: str
-    is_temporary: bool = False
 
 
-class StoreFailure(Struct, tag=True):
-    chain: str
-    key: str
-    is_damaged: bool
-
-
-class MissingTimestamps(Struct, tag=True):
-    chain: str
-    request: TimestampRequest
-
-
-Request = ReferencesRequest | PartitionRecords | QueryRequest
-Reply = References | Result | QueryFailure | StoreFailure | MissingTimestamps
+Call = References | OpenScan | ReadScan

@@ -1,15 +1,17 @@
-"""One typed table per source and event: its name, its columns, and its rows from a batch of logs."""
+"""The tables of a chain: their names, their columns, and their rows from a batch of logs."""
 
 import re
+from abc import ABC, abstractmethod
 from collections.abc import Collection, Sequence
 from dataclasses import dataclass
-from functools import cached_property
+from functools import cached_property, lru_cache
+from typing import Protocol
 
 import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from chainfill.model.abi import Event
+from chainfill.model.abi import Event, EventRenderer
 from chainfill.model.abi.columns import (
     ColumnDecoder,
     DecodedRows,
@@ -20,6 +22,7 @@ from chainfill.model.abi.columns import (
 from chainfill.model.abi.decoder import LOSSY, Integers
 from chainfill.model.config.model import ChainDefinition
 from chainfill.model.logs import MAX_TOPIC_COUNT, LogBatch
+from chainfill.query.sql.identifiers import quote_identifier
 
 # `count(*)` reads the first column, so that one is cheap to build.
 LEADING_COLUMNS = (
@@ -33,20 +36,64 @@ LEADING_COLUMNS = (
 )
 TRAILING_COLUMNS = ("chain", "finalized", "decode_error", "raw_topics", "raw_data")
 
+_RENDERED_COLUMNS = ("source", "event", "args", "decode_error")
+
+Sources = tuple[tuple[str, tuple[Event, ...]], ...]
+"""The name and the events of each source of a definition."""
+
+
+class Decoder(Protocol):
+    def build_batch(self, logs: LogBatch, finalized_block: int) -> pa.RecordBatch: ...
+
 
 @dataclass(frozen=True)
-class EventTable:
+class Table(ABC):
     chain: str
     name: str
-    source: str
-    source_events: tuple[Event, ...]
-    event: Event
 
     @property
     def qualified_name(self) -> str:
         """As a query spells it."""
         parts = (self.chain, self.name)
         return ".".join(part if part.isidentifier() else quote_identifier(part) for part in parts)
+
+    @property
+    @abstractmethod
+    def column_names(self) -> tuple[str, ...]: ...
+
+    @abstractmethod
+    def create_decoder(self, column_names: Sequence[str], use_sql_types: bool = True) -> Decoder:
+        """Without `use_sql_types`, BIGNUM and JSON columns are text."""
+
+    def list_string_names(self) -> list[str]:
+        """Return the columns and struct fields that hold `string` arguments, or lists of them."""
+        return []
+
+
+@dataclass(frozen=True)
+class ChainTable(Table):
+    """Every event of a chain, labeled as in the API."""
+
+    sources: Sources
+
+    @property
+    def column_names(self) -> tuple[str, ...]:
+        return *LEADING_COLUMNS, "source", "event", "args", *TRAILING_COLUMNS
+
+    def create_decoder(self, column_names: Sequence[str], use_sql_types: bool = True) -> Decoder:
+        return _ChainTableDecoder(self, list(column_names), use_sql_types)
+
+
+@dataclass(frozen=True)
+class EventTable(Table):
+    """One event of one source, with a column per argument."""
+
+    source: str
+    source_events: tuple[Event, ...]
+    event: Event
+
+    def create_decoder(self, column_names: Sequence[str], use_sql_types: bool = True) -> Decoder:
+        return TableDecoder(self, column_names, use_bignum=use_sql_types)
 
     @cached_property
     def argument_names(self) -> dict[str, str]:
@@ -64,7 +111,6 @@ class EventTable:
         return [column for column, parameter in columns if parameter.type in abi_types]
 
     def list_string_names(self) -> list[str]:
-        """Return the columns and struct fields that hold strings, or lists of them."""
         names = []
         fields = list(zip(self.argument_names, self.event.parameters, strict=True))
         while fields:
@@ -75,8 +121,17 @@ class EventTable:
         return names
 
 
-def quote_identifier(name: str) -> str:
-    return '"' + name.replace('"', '""') + '"'
+def list_sources(definition: ChainDefinition) -> Sources:
+    return tuple((source.name, source.events) for source in definition.sources)
+
+
+@lru_cache(maxsize=64)
+def get_renderer(sources: Sources) -> EventRenderer:
+    return EventRenderer(sources)
+
+
+def create_chain_table(definition: ChainDefinition) -> ChainTable:
+    return ChainTable(definition.name, "events", list_sources(definition))
 
 
 def list_tables(definition: ChainDefinition) -> list[EventTable]:
@@ -125,23 +180,56 @@ class TableDecoder:
         self, name: str, logs: LogBatch, decoded: DecodedRows, finalized_block: int
     ) -> pa.Array:
         rows = decoded.rows
-        if name in LEADING_COLUMNS:
-            return build_leading_column(name, logs, rows)
+        if name in self._table.argument_names:
+            return decoded.columns[self._table.argument_names[name]]
         match name:
-            case "chain":
-                return pa.repeat(pa.scalar(self._table.chain), len(rows))
-            case "finalized":
-                return pa.array(logs.block_number[rows] <= finalized_block)
             case "decode_error":
                 return build_error_column(decoded.statuses)
             case "raw_topics":
-                return build_raw_topics(logs, rows, decoded.statuses >= LOSSY)
+                return _build_raw_topics(logs, rows, decoded.statuses >= LOSSY)
             case "raw_data":
-                return build_raw_data(logs, rows, decoded.statuses >= LOSSY)
-        return decoded.columns[self._table.argument_names[name]]
+                return _build_raw_data(logs, rows, decoded.statuses >= LOSSY)
+        return _build_log_column(self._table, name, logs, rows, finalized_block)
 
 
-def build_leading_column(name: str, logs: LogBatch, rows: Integers) -> pa.Array:
+@dataclass
+class _ChainTableDecoder:
+    table: ChainTable
+    column_names: list[str]
+    use_json: bool
+
+    def build_batch(self, logs: LogBatch, finalized_block: int) -> pa.RecordBatch:
+        names, rendered = self.column_names, {}
+        if any(name in _RENDERED_COLUMNS for name in names):
+            include_args = "args" in names or "decode_error" in names
+            batch = get_renderer(self.table.sources).to_arrow(logs, finalized_block, include_args)
+            rendered = {name: batch[name] for name in _RENDERED_COLUMNS}
+            if self.use_json:
+                rendered["args"] = pa.json_(rendered["args"].type).wrap_array(rendered["args"])
+        columns = [
+            rendered[name] if name in rendered else self._build_column(name, logs, finalized_block)
+            for name in names
+        ]
+        return pa.RecordBatch.from_arrays(columns, names)
+
+    def _build_column(self, name: str, logs: LogBatch, finalized_block: int) -> pa.Array:
+        rows, is_needed = np.arange(len(logs)), np.ones(len(logs), np.bool_)
+        match name:
+            case "raw_topics":
+                return _build_raw_topics(logs, rows, is_needed)
+            case "raw_data":
+                return _build_raw_data(logs, rows, is_needed)
+        return _build_log_column(self.table, name, logs, rows, finalized_block)
+
+
+def _build_log_column(
+    table: Table, name: str, logs: LogBatch, rows: Integers, finalized_block: int
+) -> pa.Array:
+    """Build a column that does not depend on the event."""
+    if name == "chain":
+        return pa.repeat(pa.scalar(table.chain), len(rows))
+    if name == "finalized":
+        return pa.array(logs.block_number[rows] <= finalized_block)
     column = getattr(logs, name)
     if column.ndim == 2:
         return build_hex_array(column, rows * column.shape[1], np.full(len(rows), column.shape[1]))
@@ -151,13 +239,13 @@ def build_leading_column(name: str, logs: LogBatch, rows: Integers) -> pa.Array:
     return pa.array(values)
 
 
-def build_raw_data(logs: LogBatch, rows: Integers, is_needed: NDArray[np.bool_]) -> pa.Array:
+def _build_raw_data(logs: LogBatch, rows: Integers, is_needed: NDArray[np.bool_]) -> pa.Array:
     starts = logs.data_offsets[rows]
     sizes = (logs.data_offsets[rows + 1] - starts) * is_needed
     return build_hex_array(logs.data, starts, sizes, build_validity(is_needed))
 
 
-def build_raw_topics(logs: LogBatch, rows: Integers, is_needed: NDArray[np.bool_]) -> pa.Array:
+def _build_raw_topics(logs: LogBatch, rows: Integers, is_needed: NDArray[np.bool_]) -> pa.Array:
     counts = logs.topic_count[rows] * is_needed
     indexes, positions = np.nonzero(np.arange(MAX_TOPIC_COUNT) < counts[is_needed, None])
     starts = 32 * (MAX_TOPIC_COUNT * rows[is_needed][indexes] + positions)

@@ -3,8 +3,8 @@
 import duckdb
 
 from chainfill.query.errors import InvalidRequestError
+from chainfill.query.sql.engine.syntax import Node, Parser, find_common_table, find_nodes, walk_scopes
 from chainfill.query.sql.messages import References
-from chainfill.query.sql.syntax import Node, Parser, find_nodes
 
 TABLE_FUNCTIONS = frozenset({"generate_series", "range", "unnest", "json_each", "json_tree"})
 """The others read files, change settings, or take memory addresses."""
@@ -32,7 +32,13 @@ def is_table_list(tree: Node) -> bool:
 
 
 def find_references(tree: Node) -> References:
-    tables, descriptions = find_nodes(tree, "BASE_TABLE"), find_nodes(tree, "SHOW_REF")
+    tables = [
+        node
+        for node, scope in walk_scopes(tree, {})
+        if node.get("type") == "BASE_TABLE" and not find_common_table(node, scope)
+    ]
+    descriptions = find_nodes(tree, "SHOW_REF")
+    columns = {node["column_names"][-1].lower() for node in find_nodes(tree, "COLUMN_REF")}
     described_ids = {
         id(table)
         for node in descriptions
@@ -45,4 +51,5 @@ def find_references(tree: Node) -> References:
         reads_rows=any(id(table) not in described_ids for table in tables),
         reads_catalog=any(node["query"] is None for node in descriptions)
         or any(schema == "information_schema" for schema, _ in names),
+        may_exclude_chains="chain" in columns,
     )

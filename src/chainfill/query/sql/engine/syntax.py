@@ -2,7 +2,7 @@
 
 import json
 from collections.abc import Iterator
-from typing import Any
+from typing import Any, NamedTuple
 
 import duckdb
 
@@ -10,6 +10,13 @@ from chainfill.query.errors import InvalidRequestError
 
 Node = dict[str, Any]
 Location = tuple[int, int]
+Scope = dict[str, "CommonTable"]
+"""The visible common table expressions, by name in lower case."""
+
+
+class CommonTable(NamedTuple):
+    definition: Node
+    scope: Scope
 
 
 class Parser:
@@ -59,6 +66,28 @@ def walk_nodes(tree: Any) -> Iterator[Node]:
             pending += node.values()
         elif isinstance(node, list):
             pending += node
+
+
+def walk_scopes(tree: Any, scope: Scope) -> Iterator[tuple[Node, Scope]]:
+    """`walk_nodes` with the scope of each node. That of a query includes its own WITH clause."""
+    pending = [(tree, scope)]
+    while pending:
+        node, scope = pending.pop()
+        if isinstance(node, list):
+            pending += [(item, scope) for item in node]
+        elif isinstance(node, dict):
+            if node.get("type") == "RECURSIVE_CTE_NODE":
+                pending.append((node["right"], scope | {node["cte_name"].lower(): CommonTable(node, scope)}))
+                node = node | {"right": None}
+            for entry in node["cte_map"]["map"] if "cte_map" in node else ():
+                pending.append((entry["value"], scope))
+                scope = scope | {entry["key"].lower(): CommonTable(entry["value"], scope)}
+            yield node, scope
+            pending += [(value, scope) for name, value in node.items() if value and name != "cte_map"]
+
+
+def find_common_table(table: Node, scope: Scope) -> CommonTable | None:
+    return None if table["schema_name"] else scope.get(table["table_name"].lower())
 
 
 def find_nodes(tree: Any, *kinds: str) -> list[Node]:

@@ -9,7 +9,7 @@ import re
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 
-from chainfill.query.sql.syntax import Node, walk_nodes
+from chainfill.query.sql.engine.syntax import Node, walk_nodes
 
 _EXACT_FUNCTION = re.compile(
     r"[-+]|add|subtract|least|greatest|typeof|hash|concat|\|\||row|struct_(pack|extract|extract_at)"

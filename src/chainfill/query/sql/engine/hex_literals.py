@@ -3,7 +3,7 @@
 import re
 from collections.abc import Collection
 
-from chainfill.query.sql.syntax import Node, find_nodes, list_arguments, walk_nodes
+from chainfill.query.sql.engine.syntax import Node, find_nodes, list_arguments, walk_nodes
 
 _HEX_LITERAL = re.compile(r"0x([0-9a-f]{40}|[0-9a-f]{64})", re.IGNORECASE)
 _CALL_CLASSES = frozenset({"COMPARISON", "OPERATOR", "FUNCTION"})

@@ -9,8 +9,8 @@ from collections.abc import Iterator
 from decimal import Decimal
 
 from chainfill.query.errors import InvalidRequestError
-from chainfill.query.sql.plan_checks import PlanFindings, check_plan
-from chainfill.query.sql.syntax import (
+from chainfill.query.sql.engine.plan_checks import PlanFindings, check_plan
+from chainfill.query.sql.engine.syntax import (
     Location,
     Node,
     Parser,

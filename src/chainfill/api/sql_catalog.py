@@ -1,0 +1,71 @@
+"""Finds the tables that a query names, and their schemas."""
+
+from collections.abc import Iterable, Sequence
+
+from chainfill.api.context import Chain
+from chainfill.model.config.model import ChainDefinition
+from chainfill.query.bulk.reader_client import ReaderClient
+from chainfill.query.filters import InvalidFilterError
+from chainfill.query.selection import Selection
+from chainfill.query.sql.messages import References, TableSchema
+from chainfill.query.sql.tables import EventTable, Table, create_chain_table, list_tables
+from chainfill.query.sql.tasks import SchemaTask
+
+_DEFAULT_QUALIFIERS = frozenset({"", "memory", "all chains"})
+"""DuckDB resolves a table with one of these like one without a qualifier."""
+
+TableSelection = Selection[dict[str, Table]]
+"""Its filter has the named tables of a definition, by name."""
+
+
+class SqlCatalog:
+    def __init__(self, readers: ReaderClient) -> None:
+        self._readers = readers
+        self._tables: dict[tuple[str, str], dict[str, Table]] = {}
+        self._schemas: dict[Table, TableSchema] = {}
+
+    def select_tables(self, chains: Iterable[Chain], references: References) -> dict[Chain, TableSelection]:
+        chains_by_name = {chain.name.lower(): chain for chain in chains}
+        selections = {}
+        for chain_name, chain in chains_by_name.items():
+            names = {
+                name
+                for qualifier, name in references.tables
+                if qualifier == chain_name or qualifier in _DEFAULT_QUALIFIERS - chains_by_name.keys()
+            }
+            reader = chain.reader
+            # Tables of the configured definition override those of one that is being replaced.
+            tables = {
+                name: table
+                for definition in (*reader.replica.state.query_definitions, reader.configured_definition)
+                for name, table in self.get_tables(definition).items()
+                if references.reads_catalog or name.lower() in names
+            }
+            if tables:
+                selections[chain] = self._create_selection(tables, references.reads_catalog)
+        return selections
+
+    def get_tables(self, definition: ChainDefinition) -> dict[str, Table]:
+        key = definition.name, definition.version
+        if key not in self._tables:
+            tables: list[Table] = [*list_tables(definition), create_chain_table(definition)]
+            self._tables[key] = {table.name: table for table in tables}
+        return self._tables[key]
+
+    async def load_schemas(self, tables: Sequence[Table]) -> list[TableSchema]:
+        if new_tables := [table for table in tables if table not in self._schemas]:
+            schemas = await self._readers.run_task(SchemaTask(new_tables))
+            self._schemas.update(zip(new_tables, schemas, strict=True))
+        return [self._schemas[table] for table in tables]
+
+    def _create_selection(self, tables: dict[str, Table], is_listing: bool) -> TableSelection:
+        def find_tables(definition: ChainDefinition) -> dict[str, Table]:
+            known_tables = self.get_tables(definition)
+            for name, table in tables.items():
+                if name not in known_tables and not is_listing:
+                    raise InvalidFilterError(f"The config no longer has the table {table.qualified_name}.")
+            return {name: known_tables[name] for name in tables if name in known_tables}
+
+        sources = {table.source for table in tables.values() if isinstance(table, EventTable)}
+        needs_all_sources = is_listing or not all(isinstance(table, EventTable) for table in tables.values())
+        return Selection(find_tables, () if needs_all_sources else sources)

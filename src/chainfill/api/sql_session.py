@@ -1,0 +1,166 @@
+"""One run of a query: answers its engine's calls from pinned snapshots."""
+
+import asyncio
+import contextlib
+import time
+from collections.abc import Sequence
+from dataclasses import replace
+from functools import partial
+
+import msgspec
+
+from chainfill.api.context import Chain, Context
+from chainfill.api.sql_catalog import SqlCatalog, TableSelection
+from chainfill.query.bulk.frames import Buffer
+from chainfill.query.bulk.launcher import get_sql_limits
+from chainfill.query.bulk.sockets import Role
+from chainfill.query.errors import (
+    IncompleteRangeError,
+    InvalidRequestError,
+    MissingTimestampsError,
+    QueryError,
+    UnavailableError,
+)
+from chainfill.query.snapshots import PinnedRange, RangeRequest
+from chainfill.query.sql import messages
+from chainfill.query.sql.sandbox.connection import SandboxConnection, connect_sandbox
+from chainfill.query.sql.scans import PartitionStream, stream_scan
+from chainfill.query.sql.tables import Table
+
+PRIORITY_CPU_SECONDS = 0.25
+"""An engine that has used this much runs at a lower priority than those of short queries."""
+MAX_OPEN_SCANS = 64
+"""Each holds some partitions in the memory of this process."""
+
+_message_decoder = msgspec.msgpack.Decoder(messages.Call | messages.Result | messages.Failure)
+
+
+class ChainNotReadyError(Exception):
+    """The run has ended, so that no engine is occupied while the request waits for the chain."""
+
+    def __init__(self, chain: Chain, cause: QueryError) -> None:
+        self.chain = chain
+        self.cause = cause
+
+
+class SqlSession:
+    def __init__(
+        self, context: Context, catalog: SqlCatalog, range_requests: dict[Chain, RangeRequest]
+    ) -> None:
+        self.pins: dict[Chain, PinnedRange] = {}
+        self._context = context
+        self._catalog = catalog
+        self._range_requests = range_requests
+        self._limits = get_sql_limits(context.api_config)
+        self._selections: dict[Chain, TableSelection] = {}
+        self._schemas: list[messages.TableSchema] = []
+        self._scans: dict[int, tuple[Chain, PartitionStream]] = {}
+
+    async def run_query(self, request: messages.QueryRequest) -> messages.Result:
+        """Cancelling this ends the query's processes."""
+        connect = partial(self._context.bulk_launcher.connect, Role.ENGINE)
+        try:
+            async with connect_sandbox(connect, self._limits, PRIORITY_CPU_SECONDS) as connection:
+                await connection.send_frame(msgspec.msgpack.encode(request))
+                return await self._answer_calls(connection)
+        finally:
+            await self._close_scans(list(self._scans))
+
+    async def wait_for_chain(self, error: ChainNotReadyError) -> None:
+        """Return when another run may succeed, or raise a `QueryError` at the request's deadline."""
+        chain, request = error.chain, self._range_requests[error.chain]
+        if not isinstance(error.cause, MissingTimestampsError):
+            await chain.reader.pin(request, self._selections[chain])
+        elif not await chain.reader.wait_for_timestamps(self.pins[chain].snapshot, request.deadline):
+            raise error.cause
+
+    async def confirm_branches(self) -> None:
+        """The caller then sends without awaiting."""
+        start_time = time.monotonic()
+        for chain, pinned in self.pins.items():
+            await chain.reader.confirm(
+                pinned, pinned.last_block, start_time + self._range_requests[chain].timeout
+            )
+        # Waiting for one chain may have outlasted the confirmation of another.
+        for chain, pinned in self.pins.items():
+            chain.reader.check_block(pinned, pinned.last_block)
+
+    async def _answer_calls(self, connection: SandboxConnection) -> messages.Result:
+        timeout_seconds = self._limits.timeout_seconds
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(timeout_seconds) as timeout:
+                while True:
+                    answer: Sequence[Buffer]
+                    match message := _message_decoder.decode(await connection.receive_frame()):
+                        case messages.Result():
+                            return message
+                        case messages.Failure():
+                            raise InvalidRequestError(message.message)
+                        case messages.References():
+                            timeout.reschedule(None)  # The readers may still be starting.
+                            answer = [msgspec.msgpack.encode(await self._resolve_references(message))]
+                            timeout.reschedule(asyncio.get_running_loop().time() + timeout_seconds)
+                        case messages.OpenScan():
+                            await self._open_scan(message)
+                            answer = await self._read_scan(message.scan_id)
+                        case messages.ReadScan():
+                            answer = await self._read_scan(message.scan_id)
+                    await connection.send_frame(*answer)
+        raise InvalidRequestError(
+            f"The query exceeded its time limit, api.sql_timeout_seconds = {timeout_seconds:g}. "
+            "Filter on address, block_number or block_timestamp."
+        )
+
+    async def _resolve_references(self, references: messages.References) -> list[messages.TableSchema]:
+        self._selections = self._catalog.select_tables(self._range_requests, references)
+        qualifiers = {qualifier for qualifier, _ in references.tables}
+        tables: list[Table] = []
+        for chain, selection in self._selections.items():
+            is_needed = chain.name.lower() in qualifiers or not references.may_exclude_chains
+            if references.reads_rows and is_needed:
+                definition = (await self._pin_chain(chain)).snapshot.definition
+            else:
+                try:
+                    definition = chain.reader.select_definition(selection)
+                except (IncompleteRangeError, UnavailableError):
+                    definition = chain.reader.configured_definition
+            tables += selection.get_filter(definition).values()
+        self._schemas = await self._catalog.load_schemas(tables)
+        return self._schemas
+
+    async def _pin_chain(self, chain: Chain) -> PinnedRange:
+        if chain not in self.pins:
+            await chain.wait_for_reported_state()
+            try:
+                request = replace(self._range_requests[chain], timeout=0)
+                self.pins[chain] = await chain.reader.pin(request, self._selections[chain])
+            except QueryError as error:
+                if error.http_status != UnavailableError.http_status:
+                    raise
+                raise ChainNotReadyError(chain, error) from None
+        return self.pins[chain]
+
+    async def _open_scan(self, message: messages.OpenScan) -> None:
+        await self._close_scans(message.closed_scan_ids)
+        if len(self._scans) >= MAX_OPEN_SCANS:
+            raise InvalidRequestError(f"The query reads more than {MAX_OPEN_SCANS} tables at the same time.")
+        request = message.scan
+        chain = {chain.name: chain for chain in self._selections}[request.chain]
+        pinned = await self._pin_chain(chain)
+        table = self._selections[chain].get_filter(pinned.snapshot.definition)[request.table]
+        if (await self._catalog.load_schemas([table]))[0] not in self._schemas:
+            raise ChainNotReadyError(chain, UnavailableError("The config changed during the query."))
+        scan = stream_scan(self._context.readers, pinned.snapshot, pinned.last_block, table, request)
+        self._scans[message.scan_id] = chain, scan
+
+    async def _close_scans(self, scan_ids: list[int]) -> None:
+        for scan_id in scan_ids:
+            await self._scans.pop(scan_id)[1].aclose()
+
+    async def _read_scan(self, scan_id: int) -> Sequence[Buffer]:
+        chain, scan = self._scans[scan_id]
+        try:
+            async with chain.reader.guard_reads():
+                return await anext(scan, [])
+        except MissingTimestampsError as error:
+            raise ChainNotReadyError(chain, error) from None

@@ -1,0 +1,1 @@
+"""Checks, plans and runs SQL with DuckDB. Nothing here has credentials, files or a network."""

@@ -1,0 +1,40 @@
+"""An engine's calls to the API process that has sent the query."""
+
+import itertools
+from collections import deque
+from collections.abc import Callable, Generator
+from threading import Lock
+
+import msgspec
+
+from chainfill.query.bulk.frames import Buffer
+from chainfill.query.sql import messages
+
+
+class ApiClient:
+    """Thread-safe, as `call` must be."""
+
+    def __init__(self, call: Callable[[messages.Call], Buffer]) -> None:
+        self._call = call
+        self._scan_ids = itertools.count()
+        self._closed_scan_ids: deque[int] = deque()
+        self._lock = Lock()
+
+    def describe_tables(self, references: messages.References) -> list[messages.TableSchema]:
+        if not references.tables and not references.reads_catalog:
+            return []
+        return msgspec.msgpack.decode(self._call(references), type=list[messages.TableSchema])
+
+    def read_scan(self, scan: messages.Scan) -> Generator[Buffer]:
+        """Yield each non-empty partition."""
+        with self._lock:
+            scan_id = next(self._scan_ids)
+            closed_scan_ids = [self._closed_scan_ids.pop() for _ in range(len(self._closed_scan_ids))]
+        try:
+            frame = self._call(messages.OpenScan(scan_id, scan, closed_scan_ids))
+            while frame:
+                yield frame
+                frame = self._call(messages.ReadScan(scan_id))
+        finally:
+            # The garbage collector may run this within another call, so it makes none.
+            self._closed_scan_ids.append(scan_id)

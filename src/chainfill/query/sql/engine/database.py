@@ -1,0 +1,33 @@
+"""A locked-down DuckDB database."""
+
+from chainfill.query.sql.engine.connections import open_connection
+from chainfill.query.sql.engine.exact_functions import define_exact_functions
+from chainfill.query.sql.engine.exactness import MARKER_MACROS
+from chainfill.query.sql.engine.syntax import Parser
+from chainfill.query.sql.identifiers import quote_identifier
+from chainfill.query.sql.messages import Limits
+
+CATALOG = "memory"
+UNION_SCHEMA = "all chains"
+"""Unqualified table names resolve here. No chain can have this name."""
+
+
+class Database:
+    def __init__(self, limits: Limits, thread_count: int) -> None:
+        self.limits = limits
+        self.connection = open_connection(thread_count)
+        self.parser = Parser(self.connection)
+        define_exact_functions(self.connection)
+        for statement in (
+            *(f"CREATE MACRO {name}(value) AS {body}" for name, body in MARKER_MACROS.items()),
+            f"CREATE SCHEMA {quote_identifier(UNION_SCHEMA)}",
+            f"SET search_path = '{quote_identifier(UNION_SCHEMA)},main'",
+            "SET GLOBAL TimeZone = 'UTC'",
+            f"SET memory_limit = '{limits.memory_mib}MiB'",
+            "SET enable_external_access = false",
+            "SET lock_configuration = true",
+        ):
+            self.connection.execute(statement)
+
+    def close(self) -> None:
+        self.connection.close()

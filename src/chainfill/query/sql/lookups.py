@@ -1,0 +1,51 @@
+"""Turns the conditions of a scan into an index lookup."""
+
+from contextlib import suppress
+from dataclasses import replace
+from typing import NamedTuple
+
+from chainfill.model.config.model import ChainDefinition
+from chainfill.query.filters import EventFilter, InvalidFilterError, build_clause, build_event_filter
+from chainfill.query.positions import ScanRange
+from chainfill.query.sql.messages import Conditions
+from chainfill.query.sql.tables import EventTable, Table
+
+
+class Lookup(NamedTuple):
+    event_filter: EventFilter
+    scan_range: ScanRange
+
+
+def plan_lookup(table: Table, definition: ChainDefinition, last_block: int, conditions: Conditions) -> Lookup:
+    """Return a lookup that finds at least the rows of `table` that satisfy `conditions`."""
+    values = conditions.values
+    sources, events, arguments = [], [], {}
+    if isinstance(table, EventTable):
+        sources, events = [table.source], [table.event.signature]
+        columns = values.keys() & table.list_columns("address", "bytes32")
+        arguments = {table.argument_names[column]: values[column] for column in sorted(columns)}
+    event_filter = build_event_filter(definition, sources=sources)
+    # An invalid value matches no row, which the scan finds out as well.
+    with suppress(InvalidFilterError):
+        event_filter = build_event_filter(
+            definition,
+            sources=sources,
+            events=events,
+            addresses=values.get("address", ()),
+            transaction_hashes=values.get("transaction_hash", ()),
+            arguments=arguments,
+            from_time=conditions.lower_bounds.get("block_timestamp"),
+            to_time=conditions.upper_bounds.get("block_timestamp"),
+        )
+    clauses = event_filter.clauses
+    if not isinstance(table, EventTable):
+        # A filter by source or event would change the label of a log that matches two sources.
+        declared_events = (event for source in definition.sources for event in source.events)
+        if named_events := [event for event in declared_events if event.name in values.get("event", ())]:
+            clauses += tuple(build_clause((event, None) for event in named_events))
+    first_block = max(conditions.lower_bounds.get("block_number", 0), 0)
+    last_block = min(conditions.upper_bounds.get("block_number", last_block), last_block)
+    # The table's decoder selects the event, so the scan need not decode every row a second time.
+    return Lookup(
+        replace(event_filter, event_tests=None, clauses=clauses), ScanRange(first_block, last_block)
+    )

@@ -1,0 +1,55 @@
+"""Starts the parent of the confined processes as a new program, which inherits no memory."""
+
+import os
+import subprocess
+import sys
+import threading
+
+import msgspec
+
+from chainfill.query.sql.messages import Limits
+
+SANDBOX_MODULE = "chainfill.query.sql.sandbox"
+_INHERITED_VARIABLES = (
+    *("PYTHONPATH", "PYTHONHOME", "PYTHONUSERBASE", "PYTHONPYCACHEPREFIX", "PYTHONDONTWRITEBYTECODE"),
+    *("HOME", "LD_LIBRARY_PATH", "MALLOC_MMAP_THRESHOLD_", "MALLOC_TRIM_THRESHOLD_", "MALLOC_ARENA_MAX"),
+)
+
+
+class Pool(msgspec.Struct):
+    listener: int
+    """A file descriptor."""
+    size: int
+
+
+class SandboxOptions(msgspec.Struct):
+    limits: Limits
+    engines: Pool
+    fragments: Pool
+
+
+def start_sandbox(options: SandboxOptions) -> None:
+    """Hand the listeners over. If either process ends the other does, so that a client restarts both."""
+    listeners = options.engines.listener, options.fragments.listener
+    environment = {name: os.environ[name] for name in _INHERITED_VARIABLES if name in os.environ}
+    # The output is relayed, since this process's own may be a terminal or a file that can be read.
+    process = subprocess.Popen(
+        [sys.executable, "-P", "-m", SANDBOX_MODULE, msgspec.json.encode(options)],
+        stdin=subprocess.PIPE,
+        stdout=subprocess.PIPE,
+        stderr=subprocess.STDOUT,
+        pass_fds=listeners,
+        env=environment | {"OPENBLAS_NUM_THREADS": "1", "OMP_NUM_THREADS": "1", "TZ": "UTC"},
+    )
+    for listener in listeners:
+        os.close(listener)
+
+    def relay_output() -> None:
+        assert process.stdout is not None
+        try:
+            while output := os.read(process.stdout.fileno(), 1 << 16):
+                os.write(sys.stderr.fileno(), output)
+        finally:
+            os._exit(1)
+
+    threading.Thread(target=relay_output, daemon=True).start()

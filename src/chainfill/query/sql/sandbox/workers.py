@@ -1,0 +1,132 @@
+"""The main loops of the confined processes. Each serves one connection at a time."""
+
+import os
+import signal
+import socket
+from collections.abc import Callable, Iterator
+from contextlib import closing, contextmanager, suppress
+from functools import partial
+from threading import Event, Lock
+from typing import TypeVar
+
+import duckdb
+import msgspec
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from chainfill.query.bulk.dispatcher import WorkerChannel, exit_on_hangup
+from chainfill.query.bulk.frames import Buffer, receive_frame, send_frame
+from chainfill.query.errors import InvalidRequestError
+from chainfill.query.sql import messages
+from chainfill.query.sql.engine.api_client import ApiClient
+from chainfill.query.sql.engine.database import Database
+from chainfill.query.sql.engine.fragments import FilterFragment, run_fragment
+from chainfill.query.sql.engine.queries import run_query
+
+TIMEOUT_MARGIN_SECONDS = 10
+"""The client enforces the time limit. If it is paused, the process ends itself this much later."""
+
+Value = TypeVar("Value")
+
+
+def load_code(limits: messages.Limits) -> None:
+    """Import what the libraries import lazily, since a confined process opens no file. Leaves no thread."""
+    with closing(Database(limits, thread_count=1)) as database:
+        run_query(
+            database, messages.QueryRequest("SELECT bignum_multiply(1, 1), '1'"), ApiClient(lambda _: b"")
+        )
+        rows = pa.table({"value": [1]})
+        list(FilterFragment(rows.schema, ["value"], pc.field("value") > 0).apply(database, rows.to_batches()))
+
+
+def serve_queries(limits: messages.Limits, channel: WorkerChannel) -> None:
+    while True:
+        # Opening a database takes longer than a small query does, so that precedes the query.
+        with closing(Database(limits, limits.thread_count)) as database, _accept_client(channel) as client:
+            request = msgspec.msgpack.decode(receive_frame(client.connection), type=messages.QueryRequest)
+            _set_alarm(limits)
+            api = ApiClient(partial(client.call, limits))
+            client.send_outcome(_catch_failure(partial(run_query, database, request, api)))
+
+
+def serve_fragments(limits: messages.Limits, channel: WorkerChannel) -> None:
+    database = Database(limits, thread_count=1)
+    while True:
+        with _accept_client(channel) as client:
+            frames = client.receive_frames(limits)
+            outcome = _catch_failure(partial(run_fragment, database, next(frames), frames))
+            for _ in frames:  # A LIMIT or an error has left them unread.
+                pass
+            if isinstance(outcome, messages.Failure):
+                client.send_outcome(outcome)
+            else:
+                client.send_outcome(messages.FragmentResult())
+                send_frame(client.connection, *outcome)
+
+
+class _Client:
+    """If it disconnects while DuckDB may be running, the process exits."""
+
+    def __init__(self, connection: socket.socket) -> None:
+        self.connection = connection
+        self._call_lock = Lock()
+        self._is_idle = Event()
+        exit_on_hangup(connection, unless=self._is_idle)
+
+    def call(self, limits: messages.Limits, message: messages.Call) -> Buffer:
+        with self._call_lock:
+            if isinstance(message, messages.References):
+                self._is_idle.set()
+            send_frame(self.connection, msgspec.msgpack.encode(message))
+            answer = receive_frame(self.connection)
+            self._is_idle.clear()
+            _set_alarm(limits)
+            return answer
+
+    def receive_frames(self, limits: messages.Limits) -> Iterator[Buffer]:
+        """Yield the frames before an empty one."""
+        while frame := receive_frame(self.connection):
+            _set_alarm(limits)
+            yield frame
+
+    def send_outcome(self, outcome: msgspec.Struct) -> None:
+        with self._call_lock:
+            self._is_idle.set()
+            send_frame(self.connection, msgspec.msgpack.encode(outcome))
+
+
+@contextmanager
+def _accept_client(channel: WorkerChannel) -> Iterator[_Client]:
+    niceness = os.getpriority(os.PRIO_PROCESS, 0)
+    with channel.receive_connection() as connection, suppress(EOFError, ConnectionError):
+        send_frame(connection, b"%d" % os.getpid())
+        yield _Client(connection)
+    signal.setitimer(signal.ITIMER_REAL, 0)
+    if os.getpriority(os.PRIO_PROCESS, 0) != niceness:
+        os._exit(0)  # The client has lowered the priority, and raising it needs privileges.
+    channel.report_idle()
+
+
+def _set_alarm(limits: messages.Limits) -> None:
+    signal.setitimer(signal.ITIMER_REAL, limits.timeout_seconds + TIMEOUT_MARGIN_SECONDS)
+
+
+def _catch_failure(run: Callable[[], Value]) -> Value | messages.Failure:
+    try:
+        return run()
+    except InvalidRequestError as error:
+        return messages.Failure(str(error))
+    except RecursionError:
+        return messages.Failure("The query is nested too deeply.")
+    except duckdb.OutOfMemoryException:
+        return messages.Failure(messages.MEMORY_LIMIT_MESSAGE)
+    except duckdb.Error as error:
+        return messages.Failure(_format_error(error))
+
+
+def _format_error(error: duckdb.Error) -> str:
+    message = str(error).partition("\n\nAt:")[0]
+    if message.startswith("Catalog Error: Table with name"):
+        # The database has only the tables that the query names, so DuckDB would suggest its own.
+        return f"{message.splitlines()[0]} A table is named SOURCE_EVENT, and SHOW TABLES lists them."
+    return message

@@ -1,0 +1,33 @@
+"""Runs the scans that an engine asks for."""
+
+from collections.abc import AsyncGenerator, Sequence
+from contextlib import aclosing
+from dataclasses import replace
+from functools import partial
+
+from chainfill.metastore.snapshot import Snapshot
+from chainfill.query.bulk.frames import Buffer
+from chainfill.query.bulk.parallel_scan import ParallelScan
+from chainfill.query.bulk.reader_client import ReaderClient
+from chainfill.query.bulk.tasks import ScanTask
+from chainfill.query.sql.lookups import plan_lookup
+from chainfill.query.sql.messages import Scan
+from chainfill.query.sql.tables import Table
+from chainfill.query.sql.tasks import PartitionTask, TableEncoder
+
+PartitionStream = AsyncGenerator[Sequence[Buffer]]
+
+
+async def stream_scan(
+    readers: ReaderClient, snapshot: Snapshot, last_block: int, table: Table, request: Scan
+) -> PartitionStream:
+    """Yield the bytes of each partition that has any."""
+    event_filter, scan_range = plan_lookup(table, snapshot.definition, last_block, request.conditions)
+    event_filter = replace(event_filter, needs_timestamps="block_timestamp" in request.columns)
+    task = ScanTask(snapshot, event_filter, scan_range, TableEncoder(table, request.columns))
+    wrap_task = None if request.fragment is None else partial(PartitionTask, request.fragment)
+    scan = ParallelScan(task, readers, wrap_task)
+    async with aclosing(scan.stream_partitions(may_stop_early=True)) as partitions:
+        async for partition in partitions:
+            if any(partition.buffers):
+                yield partition.buffers

@@ -1,0 +1,97 @@
+"""What reader processes do for a query. They have credentials, so they pass its fragments on unopened."""
+
+import socket
+from collections.abc import AsyncIterable, AsyncIterator, Callable, Sequence
+from dataclasses import dataclass
+from functools import cached_property
+from typing import ClassVar, NamedTuple
+
+import msgspec
+import pyarrow as pa
+
+from chainfill.metastore.manifest import ObjectBlob
+from chainfill.model.logs import LogBatch
+from chainfill.query.bulk.frames import Buffer, view_buffer
+from chainfill.query.bulk.tasks import Encoder, Partition, ScanTask
+from chainfill.query.errors import InvalidRequestError
+from chainfill.query.scan.scanner import Scanner
+from chainfill.query.sql.messages import Failure, FragmentResult, Limits, TableSchema
+from chainfill.query.sql.sandbox.connection import connect_sandbox
+from chainfill.query.sql.tables import Decoder, Table
+
+_outcome_decoder = msgspec.msgpack.Decoder(FragmentResult | Failure)
+
+
+class FragmentClient:
+    """The bulk service sets the attributes before it forks its readers."""
+
+    connect: ClassVar[Callable[[], socket.socket]]
+    limits: ClassVar[Limits]
+
+    @classmethod
+    async def run_fragment(cls, fragment: bytes, batches: AsyncIterable[Buffer]) -> Buffer:
+        async with connect_sandbox(cls.connect, cls.limits) as connection:
+            await connection.send_frame(fragment)
+            async for batch in batches:
+                await connection.send_frame(batch)
+            await connection.send_frame()
+            if isinstance(outcome := _outcome_decoder.decode(await connection.receive_frame()), Failure):
+                raise InvalidRequestError(outcome.message)
+            return await connection.receive_frame()
+
+
+@dataclass
+class TableEncoder(Encoder[pa.RecordBatch]):
+    """Writes an Arrow IPC message per batch."""
+
+    table: Table
+    columns: list[str]
+
+    @cached_property
+    def _decoder(self) -> Decoder:
+        return self.table.create_decoder(self.columns)
+
+    def convert_logs(self, logs: LogBatch, finalized_block: int) -> pa.RecordBatch:
+        return self._decoder.build_batch(logs, finalized_block)
+
+    def serialize_batches(self, batches: Sequence[pa.RecordBatch]) -> Sequence[Buffer]:
+        return [view_buffer(batch.serialize()) for batch in batches if len(batch)]
+
+
+class SchemaTask(NamedTuple):
+    """A schema follows from the decoder's kernels, which an API process does not load."""
+
+    tables: list[Table]
+
+    def list_blobs(self) -> list[ObjectBlob]:
+        return []
+
+    async def run(self, scanner: Scanner) -> list[TableSchema]:
+        schemas = []
+        for table in self.tables:
+            batch = table.create_decoder(table.column_names).build_batch(LogBatch.empty(), -1)
+            content = batch.schema.serialize().to_pybytes()
+            schemas.append(TableSchema(table.chain, table.name, content, tuple(table.list_string_names())))
+        return schemas
+
+
+class PartitionTask(NamedTuple):
+    """Applies a fragment to one partition of an ordered scan."""
+
+    fragment: bytes
+    scan: ScanTask
+
+    def list_blobs(self) -> list[ObjectBlob]:
+        return self.scan.list_blobs()
+
+    async def run(self, scanner: Scanner) -> Partition:
+        async def iterate_batches() -> AsyncIterator[Buffer]:
+            for buffer in partition.buffers:
+                yield buffer
+
+        partition = await self.scan.run(scanner)
+        if not partition.buffers:
+            return partition
+        return partition._replace(
+            buffers=[await FragmentClient.run_fragment(self.fragment, iterate_batches())]
+        )

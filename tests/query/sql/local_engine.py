@@ -1,0 +1,85 @@
+"""An engine, its API process and its fragment process, all within the test's process."""
+
+import asyncio
+import threading
+
+import msgspec
+
+from chainfill.query.sql import messages
+from chainfill.query.sql.engine.api_client import ApiClient
+from chainfill.query.sql.engine.database import Database
+from chainfill.query.sql.engine.fragments import run_fragment
+from chainfill.query.sql.engine.queries import run_query
+from chainfill.query.sql.scans import stream_scan
+from chainfill.query.sql.tables import create_chain_table, list_tables
+from chainfill.query.sql.tasks import FragmentClient, SchemaTask
+
+LIMITS = messages.Limits(thread_count=2, memory_mib=1024, max_rows=100_000, timeout_seconds=60)
+
+
+def use_local_fragments(monkeypatch):
+    async def run_locally(fragment, batches):
+        return b"".join(run_fragment(database, fragment, [batch async for batch in batches]))
+
+    database = Database(LIMITS, thread_count=1)
+    monkeypatch.setattr(FragmentClient, "run_fragment", run_locally)
+
+
+class LocalSession:
+    """Answers an engine's calls from some `StoredChain`."""
+
+    def __init__(self, readers=None, chains=()):
+        self.requests = []
+        self.byte_count = 0
+        self._readers = readers
+        self._tables = {
+            (table.chain, table.name): (table, chain.snapshot)
+            for chain in chains
+            for table in (*list_tables(chain.definition), create_chain_table(chain.definition))
+        }
+        self._scans = {}
+        self._loop = asyncio.new_event_loop()
+        self._thread = threading.Thread(target=self._loop.run_forever, daemon=True)
+        self._thread.start()
+
+    def call(self, message):
+        message = msgspec.msgpack.decode(msgspec.msgpack.encode(message), type=messages.Call)
+        return asyncio.run_coroutine_threadsafe(self._answer_call(message), self._loop).result()
+
+    def close(self):
+        asyncio.run_coroutine_threadsafe(self._close_scans(), self._loop).result()
+        self._loop.call_soon_threadsafe(self._loop.stop)
+        self._thread.join()
+        self._loop.close()
+
+    async def _close_scans(self):
+        for scan in self._scans.values():
+            await scan.aclose()
+
+    async def _answer_call(self, message):
+        if isinstance(message, messages.References):
+            names = {name for _, name in message.tables}
+            tables = [table for table, _ in self._tables.values() if table.name.lower() in names]
+            return msgspec.msgpack.encode(await SchemaTask(tables).run(None))
+        if isinstance(message, messages.OpenScan):
+            scan = message.scan
+            table, snapshot = self._tables[scan.chain, scan.table]
+            self.requests.append(scan)
+            self._scans[message.scan_id] = stream_scan(
+                self._readers, snapshot, snapshot.watermark, table, scan
+            )
+        content = b"".join(await anext(self._scans[message.scan_id], []))
+        self.byte_count += len(content)
+        return content
+
+
+class LocalEngine:
+    def __init__(self):
+        self.database = Database(LIMITS, LIMITS.thread_count)
+
+    def run_query(self, query, session=None):
+        call = session.call if session else lambda _: msgspec.msgpack.encode([])
+        return run_query(self.database, messages.QueryRequest(query), ApiClient(call))
+
+    def close(self):
+        self.database.close()
