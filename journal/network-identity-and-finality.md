@@ -21,6 +21,21 @@ A failed check has to void more than the waiting requests, since a worker may ho
 Hence the stored fetch epoch. A first draft let an endpoint without the base block pass on any lower stored hash. A shorter fork
 passes that, and its blocks above the fork point would be saved. Now an endpoint that has the base block must confirm its history.
 
+## A switch that is undone between two checks
+
+The checks sample the endpoint, not its responses. A mock that answered 1 to 12 calls from another network left its logs in the store.
+
+| Option | Verdict |
+|---|---|
+| A known header in the first batch of each task | A fork that shares the first block passes, and so does a switch inside the batch |
+| Discard all fetches at any contradiction | A short task can lie wholly inside the switch, and then contradicts nothing |
+| One header for each response | Twice the calls |
+| One header for each run of responses that share block hashes, requested by the leader after its check | Chosen |
+
+Responses already overlap to prove completeness, so a dense task has one run. A hash vouches only for lower blocks, hence the highest one is
+verified. Empty responses have no hash: their checks now compare the known log's block hash, and a header that served as a check is verified like a run.
+A record's own last hash is not verified if it came from a header; no event depends on it.
+
 ## The bound on a reorg
 
 "The ancestor is a stored hash" would stall on a reorg 3 blocks below finality right after a backfill, when the next stored hash is

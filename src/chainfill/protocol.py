@@ -17,6 +17,7 @@ from msgspec import Struct
 from chainfill.metastore.manifest import ManifestEntry, RecordKind
 from chainfill.metastore.operations import ChildSetChange, FetchContext, RecordDifference
 from chainfill.model.config.model import ChainDefinition
+from chainfill.rpc.endpoints.audit_findings import ReferenceLog
 from chainfill.rpc.endpoints.permits import CallReport, Permit, PermitRequest
 
 WORKER_PATH = "/v1/worker"
@@ -122,6 +123,8 @@ class CommitRequest(Struct, frozen=True, tag=3):
     replaces: tuple[str, ...] = ()
     difference: RecordDifference | None = None
     """Set by a repair."""
+    unverified_blocks: tuple[ReferenceLog, ...] = ()
+    """The record is from the stored branch if these are. See `HashLinks`."""
 
 
 class TaskFinished(Struct, frozen=True, tag=4):

@@ -170,7 +170,7 @@ def test_first_omission_of_an_endpoint_repairs_the_ranges_with_two_confirmations
     wait_until(lambda: len(indexer.api.list_events(to_block=19_990, timeout=10)) == 3, "the omitted event")
 
 
-def test_second_head_block_at_a_new_hidden_cap_repairs_the_first(testbed):
+def test_head_blocks_at_a_new_hidden_cap_are_complete_without_a_repair(testbed):
     chain = testbed.start_scripted_chain(head_block=200, finality_depth=10)
     for block_number in [*range(1, 190), *[201] * 60, *[202] * 45]:
         chain.add_log(block_number, build_log(CHILD, "Ping()"))
@@ -183,12 +183,9 @@ def test_second_head_block_at_a_new_hidden_cap_repairs_the_first(testbed):
         chain.head_block = head_block
         indexer.wait_for_watermark(head_block)
 
-    wait_until(
-        lambda: len(indexer.api.list_events(from_block=201, to_block=202, timeout=10)) == 105,
-        "the omitted events",
-    )
+    assert len(indexer.api.list_events(from_block=201, to_block=202, timeout=10)) == 105
     time.sleep(2)
-    assert indexer.process.read_log().count("Repairing blocks 20") == 1
+    assert "Repairing blocks" not in indexer.process.read_log()
 
 
 def test_blocks_that_are_known_to_lack_logs_are_refused_until_their_repair_ends(testbed):

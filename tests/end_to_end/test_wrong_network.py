@@ -1,5 +1,6 @@
 """A URL that starts to serve another network."""
 
+import itertools
 import re
 
 import pytest
@@ -47,6 +48,33 @@ def reroute_at_block(chain, other, block_number):
         return answer(request)
 
     chain.answer = answer_and_reroute
+
+
+def reroute_briefly(chain, other, block_number, call_count):
+    """Let `other` answer `call_count` calls, from the query with which a task starts at `block_number`.
+
+    The checks of the highest blocks get the right answers, as if they fell before and after the switch.
+    """
+    answer, rerouted_calls = chain.answer, []
+
+    def answer_from_either(request):
+        query = (request["params"] or ["latest"])[0]
+        if request["method"] == "eth_getLogs" and "fromBlock" in query:
+            first_block, last_block = int(query["fromBlock"], 16), int(query["toBlock"], 16)
+            is_start = (
+                block_number - 60 < first_block <= block_number < last_block - 50 and "address" in query
+            )
+        elif isinstance(query, str) and query.startswith("0x") and int(query, 16) < 2_400:
+            is_start = False
+        else:
+            return answer(request)
+        if (is_start or rerouted_calls) and len(rerouted_calls) < call_count:
+            rerouted_calls.append(request)
+            return other.answer(request)
+        return answer(request)
+
+    chain.answer = answer_from_either
+    return rerouted_calls
 
 
 def wait_for_network_stall(indexer, name):
@@ -104,6 +132,21 @@ def test_other_endpoint_takes_over(deployment, network):
         other.mine_through(other.head_block + 1)
         healthy.mine_through(head_block)
         assert assert_follows_chain(indexer, name, healthy)["branch_epoch"] == 0
+
+
+def test_backfill_saves_nothing_of_a_network_that_is_served_between_two_checks(testbed):
+    chains, rerouted_calls = {}, {}
+    # Other logs, the same logs with other hashes, and no logs.
+    for log_interval, call_count in itertools.product((5, LOG_INTERVAL, 10_000), (1, 3, 12)):
+        other, name = IrregularChain(log_interval=log_interval), f"logs_{log_interval}_calls_{call_count}"
+        testbed.call_on_exit(other.close)
+        other.replace_branch(-1, 3_000)
+        chains[name] = IrregularChain(chain_options="chunk_size = 200")
+        rerouted_calls[name] = reroute_briefly(chains[name], other, 1_200, call_count)
+    indexer = start_irregular_indexer(testbed, chains)
+    for name, chain in chains.items():
+        assert_follows_chain(indexer, name, chain)
+        assert rerouted_calls[name]
 
 
 def test_restart_on_another_network_serves_the_stored_events(testbed):

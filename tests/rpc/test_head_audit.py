@@ -30,6 +30,19 @@ async def test_blocks_whose_hash_filter_omits_logs_become_suspect_and_are_then_r
         assert await fetch_keys(client, 10, 12) == provider.list_keys(10, 12)
 
 
+async def test_cap_that_cuts_one_response_of_a_fast_and_dense_chain_makes_its_blocks_suspect():
+    provider = FakeProvider([*[*range(400)] * 6, *[303] * 40], head_block=400)
+    async with open_client(provider) as (client, permits), asyncio.timeout(30):
+        [stats] = permits.list_trust_states("test")
+        for start in range(100, 400, 4):
+            if start == 300:
+                provider.corrupt = lambda logs, *_: logs[:37]
+            await fetch_keys(client, start, start + 3)
+        while not any(first <= 303 <= last for first, last in stats.list_suspect_ranges()):
+            await client.get_header("latest", 0)
+        assert stats.truncation_count == 37
+
+
 async def test_workaround_of_the_backfill_applies_to_the_head_and_to_its_earlier_blocks():
     node = FaultyNode(0.25, head_block=300)
     node.omits = lambda log, query: "topics" in (query or {}) and get_index(log) % 2

@@ -76,16 +76,28 @@ async def test_faulty_range_queries_lose_no_log(fault, own_count, has_blooms):
             assert await fetch_keys(client, step) == provider.list_keys(step[0].number, step[-1].number)
 
 
-async def test_cap_that_starts_within_the_last_block_is_found_and_its_blocks_become_suspect():
+async def test_cap_that_starts_within_the_last_block_loses_no_log():
     provider = FakeProvider([*range(400)] * 10, 400)
-    async with open_client(provider) as (client, permits):
+    async with open_client(provider) as (client, _):
         headers = await client.get_headers(range(400), 0)
         await fetch_keys(client, headers[100:104])
         provider.corrupt = lambda logs, *_: logs[:37]
         for start in range(104, 300, 4):
-            keys = await fetch_keys(client, headers[start : start + 4])
-        assert keys == provider.list_keys(296, 299)
-        assert permits.list_trust_states("test")[0].list_suspect_ranges()[0][0] == 104
+            assert await fetch_keys(client, headers[start : start + 4]) == provider.list_keys(
+                start, start + 3
+            )
+
+
+@pytest.mark.parametrize("fault", ["prefix", "suffix"])
+@pytest.mark.parametrize("block_count", [1, 3])
+async def test_cap_that_starts_after_a_larger_block_and_cuts_only_one_block_loses_no_log(fault, block_count):
+    provider = FakeProvider([*range(120), *[102] * 90, *[105] * 45], 120)
+    async with open_client(provider) as (client, _):
+        headers = await client.get_headers(range(120), 0)
+        await fetch_keys(client, headers[103 - block_count : 103])
+        provider.corrupt = lambda logs, *_: FAULTS[fault](logs, None)
+        keys = await fetch_keys(client, headers[106 - block_count : 106])
+    assert keys == provider.list_keys(106 - block_count, 105)
 
 
 async def test_block_that_is_not_indexed_yet_is_not_taken_as_empty_after_a_range():

@@ -192,7 +192,7 @@ class ChainLeader:
         if request.replaces and request.difference is None:
             submit()  # A merge has fetched nothing.
         else:
-            self._head.network_guard.call_when_verified(submit)
+            self._head.record_verifier.submit_record(request, submit, callback)
 
     def report_late_child(self, late_child: LateChild) -> None:
         def report_unless_discarded() -> None:

@@ -8,6 +8,7 @@ import numpy as np
 
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.block_query import (
+    MissingLogsError,
     fetch_receipt_logs,
     fetch_transaction_logs,
     query_block,
@@ -46,18 +47,15 @@ async def _fetch_untruncated(
     suspect_count: float,
     may_use_receipts: bool,
 ) -> LogBatch:
-    earlier_block = None
     partial = LogBatch.empty()
     cause = "eth_getLogs may be truncated or is refused"
-    if _is_filter_allowed(client, log_filter):
+    if is_filter_allowed(client, log_filter):
         result = await query_block(client, header, log_filter)
         if result.failure is not None:
             cause = result.failure.message
         if result.logs is not None:
             partial = validate_block_logs(client, result.logs, header, log_filter)
-            if len(partial) >= MIN_HIDDEN_CAP:
-                earlier_block = client.peak_counts.record_count(header.number, len(partial))
-            is_suspect = earlier_block is not None or len(partial) >= suspect_count
+            is_suspect = len(partial) >= suspect_count
             counts = len(partial), result.raw_log_count
             if not (is_suspect or any(is_possibly_truncated(count, client.limits) for count in counts)):
                 client.report(log_count=len(partial))
@@ -77,12 +75,9 @@ async def _fetch_untruncated(
         except InvalidResponseError as error:
             cause = str(error)
             continue
-        if is_truncated := len(logs) > len(partial):
-            client.peak_counts.discard_count(len(partial))
+        is_truncated = len(logs) > len(partial)
         if len(partial):
             client.report(log_count=len(partial), truncation_count=len(partial) if is_truncated else None)
-        if earlier_block is not None and is_truncated:
-            client.report(omission_count=1, unconfirmed_blocks=(earlier_block, earlier_block))
         if is_truncated and read_logs is not _read_narrower:
             return await _renumber_receipt_logs(client, header, log_filter, logs)
         return logs
@@ -147,18 +142,23 @@ async def _is_below_cap(
     wider = await query_block(client, header, LogFilter(None, log_filter.addresses))
     if wider.logs is not None and len(wider.logs) > log_count:
         return True
-    # Being the largest response so far is no evidence of a cap by itself; a round or known count is.
-    if not is_suspicious_count(log_count, client.limits):
-        return True
     first_block = max(0, header.number + 1 - min(CAP_TEST_BLOCKS, client.limits.max_range or CAP_TEST_BLOCKS))
     [result] = await client.call([log_filter.build_range_call(first_block, header.number)])
     # Under a cap of `log_count`, the logs of earlier blocks would displace some of this block's.
     blocks = drop_unrequested_logs(
         result.logs or LogBatch.empty(), log_filter, first_block + 1, header.number
     ).block_number
-    return len(blocks) > int((blocks == header.number).sum()) == log_count
+    if len(blocks) > int((blocks == header.number).sum()) == log_count:
+        return True
+    # Being the largest response so far is no evidence of a cap by itself; a round or known count is.
+    if is_suspicious_count(log_count, client.limits):
+        return False
+    receipt_logs = LogBatch.empty()
+    with contextlib.suppress(MissingLogsError):
+        receipt_logs = await fetch_transaction_logs(client, header) or receipt_logs
+    return int(log_filter.match(receipt_logs).sum()) <= log_count
 
 
-def _is_filter_allowed(client: EndpointClient, log_filter: LogFilter) -> bool:
+def is_filter_allowed(client: EndpointClient, log_filter: LogFilter) -> bool:
     is_scan_refused = log_filter.addresses is None and client.limits.requires_address
     return not (is_scan_refused or log_filter.exceeds(client.limits))

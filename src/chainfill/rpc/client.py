@@ -23,6 +23,7 @@ from chainfill.rpc.endpoints.permits import (
 )
 from chainfill.rpc.errors import InvalidResponseError, RpcError
 from chainfill.rpc.failures import Failure
+from chainfill.rpc.hash_links import HashLinks
 from chainfill.rpc.head_audit import HeadAudit, audit_head_blocks
 from chainfill.rpc.head_logs import HeadLogReader
 from chainfill.rpc.headers import BlockHeader, build_header_call, parse_header
@@ -51,6 +52,7 @@ class ChainClient:
         self.transport = transport
         self.limits: dict[int, EndpointLimits] = {}
         """By endpoint index, as of its last backfill permit."""
+        self.hash_links = HashLinks()
         self._permits = permits
         self._head_clients = [
             self.select_endpoint(index, HEAD_PRIORITY) for index in range(len(chain.endpoints))
@@ -96,7 +98,10 @@ class ChainClient:
         """Return all logs of consecutive blocks, sorted and with timestamps. Fails past `max_log_count`."""
         client, audit = self._head_clients[endpoint_index], self._head_audits[endpoint_index]
         if served := audit.pop_due_blocks(log_filter, client.has_omitted_block_logs):
-            self.transport.start_background_task(audit_head_blocks(client, served, log_filter))
+            report_truncation = self._log_readers[endpoint_index].report_truncation
+            self.transport.start_background_task(
+                audit_head_blocks(client, served, log_filter, report_truncation)
+            )
         findings = None
         while findings != (findings := (client.limits.audit.workaround, client.has_system_logs)):
             logs = await self._log_readers[endpoint_index].fetch_logs(headers, log_filter, max_log_count)

@@ -8,7 +8,6 @@ from functools import partial
 from typing import Any, Literal
 
 from chainfill.model.config.model import ChainConfig
-from chainfill.rpc.endpoints.peak_counts import PeakCounts
 from chainfill.rpc.endpoints.permits import (
     HEAD_PRIORITY,
     CallReport,
@@ -79,7 +78,6 @@ class EndpointClient:
         self.has_served_receipts = False
         self.known_transaction_hash: bytes | None = None
         """Of an indexed transaction, whose receipt shows whether the endpoint serves any."""
-        self.peak_counts = PeakCounts()
         self._first_header_failures: dict[int, Failure] = {}
         """By signature."""
         self._header_failure_signatures: set[int] = set()

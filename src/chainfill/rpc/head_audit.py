@@ -4,7 +4,7 @@ That shows a fault of `blockHash` filters, and logs that the node indexed only a
 """
 
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -18,7 +18,7 @@ from chainfill.rpc.endpoints.unconfirmed_ranges import BlockRange
 from chainfill.rpc.errors import InvalidResponseError
 from chainfill.rpc.headers import BlockHeader
 from chainfill.rpc.log_filter import LogFilter
-from chainfill.rpc.validation import drop_unrequested_logs, sort_logs
+from chainfill.rpc.validation import MIN_HIDDEN_CAP, drop_unrequested_logs, sort_logs
 
 MIN_INTERVAL_BLOCKS = 8
 MAX_INTERVAL_BLOCKS = 48
@@ -67,7 +67,10 @@ class HeadAudit:
 
 
 async def audit_head_blocks(
-    client: EndpointClient, served: dict[int, ServedBlock], log_filter: LogFilter
+    client: EndpointClient,
+    served: dict[int, ServedBlock],
+    log_filter: LogFilter,
+    report_truncation: Callable[[int], None],
 ) -> None:
     """Have the `served` blocks that lack logs fetched again. Failed calls skip the comparison."""
     blocks = _choose_blocks(served, client.limits)
@@ -78,6 +81,18 @@ async def audit_head_blocks(
     if incomplete := _find_incomplete_blocks(served, logs):
         client.has_omitted_block_logs, client.supports_block_hash = True, False
         client.report(omission_count=1, unconfirmed_blocks=(incomplete[0], incomplete[-1]))
+    elif _is_cut(served, blocks, logs) and len(logs) != client.limits.truncation_count:
+        # A backend that lags also sends fewer logs, but only a cap cuts a shorter range at the same count.
+        shorter = blocks[1:] if logs.block_number[-1] < blocks[-1] else blocks[:-1]
+        if shorter and len(await _read_range(client, shorter, log_filter)) == len(logs):
+            report_truncation(len(logs))
+
+
+def _is_cut(served: dict[int, ServedBlock], blocks: range, logs: LogBatch) -> bool:
+    """Tell whether a hidden cap may have cut `logs`, and so any earlier response for the `served` blocks."""
+    return (
+        MIN_HIDDEN_CAP <= len(logs) < sum(served[number].log_count for number in blocks if number in served)
+    )
 
 
 async def _read_range(client: EndpointClient, blocks: range, log_filter: LogFilter) -> LogBatch:

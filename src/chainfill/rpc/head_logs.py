@@ -12,7 +12,7 @@ import msgspec
 import numpy as np
 
 from chainfill.model.logs import LogBatch
-from chainfill.rpc.block_logs import fetch_whole_block
+from chainfill.rpc.block_logs import fetch_whole_block, is_filter_allowed
 from chainfill.rpc.block_query import check_block_hash_support, fetch_receipt_logs, has_hash, has_omitted_logs
 from chainfill.rpc.endpoint_client import EndpointClient
 from chainfill.rpc.endpoints.permits import Outcome
@@ -44,7 +44,8 @@ MAX_UNFILTERED_LOGS = 2_000
 DENSITY_WEIGHT = 0.15
 CALLS_PER_SENTINEL_CHECK = 2
 RESPONSES_PER_CAP_CHECK = 32
-"""Of those whose only sign of a hidden cap is that they repeat the log count of an earlier one."""
+MAX_CAP_CHECK_CREDIT = 8
+"""A hidden cap may begin at any count. Where most responses are large, `head_audit` checks the others."""
 
 
 @dataclass
@@ -78,17 +79,21 @@ class HeadLogReader:
         self._densities: dict[int, float] = {}
         """Moving averages of the logs per block, by filter checksum."""
         self._unfiltered_check = UnfilteredCheck(client)
-        self._has_cut_response = False
+        self._cut_counts: set[int] = set()
+        self._last_block = 0
         self._max_log_count = self._max_unfiltered_count = 0
         self._peak_blocks: dict[int, int] = {}
         """By log count that no later response has exceeded, the first block of the first such response."""
-        self._unchecked_count = RESPONSES_PER_CAP_CHECK
+        self._cap_check_credit: float = MAX_CAP_CHECK_CREDIT
 
     async def fetch_logs(
         self, headers: Sequence[BlockHeader], log_filter: LogFilter, max_log_count: float
     ) -> LogBatch:
         """Return the sorted logs of consecutive `headers`, with timestamps. Raises `RpcError`."""
         await check_block_hash_support(self._client)
+        self._last_block = max(self._last_block, headers[-1].number)
+        # On a chain with at most one block in each poll, every response can be checked.
+        self._cap_check_credit += len(headers) == 1
         logs = await self._fetch_ranges(headers, _Request(log_filter, max_log_count), len(headers))
         timestamps = np.array([header.timestamp for header in headers], np.int64)
         return replace(logs, block_timestamp=timestamps[logs.block_number - headers[0].number])
@@ -133,7 +138,7 @@ class HeadLogReader:
             raise RpcError(f"the blocks up to {headers[-1].number} have too many logs for one step")
         if len(headers) == 1:
             async with self._slots:
-                logs = await fetch_whole_block(self._client, headers[0], log_filter)
+                logs = await self._fetch_block(headers[0], log_filter)
             request.remaining_log_count -= len(logs)
             self._record_density(log_filter, len(logs))
             return logs
@@ -157,11 +162,23 @@ class HeadLogReader:
             is_unproven = np.isin(logs.block_number, [header.number for [header] in unproven])
             block_logs = merge_responses(block_logs, logs.take(is_unproven))
             if len(block_logs) > is_unproven.sum() and len(results) == 1 and results[0].logs:
-                self._report_truncation(len(results[0].logs), headers[0].number)
+                self.report_truncation(len(results[0].logs), headers[0].number)
             logs = sort_logs(logs.take(~is_unproven), block_logs)
         request.remaining_log_count -= len(logs)
         self._record_density(log_filter, len(logs) / len(headers))
         return logs
+
+    async def _fetch_block(self, header: BlockHeader, log_filter: LogFilter) -> LogBatch:
+        client = self._client
+        logs = await fetch_whole_block(client, header, log_filter)
+        if not self._take_cap_check(len(logs), header.number):
+            return logs
+        if is_filter_allowed(client, log_filter) and await self._is_below_cap([header], log_filter, logs):
+            return logs
+        complete = await fetch_whole_block(client, header, log_filter, MIN_HIDDEN_CAP)
+        if len(complete) > len(logs):
+            self.report_truncation(len(logs), header.number)
+        return merge_responses(complete, logs)
 
     def _record_density(self, log_filter: LogFilter, density: float) -> None:
         previous = self._densities.get(log_filter.checksum, density)
@@ -252,17 +269,23 @@ class HeadLogReader:
         limits = self._client.limits
         limits = msgspec.structs.replace(limits, max_log_count=max(limits.max_log_count, self._max_log_count))
         # Only an endpoint that is known to cut responses may cut them at varying counts.
-        is_faulty = self._has_cut_response or limits.truncation_count or has_omitted_logs(self._client)
-        is_suspect = is_possibly_truncated(log_count, limits, margin=0)
+        is_faulty = self._cut_counts or limits.truncation_count or has_omitted_logs(self._client)
+        is_suspect = log_count in self._cut_counts or is_possibly_truncated(log_count, limits, margin=0)
         is_suspect |= bool(is_faulty) and is_possibly_truncated(log_count, limits)
         # Some nodes cap only the queries without an address.
         is_suspect |= query is UNFILTERED and log_count >= max(1, self._max_unfiltered_count)
-        self._unchecked_count += 1
+        return self._take_cap_check(log_count, first_block) or is_suspect
+
+    def _take_cap_check(self, log_count: int, first_block: int) -> bool:
+        """Record a response, and return whether the credit allows to check it for a new hidden cap."""
+        credit = min(self._cap_check_credit + 1 / RESPONSES_PER_CAP_CHECK, MAX_CAP_CHECK_CREDIT)
+        # The last credit is reserved for a count that recurs and has not been exceeded.
+        is_due = log_count >= MIN_HIDDEN_CAP and credit >= (1 if log_count in self._peak_blocks else 2)
+        self._cap_check_credit = credit - is_due
         if log_count >= MIN_HIDDEN_CAP:
-            is_suspect |= log_count in self._peak_blocks and self._unchecked_count >= RESPONSES_PER_CAP_CHECK
             self._record_log_count(log_count)
             self._peak_blocks.setdefault(log_count, first_block)
-        return is_suspect
+        return is_due
 
     def _record_log_count(self, log_count: int) -> None:
         self._peak_blocks = {count: block for count, block in self._peak_blocks.items() if count >= log_count}
@@ -284,22 +307,21 @@ class HeadLogReader:
         if not len(wider) > len(wider.slice_blocks(first_block, headers[-1].number)) == len(logs):
             return False
         self._record_log_count(len(wider))
-        self._unchecked_count = 0
         if query is UNFILTERED:
             self._max_unfiltered_count = max(self._max_unfiltered_count, len(wider))
         return True
 
-    def _report_truncation(self, log_count: int, first_block: int) -> None:
-        """A response of `log_count` logs lacked some. So did earlier ones with that count, if it is a cap."""
-        self._has_cut_response = True
-        earlier_block = self._peak_blocks.get(log_count, first_block)
-        if earlier_block < first_block:
-            del self._peak_blocks[log_count]
-            blocks = earlier_block, first_block - 1
-            is_known = self._client.limits.truncation_count == log_count
+    def report_truncation(self, log_count: int, checked_block: int | None = None) -> None:
+        """A cap of `log_count` has cut a response, and so all since the last larger one with that count.
+
+        The response from `checked_block` has been completed already.
+        """
+        first_block = self._peak_blocks.pop(log_count, None)
+        if first_block is not None and first_block != checked_block:
             self._client.report(truncation_count=log_count)
-            if not is_known:
-                self._client.report(omission_count=1, unconfirmed_blocks=blocks)
+            if log_count not in self._cut_counts:
+                self._client.report(omission_count=1, unconfirmed_blocks=(first_block, self._last_block))
+        self._cut_counts.add(max(log_count, MIN_HIDDEN_CAP))
 
     async def _confirm_by_sentinel(
         self, headers: Sequence[BlockHeader], query: LogFilter, logs: LogBatch

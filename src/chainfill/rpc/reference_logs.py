@@ -20,4 +20,6 @@ def build_reference_filter(log: ReferenceLog) -> LogFilter:
 
 
 def has_reference_log(logs: LogBatch, log: ReferenceLog) -> bool:
-    return bool((logs.block_number == log.block_number).sum() >= log.log_count)
+    """Another network may have the same event at the same height, so the block hash must match too."""
+    hashes = logs.block_hash[logs.block_number == log.block_number]
+    return len(hashes) >= log.log_count and log.block_hash in (b"", hashes[:1].tobytes())

@@ -28,6 +28,7 @@ from chainfill.coordinator.head.indexer import build_head_records
 from chainfill.coordinator.head.network_guard import NetworkGuard
 from chainfill.coordinator.head.poll_schedule import MAX_LIVE_POLL_SECONDS, PollSchedule
 from chainfill.coordinator.head.prefetcher import HeadPrefetcher
+from chainfill.coordinator.head.record_verifier import RecordVerifier
 from chainfill.coordinator.record_prefixes import add_reorg_prefixes
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.manifest import DiscardFetches, ManifestEntry, RecordKind, ReportHead
@@ -90,6 +91,7 @@ class HeadDriver:
         self.network_guard = NetworkGuard(
             self._state, self._client, permits, lambda: committer.commit(lambda: [DiscardFetches()])
         )
+        self.record_verifier = RecordVerifier(self._state, self._client, self.network_guard)
         self._lock = asyncio.Lock()
         self._last_error: str | None = None
         self._success_time = time.monotonic()
@@ -138,6 +140,7 @@ class HeadDriver:
                 for endpoint_index in range(len(self._chain.endpoints)):
                     group.create_task(self._start_polls(group, endpoint_index))
                 group.create_task(self.network_guard.run())
+                group.create_task(self.record_verifier.run())
                 group.create_task(self._preload_children())
 
     def _has_backlog(self) -> bool:

@@ -67,6 +67,9 @@ class NetworkGuard:
         if is_urgent or len(self._callbacks) == 1:
             self._publish_change()
 
+    def is_endpoint_verified(self, endpoint_index: int) -> bool:
+        return self._network.endpoints[endpoint_index].exclusion_reason is None
+
     def request_check(self, endpoint_index: int) -> None:
         self._network.endpoints[endpoint_index].is_requested = True
 

@@ -336,7 +336,8 @@ class TaskRunner:
         difference = None
         if task.is_repair:
             difference = await compare_records(self._resources.blobs, task.replaces[0], record)
-        request = CommitRequest(task.chain, task.id, context, record, replaces, difference)
+        blocks = self._client.hash_links.list_unverified_blocks(record.last_block)
+        request = CommitRequest(task.chain, task.id, context, record, replaces, difference, blocks)
         if (reason := await self._resources.link.request_commit(request)) is not None:
             raise TaskError(f"blocks {record.first_block} to {record.last_block} were rejected: {reason}")
 

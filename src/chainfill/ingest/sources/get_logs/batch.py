@@ -8,7 +8,7 @@ from chainfill.ingest.sources.get_logs.range_response import MIN_PADDED_BLOCKS, 
 from chainfill.rpc.endpoints.audit_findings import ReferenceLog
 from chainfill.rpc.endpoints.permits import EndpointLimits, Outcome
 from chainfill.rpc.errors import InvalidResponseError
-from chainfill.rpc.headers import build_header_call, is_block_missing, parse_header
+from chainfill.rpc.headers import BlockHeader, build_header_call, is_block_missing, parse_header
 from chainfill.rpc.log_filter import LogFilter
 from chainfill.rpc.reference_logs import build_reference_filter, has_reference_log
 from chainfill.rpc.request_context import Call, CallResult
@@ -23,6 +23,7 @@ class CheckResult(NamedTuple):
     target: CheckTarget
     has_log_array: bool
     """False for a header, and for an error."""
+    header: BlockHeader | None = None
 
     @property
     def block_number(self) -> int:
@@ -57,9 +58,8 @@ class Batch(NamedTuple):
                 elif is_block_missing(result):
                     evaluated.append(CheckResult(check, False, target, has_log_array=False))
             elif isinstance(target, int):
-                evaluated.append(
-                    CheckResult(check, _shows_block(result, target), target, has_log_array=False)
-                )
+                header = _parse_check_header(result, target)
+                evaluated.append(CheckResult(check, header is not None, target, False, header))
             elif result.logs is not None:
                 evaluated.append(
                     CheckResult(check, has_reference_log(result.logs, target), target, has_log_array=True)
@@ -78,9 +78,10 @@ def choose_check_blocks(
     return limits.audit.workaround.clip_range(range(start, stop), block)
 
 
-def _shows_block(result: CallResult, block_number: int) -> bool:
+def _parse_check_header(result: CallResult, block_number: int) -> BlockHeader | None:
     """A node may send the block before one that it lacks."""
     try:
-        return parse_header(result.value, block_number).number >= block_number
+        header = parse_header(result.value, block_number)
     except InvalidResponseError:
-        return False
+        return None
+    return header if header.number >= block_number else None
