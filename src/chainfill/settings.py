@@ -100,6 +100,11 @@ class ProcessSettings:
     """The listening port of a coordinator or an API server."""
     api_process_count: int = 1
     """The API processes of this node. They share `port` through SO_REUSEPORT."""
+    lookup_port: int = 0
+    task_port: int = 0
+    """Of the processes that scan the segments of a storage node."""
+    core_count: int = 1
+    """This node's share of the machine."""
     config_key: bytes | None = field(default=None, repr=False)
     """Decrypts the stored provider URLs. Only for coordinators and workers."""
     local_api_key: str | None = field(default=None, repr=False)

@@ -15,8 +15,8 @@ from chainfill.query.errors import MissingTimestampsError
 from chainfill.query.filters import InvalidFilterError, build_event_filter
 from chainfill.query.planning import merged_index, spans
 from chainfill.query.positions import ScanRange
-from chainfill.query.scan import partition_scan
 from chainfill.query.scan import scanner as scan
+from chainfill.query.scan import segment_reads
 from chainfill.query.scan.scanner import Scanner
 from chainfill.storage import BlobStore, CorruptObjectError, MissingObjectError
 from chainfill.storage.reader import SegmentReader
@@ -118,8 +118,7 @@ async def store_blocks(chain, random, entries, first_block, last_block, source_i
         await chain.add_record(logs, start, stop - 1, source_indexes, form)
 
 
-async def store_chain(directory, random, entries, layout, **options):
-    chain = StoredChain(directory, DEFINITION, LAST_BLOCK, **options)
+async def store_layout(chain, random, entries, layout):
     if layout == "one partition":
         await store_blocks(chain, random, entries, 0, LAST_BLOCK, [0, 1, 2], 40)
     else:
@@ -128,7 +127,6 @@ async def store_chain(directory, random, entries, layout, **options):
         await store_blocks(chain, random, entries, 400, 449, [None, 1], 2)
         await store_blocks(chain, random, entries, 450, LAST_BLOCK, [0, 1, 2], 20)
     assert chain.snapshot.watermark == LAST_BLOCK
-    return chain
 
 
 def generate_query(random, entries):
@@ -211,15 +209,20 @@ async def test_scans_equal_a_filter_over_all_logs(
     monkeypatch.setattr(scan, "PAGE_BUDGET", page_budget)
     monkeypatch.setattr(merged_index, "NEW_RUN_SEGMENTS", 2)
     random = Random(f"{layout} {is_merged}")
-    chain = await store_chain(
-        tmp_path, random, entries, layout, is_remote=is_remote, cache_bytes=1 << 30 if is_merged else 500_000
+    chain = StoredChain(
+        tmp_path, DEFINITION, LAST_BLOCK, is_remote=is_remote, cache_bytes=1 << 30 if is_merged else 500_000
     )
+    await store_layout(chain, random, entries, layout)
     if is_merged:
         index = await chain.merge_indexes()
         assert len(index.locations) == len(merged_index.list_segments(chain.snapshot))
         assert max(len(location.run.segments) for location in index.locations.values()) > 2
+    await assert_random_queries_match(chain, random, entries, 70)
+
+
+async def assert_random_queries_match(chain, random, entries, query_count):
     non_empty_count = 0
-    for _ in range(70):
+    for _ in range(query_count):
         options, tests = generate_query(random, entries)
         first_block, last_block = random.choice(
             [(0, LAST_BLOCK), (0, LAST_BLOCK), sorted(random.choices(range(600), k=2))]
@@ -242,7 +245,7 @@ async def test_scans_equal_a_filter_over_all_logs(
         assert all(map(len, batches))
         assert LogBatch.concatenate(batches) == expected, (options, scan_range)
         non_empty_count += bool(logs)
-    assert non_empty_count > 35
+    assert non_empty_count > query_count // 2
 
 
 @pytest.fixture
@@ -267,7 +270,7 @@ async def test_merged_index_answers_without_reading_other_segments(chain, entrie
     await assert_finds_transaction(chain, entries, b"\x99" * 32)
     assert chain.objects.read_count == 0
     await assert_finds_transaction(chain, entries, entries[777].log.transaction_hash)
-    assert chain.objects.read_count <= 2  # One row group and its dictionary.
+    assert chain.objects.read_count <= 3  # A footer, one row group and its dictionary.
 
 
 @pytest.mark.parametrize("span_row_groups", [3, 1000])
@@ -310,37 +313,6 @@ async def test_value_outside_the_type_of_one_event_hides_none_of_its_rows(
     assert await chain.read_logs(event_filter, ScanRange(0, LAST_BLOCK)) == build_batch(expected)
 
 
-async def test_scan_uses_the_runs_that_were_built_after_its_start(chain, entries, monkeypatch):
-    monkeypatch.setattr(scan, "PAGE_BUDGET", 1)
-    event_filter = build_event_filter(
-        DEFINITION, transaction_hashes=[format_hex(entries[0].log.transaction_hash)]
-    )
-    batches = chain.scanner.scan(chain.snapshot, event_filter, ScanRange(0, LAST_BLOCK))
-    await anext(batches)
-    await chain.merge_indexes()
-    chain.objects.read_count = 0
-    assert [batch async for batch in batches] == []
-    assert chain.objects.read_count == 0
-
-
-async def test_scan_shares_the_downloads_of_the_merge(chain, entries, monkeypatch):
-    get_range, keys, has_all_requests = chain.objects.get_range, [], asyncio.Event()
-
-    async def get_range_slowly(key, start, stop):
-        keys.append(key)
-        if len(keys) == 10:
-            has_all_requests.set()
-        await has_all_requests.wait()
-        return await get_range(key, start, stop)
-
-    monkeypatch.setattr(chain.objects, "get_range", get_range_slowly)
-    merge = asyncio.create_task(chain.merge_indexes())
-    await has_all_requests.wait()
-    await assert_finds_transaction(chain, entries, entries[0].log.transaction_hash)
-    await merge
-    assert len(keys) == 11  # Each index once, then a row group with its dictionary.
-
-
 async def test_last_full_page_has_no_resume(chain, entries):
     pages = await chain.read_pages(build_event_filter(DEFINITION), ScanRange(300, 300), 2500)
     assert list(map(len, pages)) == [2500, 2500]
@@ -348,7 +320,7 @@ async def test_last_full_page_has_no_resume(chain, entries):
 
 async def test_page_ends_early_when_its_logs_are_large(tmp_path, monkeypatch):
     monkeypatch.setattr(scan, "MAX_PAGE_DATA_BYTES", 1 << 20)
-    monkeypatch.setattr(partition_scan, "MAX_BATCH_DATA_BYTES", 1 << 20)
+    monkeypatch.setattr(segment_reads, "MAX_BATCH_DATA_BYTES", 1 << 20)
     logs = [Log(block, data=bytes([block]) * 400_000, source_mask=1) for block in range(12)]
     chain = StoredChain(tmp_path, DEFINITION, LAST_BLOCK)
     await chain.add_record(logs, 0, LAST_BLOCK)

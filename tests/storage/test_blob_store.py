@@ -114,14 +114,6 @@ async def test_damaged_cache_file_is_read_again(cached_blobs, prefix, logs, dama
     assert await read_row_groups(cached_blobs, blob, [0]) == expected
 
 
-@pytest.mark.parametrize("has_api_server", [False, True])
-async def test_written_segment_is_cached_for_an_api_server(cached_blobs, prefix, logs, has_api_server):
-    if has_api_server:
-        cached_blobs.cache.index_directory.mkdir(parents=True)
-    blob = await cached_blobs.put_segment(prefix, encode_segment(logs))
-    assert cached_blobs.cache.has_whole_object(blob) == has_api_server
-
-
 async def test_cache_stays_within_its_capacity(garage, prefix, tmp_path):
     blobs = BlobStore(ObjectStore.open(garage), tmp_path, 1_000_000)
     for index in range(12):
@@ -155,7 +147,7 @@ async def test_index_and_footer_take_one_request(cached_blobs, prefix, logs, mon
     monkeypatch.setattr(cached_blobs.objects, "get_range", get_range)
     for request_count in (1, 2):
         index = await cached_blobs.read_index(blob)
-        footer = Footer(blob.key, await cached_blobs.read_part(blob, get_footer_part(blob)))
+        footer = Footer(blob.key, segment.data[-segment.footer_size :])
         assert index.data == segment.data[footer.index.offset :][: footer.index.size]
         assert get_range.call_count == request_count
 
@@ -228,9 +220,7 @@ async def test_default_cache_leaves_as_much_free_as_it_uses(garage, prefix, tmp_
     for index in range(15):
         await blobs.read_bytes(await blobs.put_bytes(f"{prefix}/{index}", Random(index).randbytes(200_000)))
     assert 1_500_000 < count_used_bytes() <= 2_000_000
-    assert not blobs.cache.is_over_capacity()
 
     disk_bytes = 2_000_000
-    assert blobs.cache.is_over_capacity()
     blobs.cache.evict()
     assert 0 < count_used_bytes() <= 1_000_000

@@ -12,6 +12,7 @@ import pytest
 from chainfill.metastore.connect import create_metadata_store
 from chainfill.metastore.store import MetadataUnavailableError
 from chainfill.protocol import WORKER_PATH
+from chainfill.supervisor.plans import count_lookup_processes
 from chainfill.supervisor.topology import Service
 from chainfill.testbed.api_client import ApiClient
 from chainfill.testbed.verification import split_blocks, verify_ranges
@@ -42,13 +43,22 @@ def list_roles(node):
     return sorted(entry["role"] for entry in node.list_processes())
 
 
+def wait_for_lookup_processes(node):
+    """They start last."""
+    wait_until(
+        lambda: list_roles(node).count("lookup") == count_lookup_processes(),
+        "lookup processes",
+        START_TIMEOUT,
+    )
+
+
 def test_worker_and_api_machines_join_a_running_cluster(testbed):
     simulator = testbed.start_simulator("small", scale=0.2)
     cluster = NodeCluster(testbed, roles="metadata,storage,coordinator", config_path=simulator.config_path)
     cluster.start()
     api_node = cluster.add_node("api", "--api-processes=1").start()
     for node in cluster.peers:
-        wait_until(lambda node=node: "coordinator" in list_roles(node), "a coordinator", START_TIMEOUT)
+        wait_for_lookup_processes(node)
     processes = [node.list_processes() for node in cluster.peers]
     worker_node = cluster.add_node("worker", "--workers=2").start()
     assert_indexes_chain(api_node, simulator.chain)
@@ -109,11 +119,16 @@ async def test_no_internal_port_is_usable_without_credentials(testbed):
     node = cluster.start().peers[0]
     node.wait_for_log("Storage on n0 is ready")
     node.wait_for_log("leads term")
+    wait_for_lookup_processes(node)
     pids = [node.process.pid, *(entry["pid"] for entry in node.list_processes())]
-    connections = [connection for pid in pids for connection in psutil.Process(pid).net_connections()]
-    listeners = {connection.laddr for connection in connections if connection.status == psutil.CONN_LISTEN}
+
+    def list_listeners():
+        connections = [connection for pid in pids for connection in psutil.Process(pid).net_connections()]
+        return {connection.laddr for connection in connections if connection.status == psutil.CONN_LISTEN}
+
     services = set(Service) - {Service.API, Service.GARAGE_S3, Service.GARAGE_RPC}
-    assert listeners == {("127.0.0.1", node.port + service) for service in services}
+    wait_until(lambda: len(list_listeners()) >= len(services), "all listeners")
+    assert list_listeners() == {("127.0.0.1", node.port + service) for service in services}
 
     unauthorized = cluster.add_node("worker")
     unauthorized.environment["CHAINFILL_SECRET"] = "the secret of another cluster"

@@ -15,6 +15,7 @@ from chainfill.api.progress_cache import ProgressCache
 from chainfill.api.replica_probe import ReplicaProbe
 from chainfill.api.reported_sequences import ReportedSequences
 from chainfill.api.request_metrics import RequestMetrics
+from chainfill.metastore.manifest import ObjectBlob
 from chainfill.metastore.replica import ChainReplica
 from chainfill.metastore.snapshot import Snapshot
 from chainfill.metastore.store import MetadataStore
@@ -22,10 +23,10 @@ from chainfill.model.abi import EventRenderer
 from chainfill.model.config.model import ApiConfig, ChainDefinition
 from chainfill.query.bulk.launcher import BulkLauncher, count_readers
 from chainfill.query.bulk.reader_client import ReaderClient
-from chainfill.query.cache_filler import maintain_cache
 from chainfill.query.children import ChildLister
 from chainfill.query.errors import UnavailableError, UnknownChainError
 from chainfill.query.event_counter import EventCount, EventCounter, OutdatedSnapshotError
+from chainfill.query.holders.directory import HolderDirectory
 from chainfill.query.scan.scanner import Scanner
 from chainfill.query.snapshots import ChainReader
 from chainfill.runtime.fault_isolation import FaultBoundary
@@ -60,11 +61,10 @@ class Chain:
         self._counters: dict[tuple[str, str], EventCounter] = {}
         self._child_load: asyncio.Task[int | None] | None = None
 
-    async def run(self, process_count: int) -> None:
+    async def run(self) -> None:
         """An exception restarts only the component that raised it. Answers depend only on the first two."""
         accelerators: dict[str, Callable[[], Awaitable[None]]] = {
             "merged index": lambda: self._scanner.maintain_index(self.reader.get_active_snapshot),
-            "cache": lambda: maintain_cache(self._blobs, self.reader, process_count),
             "head index": self._index_head,
             "event count": self._precount_events,
         }
@@ -144,7 +144,8 @@ class Context:
         self.api_config = config
         self.store = store
         self.blobs = blobs
-        self.scanner = Scanner(blobs)
+        self.holders = HolderDirectory(settings, blobs.objects, self._get_disk_ids)
+        self.scanner = Scanner(blobs, self.holders)
         self.child_lister = ChildLister(self.scanner)
         self.chains: dict[str, Chain] = {}
         """By name. Replaced when the config changes."""
@@ -154,7 +155,7 @@ class Context:
         self.metrics = RequestMetrics(settings.name, self.shared_directory)
         self.admission = AdmissionControl(self.shared_directory, settings.api_process_count)
         self.bulk_launcher = BulkLauncher(settings, config)
-        self.readers = ReaderClient(self.bulk_launcher.connect, count_readers(config))
+        self.readers = ReaderClient(self.bulk_launcher.connect, count_readers(config), self.holders)
 
     @functools.cached_property
     def shared_directory(self) -> Path:
@@ -162,6 +163,12 @@ class Context:
         path = self.settings.cache_directory / "api" / self.settings.node
         path.mkdir(parents=True, exist_ok=True)
         return path
+
+    def _get_disk_ids(self, blob: ObjectBlob) -> tuple[int, ...]:
+        for chain in self.chains.values():
+            if disk_ids := chain.reader.replica.state.objects.history.placements.get(blob.key):
+                return disk_ids
+        return blob.disk_ids
 
     def create_chain(self, definition: ChainDefinition) -> Chain:
         reported = ReportedSequences(self.shared_directory / f"{definition.key}.reported", self.settings.name)

@@ -30,7 +30,6 @@ from chainfill.query.warm_up import warm_up as warm_up_scans
 from chainfill.runtime.errors import ChainfillError
 from chainfill.settings import ProcessSettings
 from chainfill.storage import BlobStore, ObjectStore
-from chainfill.storage.blob_store import choose_max_downloads
 
 MAX_REQUEST_LINE_BYTES = 64 << 10
 """Room for 1,000 `address` parameters."""
@@ -78,7 +77,7 @@ async def _follow_config(context: Context, active: ActiveConfig, is_loaded: asyn
             for key in definitions.keys() - running.keys():
                 chain = context.create_chain(definitions[key])
                 await synchronize_chain(chain)
-                running[key] = chain, tasks.create_task(chain.run(context.settings.api_process_count))
+                running[key] = chain, tasks.create_task(chain.run())
             for key in running.keys() - definitions.keys():
                 running.pop(key)[1].cancel()
             context.chains = {definition.name: running[key][0] for key, definition in definitions.items()}
@@ -121,11 +120,10 @@ async def run_api(settings: ProcessSettings, config: Config) -> None:
         stack.push_async_callback(store.close)
         objects = ObjectStore.open(settings.objects)
         stack.push_async_callback(objects.aclose)
-        blobs = BlobStore(
-            objects, settings.cache_directory, settings.cache_bytes, choose_max_downloads(settings.objects)
-        )
+        blobs = BlobStore(objects, settings.cache_directory, settings.cache_bytes)
         context = Context(settings, config.api, store, blobs)
         stack.push_async_callback(context.replica_probe.close)
+        stack.callback(context.scanner.close)
         active = await ActiveConfig.open(store, settings, config)
         await context.access.refresh_keys(store)
         server_logger.addFilter(is_server_error)
@@ -143,6 +141,7 @@ async def run_api(settings: ProcessSettings, config: Config) -> None:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(_follow_config(context, active, is_loaded))
                 tasks.create_task(context.access.run(store))
+                tasks.create_task(context.holders.follow_nodes(store))
                 tasks.create_task(_publish_metrics(context))
                 ledger = context.admission.ledger
                 tasks.create_task(run_usage_saver(store, ledger, context.access, context.shared_directory))

@@ -5,6 +5,7 @@ from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
@@ -79,6 +80,13 @@ class EventFilter:
     @property
     def has_time_bounds(self) -> bool:
         return self.from_time is not None or self.to_time is not None
+
+
+def remove_addresses(definition: ChainDefinition) -> ChainDefinition:
+    """Return the definition without its address lists, which a scan in another process does not need."""
+    sources = tuple(msgspec.structs.replace(item, addresses=()) for item in definition.sources)
+    divided = definition.divided and remove_addresses(definition.divided)
+    return msgspec.structs.replace(definition, sources=sources, divided=divided)
 
 
 def parse_hex_values(name: str, texts: Sequence[str], size: int) -> ValueSet | None:

@@ -1,6 +1,7 @@
 """Positions in the order of logs, and the ranges that scans cover."""
 
 from bisect import bisect_left
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -54,5 +55,10 @@ def count_rows_through(logs: LogBatch, position: Position, descending: bool) -> 
     return bisect_left(range(len(logs)), True, key=lambda row: get_position(logs, row)[:3] > key)
 
 
-def reverse_logs(logs: LogBatch) -> LogBatch:
-    return logs.take(np.arange(len(logs) - 1, -1, -1))
+def merge_logs(batches: Sequence[LogBatch], descending: bool) -> LogBatch:
+    """Merge batches that are in the scan's order, and join the copies of a log."""
+    batches = [logs for logs in batches if len(logs)]
+    if len(batches) <= 1:
+        return batches[0] if batches else LogBatch.empty()
+    merged = LogBatch.merge(batches)
+    return merged.take(np.arange(len(merged) - 1, -1, -1)) if descending else merged

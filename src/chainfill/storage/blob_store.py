@@ -3,12 +3,12 @@
 import asyncio
 import os
 from collections.abc import AsyncIterator, Awaitable, Iterable, Sequence
+from contextlib import suppress
 from pathlib import Path
 from typing import TypeVar
 
 from chainfill.metastore.manifest import Blob, InlineBlob, ObjectBlob
 from chainfill.model.logs import LogBatch
-from chainfill.settings import ObjectStoreLocation, S3Location
 from chainfill.storage.cache.disk import DiskCache
 from chainfill.storage.cache.fills import CacheFills
 from chainfill.storage.format.layout import Footer, Part, RowGroup, compute_checksum
@@ -22,10 +22,6 @@ Result = TypeVar("Result")
 MAX_COALESCED_GAP = 512 << 10
 """Parts this close are fetched in one request, which costs the store more than the bytes between them."""
 CONCURRENT_DOWNLOADS = 32
-DOWNLOADS_PER_GATEWAY = 8
-"""During a backfill a read waits for half a second behind the writes, so an API server needs hundreds in
-flight to keep up with a large store. That many would overload a small one."""
-MAX_LOOKUP_DOWNLOADS = 96
 MAX_OPEN_FILES = 64
 MIN_DENSE_SCAN_MISSES = 8
 """A scan that misses this many parts at once will read most of the object, in several processes."""
@@ -41,12 +37,6 @@ async def gather_or_cancel(awaitables: Iterable[Awaitable[Result]]) -> list[Resu
             task.cancel()
 
 
-def choose_max_downloads(location: ObjectStoreLocation) -> int:
-    """Storage nodes probe their own indexes, so the merged index need not keep up with their backfill."""
-    gateway_count = len(location.endpoints) if isinstance(location, S3Location) else 0
-    return max(CONCURRENT_DOWNLOADS, DOWNLOADS_PER_GATEWAY * gateway_count)
-
-
 def get_footer_part(blob: ObjectBlob) -> Part:
     return Part(blob.size - blob.footer_size, blob.footer_size, blob.footer_checksum)
 
@@ -59,33 +49,23 @@ class BlobStore:
         objects: ObjectStore,
         cache_directory: Path,
         cache_bytes: int | None,
-        max_downloads: int = CONCURRENT_DOWNLOADS,
         serves_scans: bool = False,
     ) -> None:
         """With `serves_scans`, a read of many parts waits for the whole object. See journal/cold-scans.md."""
-        self._fills_for_scans = serves_scans and not objects.is_local
+        self._fills_for_scans = serves_scans and objects.is_bucket
         self.objects = objects
         self.cache = DiskCache(cache_directory, cache_bytes)
-        self.fills = CacheFills(objects, self.cache, max_downloads)
-        self.max_downloads = max_downloads
-        self._download_slots = asyncio.Semaphore(min(max_downloads, MAX_LOOKUP_DOWNLOADS))
+        self.fills = CacheFills(objects, self.cache)
+        self._download_slots = asyncio.Semaphore(CONCURRENT_DOWNLOADS)
         self._descriptors: dict[str, int] = {}
 
     async def put_segment(self, key: str, segment: EncodedSegment) -> ObjectBlob:
-        """Store the segment. An API server that shares the cache gets a copy, which saves it a download."""
         data, footer = segment.data, segment.data[-segment.footer_size :]
         index_offset = Footer(key, footer).index.offset
         blob = ObjectBlob(
             key, len(data), compute_checksum(data), len(footer), compute_checksum(footer), index_offset
         )
-        blob = await self.objects.write_blob(blob, data)
-        if (
-            not self.objects.get_local_path(key)
-            and self.fills.has_capacity(blob.size)
-            and self.cache.has_api_server()
-        ):
-            await asyncio.to_thread(self.cache.write, blob, 0, data)
-        return blob
+        return await self.objects.write_blob(blob, data)
 
     async def put_bytes(self, key: str, data: bytes) -> ObjectBlob:
         return await self.objects.write_blob(ObjectBlob(key, len(data), compute_checksum(data)), data)
@@ -145,6 +125,11 @@ class BlobStore:
             self.cache.mark_used(path)
         return descriptor
 
+    def prefetch_local_range(self, blob: ObjectBlob, offset: int, size: int) -> None:
+        """Have the kernel read the range in the background."""
+        with suppress(OSError):
+            os.posix_fadvise(self.open_local_file(blob), offset, size, os.POSIX_FADV_WILLNEED)
+
     def _close_local_files(self) -> None:
         while self._descriptors:
             os.close(self._descriptors.popitem()[1])
@@ -167,7 +152,7 @@ class BlobStore:
             requests[-1].append(part)
             stop = part.offset + part.size
         if requests:
-            if not self.objects.is_local:
+            if self.objects.is_bucket:
                 self.fills.record_misses(blob, sum(len(request) <= 2 for request in requests))
             downloads = await gather_or_cancel(self._download(blob, request, True) for request in requests)
             for request, download in zip(requests, downloads, strict=True):
@@ -180,7 +165,7 @@ class BlobStore:
         return {part: local[0] for part in parts if (local := self.read_local_parts(blob, [part]))}
 
     async def read_index(self, blob: ObjectBlob) -> SegmentIndex:
-        """Download a segment's index and footer in one request. Only the footer is cached.
+        """Download a segment's index and footer in one request. Neither is cached.
 
         It takes no download slot, or lookups would starve the merge that makes them cheap.
         """
@@ -193,7 +178,6 @@ class BlobStore:
             )
             if compute_checksum(tail[-footer_part.size :]) == footer_part.checksum:
                 footers = [bytes(tail[-footer_part.size :])]
-                await self._write_cache(blob, [footer_part], footers)
         footer = Footer(blob.key, footers[0] if footers else await self.read_part(blob, footer_part))
         index: bytes | memoryview = tail[: footer.index.size]
         if compute_checksum(index) != footer.index.checksum:

@@ -12,7 +12,7 @@ from chainfill.storage.format.layout import Footer, Part, RowGroup
 from chainfill.storage.format.whole_segment import slice_parts
 from chainfill.storage.format.writer import SegmentWriter
 from chainfill.storage.index.keys import Clause
-from chainfill.storage.index.segment_index import Postings, SegmentIndex
+from chainfill.storage.index.segment_index import Postings, SegmentIndex, mark_row_groups
 
 FOOTER_CACHE_BYTES = 64 << 20
 KEY_CACHE_BYTES = 64 << 20
@@ -94,14 +94,20 @@ class SegmentReader:
         (content,) = await self.read_parts(segment, [segment.footer.get_dictionary(index)])
         return self._dictionaries.put((segment, index), content, len(content))
 
-    async def probe_remote_index(self, blob: ObjectBlob, clauses: Sequence[Clause]) -> bytes | None:
-        """Return the bitmap from a holder of the segment, unless this machine has the index."""
-        segment = self.open_local_segment(blob)
-        if self._postings.get(blob) or (
-            segment and self.blobs.read_local_parts(blob, [segment.footer.index])
-        ):
-            return None
-        return await self.blobs.objects.probe_index(blob, [clause.keys.tobytes() for clause in clauses])
+    def prefetch_local_index(self, blob: Blob) -> bool:
+        """Start reading the index and the footer into the page cache. False if they may need a download."""
+        if not is_segment(blob):
+            return True
+        if not self.blobs.objects.get_local_path(blob.key):
+            return False
+        self.blobs.prefetch_local_range(blob, blob.index_offset, blob.size - blob.index_offset)
+        return True
+
+    async def probe_index(self, blob: Blob, clauses: Sequence[Clause]) -> bytes:
+        """Return a byte per row group, which is 1 if it has a key of every clause."""
+        if not clauses:
+            return b"\1" * (await self.open_segment(blob)).footer.row_group_count
+        return bytes(mark_row_groups(*await self.read_postings(blob), clauses))
 
     async def read_postings(self, blob: Blob) -> tuple[Postings, int]:
         """Return the postings of the blob's index, and its number of row groups."""

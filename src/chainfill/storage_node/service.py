@@ -18,11 +18,10 @@ from chainfill.runtime.errors import ChainfillError
 from chainfill.settings import ProcessSettings, ReplicatedLocation
 from chainfill.storage.errors import MissingObjectError, ObjectStoreError
 from chainfill.storage.object_store.replicated.client import get_transfer_timeout, open_socket_address
-from chainfill.storage.object_store.replicated.messages import MISSING_STATUS, Deletion, IndexProbe
+from chainfill.storage.object_store.replicated.messages import MISSING_STATUS, Deletion
 from chainfill.storage.object_store.replicated.store import ReplicatedStore
 from chainfill.storage_node.copy_sender import CopySender
 from chainfill.storage_node.disk import Disk
-from chainfill.storage_node.index_probes import probe_index
 
 logger = logging.getLogger(__name__)
 
@@ -65,7 +64,6 @@ class StorageService:
                 web.put("/{disk_id}/objects/{key:.+}", self._receive_copy),
                 web.post("/{disk_id}/verify", self._verify_copy),
                 web.post("/{disk_id}/fetch", self._fetch_copy),
-                web.post("/{disk_id}/probe", self._probe_index),
                 web.post("/{disk_id}/delete", self._delete_copies),
             ]
         )
@@ -133,11 +131,6 @@ class StorageService:
         await self._disk.store_copy(blob, lambda _: self._peers.read_whole_blob(blob))
         return web.Response()
 
-    async def _probe_index(self, request: web.Request) -> web.Response:
-        probe = msgspec.msgpack.decode(await request.read(), type=IndexProbe)
-        _check_key(probe.blob.key)
-        return web.Response(body=await probe_index(self._disk.files, probe))
-
     async def _delete_copies(self, request: web.Request) -> web.Response:
         deletion = msgspec.msgpack.decode(await request.read(), type=Deletion)
         await self._disk.delete_copies(Deletion(list(map(_check_key, deletion.keys)), deletion.version))
@@ -159,6 +152,9 @@ async def run_storage_node(settings: ProcessSettings, config: Config | None = No
             disk.id,
             location.zone,
             has_garage_files=location.has_garage_files,
+            lookup_port=settings.lookup_port,
+            task_port=settings.task_port,
+            core_count=settings.core_count,
         )
         is_registered = False
         while disk.is_present():

@@ -24,7 +24,7 @@ from chainfill.supervisor.fork_protocol import (
     StartProcess,
 )
 from chainfill.supervisor.processes import MALLOC_ENVIRONMENT, exit_with_parent, stop_process
-from chainfill.supervisor.topology import Role
+from chainfill.supervisor.topology import ProcessRole
 
 if TYPE_CHECKING:
     from chainfill.model.config.model import Config
@@ -87,7 +87,7 @@ class ForkClient:
                 raise ChainfillError("The fork server exited")
             return self._connection
 
-    async def start_process(self, role: Role, settings: ProcessSettings) -> ForkedProcess:
+    async def start_process(self, role: ProcessRole, settings: ProcessSettings) -> ForkedProcess:
         connection = await self.connect()
         connection.send(StartProcess(role, settings))
         self._requests[settings.name] = asyncio.get_running_loop().create_future()

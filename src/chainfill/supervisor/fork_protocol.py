@@ -4,7 +4,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from chainfill.settings import ProcessSettings
-from chainfill.supervisor.topology import Role
+from chainfill.supervisor.topology import ProcessRole, Role
 
 
 @dataclass(frozen=True)
@@ -35,7 +35,7 @@ class ConfigRejected:
 
 @dataclass(frozen=True)
 class StartProcess:
-    role: Role
+    role: ProcessRole
     settings: ProcessSettings
 
 

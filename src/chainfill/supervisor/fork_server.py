@@ -37,7 +37,7 @@ from chainfill.supervisor.fork_protocol import (
 )
 from chainfill.supervisor.log_format import configure_logging
 from chainfill.supervisor.processes import exit_with_parent
-from chainfill.supervisor.topology import Role
+from chainfill.supervisor.topology import ProcessRole, Role, ScanRole
 
 logger = logging.getLogger("chainfill.supervisor.fork_server")
 
@@ -52,7 +52,7 @@ class _ForkServer:
         self._options = options
         self._config = config
         self._children: dict[int, BaseProcess] = {}
-        self._entry_points: dict[Role, EntryPoint] = {}
+        self._entry_points: dict[ProcessRole, EntryPoint] = {}
 
     def serve(self) -> None:
         """Handle requests and report exits until the supervisor closes the connection."""
@@ -73,7 +73,7 @@ class _ForkServer:
             for child in self._children.values():
                 child.kill()
 
-    def _load_role(self, role: Role) -> None:
+    def _load_role(self, role: ProcessRole) -> None:
         # Deferred: a config error is reported without importing Numba.
         from chainfill.supervisor.kernel_loading import load_kernels
 
@@ -144,7 +144,7 @@ async def _check_endpoints(config: Config, is_required: bool, is_resumed: bool) 
         logger.warning("%s", error)
 
 
-def _import_entry_point(role: Role) -> EntryPoint:
+def _import_entry_point(role: ProcessRole) -> EntryPoint:
     if role == Role.API:
         from chainfill.api.server import run_api
 
@@ -153,6 +153,14 @@ def _import_entry_point(role: Role) -> EntryPoint:
         from chainfill.storage_node.service import run_storage_node
 
         return run_storage_node
+    if role == ScanRole.LOOKUP:
+        from chainfill.storage_node.lookup_service import run_lookup_service
+
+        return run_lookup_service
+    if role == ScanRole.TASK:
+        from chainfill.storage_node.task_service import run_task_service
+
+        return run_task_service
     if role == Role.WORKER:
         from chainfill.worker.service import run_worker
 

@@ -16,9 +16,8 @@ from itertools import chain, zip_longest
 from chainfill.query import warm_up as query_warm_up
 from chainfill.runtime.jit import CacheMissError, forbid_compilation
 from chainfill.settings import count_usable_cores
-from chainfill.storage_node.index_probes import warm_up_probes
 from chainfill.supervisor.processes import exit_with_parent
-from chainfill.supervisor.topology import Role
+from chainfill.supervisor.topology import ProcessRole, Role, ScanRole
 from chainfill.worker import warm_up as worker_warm_up
 
 logger = logging.getLogger(__name__)
@@ -26,22 +25,23 @@ logger = logging.getLogger(__name__)
 _STEPS = {
     Role.API: query_warm_up.WARM_UP_STEPS,
     Role.COORDINATOR: worker_warm_up.WARM_UP_STEPS,
-    Role.STORAGE: (warm_up_probes,),
+    ScanRole.LOOKUP: query_warm_up.WARM_UP_STEPS,
+    ScanRole.TASK: query_warm_up.WARM_UP_STEPS,
     Role.WORKER: worker_warm_up.WARM_UP_STEPS,
 }
 
 
-def load_kernels(role: Role, node_roles: Collection[Role]) -> None:
+def load_kernels(role: ProcessRole, node_roles: Collection[Role]) -> None:
     """Load the kernels of `role`. After a cache miss, compile those of all `node_roles` in one pass."""
     try:
         with forbid_compilation():
             _run_steps(role)
     except CacheMissError:
-        compile_kernels(node_roles)
+        compile_kernels([role, *node_roles])
         _run_steps(role)
 
 
-def compile_kernels(roles: Collection[Role]) -> None:
+def compile_kernels(roles: Collection[ProcessRole]) -> None:
     """Fill the cache from forked processes. Their errors are ignored, and recur when the kernel is called."""
     step_lists = [_STEPS[role] for role in _STEPS if role in roles]
     # Interleaved, so that the slowest steps of every role start first.
@@ -59,7 +59,7 @@ def compile_kernels(roles: Collection[Role]) -> None:
     logger.info("Compiled the kernels in %.1f s", time.monotonic() - start_time)
 
 
-def _run_steps(role: Role) -> None:
+def _run_steps(role: ProcessRole) -> None:
     for step in _STEPS.get(role, ()):
         step()
 

@@ -29,6 +29,8 @@ from chainfill.supervisor.topology import (
 INDEXER_ROLES = frozenset({Role.COORDINATOR, Role.WORKER, Role.API})
 MAX_REPLICATION_FACTOR = 3
 MAX_DEFAULT_LOCAL_WORKER_COUNT = 16
+MAX_LOOKUP_PROCESS_COUNT = 8
+"""They answer about 20,000 requests a second, which is more than one disk's share of a cluster's lookups."""
 MEMORY_BYTES_PER_WORKER = 1 << 30
 CORES_PER_API_PROCESS = 8
 """On a machine that has other roles too. Each process follows the commit log and holds the children."""
@@ -85,6 +87,10 @@ def get_default_worker_count() -> int:
     return _count_processes(reserved_core_count=1)
 
 
+def count_lookup_processes() -> int:
+    return min(_count_processes(), MAX_LOOKUP_PROCESS_COUNT)
+
+
 def _count_processes(reserved_core_count: int = 0) -> int:
     """One per core, within the memory."""
     memory_bytes: int = psutil.virtual_memory().total
@@ -137,6 +143,8 @@ def plan_local_cluster(options: CommonOptions, node_count: int) -> Deployment:
             cache_bytes=options.cache_bytes,
             coordinator_port=peer.get_port(Service.COORDINATOR),
             api_bind_host=_resolve_host("--api-bind", options.api_bind_host),
+            core_count=max(1, _count_processes() // node_count),
+            lookup_process_count=_get_api_process_count(options, CORES_PER_API_PROCESS * node_count),
             metadata_peers=peers,
             storage_peers=peers,
             peer_socket_directory=socket_directory,
@@ -180,6 +188,8 @@ def plan_node(options: CommonOptions, node: NodeOptions) -> Deployment:
         cache_directory=options.cache_directory,
         cache_bytes=options.cache_bytes,
         coordinator_port=peer.get_port(Service.COORDINATOR),
+        core_count=_count_processes(),
+        lookup_process_count=count_lookup_processes(),
         bind_host=bind_host,
         api_bind_host=_resolve_host("--api-bind", options.api_bind_host),
         metadata_peers=metadata_peers,
@@ -187,11 +197,11 @@ def plan_node(options: CommonOptions, node: NodeOptions) -> Deployment:
         allow_missing_peers=node.allow_missing_peers,
     )
     identity = {"command": "`chainfill node`"}
-    if roles - INDEXER_ROLES:
+    if Role.METADATA in roles or plan.stores_copies:
         identity["--name"] = node.name
     if Role.METADATA in roles:
         identity["--peers named"] = ",".join(peer.name for peer in metadata_peers)
-    if Role.STORAGE in roles:
+    if plan.stores_copies:
         identity["a replication factor of"] = str(stores.replication_factor)
         identity["a secret with fingerprint"] = derive_key(node.secret, "fingerprint")[:4].hex()
     return Deployment((plan,), identity, is_self_contained=False)
@@ -231,7 +241,7 @@ def _choose_roles(
 ) -> frozenset[Role]:
     peer_lists = {Role.METADATA: metadata_peers, Role.STORAGE: storage_peers}
     required = {role for role, peers in peer_lists.items() if any(peer.name == node.name for peer in peers)}
-    roles = node.roles or INDEXER_ROLES | required
+    roles = node.roles or INDEXER_ROLES | required | ({Role.STORAGE} if node.external_bucket else set())
     if Role.METADATA in required - roles:
         raise ChainfillError(f"{node.name} is in --peers, so its --roles must include metadata")
     if Role.STORAGE in required - roles:
@@ -241,8 +251,6 @@ def _choose_roles(
         )
     if Role.METADATA in roles - required:
         raise ChainfillError(f"The metadata role needs {node.name} to be in --peers, and no --etcd")
-    if Role.STORAGE in roles and node.external_bucket:
-        raise ChainfillError("The storage role runs the bundled object store, which --s3-bucket replaces")
     return roles
 
 

@@ -19,7 +19,7 @@ import msgspec
 from chainfill.runtime.errors import ChainfillError
 from chainfill.runtime.files import create_directory, write_file
 from chainfill.runtime.heap import MMAP_THRESHOLD_BYTES, TRIM_THRESHOLD_BYTES
-from chainfill.supervisor.topology import Role
+from chainfill.supervisor.topology import ProcessRole
 
 logger = logging.getLogger(__name__)
 
@@ -50,7 +50,7 @@ class Process(Protocol):
 @dataclass(frozen=True)
 class ProcessSpec:
     name: str
-    role: Role
+    role: ProcessRole
     node: str
     data_directory: Path | None
     start: Callable[[], Awaitable[Process]]

@@ -32,7 +32,7 @@ from chainfill.supervisor.local_api import create_local_api
 from chainfill.supervisor.log_format import configure_logging
 from chainfill.supervisor.plans import Deployment
 from chainfill.supervisor.processes import Process, ProcessRegistry, ProcessSpec, supervise_process
-from chainfill.supervisor.topology import NodePlan, Role, Service, get_connect_host
+from chainfill.supervisor.topology import NodePlan, ProcessRole, Role, ScanRole, Service, get_connect_host
 from chainfill.supervisor.waiting import Waiter
 
 if TYPE_CHECKING:
@@ -126,7 +126,7 @@ async def _run_deployment(options: SupervisorOptions, plan_deployment: Callable[
                 members = await create_etcd_members(plans, cleanup)
                 garage_nodes = await create_garage_nodes(plans)
             specs = [member.spec for member in members] + [node.spec for node in garage_nodes]
-            storage_plans = [plan for plan in plans if Role.STORAGE in plan.roles]
+            storage_plans = [plan for plan in plans if plan.stores_copies]
             specs += [
                 _create_indexer_spec(plan, Role.STORAGE, "storage", forks, "") for plan in storage_plans
             ]
@@ -140,7 +140,7 @@ async def _run_deployment(options: SupervisorOptions, plan_deployment: Callable[
         await _join_cluster(deployment, forks.config)
         local_api = create_local_api(directory, plans)
         specs = [spec for plan in plans for spec in _list_indexer_processes(plan, forks, local_api.key)]
-        specs.sort(key=lambda spec: spec.role == Role.API)
+        specs.sort(key=lambda spec: spec.role not in (Role.COORDINATOR, Role.WORKER))
         await cleanup.enter_async_context(_run_processes(specs, registry))
         api_urls = local_api.urls
         logger.info("Data directory: %s. API: %s", directory, ", ".join(api_urls) or "not on this node")
@@ -191,7 +191,8 @@ async def _check_ports(plan: NodePlan) -> None:
         Role.COORDINATOR: [Service.COORDINATOR] if plan.coordinator_port else [],
         Role.METADATA: [Service.SUPERVISOR, Service.ETCD_CLIENT]
         + ([] if plan.peer_socket_directory else [Service.ETCD_PEER]),
-        Role.STORAGE: [Service.STORAGE]
+        Role.STORAGE: [Service.LOOKUP, Service.TASK]
+        + ([Service.STORAGE] if plan.stores_copies else [])
         + ([Service.GARAGE_S3, Service.GARAGE_RPC] if plan.runs_garage else []),
     }
     deadline = time.monotonic() + PORT_RELEASE_SECONDS
@@ -245,11 +246,20 @@ def _list_indexer_processes(plan: NodePlan, forks: ForkClient, local_api_key: st
     for role in names:
         for name in names[role] if role in plan.roles else ():
             yield _create_indexer_spec(plan, role, name, forks, local_api_key)
+    if Role.STORAGE in plan.roles:
+        yield _create_indexer_spec(plan, ScanRole.TASK, "task", forks, "")
+        for index in range(plan.lookup_process_count):
+            yield _create_indexer_spec(plan, ScanRole.LOOKUP, f"lookup{index}", forks, "")
 
 
 def _create_indexer_spec(
-    plan: NodePlan, role: Role, name: str, forks: ForkClient, local_api_key: str
+    plan: NodePlan, role: ProcessRole, name: str, forks: ForkClient, local_api_key: str
 ) -> ProcessSpec:
+    ports: dict[ProcessRole, int] = {
+        Role.API: plan.peer.base_port,
+        Role.COORDINATOR: plan.coordinator_port,
+        Role.STORAGE: plan.peer.get_port(Service.STORAGE),
+    }
     settings = ProcessSettings(
         node=plan.name,
         name=f"{plan.name}/{name}",
@@ -262,12 +272,11 @@ def _create_indexer_spec(
         cache_bytes=plan.cache_bytes,
         bind_host=plan.api_bind_host if role == Role.API else plan.bind_host,
         advertised_host=plan.peer.host,
-        port={
-            Role.API: plan.peer.base_port,
-            Role.COORDINATOR: plan.coordinator_port,
-            Role.STORAGE: plan.peer.get_port(Service.STORAGE),
-        }.get(role, 0),
+        port=ports.get(role, 0),
         api_process_count=plan.api_process_count,
+        lookup_port=plan.peer.get_port(Service.LOOKUP),
+        task_port=plan.peer.get_port(Service.TASK),
+        core_count=plan.core_count,
         config_key=derive_config_key(plan.secret) if role in (Role.COORDINATOR, Role.WORKER) else None,
         local_api_key=local_api_key if role == Role.API else None,
     )
@@ -275,7 +284,9 @@ def _create_indexer_spec(
     async def start_process() -> Process:
         return await forks.start_process(role, settings)
 
-    directories = {
+    directories: dict[ProcessRole, Path] = {
+        ScanRole.LOOKUP: settings.cache_directory,
+        ScanRole.TASK: settings.cache_directory,
         Role.WORKER: settings.scratch_directory,
         Role.API: settings.cache_directory,
         Role.STORAGE: plan.directory / "storage",

@@ -25,6 +25,16 @@ class Role(StrEnum):
     API = "api"
 
 
+class ScanRole(StrEnum):
+    """The processes that scan the segments of a node with the storage role."""
+
+    LOOKUP = "lookup"
+    TASK = "task"
+
+
+ProcessRole = Role | ScanRole
+
+
 class Service(IntEnum):
     """Each value is the offset of the service's port from its node's base port."""
 
@@ -36,6 +46,8 @@ class Service(IntEnum):
     GARAGE_S3 = 100
     GARAGE_RPC = 120
     STORAGE = 140
+    LOOKUP = 160
+    TASK = 180
 
 
 @dataclass(frozen=True)
@@ -74,6 +86,9 @@ class NodePlan:
     cache_bytes: int | None
     coordinator_port: int
     """0 lets the operating system choose."""
+    core_count: int = 1
+    """The node's share of the machine. A storage node forks up to one reader for each."""
+    lookup_process_count: int = 1
     bind_host: str = LOOPBACK_HOST
     api_bind_host: str = LOOPBACK_HOST
     metadata_peers: tuple[Peer, ...] = ()
@@ -94,6 +109,11 @@ class NodePlan:
     @property
     def tls(self) -> ClusterTls:
         return ClusterTls(self.runtime_directory)
+
+    @property
+    def stores_copies(self) -> bool:
+        """With a bucket, a storage node only caches segments."""
+        return Role.STORAGE in self.roles and isinstance(self.stores.objects, ReplicatedLocation)
 
     @property
     def runs_garage(self) -> bool:

@@ -12,7 +12,13 @@ from typing import Any
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from chainfill.model.logs.serialization import ColumnType, deserialize_columns, serialize_columns
+from chainfill.model.logs.serialization import (
+    ColumnType,
+    deserialize_columns,
+    pack_columns,
+    serialize_columns,
+    unpack_columns,
+)
 from chainfill.runtime.errors import ChainfillError
 
 MAX_TOPIC_COUNT = 4
@@ -177,6 +183,15 @@ class LogBatch:
     def from_bytes(data: bytes | bytearray | memoryview) -> "LogBatch":
         """Invert `to_bytes`. Raises `CorruptColumnsError`."""
         return LogBatch(*deserialize_columns(_FORMAT_TAG, _COLUMN_TYPES, data))
+
+    def pack(self) -> bytearray:
+        """`to_bytes` without compression or a checksum, for a TLS connection."""
+        return pack_columns(_COLUMN_TYPES, self._get_columns())
+
+    @staticmethod
+    def unpack(data: bytearray) -> "LogBatch":
+        """Invert `pack`. The result is a view of `data`."""
+        return LogBatch(*unpack_columns(_COLUMN_TYPES, data))
 
     def _is_strictly_sorted(self) -> bool:
         keys = self.block_number, self.transaction_index, self.log_index

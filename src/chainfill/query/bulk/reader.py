@@ -5,16 +5,16 @@ import socket
 import ssl
 import time
 from contextlib import suppress
-from typing import Any
 
 import pyarrow as pa
 import uvloop
 
 from chainfill.query.bulk.dispatcher import WorkerChannel
-from chainfill.query.bulk.task_connection import TaskConnection, TaskReply
-from chainfill.query.bulk.tasks import HolderTask
+from chainfill.query.bulk.task_connection import TaskConnection, TaskReply, TaskRequest
+from chainfill.query.holders.directory import HolderDirectory
 from chainfill.query.scan.scanner import Scanner
 from chainfill.runtime.errors import ChainfillError
+from chainfill.runtime.fairness.accounts import Account, current_account
 from chainfill.settings import ProcessSettings
 from chainfill.storage import BlobStore, ObjectStore
 
@@ -23,49 +23,57 @@ TRANSFER_TIMEOUT_SECONDS = 30.0
 """A paused client holds a reader no longer than this."""
 
 
-async def _run_task(connection: TaskConnection, scanner: Scanner) -> None:
-    async with asyncio.timeout(TRANSFER_TIMEOUT_SECONDS):
-        task: HolderTask[Any] = await connection.receive_message()
-    start_time, result, error = time.process_time(), None, None
-    try:
-        result = await task.run(scanner)
-    except (ChainfillError, pa.ArrowException) as raised:
-        error = raised
-    connection.send_message(TaskReply(result, error, time.process_time() - start_time))
+class TaskRunner:
+    def __init__(self, settings: ProcessSettings, objects: ObjectStore, tls: ssl.SSLContext | None) -> None:
+        self._tls = tls
+        self._holders = HolderDirectory(settings, objects)
+        blobs = BlobStore(objects, settings.cache_directory, settings.cache_bytes, serves_scans=True)
+        self.scanner = Scanner(blobs, self._holders)
+        self._next_refresh_time = 0.0
 
+    async def answer_connection(self, client: socket.socket) -> None:
+        """The client closes the connection when it has the reply, or earlier to cancel the task."""
+        with suppress(EOFError, ConnectionError, ssl.SSLError, TimeoutError):
+            async with asyncio.timeout(TRANSFER_TIMEOUT_SECONDS):
+                transport, connection = await asyncio.get_running_loop().connect_accepted_socket(
+                    TaskConnection, client, ssl=self._tls
+                )
+            task = asyncio.create_task(self._run_task(connection))
+            try:
+                await asyncio.wait([task, connection.closed], return_when=asyncio.FIRST_COMPLETED)
+                if task.done():
+                    task.result()
+                    await asyncio.wait([connection.closed], timeout=TRANSFER_TIMEOUT_SECONDS)
+            finally:
+                transport.abort()
+                task.cancel()
+                await asyncio.wait([task])
 
-async def answer_connection(client: socket.socket, scanner: Scanner, tls: ssl.SSLContext | None) -> None:
-    """The client closes the connection when it has the reply, or earlier to cancel the task."""
-    with suppress(EOFError, ConnectionError, ssl.SSLError, TimeoutError):
+    async def _run_task(self, connection: TaskConnection) -> None:
         async with asyncio.timeout(TRANSFER_TIMEOUT_SECONDS):
-            transport, connection = await asyncio.get_running_loop().connect_accepted_socket(
-                TaskConnection, client, ssl=tls
-            )
-        task = asyncio.create_task(_run_task(connection, scanner))
+            request: TaskRequest = await connection.receive_message()
+        start_time, result, error = time.process_time(), None, None
+        current_account.set(account := Account.from_ticket(request.ticket))
+        self._holders.set_nodes(request.nodes)
+        self._holders.get_disk_ids = lambda blob: request.disk_ids.get(blob.key, blob.disk_ids)
+        if time.monotonic() > self._next_refresh_time:
+            self.scanner.refresh_indexes()
+            self._next_refresh_time = time.monotonic() + INDEX_REFRESH_SECONDS
         try:
-            await asyncio.wait([task, connection.closed], return_when=asyncio.FIRST_COMPLETED)
-            if task.done():
-                task.result()
-                await asyncio.wait([connection.closed], timeout=TRANSFER_TIMEOUT_SECONDS)
-        finally:
-            transport.abort()
-            task.cancel()
-            await asyncio.wait([task])
+            result = await request.task.run(self.scanner)
+        except (ChainfillError, pa.ArrowException) as raised:
+            error = raised
+        account.charge(time.process_time() - start_time)
+        connection.send_message(TaskReply(result, error, account.cpu_seconds))
 
 
 async def _answer_requests(
     settings: ProcessSettings, channel: WorkerChannel, tls: ssl.SSLContext | None
 ) -> None:
-    objects = ObjectStore.open(settings.objects)
-    scanner = Scanner(BlobStore(objects, settings.cache_directory, settings.cache_bytes, serves_scans=True))
-    next_refresh_time = 0.0
+    runner = TaskRunner(settings, ObjectStore.open(settings.objects), tls)
     while True:
         # The event loop keeps running between requests, for the downloads that fill the cache.
-        client = await asyncio.to_thread(channel.receive_connection)
-        if time.monotonic() > next_refresh_time:
-            scanner.refresh_indexes()
-            next_refresh_time = time.monotonic() + INDEX_REFRESH_SECONDS
-        await answer_connection(client, scanner, tls)
+        await runner.answer_connection(await asyncio.to_thread(channel.receive_connection))
         channel.report_idle()
 
 

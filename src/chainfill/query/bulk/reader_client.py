@@ -3,21 +3,19 @@
 import asyncio
 import logging
 import socket
-import ssl
 from collections import Counter, defaultdict
 from collections.abc import Callable
-from functools import cached_property
 from itertools import chain, zip_longest
 from typing import TypeVar, cast
 
 from chainfill.query.bulk.partitions import PartitionPlanner
 from chainfill.query.bulk.sockets import Role
-from chainfill.query.bulk.task_connection import TaskConnection, TaskReply
+from chainfill.query.bulk.task_connection import TaskConnection, TaskReply, TaskRequest
 from chainfill.query.bulk.tasks import HolderTask, ScanTask
 from chainfill.query.errors import UnavailableError
 from chainfill.query.holders.directory import Holder, HolderDirectory
 from chainfill.query.holders.scatter import HedgeDelay, HolderError, Scatter
-from chainfill.runtime.fairness.accounts import charge_cpu
+from chainfill.runtime.fairness.accounts import charge_cpu, get_ticket
 from chainfill.storage import ObjectStoreError
 
 logger = logging.getLogger(__name__)
@@ -32,19 +30,6 @@ REPLY_TIMEOUT_SECONDS = 300
 RANGES_PER_TIME_SLICE = 32
 
 Result = TypeVar("Result")
-
-
-async def _request_result(connection: TaskConnection, task: HolderTask[Result]) -> Result:
-    try:
-        connection.send_message(task)
-        async with asyncio.timeout(REPLY_TIMEOUT_SECONDS):
-            reply: TaskReply = await connection.receive_message()
-    finally:
-        connection.transport.abort()
-    charge_cpu(reply.cpu_seconds)
-    if reply.error is not None:
-        raise reply.error
-    return cast(Result, reply.result)
 
 
 class ReaderClient:
@@ -106,7 +91,7 @@ class ReaderClient:
         return [group for group in chain(*zip_longest(*groups.values())) if group]
 
     def _rank_holders(self, task: HolderTask[Result]) -> list[Holder]:
-        """Return the nodes that hold most of the task's bytes. They download the rest."""
+        """Return the nodes that hold most of the task's bytes. They ask other holders for the rest."""
         sizes: Counter[Holder] = Counter()
         total_size = 0
         for blob in task.list_blobs():
@@ -115,17 +100,13 @@ class ReaderClient:
                 sizes[holder] += blob.size
         return [holder for holder, size in sizes.most_common() if 2 * size >= total_size]
 
-    @cached_property
-    def _tls(self) -> ssl.SSLContext:
-        assert self._directory is not None
-        return self._directory.tls.create_client_context()
-
     async def _run_on_holder(self, holder: Holder, task: HolderTask[Result]) -> Result:
+        assert self._directory is not None
         try:
             _, connection = await asyncio.get_running_loop().create_connection(
-                TaskConnection, holder.host, holder.node.task_port, ssl=self._tls
+                TaskConnection, holder.host, holder.node.task_port, ssl=self._directory.tls_context
             )
-            return await _request_result(connection, task)
+            return await self._request_result(connection, task)
         except (EOFError, OSError, ObjectStoreError) as error:
             raise HolderError(f"{holder.node.name} did not run a task: {error!r}") from None
 
@@ -136,7 +117,23 @@ class ReaderClient:
                 _, connection = await asyncio.get_running_loop().create_unix_connection(
                     TaskConnection, sock=await asyncio.to_thread(self._connect, Role.READER)
                 )
-                return await _request_result(connection, task)
+                return await self._request_result(connection, task)
             except (EOFError, OSError) as error:
                 logger.warning("A reader process did not answer: %r", error)
         raise UnavailableError("A reader process stopped. The server's log may have the cause.")
+
+    async def _request_result(self, connection: TaskConnection, task: HolderTask[Result]) -> Result:
+        request = TaskRequest(task, get_ticket(), (), {})
+        if (directory := self._directory) and directory.nodes:
+            disk_ids = {blob.key: directory.get_disk_ids(blob) for blob in task.list_blobs()}
+            request = request._replace(nodes=directory.nodes, disk_ids=disk_ids)
+        try:
+            connection.send_message(request)
+            async with asyncio.timeout(REPLY_TIMEOUT_SECONDS):
+                reply: TaskReply = await connection.receive_message()
+        finally:
+            connection.transport.abort()
+        charge_cpu(reply.cpu_seconds)
+        if reply.error is not None:
+            raise reply.error
+        return cast(Result, reply.result)

@@ -1,4 +1,4 @@
-"""A connection to a reader process. It carries one pickled task, then one pickled `TaskReply`.
+"""A connection to a reader process. It carries a pickled `TaskRequest`, then a pickled `TaskReply`.
 
 Both ends are processes of the cluster: the socket is in a private directory, or uses mutual TLS.
 """
@@ -7,12 +7,24 @@ import asyncio
 import io
 import pickle
 import struct
+from collections.abc import Mapping, Sequence
 from itertools import accumulate, pairwise
 from typing import Any, NamedTuple
 
+from chainfill.metastore.storage_nodes import StorageNode
+from chainfill.query.bulk.tasks import HolderTask
 from chainfill.query.holders.framing import FrameProtocol
+from chainfill.runtime.fairness.accounts import Ticket
 
 _ALIGNMENT = 16
+
+
+class TaskRequest(NamedTuple):
+    task: HolderTask[Any]
+    ticket: Ticket
+    nodes: Sequence[StorageNode]
+    disk_ids: Mapping[str, Sequence[int]]
+    """By object key. With `nodes`, they let the reader ask the holders of the segments that it lacks."""
 
 
 class TaskReply(NamedTuple):

@@ -6,15 +6,12 @@ from contextlib import aclosing
 from dataclasses import replace
 from typing import Any, ClassVar, Generic, NamedTuple, Protocol, TypeVar
 
-import msgspec
-
 from chainfill.metastore.manifest import ObjectBlob, RecordKind
 from chainfill.metastore.snapshot import Snapshot
-from chainfill.model.config.model import ChainDefinition
 from chainfill.model.logs import LogBatch
 from chainfill.query.bulk.frames import Buffer
 from chainfill.query.errors import MissingTimestampsError
-from chainfill.query.filters import EventFilter
+from chainfill.query.filters import EventFilter, remove_addresses
 from chainfill.query.planning.catalog import find_overlap
 from chainfill.query.positions import Position, ScanRange, get_position
 from chainfill.query.scan.scanner import Scanner
@@ -125,7 +122,7 @@ def narrow_snapshot(snapshot: Snapshot, first_block: int, last_block: int) -> Sn
         for key, records in snapshot.partitions.items()
         if key[0] is RecordKind.EVENTS and (overlap := find_overlap(records, first_block, last_block))
     }
-    definition = _remove_addresses(snapshot.definition)
+    definition = remove_addresses(snapshot.definition)
     return replace(
         snapshot,
         definition=definition,
@@ -133,9 +130,3 @@ def narrow_snapshot(snapshot: Snapshot, first_block: int, last_block: int) -> Sn
         row_counts={},
         rollbacks=(),
     )
-
-
-def _remove_addresses(definition: ChainDefinition) -> ChainDefinition:
-    sources = tuple(msgspec.structs.replace(item, addresses=()) for item in definition.sources)
-    divided = definition.divided and _remove_addresses(definition.divided)
-    return msgspec.structs.replace(definition, sources=sources, divided=divided)

@@ -2,9 +2,11 @@
 
 import asyncio
 import contextlib
+import ssl
 import time
 from collections import Counter
 from collections.abc import Callable, Sequence
+from functools import cached_property
 from operator import attrgetter
 
 from chainfill.metastore.manifest import ObjectBlob
@@ -43,9 +45,9 @@ class HolderDirectory:
         objects: ObjectStore,
         get_disk_ids: Callable[[ObjectBlob], Sequence[int]] = attrgetter("disk_ids"),
     ) -> None:
-        self.tls = settings.tls
+        self._tls = settings.tls
         self._objects = objects
-        self._get_disk_ids = get_disk_ids
+        self.get_disk_ids = get_disk_ids
         location = settings.objects
         self._is_bucket = isinstance(location, S3Location)
         self._local_names = {settings.node}
@@ -53,9 +55,15 @@ class HolderDirectory:
             self._local_names.update(location.socket_nodes)
         self._holders: dict[int, Holder] = {}
         self._request_counts: Counter[int] = Counter()
+        self.nodes: Sequence[StorageNode] = ()
         self.remote_core_count = 0
 
+    @cached_property
+    def tls_context(self) -> ssl.SSLContext:
+        return self._tls.create_client_context()
+
     def set_nodes(self, nodes: Sequence[StorageNode]) -> None:
+        self.nodes = nodes
         known = {holder.node: holder for holder in self._holders.values()}
         self._holders = {node.disk_id: known.get(node) or Holder(node) for node in nodes if node.lookup_port}
         self.remote_core_count = sum(node.core_count for node in nodes if node.name not in self._local_names)
@@ -78,7 +86,7 @@ class HolderDirectory:
         checksum, known = blob.checksum, self._holders
         # Rendezvous hashing. The hash of a tuple of integers is the same in every process.
         disk_ids = sorted(
-            known if self._is_bucket else self._get_disk_ids(blob), key=lambda item: hash((item, checksum))
+            known if self._is_bucket else self.get_disk_ids(blob), key=lambda item: hash((item, checksum))
         )
         now = time.monotonic()
         holders = [known[disk_id] for disk_id in disk_ids if disk_id in known]

@@ -1,108 +1,117 @@
-"""Finds, lazily and in a scan's order, the row groups of a partition that may hold matching rows."""
+"""Chooses, lazily and in a scan's order, the segments of a partition that each round of reads covers."""
 
 from collections import deque
 from collections.abc import Iterator, Sequence
-from itertools import islice
+from typing import NamedTuple
 
-from chainfill.metastore.manifest import ManifestEntry, ObjectBlob
 from chainfill.query.planning.catalog import find_overlap
-from chainfill.query.planning.merged_index import MergedIndex
-from chainfill.query.planning.spans import MAX_UNMERGED_SEGMENTS, Candidate, MergedSpan, Span, get_logs
-from chainfill.storage.blob_store import gather_or_cancel
+from chainfill.query.planning.spans import Candidate, Span, get_logs
+from chainfill.query.positions import Position, ScanRange
+from chainfill.query.scan.segment_reads import SegmentRead, estimate_rows_per_group
 from chainfill.storage.index.keys import Clause
-from chainfill.storage.index.segment_index import mark_row_groups
-from chainfill.storage.reader import SegmentReader, is_segment
+from chainfill.storage.reader import SegmentReader
+
+ROWS_PER_OCCURRENCE = 1.5
+"""The first estimate for an indexed key. A transaction often has several logs with it."""
+MAX_ROUND_GROWTH = 128
+MAX_ROUND_SEGMENTS = 16_384
+
+
+class _Density:
+    """Selected rows per unit of weight, in the last few rounds."""
+
+    def __init__(self, initial_density: float) -> None:
+        self._row_count, self._weight = 1.0, 1 / initial_density
+
+    def get_weight(self, row_target: int) -> float:
+        """Return the weight that should yield `row_target` rows."""
+        return min(
+            row_target * self._weight / self._row_count, max(row_target, MAX_ROUND_GROWTH * self._weight)
+        )
+
+    def record_round(self, row_count: int, weight: float) -> None:
+        if weight:
+            self._row_count, self._weight = max(1, self._row_count / 2 + row_count), self._weight / 2 + weight
+
+
+class _PlannedRead(NamedTuple):
+    candidate: Candidate
+    read: SegmentRead
+    weight: float
+    """With a bitmap, the expected occurrences of the keys. Without one, the stored rows."""
 
 
 class CandidateStream:
+    """A round covers the segments that should fill one batch, so that their holders read concurrently."""
+
     def __init__(
-        self,
-        reader: SegmentReader,
-        index: MergedIndex,
-        spans: Sequence[Span],
-        clauses: Sequence[Clause],
-        blocks: tuple[int, int],
-        descending: bool,
+        self, reader: SegmentReader, spans: Sequence[Span], clauses: Sequence[Clause], scan_range: ScanRange
     ) -> None:
         self._reader = reader
-        self._index = index
         self._clauses = clauses
-        self._blocks = blocks
-        self._step = -1 if descending else 1
-        self._spans = deque(spans[index] for index in find_overlap(spans, *blocks)[:: self._step])
-        self._unprobed_records: deque[ManifestEntry] = deque()
-        self._batch_size = 1
+        self._range = scan_range
+        self._step = -1 if scan_range.descending else 1
+        self._spans = deque(spans[index] for index in find_overlap(spans, *scan_range[:2])[:: self._step])
         self._candidates: Iterator[Candidate] = iter(())
         self._lookahead: deque[Candidate] = deque()
+        self._round: list[_PlannedRead] = []
+        self._densities = _Density(ROWS_PER_OCCURRENCE), _Density(1)
+        """Of the candidates with a bitmap, and of those without."""
         self.first_span = self._spans[0] if self._spans else None
-        self.last_probed_record: ManifestEntry | None = None
 
-    @property
-    def is_fully_probed(self) -> bool:
-        return not self._spans and not self._unprobed_records
+    def is_exhausted(self) -> bool:
+        if not self._lookahead and (candidate := next(self._candidates, None)):
+            self._lookahead.append(candidate)
+        return not self._lookahead and not self._spans
 
-    def pop(self) -> Candidate | None:
-        """Return the next candidate up to `last_probed_record`."""
-        return self._lookahead.popleft() if self._lookahead else next(self._candidates, None)
+    async def plan_round(self, row_target: int, max_group_count: int) -> list[SegmentRead]:
+        """The result is empty only if no candidate is left."""
+        target_weights = [density.get_weight(row_target) for density in self._densities]
+        planned = self._round = []
+        share = 0.0
+        while share < 1 and max_group_count > 0 and len(planned) < MAX_ROUND_SEGMENTS:
+            candidate = self._lookahead.popleft() if self._lookahead else next(self._candidates, None)
+            if candidate is None:
+                if not self._spans:
+                    break
+                self._candidates = await self._probe_span(self._spans.popleft())
+                continue
+            record, bitmap = candidate
+            first_block = max(record.first_block, self._range.first_block)
+            last_block = min(record.last_block, self._range.last_block)
+            weight = (last_block - first_block + 1) / (record.last_block - record.first_block + 1)
+            if bitmap is None:
+                weight *= max(1, record.row_count)
+            else:
+                max_group_count -= (group_count := bitmap.count(1))
+                weight *= group_count * estimate_rows_per_group(bitmap)
+            read = SegmentRead(get_logs(record), first_block, last_block, bitmap)
+            planned.append(_PlannedRead(candidate, read, weight))
+            share += weight / target_weights[bitmap is None]
+        return [item.read for item in planned]
 
-    def peek(self, count: int) -> list[Candidate]:
-        self._lookahead.extend(islice(self._candidates, max(0, count - len(self._lookahead))))
-        return list(islice(self._lookahead, count))
+    def finish_round(self, position: Position | None, row_count: int) -> None:
+        """The round has selected `row_count` rows. What follows `position` goes into the next one."""
+        self._range = scan_range = self._range._replace(after=position).narrow_blocks()
+        weights, unfinished = [0.0, 0.0], []
+        for candidate, read, weight in self._round:
+            overlap = min(read.last_block, scan_range.last_block) - max(
+                read.first_block, scan_range.first_block
+            )
+            if position is not None and overlap >= 0:
+                unfinished.append(candidate)
+                weight *= 1 - overlap / (read.last_block - read.first_block + 1)
+            weights[read.row_group_bitmap is None] += weight
+        self._lookahead.extendleft(reversed(unfinished))
+        for density, weight in zip(self._densities, weights, strict=True):
+            density.record_round(row_count, weight)
 
-    async def probe(self) -> int:
-        """Extend the stream, which `pop` has exhausted. Returns how many segments were probed one by one."""
-        if not self._unprobed_records:
-            span = self._spans.popleft()
-            indexes = find_overlap(span.records, *self._blocks)
-            if not indexes:
-                return 0
-            if (
-                self._clauses
-                and (row_group_bitmap := await span.probe(self._reader, self._clauses)) is not None
-            ):
-                self._candidates = span.iterate_candidates(row_group_bitmap, indexes, self._step < 0)
-                self.last_probed_record = span.records[indexes[:: self._step][-1]]
-                return 0
-            self._unprobed_records.extend(span.records[indexes.start : indexes.stop][:: self._step])
-
-        # Most scans end in their first segment, and a long one gains from concurrent reads.
-        count = min(self._batch_size, len(self._unprobed_records))
-        self._batch_size = min(4 * self._batch_size, MAX_UNMERGED_SEGMENTS)
-        records = [self._unprobed_records.popleft() for _ in range(count)]
-        if count == 1:
-            results = [await self._probe_record(records[0])]
-        else:
-            results = await gather_or_cancel(map(self._probe_record, records))
-        self._candidates = (
-            (record, row_group_bitmap)
-            for record, row_group_bitmap in zip(records, results, strict=True)
-            if 1 in row_group_bitmap
-        )
-        self.last_probed_record = records[-1]
-        return count
-
-    async def _probe_record(self, record: ManifestEntry) -> bytes:
-        if not self._clauses:
-            segment = await self._reader.open_segment(get_logs(record))
-            return b"\1" * segment.footer.row_group_count
+    async def _probe_span(self, span: Span) -> Iterator[Candidate]:
+        indexes = find_overlap(span.records, *self._range[:2])
         if (
-            is_segment(record.logs)
-            and (row_group_bitmap := await self._probe_without_download(record, record.logs)) is not None
+            indexes
+            and self._clauses
+            and (bitmap := await span.probe(self._reader, self._clauses)) is not None
         ):
-            return bytes(row_group_bitmap)
-        return bytes(mark_row_groups(*await self._reader.read_postings(get_logs(record)), self._clauses))
-
-    async def _probe_without_download(self, record: ManifestEntry, blob: ObjectBlob) -> bytearray | None:
-        """Use a holder of the segment, or what the merge has done since the scan began."""
-        index = None
-        if blob.checksum not in self._index.locations:
-            if (row_group_bitmap := await self._reader.probe_remote_index(blob, self._clauses)) is not None:
-                return bytearray(row_group_bitmap)
-            index = await self._index.wait_for_index(blob)
-        if location := self._index.locations.get(blob.checksum):
-            span = MergedSpan(record.first_block)
-            span.append(record, location)
-            return await span.probe(self._reader, self._clauses)
-        return (
-            mark_row_groups(index.decode_postings(), index.row_group_count, self._clauses) if index else None
-        )
+            return span.iterate_candidates(bitmap, indexes, self._step < 0)
+        return ((span.records[index], None) for index in indexes[:: self._step])

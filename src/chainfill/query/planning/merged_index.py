@@ -30,6 +30,7 @@ from chainfill.query.planning.index_runs import (
     write_run,
 )
 from chainfill.storage import BlobStore, ObjectStoreError
+from chainfill.storage.blob_store import CONCURRENT_DOWNLOADS
 from chainfill.storage.cache.disk import measure_directory
 from chainfill.storage.index.segment_index import SegmentIndex
 from chainfill.storage.reader import is_segment
@@ -255,7 +256,7 @@ class MergedIndex:
         for blob in queue:
             if blob not in downloads and blob not in written:
                 size += blob.size
-                if size > min(max_size, MAX_PENDING_BYTES) or len(downloads) >= self._blobs.max_downloads:
+                if size > min(max_size, MAX_PENDING_BYTES) or len(downloads) >= CONCURRENT_DOWNLOADS:
                     break
                 downloads[blob] = asyncio.create_task(self._read_index(blob))
         if not downloads and not written and not self._is_full:

@@ -27,8 +27,8 @@ MIN_CACHED_MATCHES = 4096
 """The bitmaps of keys in this many row groups are cached: those of sources, events and busy pools."""
 CLAUSE_CACHE_BYTES = 2 << 20
 
-Candidate = tuple[ManifestEntry, bytes]
-"""A record and the bitmap of its candidate row groups."""
+Candidate = tuple[ManifestEntry, bytes | None]
+"""A record and the bitmap of its candidate row groups, unless its own index has to be probed."""
 
 
 def get_logs(record: ManifestEntry) -> Blob:

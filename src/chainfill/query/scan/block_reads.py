@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 from chainfill.model.logs import LogBatch
 from chainfill.query.planning.catalog import PartitionCatalog, find_overlap
 from chainfill.query.planning.spans import get_logs
-from chainfill.query.scan.partition_scan import (
+from chainfill.query.scan.segment_reads import (
     MAX_BATCH_DATA_BYTES,
     MAX_PREFETCHED_ROW_GROUPS,
     ROW_GROUPS_PER_CALL,

@@ -17,10 +17,12 @@ from chainfill.metastore.manifest import RecordKind
 from chainfill.metastore.snapshot import PartitionKey, Snapshot
 from chainfill.model.logs import LogBatch
 from chainfill.query.filters import EventFilter
+from chainfill.query.holders.directory import HolderDirectory
+from chainfill.query.holders.lookup_client import LookupClient
 from chainfill.query.planning.catalog import PartitionCatalog
 from chainfill.query.planning.merged_index import POLL_INTERVAL_SECONDS, MergedIndex
 from chainfill.query.planning.spans import InlineSpan
-from chainfill.query.positions import Position, ScanRange, get_position, reverse_logs
+from chainfill.query.positions import Position, ScanRange, get_position, merge_logs
 from chainfill.query.scan.block_reads import read_blocks
 from chainfill.query.scan.partition_scan import NO_LOGS, READ_COST, PartitionScan
 from chainfill.query.scan.source_map import SourceMap
@@ -90,22 +92,23 @@ class _MergedScan:
         scan = next(scan for scan in self._scans if scan.progress == progress)
         await scan.advance(row_target, cost_limit - self.cost + scan.cost)
         progress = self.progress
-        parts = [logs for scan in self._scans if len(scan.logs) and len(logs := scan.take_rows(progress))]
-        if len(parts) <= 1:
-            return parts[0] if parts else NO_LOGS
-        merged = LogBatch.concatenate(parts).sort_unique()
-        return reverse_logs(merged) if self._range.descending else merged
+        parts = [scan.take_rows(progress) for scan in self._scans if len(scan.logs)]
+        return merge_logs(parts, self._range.descending)
 
 
 class Scanner:
     """Reads snapshots of any chain. Raises `ObjectStoreError` rather than skip rows that it cannot read."""
 
-    def __init__(self, blobs: BlobStore) -> None:
+    def __init__(self, blobs: BlobStore, holders: HolderDirectory | None = None) -> None:
         self._reader = SegmentReader(blobs)
+        self._client = LookupClient(self._reader, holders)
         self._timestamps = TimestampReader(blobs)
         self._indexes: dict[str, MergedIndex] = {}
         self._catalogs: dict[tuple[str, PartitionKey], PartitionCatalog] = {}
         self._source_maps: dict[tuple[tuple[str, str], PartitionKey], SourceMap] = {}
+
+    def close(self) -> None:
+        self._client.close()
 
     async def read_page(
         self,
@@ -225,9 +228,9 @@ class Scanner:
                 await narrow_by_time(self._timestamps, snapshot, item.catalog, event_filter, scan_range)
                 for item in partitions
             ]
-        index, fill = self.get_index(snapshot), partial(fill_timestamps, self._timestamps, snapshot)
+        fill = partial(fill_timestamps, self._timestamps, snapshot)
         scans = [
-            PartitionScan(self._reader, index, *item, event_filter, item_range, fill)
+            PartitionScan(self._client, *item, event_filter, item_range, fill)
             for item, item_range in zip(partitions, ranges, strict=True)
         ]
         return _MergedScan(scans, scan_range)

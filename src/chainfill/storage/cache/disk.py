@@ -64,23 +64,10 @@ class DiskCache:
             return (self.used_bytes + shutil.disk_usage(self._directory).free) // 2
         return 0
 
-    def is_over_capacity(self) -> bool:
-        """True once other files have taken the free space that the cache must leave."""
-        return self.used_bytes > self._measure_capacity()
-
-    def has_api_server(self) -> bool:
-        """Only an API server creates `index_directory`."""
-        return os.path.isdir(self.index_directory)
-
     def has_whole_object(self, blob: ObjectBlob) -> bool:
         with suppress(OSError):
             return os.stat(self.get_path(blob)).st_size > blob.size
         return False
-
-    def count_missing_bytes(self, blob: ObjectBlob) -> int:
-        with suppress(OSError):
-            return max(0, blob.size - os.stat(self.get_path(blob)).st_blocks * 512)
-        return blob.size
 
     @contextmanager
     def claim_fill(self, blob: ObjectBlob) -> Iterator[bool]:

@@ -1,4 +1,4 @@
-"""Downloads of whole objects into the disk cache, each by one of the processes that share it."""
+"""Downloads of a bucket's whole objects into the disk cache, each by one of the processes that share it."""
 
 import asyncio
 import time
@@ -13,7 +13,6 @@ from chainfill.storage.object_store.interface import ObjectStore
 MISSES_BEFORE_FILL = 5
 """An S3 store may read a block of 4 MB for any range, so this many cost as much as a segment."""
 MAX_BACKGROUND_FILLS = 4
-DOWNLOADS_PER_BACKGROUND_FILL = 8
 MAX_FILLED_CACHE_SHARE = 0.75
 """Beyond it, the store is probably larger than the cache, and whole objects would displace useful parts."""
 MIN_CACHED_OBJECTS = 32
@@ -25,10 +24,9 @@ POLL_INTERVAL_SECONDS = 0.01
 class CacheFills:
     """A fill takes no download slot, since the lookups that queue for one are served by its result."""
 
-    def __init__(self, objects: ObjectStore, cache: DiskCache, max_downloads: int) -> None:
+    def __init__(self, objects: ObjectStore, cache: DiskCache) -> None:
         self._objects = objects
         self._cache = cache
-        self._max_tasks = min(MAX_BACKGROUND_FILLS, max(1, max_downloads // DOWNLOADS_PER_BACKGROUND_FILL))
         self._miss_counts: Counter[int] = Counter()
         self._tasks: dict[int, asyncio.Task[None]] = {}
 
@@ -37,8 +35,6 @@ class CacheFills:
 
     async def download_object(self, blob: ObjectBlob) -> bool:
         """Cache all of `blob`. Return False if this node has it, or another process is caching it."""
-        if self._objects.get_local_path(blob.key):
-            return False
         with self._cache.claim_fill(blob) as is_claimed:
             if is_claimed:
                 await asyncio.to_thread(self._cache.write, blob, 0, await self._objects.read_whole_blob(blob))
@@ -51,18 +47,18 @@ class CacheFills:
         deadline = time.monotonic() + FILL_TIMEOUT_SECONDS
         with suppress(CorruptObjectError, OSError):
             while not self._cache.has_whole_object(blob) and time.monotonic() < deadline:
-                if await self.download_object(blob) or self._objects.get_local_path(blob.key):
+                if await self.download_object(blob):
                     return
                 await asyncio.sleep(POLL_INTERVAL_SECONDS)
 
     def record_misses(self, blob: ObjectBlob, miss_count: int) -> None:
         """Cache all of `blob` in the background once lookups keep missing it."""
-        if not self.has_capacity(self._max_tasks * blob.size):
+        if not self.has_capacity(MAX_BACKGROUND_FILLS * blob.size):
             self._miss_counts.clear()
             return
         self._miss_counts[blob.checksum] += miss_count
         is_due = self._miss_counts[blob.checksum] >= MISSES_BEFORE_FILL and blob.checksum not in self._tasks
-        if is_due and len(self._tasks) < self._max_tasks:
+        if is_due and len(self._tasks) < MAX_BACKGROUND_FILLS:
             self._tasks[blob.checksum] = asyncio.create_task(self._download_in_background(blob))
 
     async def _download_in_background(self, blob: ObjectBlob) -> None:

@@ -19,6 +19,11 @@ class ObjectStore(ABC):
     def is_local(self) -> bool:
         return self.get_local_path("key") is not None
 
+    @property
+    def is_bucket(self) -> bool:
+        """No node of the cluster has the objects, unless it caches them."""
+        return not self.is_local
+
     @staticmethod
     def open(location: ObjectStoreLocation) -> "ObjectStore":
         # Deferred: the implementations import this module, and only one of them needs obstore.
@@ -73,10 +78,6 @@ class ObjectStore(ABC):
 
     async def read_whole_blob(self, blob: ObjectBlob) -> bytes:
         return await self.read_blob(blob, 0, blob.size, lambda data: compute_checksum(data) == blob.checksum)
-
-    async def probe_index(self, blob: ObjectBlob, clauses: list[bytes]) -> bytes | None:
-        """Have a holder of the segment run `mark_row_groups`. After None, the caller reads the index."""
-        return None
 
     async def verify_blob(self, blob: ObjectBlob) -> None:
         await self.read_whole_blob(blob)

@@ -18,7 +18,6 @@ from chainfill.storage.errors import MissingObjectError, ObjectStoreError
 from chainfill.storage.object_store.replicated.messages import (
     MISSING_STATUS,
     Deletion,
-    IndexProbe,
     Inventory,
     NodeStatus,
 )
@@ -136,10 +135,6 @@ class StorageClient:
         """Have `node` copy the object from `blob.disk_ids`, unless its own copy is intact."""
         timeout = get_transfer_timeout(blob.size)
         await self._request(node, "POST", "fetch", blob.key, timeout, data=msgspec.msgpack.encode(blob))
-
-    async def probe_index(self, node: StorageNode, probe: IndexProbe) -> bytes:
-        body = msgspec.msgpack.encode(probe)
-        return await self._request(node, "POST", "probe", probe.blob.key, STATUS_TIMEOUT_SECONDS, data=body)
 
     async def delete_copies(self, node: StorageNode, deletion: Deletion) -> None:
         body = msgspec.msgpack.encode(deletion)

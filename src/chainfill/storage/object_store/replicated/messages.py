@@ -8,15 +8,12 @@
 | `PUT /<disk id>/objects/<key>?checksum` | Verifies and syncs a new copy |
 | `POST /<disk id>/verify` with an `ObjectBlob` | Checks the copy, and discards a corrupt one |
 | `POST /<disk id>/fetch` with an `ObjectBlob` | Ensures an intact and synced copy |
-| `POST /<disk id>/probe` with an `IndexProbe` | A byte per row group, which is 1 for a candidate |
 | `POST /<disk id>/delete` with a `Deletion` | Deletes copies |
 
 A node refuses requests for another disk id. `MISSING_STATUS` means that no intact copy exists.
 """
 
 from msgspec import Struct
-
-from chainfill.metastore.manifest import ObjectBlob
 
 MISSING_STATUS = 410
 """Not 404, which a node of another version would also send for an unknown route."""
@@ -42,12 +39,6 @@ class Inventory(Struct, frozen=True):
     status: NodeStatus
     version: InventoryVersion
     keys: frozenset[str]
-
-
-class IndexProbe(Struct, frozen=True):
-    blob: ObjectBlob
-    clauses: list[bytes]
-    """The uint32 keys of each."""
 
 
 class Deletion(Struct, frozen=True):

@@ -16,7 +16,7 @@ from chainfill.storage.object_store.interface import ObjectStore
 from chainfill.storage.object_store.replicated.client import StorageClient
 from chainfill.storage.object_store.replicated.fan_out import ask_nodes
 from chainfill.storage.object_store.replicated.membership import Membership
-from chainfill.storage.object_store.replicated.messages import MAX_OBJECT_BYTES, Deletion, IndexProbe
+from chainfill.storage.object_store.replicated.messages import MAX_OBJECT_BYTES, Deletion
 from chainfill.storage.object_store.replicated.placement import (
     Copyset,
     build_copysets,
@@ -44,6 +44,10 @@ class ReplicatedStore(ObjectStore):
 
     @property
     def is_local(self) -> bool:
+        return False
+
+    @property
+    def is_bucket(self) -> bool:
         return False
 
     async def aclose(self) -> None:
@@ -84,13 +88,6 @@ class ReplicatedStore(ObjectStore):
                 raise
         self._garage = self._garage or ObjectStore.open(self._location.garage)
         return await self._garage.read_blob(blob, start, stop, is_intact)
-
-    async def probe_index(self, blob: ObjectBlob, clauses: list[bytes]) -> bytes | None:
-        send_probe = partial(self.client.probe_index, probe=IndexProbe(blob, clauses))
-        try:
-            return await self._reader.request_from_holder(blob, send_probe, blob.size - blob.index_offset)
-        except ObjectStoreError:
-            return None
 
     async def verify_blob(self, blob: ObjectBlob) -> None:
         """Have each holder check its copy. The leader finds a discarded one missing from the inventory."""

@@ -1,0 +1,157 @@
+"""Has the holders of segments read them, over one multiplexed connection to each."""
+
+import asyncio
+import itertools
+import logging
+import ssl
+import time
+from collections.abc import Sequence
+
+import msgspec
+
+from chainfill.model.logs import LogBatch
+from chainfill.query.holders.directory import Holder, HolderDirectory
+from chainfill.query.holders.framing import FrameProtocol
+from chainfill.query.holders.lookup_messages import LookupFailure, LookupReply, LookupRequest
+from chainfill.query.holders.scatter import HedgeDelay, HolderError, Scatter
+from chainfill.query.scan.segment_reads import ReadResult, RowQuery, SegmentRead, read_segments
+from chainfill.runtime.fairness.accounts import charge_cpu, get_ticket
+from chainfill.runtime.fairness.errors import OverloadedError
+from chainfill.storage.reader import SegmentReader, is_segment
+
+logger = logging.getLogger(__name__)
+
+MIN_HEDGE_SECONDS = 0.015
+WORK_UNIT_SECONDS = 0.005
+"""Until requests have been timed. A work unit is a request, and each so many of its rows and probes."""
+ROWS_PER_WORK_UNIT = 1024
+PROBES_PER_WORK_UNIT = 16
+SILENCE_TIMEOUT_SECONDS = 10.0
+"""A connection on which no request is answered for this long is replaced."""
+
+_encoder = msgspec.msgpack.Encoder()
+_reply_decoder = msgspec.msgpack.Decoder(LookupReply | LookupFailure)
+
+_TimedResult = tuple[ReadResult, float]
+"""With the CPU seconds of another process."""
+
+
+class _Connection(FrameProtocol):
+    """Requests can be sent while it connects."""
+
+    def __init__(self, holder: Holder, tls: ssl.SSLContext) -> None:
+        super().__init__()
+        self._name = holder.node.name
+        self._request_ids = itertools.count()
+        self._replies: dict[int, asyncio.Future[_TimedResult]] = {}
+        self._unsent_frames: list[bytes] | None = []
+        self._silence_deadline = 0.0
+        self._is_closed = False
+        self._connect_task = asyncio.create_task(self._connect(holder, tls))
+
+    @property
+    def is_usable(self) -> bool:
+        return not self._is_closed and not (self._replies and time.monotonic() > self._silence_deadline)
+
+    def send_request(self, query: RowQuery, reads: list[SegmentRead]) -> asyncio.Future[_TimedResult]:
+        if not self._replies:
+            self._silence_deadline = time.monotonic() + SILENCE_TIMEOUT_SECONDS
+        request_id = next(self._request_ids)
+        frame = _encoder.encode(LookupRequest(request_id, get_ticket(), query, reads))
+        reply = self._replies[request_id] = self._connect_task.get_loop().create_future()
+        if self._unsent_frames is None:
+            self.send_frame(frame)
+        else:
+            self._unsent_frames.append(frame)
+        return reply
+
+    def close(self) -> None:
+        self._connect_task.cancel()
+        if self._unsent_frames is None:
+            self.transport.abort()
+        self.connection_lost(None)
+
+    def handle_frame(self, frame: memoryview) -> None:
+        reply = _reply_decoder.decode(frame)
+        self._silence_deadline = time.monotonic() + SILENCE_TIMEOUT_SECONDS
+        if (future := self._replies.pop(reply.request_id)).cancelled():
+            return
+        if isinstance(reply, LookupFailure):
+            future.set_exception(OverloadedError() if reply.is_overloaded else HolderError(reply.reason))
+        else:
+            counts = reply.decoded_row_count, reply.row_group_count, reply.probe_count
+            future.set_result(
+                (ReadResult(LogBatch.unpack(reply.logs), reply.position, *counts), reply.cpu_seconds)
+            )
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._is_closed = True
+        while self._replies:
+            if not (future := self._replies.popitem()[1]).cancelled():
+                future.set_exception(HolderError(f"no connection to {self._name}: {exc!r}"))
+
+    async def _connect(self, holder: Holder, tls: ssl.SSLContext) -> None:
+        try:
+            await asyncio.get_running_loop().create_connection(
+                lambda: self, holder.host, holder.node.lookup_port, ssl=tls
+            )
+        except OSError as error:
+            logger.debug("cannot connect to %s: %r", self._name, error)
+            self.connection_lost(error)
+        else:
+            frames, self._unsent_frames = self._unsent_frames, None
+            for frame in frames or ():
+                self.send_frame(frame)
+
+
+class LookupClient:
+    """Without a `directory`, this process reads every segment."""
+
+    def __init__(self, reader: SegmentReader, directory: HolderDirectory | None) -> None:
+        self.reader = reader
+        self._directory = directory
+        self._connections: dict[tuple[str, int], _Connection] = {}
+        self._hedge_delay = HedgeDelay(MIN_HEDGE_SECONDS, WORK_UNIT_SECONDS)
+
+    @property
+    def has_holders(self) -> bool:
+        return self._directory is not None and self._directory.remote_core_count > 0
+
+    def close(self) -> None:
+        while self._connections:
+            self._connections.popitem()[1].close()
+
+    async def read_segments(self, query: RowQuery, reads: Sequence[SegmentRead]) -> list[ReadResult]:
+        """Return results that together cover `reads`. The limits of `query` apply to each."""
+        directory = self._directory
+        holder_lists = [
+            directory.list_lookup_holders(read.blob) if directory and is_segment(read.blob) else []
+            for read in reads
+        ]
+        if not any(holder_lists):
+            return [await self._read_locally(query, reads)]
+
+        async def read_locally(indexes: list[int]) -> _TimedResult:
+            return await self._read_locally(query, [reads[index] for index in indexes]), 0.0
+
+        def send_request(holder: Holder, indexes: list[int]) -> asyncio.Future[_TimedResult]:
+            return self._get_connection(holder).send_request(query, [reads[index] for index in indexes])
+
+        probe_count = sum(read.row_group_bitmap is None for read in reads)
+        unit_count = 1 + query.max_row_count / ROWS_PER_WORK_UNIT + probe_count / PROBES_PER_WORK_UNIT
+        scatter = Scatter(holder_lists, send_request, read_locally)
+        results, cpu_times = zip(*await scatter.gather_results(self._hedge_delay, unit_count), strict=True)
+        charge_cpu(sum(cpu_times))
+        return list(results)
+
+    async def _read_locally(self, query: RowQuery, reads: Sequence[SegmentRead]) -> ReadResult:
+        return await read_segments(self.reader, msgspec.structs.replace(query, row_filter=None), reads)
+
+    def _get_connection(self, holder: Holder) -> _Connection:
+        assert self._directory is not None
+        address = holder.host, holder.node.lookup_port
+        if (connection := self._connections.get(address)) is None or not connection.is_usable:
+            if connection is not None:
+                connection.close()
+            connection = self._connections[address] = _Connection(holder, self._directory.tls_context)
+        return connection

@@ -1,0 +1,33 @@
+"""The MessagePack frames between a `LookupClient` and a lookup process. Replies come in any order."""
+
+from msgspec import Struct
+
+from chainfill.query.scan.segment_reads import RowQuery, SegmentRead
+from chainfill.runtime.fairness.accounts import Ticket
+from chainfill.storage.format.decoder import RowPosition
+
+
+class LookupRequest(Struct, array_like=True):
+    """It names immutable segments by their checksums, so a holder needs no metadata and cannot be behind."""
+
+    request_id: int
+    ticket: Ticket
+    query: RowQuery
+    reads: list[SegmentRead]
+
+
+class LookupReply(Struct, array_like=True, tag=0):
+    request_id: int
+    cpu_seconds: float
+    logs: bytearray
+    """From `LogBatch.pack`. This and the following fields are those of `ReadResult`."""
+    position: RowPosition | None
+    decoded_row_count: int
+    row_group_count: int
+    probe_count: int
+
+
+class LookupFailure(Struct, array_like=True, tag=1):
+    request_id: int
+    reason: str
+    is_overloaded: bool

@@ -1,0 +1,109 @@
+"""A lookup process: it reads the selected rows of this node's segments. Several share a port."""
+
+import asyncio
+import contextlib
+import logging
+from collections.abc import AsyncIterator
+
+import msgspec
+
+from chainfill.model.config.model import Config
+from chainfill.query.holders.framing import FrameProtocol
+from chainfill.query.holders.lookup_messages import LookupFailure, LookupReply, LookupRequest
+from chainfill.query.scan.segment_reads import ReadResult, read_segments
+from chainfill.runtime.errors import ChainfillError
+from chainfill.runtime.fairness.accounts import Account
+from chainfill.runtime.fairness.cpu_scheduler import CpuScheduler
+from chainfill.runtime.fairness.errors import OverloadedError
+from chainfill.runtime.heap import Heap
+from chainfill.settings import ProcessSettings, S3Location
+from chainfill.storage import BlobStore, MissingObjectError, ObjectStore
+from chainfill.storage.reader import SegmentReader, is_segment
+from chainfill.storage_node.bucket_holders import maintain_registration
+
+logger = logging.getLogger(__name__)
+
+LISTEN_BACKLOG = 1024
+
+_encoder = msgspec.msgpack.Encoder()
+_request_decoder = msgspec.msgpack.Decoder(LookupRequest)
+
+
+class _Connection(FrameProtocol):
+    def __init__(self, service: "LookupService") -> None:
+        super().__init__()
+        self._service = service
+        self._tasks: set[asyncio.Task[None]] = set()
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        super().connection_made(transport)
+        self._service.transports.add(self.transport)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._service.transports.discard(self.transport)
+        for task in self._tasks:
+            task.cancel()
+
+    def handle_frame(self, frame: memoryview) -> None:
+        task = asyncio.create_task(self._send_reply(_request_decoder.decode(frame)))
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)
+
+    async def _send_reply(self, request: LookupRequest) -> None:
+        self.send_frame(_encoder.encode(await self._service.answer_request(request)))
+
+
+class LookupService:
+    def __init__(self, settings: ProcessSettings, objects: ObjectStore) -> None:
+        self.transports: set[asyncio.Transport] = set()
+        self._settings = settings
+        self._reader = SegmentReader(BlobStore(objects, settings.cache_directory, settings.cache_bytes))
+        self._scheduler = CpuScheduler()
+
+    @contextlib.asynccontextmanager
+    async def serve(self) -> AsyncIterator[int]:
+        """Yield the port."""
+        server = await asyncio.get_running_loop().create_server(
+            lambda: _Connection(self),
+            self._settings.bind_host,
+            self._settings.lookup_port,
+            ssl=self._settings.tls.create_server_context(),
+            backlog=LISTEN_BACKLOG,
+            reuse_port=True,
+        )
+        try:
+            yield server.sockets[0].getsockname()[1]
+        finally:
+            server.close()
+            for transport in list(self.transports):
+                transport.abort()
+
+    async def answer_request(self, request: LookupRequest) -> LookupReply | LookupFailure:
+        account = Account.from_ticket(request.ticket)
+        try:
+            result = await self._scheduler.run(account, self._read_segments(request))
+        except Exception as error:
+            if not isinstance(error, ChainfillError):
+                logger.exception("A lookup failed")
+            return LookupFailure(request.request_id, str(error), isinstance(error, OverloadedError))
+        return LookupReply(request.request_id, account.cpu_seconds, result.logs.pack(), *result[1:])
+
+    async def _read_segments(self, request: LookupRequest) -> ReadResult:
+        """A missing copy is left to another holder. A damaged part of a copy is downloaded from one."""
+        if not isinstance(self._settings.objects, S3Location):
+            for read in request.reads:
+                if is_segment(read.blob) and not self._reader.blobs.objects.get_local_path(read.blob.key):
+                    raise MissingObjectError(read.blob.key)
+        return await read_segments(self._reader, request.query, request.reads)
+
+
+async def run_lookup_service(settings: ProcessSettings, config: Config | None = None) -> None:
+    """Serve until cancelled."""
+    Heap()
+    async with (
+        contextlib.aclosing(ObjectStore.open(settings.objects)) as objects,
+        LookupService(settings, objects).serve(),
+    ):
+        if isinstance(settings.objects, S3Location):
+            await maintain_registration(settings)
+        await asyncio.Future()
