@@ -28,7 +28,7 @@ import abusive_keys
 import numpy as np
 from api_keys import DEVELOPERS, derive_token, store_keys
 from open_loop import encode_request, send_requests
-from serving_lookups import KINDS, _Generator, check_sample, collect_keys
+from serving_lookups import KINDS, LookupGenerator, check_samples, collect_keys
 
 from chainfill.cli.store_access import run_on_store
 from chainfill.runtime.errors import ChainfillError
@@ -67,9 +67,9 @@ def parse_options():
 
 def send_lookups(urls, chain_name, keys, names, rate, seconds, start_time, sample_count):
     """The API keys `names` are Zipf-distributed. Return the responses, and arguments for `check_sample`."""
-    mix, tokens = _Generator([], keys, secrets.randbits(64)), list(map(derive_token, names))
+    mix, tokens = LookupGenerator([], keys, secrets.randbits(64)), list(map(derive_token, names))
     count = min(int(1.2 * rate * seconds) + 1, MAX_DRAWN_LOOKUPS)
-    queries = [mix._draw_query(kind) for kind in random.choices(KINDS, k=count)]
+    queries = [mix.draw_query(kind) for kind in random.choices(KINDS, k=count)]
     tokens = random.choices(tokens, [1 / rank for rank in range(1, len(tokens) + 1)], k=count)
     requests = [
         encode_request(f"/v1/chains/{chain_name}/events?{urlencode(parameters)}", token)
@@ -106,13 +106,8 @@ class Benchmark:
 
     def _finish_lookups(self, title, futures):
         results, samples = zip(*(future.result() for future in futures), strict=True)
-        checks = [
-            self._executor.submit(check_sample, self._chain, *sample, random.Random())
-            for sample in itertools.chain(*samples)
-        ]
-        if differences := [text for check in checks if (text := check.result())]:
-            raise ChainfillError(f"{len(differences)} wrong answers, the first: {differences[0]}")
-        self.checked_count += len(checks)
+        samples = list(itertools.chain(*samples))
+        self.checked_count += check_samples(self._executor, self._chain, samples, len(samples))
         return print_responses(title, results, self._options.seconds)
 
     def measure_observer(self, abusive_kinds):

@@ -25,7 +25,7 @@ from pathlib import Path
 import numpy as np
 import psutil
 from exports import measure_file_exports, measure_http_exports
-from serving_lookups import KINDS, check_sample, collect_keys, generate_lookups
+from serving_lookups import check_samples, collect_keys, format_latencies, generate_lookups, print_lookups
 from serving_requests import measure_requests
 from serving_streams import run_subscribers
 from sql import measure_queries, repeat_top_pools_query
@@ -94,21 +94,6 @@ def start_deployment(options, directory, stack):
     indexer = Indexer(main.config_path, directory, options.mode, options.workers, arguments=arguments)
     stack.enter_context(indexer).start()
     return indexer, main.chain
-
-
-def format_latencies(latencies):
-    p50, p99, p999, maximum = np.percentile(latencies, [50, 99, 99.9, 100]) * 1000
-    return f"p50 {p50:7.1f}  p99 {p99:7.1f}  p99.9 {p999:7.1f}  max {maximum:7.1f} ms"
-
-
-def print_lookups(results):
-    for kind in (*KINDS, "all"):
-        selected = [result for result in results if kind in (result.kind, "all")]
-        outcomes = Counter(result.outcome for result in selected)
-        # A poll whose branch was abandoned must get 409, so that is an answer and not a failure.
-        failures = {name: count for name, count in outcomes.items() if name not in ("ok", "reorg")}
-        latencies = format_latencies([result.latency for result in selected])
-        print(f"  {kind:<12}{len(selected):>8}  {latencies}  failures: {failures or 0}")
 
 
 class Benchmark:
@@ -198,15 +183,8 @@ class Benchmark:
         print(f"  {'no reorg':<12}{len(steady):>8}  {format_latencies(steady)}  (none in the second before)")
         slow_counts = Counter(int(item.start_seconds) for item in results if item.latency > TARGET_SECONDS)
         print(f"  over {1000 * TARGET_SECONDS:g} ms, by second: {dict(sorted(slow_counts.most_common(8)))}")
-        samples = self._random.sample(samples, min(len(samples), MAX_CHECKED_SAMPLES))
-        checks = [
-            self._executor.submit(check_sample, self._chain, *item, random.Random(self._random.random()))
-            for item in samples
-        ]
-        differences = [text for check in checks if (text := check.result())]
-        if differences:
-            raise ChainfillError(f"{len(differences)} wrong answers, the first: {differences[0]}")
-        print(f"  {len(samples)} sampled answers match the ground truth")
+        checked_count = check_samples(self._executor, self._chain, samples, MAX_CHECKED_SAMPLES)
+        print(f"  {checked_count} sampled answers match the ground truth")
 
     def measure_requests(self):
         measure_requests(self._chain_urls[0], self._chain, self._keys, REQUEST_REPEAT_COUNT)

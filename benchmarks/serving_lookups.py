@@ -5,13 +5,17 @@ import gc
 import itertools
 import random
 import time
+from collections import Counter
 from dataclasses import dataclass
 from urllib.parse import urlencode
 
 import aiohttp
 import msgspec
+import numpy as np
 import uvloop
 from yarl import URL
+
+from chainfill.runtime.errors import ChainfillError
 
 KINDS = ("latest", "poll", "wallet", "transaction", "history")
 COLD_SHARE = 0.2
@@ -63,8 +67,10 @@ class _PageEnd(msgspec.Struct):
     poll_cursor: str | None
 
 
-class _Generator:
-    def __init__(self, chain_urls, keys, seed):
+class LookupGenerator:
+    def __init__(self, chain_urls, keys, seed, tokens=()):
+        self._headers = [{"Authorization": f"Bearer {token}"} for token in tokens] or [{}]
+        self._key_weights = list(itertools.accumulate(1 / rank for rank in range(1, len(self._headers) + 1)))
         self._chain_urls = chain_urls
         self._keys = keys
         self._random = random.Random(seed)
@@ -73,7 +79,7 @@ class _Generator:
         self.results = []
         self.samples = []
 
-    def _draw_query(self, kind):
+    def draw_query(self, kind):
         """Return the parameters, and a block near which the answer should have events."""
         keys, choose = self._keys, self._random.choice
         is_cold = self._random.random() < COLD_SHARE
@@ -95,11 +101,12 @@ class _Generator:
         return {"address": address, "from_block": keys.last_block}, keys.last_block
 
     async def _send_request(self, session, kind, scheduled_time, start_time):
-        parameters, block = self._draw_query(kind)
+        parameters, block = self.draw_query(kind)
         server_index = self._random.randrange(len(self._chain_urls))
         url = URL(f"{self._chain_urls[server_index]}/events?{urlencode(parameters)}", encoded=True)
+        (headers,) = self._random.choices(self._headers, cum_weights=self._key_weights)
         try:
-            async with session.get(url) as response:
+            async with session.get(url, headers=headers) as response:
                 body = await response.read()
             outcome = "ok" if response.ok else msgspec.json.decode(body)["error"]["code"]
         except (aiohttp.ClientError, TimeoutError) as error:
@@ -134,12 +141,36 @@ class _Generator:
                 tasks.create_task(self._send_request(session, kind, scheduled_time, start_time))
 
 
-def generate_lookups(chain_urls, keys, seed, rate, seconds, start_time, source_host=None):
-    """Run in a process of its own. Arrivals are a Poisson process."""
+def generate_lookups(chain_urls, keys, seed, rate, seconds, start_time, source_host=None, tokens=()):
+    """Run in a process of its own. Arrivals are a Poisson process, and `tokens` are Zipf-distributed."""
     gc.disable()
-    generator = _Generator(chain_urls, keys, seed)
+    generator = LookupGenerator(chain_urls, keys, seed, tokens)
     uvloop.run(generator.run(rate, seconds, start_time, source_host))
     return generator.results, generator.samples
+
+
+def format_latencies(latencies):
+    p50, p99, p999, maximum = np.percentile(latencies, [50, 99, 99.9, 100]) * 1000
+    return f"p50 {p50:7.1f}  p99 {p99:7.1f}  p99.9 {p999:7.1f}  max {maximum:7.1f} ms"
+
+
+def print_lookups(results):
+    for kind in (*KINDS, "all"):
+        selected = [result for result in results if kind in (result.kind, "all")]
+        outcomes = Counter(result.outcome for result in selected)
+        # A poll whose branch was abandoned must get 409, so that is an answer and not a failure.
+        failures = {name: count for name, count in outcomes.items() if name not in ("ok", "reorg")}
+        latencies = format_latencies([result.latency for result in selected])
+        print(f"  {kind:<12}{len(selected):>8}  {latencies}  failures: {failures or 0}")
+
+
+def check_samples(executor, chain, samples, max_count):
+    """Check up to `max_count` of the samples, and return their number."""
+    samples = random.sample(samples, min(len(samples), max_count))
+    checks = [executor.submit(check_sample, chain, *sample, random.Random()) for sample in samples]
+    if differences := [text for check in checks if (text := check.result())]:
+        raise ChainfillError(f"{len(differences)} wrong answers, the first: {differences[0]}")
+    return len(checks)
 
 
 def _matches_filters(event, parameters):
