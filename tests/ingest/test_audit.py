@@ -93,6 +93,21 @@ async def test_filter_that_loses_logs_is_avoided(fault, own_spacing):
     assert msgspec.to_builtins(status.limits.audit.workaround) == expected
 
 
+@pytest.mark.parametrize("seed", range(6))
+async def test_wide_ranges_are_compared_with_narrow_ones_although_responses_are_randomly_empty(seed):
+    def list_logs(first_block, last_block, query=None):
+        logs = node._list_true_logs(first_block, last_block, query)
+        if get_range(query) and generator.random() < 0.3:
+            return []
+        return [log for log in logs if len(get_range(query)) <= 100 or get_block(log) % 2]
+
+    random.seed(seed)
+    generator, node = random.Random(seed), FaultyNode(15, seed=seed, head_block=6_000)
+    node.max_range, node._list_logs = 500, list_logs
+    async with open_nodes(node) as (client, _):
+        assert list_batch_keys(await fetch_logs(client, 0, 1_500)) == node.list_keys(0, 1_500)
+
+
 async def test_range_is_split_where_it_would_cross_a_shard_boundary():
     node = FaultyNode(300, 10)
     node.omits = lambda log, query: get_block(log) >= BOUNDARY and BOUNDARY - 1 in get_range(query)

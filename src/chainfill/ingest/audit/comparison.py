@@ -131,10 +131,11 @@ async def check_query_shape(
     if not (missing := find_missing_logs(reference, served)):
         reader.client.report(reference_log_count=int(not empty_count))
         return True
-    inner = drop_unrequested_logs(served, query.log_filter, query.blocks[0] + 1, query.blocks[-1] - 1)
-    if inner and not any(map(reader.may_be_capped, (len(served), len(inner)))):
-        span = range(inner.block_number.min() + 1, inner.block_number.max())
-        reader.has_inner_omission |= any(block in span for block in missing.block_number.tolist())
+    if inner := drop_unrequested_logs(served, query.log_filter, query.blocks[0] + 1, query.blocks[-1] - 1):
+        blocks = inner.block_number.item(0) + 1, inner.block_number.item(-1) - 1
+        if skipped := drop_unrequested_logs(missing, UNFILTERED, *blocks):
+            reader.has_inner_omission |= not reader.may_be_capped(query, served, skipped.block_number.item(0))
+            missing = skipped
     return await diagnose_omission(reader, query, reference, missing, is_proven=False) or False
 
 

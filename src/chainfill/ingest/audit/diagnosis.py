@@ -129,9 +129,8 @@ class _Diagnosis:
     async def _fetch_logs(self, query: Query) -> LogBatch | None:
         logs = (await self._reader.send_query(query)).logs
         if logs:
-            # An endpoint may add the logs of the first block to a response that it has cut.
-            counts = len(logs), int((logs.block_number > query.blocks.start).sum()) or len(logs)
-            self._log_count, self._may_be_capped = len(logs), any(map(self._reader.may_be_capped, counts))
+            self._log_count = len(logs)
+            self._may_be_capped = self._reader.may_be_capped(query, logs, self._block)
         return logs
 
     async def _is_served(self, query: Query) -> bool:

@@ -6,6 +6,8 @@ import random
 from collections.abc import Sequence
 from typing import NamedTuple
 
+import numpy as np
+
 from chainfill.ingest.audit.comparison import Sample, check_query_shape, read_sample
 from chainfill.ingest.audit.diagnosis import diagnose_omission
 from chainfill.ingest.audit.reader import WINDOW_LOG_COUNT, AuditReader, unite_logs
@@ -16,6 +18,7 @@ from chainfill.ingest.audit.sampling import (
     Query,
     choose_edge_blocks,
     count_edge_headers,
+    divide_blocks,
     draw_window,
     enlarge_shape,
     find_widest_gap,
@@ -35,6 +38,10 @@ EMPTY_GAP_HEADER_COUNT = 128
 SAMPLE_ADDRESS_COUNT = 100
 END_WINDOW_LOG_COUNT = 32
 NARROW_WINDOW_LOG_COUNT = 12
+TRUSTED_WIDTH = 64
+"""Ranges of this many blocks are the reference for wider ones, until a wider shape has passed its audit."""
+MAX_TRUSTED_WINDOW_COUNT = 6
+TRUSTED_LOG_BLOCK_COUNT = 12
 
 
 class ServedQuery(NamedTuple):
@@ -169,6 +176,9 @@ class _RangeAudit:
         for sampled in (headers if is_empty_gap and not matching_headers else matching_headers)[-1:]:
             await sample.add_block(reader, sampled)
 
+        trusted_logs = await self._read_trusted_windows(sample) if is_new_shape else LogBatch.empty()
+        sample.logs = unite_logs(sample.logs, trusted_logs)
+
         reference = Query(served.log_filter, served.blocks).select_logs(sample.logs)
         if reference:
             compared = served.logs.slice_blocks(reference.block_number.min(), reference.block_number.max())
@@ -184,10 +194,33 @@ class _RangeAudit:
         for sampled, reading in sample.readings:
             if reader.judge_block(reading) in (Verdict.INCOMPLETE, Verdict.PRUNED):
                 return await reader.search_region(sampled.header.number, served.blocks)
-        result = await self._check_new_shape(sample.logs) if is_new_shape else True
+        result = await check_query_shape(reader, self._query, self._query.shape, trusted_logs)
+        if is_new_shape and not isinstance(result, Omission):
+            result = await self._check_new_shape(sample.logs)
         if is_sampled and not (is_new_shape or reference):
             result = await check_query_shape(reader, self._query, self._query.shape, sample.logs)
         return result if isinstance(result, Omission) else None
+
+    async def _read_trusted_windows(self, sample: Sample) -> LogBatch:
+        """Return logs from ranges of an audited width, if `sample` may share a fault of the query's width."""
+        reader, sent = self.reference_reader, self._query.log_filter
+        limits = reader.client.limits
+        max_width = max([TRUSTED_WIDTH, *(shape.block_count for shape in limits.audit.shapes)])
+        logs, density = LogBatch.empty(), limits.audit.log_density
+        if (
+            len(self._query.blocks) <= max_width
+            or (sample.logs and len(sample.blocks) <= max_width)
+            or MAX_TRUSTED_WINDOW_COUNT * max_width * density < 1
+        ):
+            return logs
+        log_filter = LogFilter(None, sent.addresses) if limits.requires_address else UNFILTERED
+        width = min(max_width, reader.get_window_width(density))
+        for part in divide_blocks(self._query.blocks, MAX_TRUSTED_WINDOW_COUNT):
+            window = await reader.read_window(log_filter, draw_window(part, width))
+            logs = unite_logs(logs, window.logs or LogBatch.empty())
+            if len(np.unique(logs.block_number)) >= TRUSTED_LOG_BLOCK_COUNT:
+                break
+        return logs
 
     def _find_query(self, block_number: int) -> Query:
         """Return a query for the block. An earlier audit may have taken the one that was sent."""

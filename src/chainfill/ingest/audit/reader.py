@@ -21,7 +21,7 @@ from chainfill.rpc.log_comparison import subtract_logs
 from chainfill.rpc.log_filter import UNFILTERED, LogFilter
 from chainfill.rpc.parser.responses import MalformedResponseError, parse_response
 from chainfill.rpc.request_context import Call, CallResult
-from chainfill.rpc.validation import drop_unrequested_logs, is_possibly_truncated, sort_logs
+from chainfill.rpc.validation import drop_unrequested_logs, is_possibly_truncated, is_sequential, sort_logs
 
 WINDOW_LOG_COUNT = 500
 HASH_ROUTE_SHARE = 0.5
@@ -61,6 +61,8 @@ class AuditReader:
         self.has_read_log_block = False
         """Only a block with logs shows whether the chain's blooms are exact."""
         self._max_log_count = 0
+        self._is_sequential = True
+        """A cap would have left consecutive logs of every response."""
         self._log_filter = log_filter
         self._max_range = client.limits.max_range
 
@@ -68,12 +70,16 @@ class AuditReader:
         log_count = min(WINDOW_LOG_COUNT, self.client.limits.max_results / 2)
         return min(log_count / max(log_density, 1e-9), self._max_range or float("inf"))
 
-    def may_be_capped(self, log_count: int) -> bool:
-        limits = self.client.limits
-        return is_possibly_truncated(
-            log_count,
-            msgspec.structs.replace(limits, max_log_count=max(limits.max_log_count, self._max_log_count)),
-        )
+    def may_be_capped(self, query: Query, logs: LogBatch, omitted_block: int) -> bool:
+        """Return whether a hidden cap explains why the response `logs` lacks a log of `omitted_block`."""
+        limits, blocks = self.client.limits, logs.block_number
+        # An endpoint may add the logs of the first and the last block to a response that it has cut.
+        later = blocks[blocks > query.blocks[0]]
+        inner = later[later < query.blocks[-1]]
+        if self._is_sequential and len(inner) and inner[0] < omitted_block < inner[-1]:
+            return False
+        limits = msgspec.structs.replace(limits, max_log_count=max(limits.max_log_count, self._max_log_count))
+        return any(is_possibly_truncated(len(part), limits) for part in (blocks, later, inner))
 
     async def send_query(self, query: Query) -> CallResult:
         blocks = query.blocks[0], query.blocks[-1]
@@ -81,9 +87,9 @@ class AuditReader:
         if result.logs is None:
             return result
         self._max_log_count = max(self._max_log_count, len(result.logs))
-        return replace(
-            result, logs=_merge_copies(drop_unrequested_logs(result.logs, query.log_filter, *blocks))
-        )
+        requested = drop_unrequested_logs(result.logs, query.log_filter, *blocks)
+        self._is_sequential &= is_sequential(result.logs, requested, self.client.limits)
+        return replace(result, logs=_merge_copies(requested))
 
     async def read_window(self, log_filter: LogFilter, blocks: range, keeps_end: bool = False) -> Window:
         """Read as many of the first or, with `keeps_end`, the last of `blocks` as the endpoint allows."""
