@@ -84,7 +84,7 @@ def test_a_task_that_proves_too_long_is_split_once_per_report(is_rate_limited, r
     _, scheduler = create_scheduler()
     task = scheduler.lease_task(ProviderLimits(range_cap=4), 1 << 30)
     scheduler.update_task(TaskStatus(task.id, task.first_block + 1, task.last_block, remaining_calls))
-    scheduler.is_rate_limited = is_rate_limited
+    scheduler.sizer.is_rate_limited = is_rate_limited
 
     assert scheduler.choose_oversized_tasks() == [task.id] * is_split
     assert scheduler.choose_oversized_tasks() == []
@@ -106,7 +106,7 @@ def test_the_backlog_ends_shortly_before_the_last_task(is_rate_limited, remainin
     _, scheduler = create_scheduler()
     task = Task("all", "test", DEFINITION.version, 0, 0, 1000, 0b111, 0b110)
     assert scheduler.adopt_task(task)
-    scheduler.is_rate_limited = is_rate_limited
+    scheduler.sizer.is_rate_limited = is_rate_limited
     scheduler.update_task(TaskStatus(task.id, 1, task.last_block, remaining_calls, calls_per_task=6))
     assert scheduler.has_backlog(DEFINITION) == has_backlog
 
@@ -143,7 +143,7 @@ def test_a_long_task_is_a_backlog_before_its_first_status(last_block, has_backlo
 def test_a_long_task_with_a_sparse_start_is_a_backlog_under_a_rate_limit(is_rate_limited):
     _, scheduler = create_scheduler()
     assert scheduler.adopt_task(Task("all", "test", DEFINITION.version, 0, 0, 50_000, 0b111, 0b110))
-    scheduler.is_rate_limited = is_rate_limited
+    scheduler.sizer.is_rate_limited = is_rate_limited
     scheduler.update_task(TaskStatus("all", 1, 50_000, remaining_calls=5))
     assert scheduler.has_backlog(DEFINITION) == is_rate_limited
 

@@ -26,27 +26,15 @@ from chainfill.coordinator.scheduling.gaps import (
     find_lowest_unclaimed,
     list_timelines,
 )
+from chainfill.coordinator.scheduling.task_sizer import MIN_SPLIT_CALLS, Measurements, TaskSizer
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.coverage import BlockSet, Coverage, get_gate_mask, select_sources
 from chainfill.metastore.manifest import ManifestEntry, RecordKind
 from chainfill.model.config.model import MAX_BLOCK, ChainDefinition
 from chainfill.protocol import Task, TaskStatus
 
-TASK_CALLS = 48
-TASK_OVERHEAD_RATIO = 16
-"""Calls per filter of a task, since the first and the last response of each filter are partly empty."""
-RATE_LIMITED_TASK_SCALE = 12
-"""Under a rate limit calls are scarcer than workers, so tasks are this much longer."""
-RATE_LIMIT_MEMORY_SECONDS = 3.0
-"""While a rate is being learned, pacing comes and goes. Each pause would cut all work into short tasks."""
-MAX_UNGATED_TASK_CALLS = 720
-"""Bounds the logs of one task that wait for the frontier."""
-MAX_TASK_OVERSIZE = 2.5
-SPAN_GROWTH = 16
-"""A task spans at most this many times the longest earlier one, since density and caps can surprise."""
 MAX_DISCOVERY_SHARE = 0.08
 """Discovery is a separate pass where it adds at most this share to the calls."""
-MIN_SPLIT_CALLS = 4
 CALLS_PER_SPLIT = 32
 FREE_SPLIT_COUNT = 8
 """A split costs two or three calls. Beyond the free ones, each must be earned by `CALLS_PER_SPLIT` calls."""
@@ -54,9 +42,6 @@ MAX_SHARED_FILTER_COUNT = 16
 """A worker has no memory for two tasks with more filters, so the second would only wait."""
 STALLED_SPLIT_SECONDS = 10.0
 UNMEASURED_TASK_LIMIT = 4
-MIN_BACKLOG_BLOCKS = 10_000
-"""This many blocks may need far more calls than their task has estimated so far."""
-HINT_BUCKET_BITS = 10
 
 
 @dataclass(frozen=True)
@@ -76,28 +61,6 @@ class Lease:
     """When `choose_stalled_tasks` first saw the task at its current block."""
 
 
-class _Measurements:
-    """What the tasks of one kind have reported."""
-
-    def __init__(self) -> None:
-        self.longest_span = 0
-        self.finished_count = 0
-        self._buckets: list[int] = []
-        self._statuses: dict[int, TaskStatus] = {}
-
-    def add(self, status: TaskStatus) -> None:
-        bucket = status.next_block >> HINT_BUCKET_BITS
-        if bucket not in self._statuses:
-            insort(self._buckets, bucket)
-        self._statuses[bucket] = status
-
-    def find_nearest(self, block_number: int) -> TaskStatus | None:
-        bucket = block_number >> HINT_BUCKET_BITS
-        index = bisect_left(self._buckets, bucket)
-        neighbours = self._buckets[max(0, index - 1) : index + 1]
-        return self._statuses[min(neighbours, key=lambda entry: abs(entry - bucket))] if neighbours else None
-
-
 class Scheduler:
     def __init__(self, state: ChainState, create_id: Callable[[], str]) -> None:
         self.leases: dict[str, Lease] = {}
@@ -108,8 +71,7 @@ class Scheduler:
         """Discovery alone once missed a child here, so the block is scanned for both."""
         self.waiting_bytes = 0
         self.call_count = 0
-        self.is_rate_limited = False
-        self._rate_limit_time = float("-inf")
+        self.sizer = TaskSizer()
         self._split_count = 0
         self._has_seen_range_cap = False
         self._state = state
@@ -122,13 +84,6 @@ class Scheduler:
         self._removal_count = 0
         self._replaced_ids: set[str] = set()
         self._oversized_ids: set[str] = set()
-        self._discovery = _Measurements()
-        self._data = _Measurements()
-
-    def observe_rate_limit(self, is_limited: bool, now: float) -> None:
-        if is_limited:
-            self._rate_limit_time = now
-        self.is_rate_limited = now - self._rate_limit_time <= RATE_LIMIT_MEMORY_SECONDS
 
     def has_unleased_blocks(self, definition: ChainDefinition) -> bool:
         timelines = self._list_timelines(definition, *RecordKind)
@@ -145,7 +100,7 @@ class Scheduler:
     def has_backlog(self, definition: ChainDefinition) -> bool:
         """Whether the backfill is so far from its end that calls for the head would be wasted."""
         return self.has_unleased_blocks(definition) or any(
-            self._is_far_from_end(lease)
+            self.sizer.is_far_from_end(lease.task, lease.status)
             for lease in self.leases.values()
             if lease.definition.version == definition.version and not lease.task.replaces
         )
@@ -162,7 +117,7 @@ class Scheduler:
                 return task
             gap = self._choose_gap(definition, limits, max_waiting_bytes)
             if gap is not None:
-                measurements = self._get_measurements(gap.event_mask)
+                measurements = self.sizer.get_measurements(gap.event_mask)
                 measurements.longest_span = max(
                     measurements.longest_span, gap.last_block - gap.first_block + 1
                 )
@@ -210,7 +165,7 @@ class Scheduler:
             lease.is_splitting, lease.stall_time = False, None
         lease.status = status
         if status.hint is not None:
-            self._get_measurements(lease.task.event_mask).add(status)
+            self.sizer.get_measurements(lease.task.event_mask).add(status)
         if self._is_oversized(lease):
             self._oversized_ids.add(status.task_id)
 
@@ -226,7 +181,7 @@ class Scheduler:
             starts = self._lease_starts[kind]
             del starts[bisect_left(starts, (task.first_block, task_id))]
         if is_finished and not task.replaces:
-            self._get_measurements(task.event_mask).finished_count += 1
+            self.sizer.get_measurements(task.event_mask).finished_count += 1
 
     def find_leases(self, kind: RecordKind, block_number: int) -> list[Lease]:
         """Return the leases that fill a gap of `kind` at `block_number`."""
@@ -275,11 +230,11 @@ class Scheduler:
             if not lease.is_splitting
             and not lease.task.replaces
             and (has_empty_worker or lease.status.calls_per_task <= MAX_SHARED_FILTER_COUNT)
-            and lease.status.remaining_calls >= self._get_min_split_calls(lease.status)
+            and self.sizer.is_worth_splitting(lease.status)
         ]
         call_count = self.call_count + sum(lease.status.remaining_calls for lease in self.leases.values())
         allowance = FREE_SPLIT_COUNT + int(call_count / CALLS_PER_SPLIT) - self._split_count
-        if self.is_rate_limited:
+        if self.sizer.is_rate_limited:
             # A few streams fill a rate, so each split shows its effect before the next.
             allowance = min(max(1, allowance), 1 + len(self.leases) // 4)
         chosen = nlargest(
@@ -322,17 +277,19 @@ class Scheduler:
         if limits.allows_topic_scans and self._should_combine(first_block, limits.range_cap):
             if (
                 data is not None
-                or not self._can_start(self._data)
+                or not self._can_start(self.sizer.data)
                 or self._is_window_full(first_block, max_waiting_bytes)
             ):
                 return data
             timelines = self._list_fetched_timelines(definition, *RecordKind)
-            return find_gap(timelines, first_block, self._choose_end(self._data, definition, first_block))
+            return find_gap(
+                timelines, first_block, self._choose_end(self.sizer.data, definition, first_block)
+            )
         # Under a range cap the cost of discovery is known, so it runs whenever data tasks wait for it.
-        is_discovery_due = self._can_start(self._discovery) if limits.range_cap is None else data is None
+        is_discovery_due = self._can_start(self.sizer.discovery) if limits.range_cap is None else data is None
         if not is_discovery_due:
             return data
-        end = self._choose_end(self._discovery, definition, first_block)
+        end = self._choose_end(self.sizer.discovery, definition, first_block)
         if first_block < self.suspect_block:
             end = min(end, self.suspect_block - 1)
         return find_gap(timelines, first_block, end)
@@ -342,9 +299,9 @@ class Scheduler:
     ) -> Gap | None:
         timelines = self._list_fetched_timelines(definition, RecordKind.EVENTS)
         first_block = find_lowest_unclaimed(timelines)
-        if first_block > last_block or not self._can_start(self._data):
+        if first_block > last_block or not self._can_start(self.sizer.data):
             return None
-        gap = find_gap(timelines, first_block, self._choose_end(self._data, definition, first_block))
+        gap = find_gap(timelines, first_block, self._choose_end(self.sizer.data, definition, first_block))
         frontier = self._state.coverage.get_frontier(definition, gap.event_mask)
         # While the rate is in use, a task that a moving frontier cuts short would only add partial responses.
         is_premature = not has_spare_rate and frontier < gap.last_block and self._is_discovering(frontier + 1)
@@ -371,7 +328,7 @@ class Scheduler:
             return True
         if range_cap is None:
             return False
-        nearest = self._data.find_nearest(first_block)
+        nearest = self.sizer.data.find_nearest(first_block)
         if nearest is None:
             return True
         return 1 / range_cap > max(MAX_DISCOVERY_SHARE * nearest.calls_per_block, nearest.discovery_gain)
@@ -382,17 +339,17 @@ class Scheduler:
             return False
         return any(lease.task.first_block < first_block for lease in self.ungated_leases.values())
 
-    def _can_start(self, measurements: _Measurements) -> bool:
+    def _can_start(self, measurements: Measurements) -> bool:
         """Hold back until the first answers show the density and the caps."""
         # A task that has fetched its range may be waiting for the very gap that would be held back.
         tasks = (lease.task for lease in self.leases.values() if lease.status.is_fetching)
         if any(
             lease.status.remaining_calls >= MIN_SPLIT_CALLS
             for lease in self.leases.values()
-            if self._get_measurements(lease.task.event_mask) is measurements
+            if self.sizer.get_measurements(lease.task.event_mask) is measurements
         ):
             return True  # That task would be split instead, and its upper half held back too.
-        if measurements is self._data:
+        if measurements is self.sizer.data:
             if measurements.find_nearest(0) is not None:
                 return True
             return sum(1 for task in tasks if task.event_mask) < UNMEASURED_TASK_LIMIT
@@ -401,14 +358,8 @@ class Scheduler:
         running_count = sum(1 for task in tasks if task.child_mask and not task.event_mask)
         return running_count < 1 << measurements.finished_count
 
-    def _choose_end(self, measurements: _Measurements, definition: ChainDefinition, first_block: int) -> int:
-        span = max(definition.chunk_size, SPAN_GROWTH * measurements.longest_span)
-        nearest = measurements.find_nearest(first_block)
-        if nearest is not None and nearest.calls_per_block > 0:
-            span = min(span, max(1, int(self._get_task_calls(nearest) / nearest.calls_per_block)))
-        last_block = self._get_last_block(definition)
-        # A short remainder would cost a task of its own.
-        return last_block if last_block - first_block < span * 1.25 else first_block + span - 1
+    def _choose_end(self, measurements: Measurements, definition: ChainDefinition, first_block: int) -> int:
+        return self.sizer.choose_end(measurements, definition, first_block, self._get_last_block(definition))
 
     def _lease_repair(self) -> Task | None:
         for record, definition, mask in self.repairs.iterate_targets(is_head=False):
@@ -448,7 +399,7 @@ class Scheduler:
         gate_mask = get_gate_mask(definition, RecordKind.EVENTS, gap.event_mask)
         gate_mask |= get_gate_mask(definition, RecordKind.CHILDREN, gap.child_mask)
         bits = (1 << index for index in range(len(definition.sources)) if gate_mask >> index & 1)
-        nearest = self._get_measurements(gap.event_mask).find_nearest(gap.first_block)
+        nearest = self.sizer.get_measurements(gap.event_mask).find_nearest(gap.first_block)
         task = Task(
             id=self._create_id(),
             chain=definition.key,
@@ -492,34 +443,12 @@ class Scheduler:
             self._removal_count, self._memo = coverage.removal_count, Coverage()
         return list_timelines(definition, kinds, (coverage, self._leased), self._memo)
 
-    def _get_measurements(self, event_mask: int) -> _Measurements:
-        return self._data if event_mask else self._discovery
-
     def _get_last_block(self, definition: ChainDefinition) -> int:
         backfill_end_block = -1 if self._state.backfill_end_block is None else self._state.backfill_end_block
         return min(backfill_end_block, MAX_BLOCK if definition.end_block is None else definition.end_block)
 
-    def _get_min_split_calls(self, status: TaskStatus) -> float:
-        """Each filter starts anew after a split, and a task with more filters makes more calls at once."""
-        return max(MIN_SPLIT_CALLS, status.calls_per_task**2 / 3 if self.is_rate_limited else 0)
-
-    def _is_far_from_end(self, lease: Lease) -> bool:
-        status = lease.status
-        has_many_blocks = status.last_block - status.next_block >= MIN_BACKLOG_BLOCKS
-        if self.is_rate_limited:
-            return has_many_blocks or status.remaining_calls > TASK_CALLS
-        is_unmeasured = status.next_block == lease.task.first_block
-        return has_many_blocks if is_unmeasured else status.remaining_calls > self._get_task_calls(status)
-
     def _is_oversized(self, lease: Lease) -> bool:
-        max_calls = MAX_TASK_OVERSIZE * self._get_task_calls(lease.status)
-        if lease.task.pending_discovery_mask:
-            max_calls = min(max_calls, MAX_UNGATED_TASK_CALLS)
-        return lease.status.remaining_calls > max_calls and not lease.task.replaces
-
-    def _get_task_calls(self, nearest: TaskStatus | None) -> float:
-        call_count = max(TASK_CALLS, TASK_OVERHEAD_RATIO * nearest.calls_per_task if nearest else 0)
-        return call_count * (RATE_LIMITED_TASK_SCALE if self.is_rate_limited else 1)
+        return self.sizer.is_oversized(lease.task, lease.status)
 
 
 def _start_splits(leases: list[Lease]) -> list[str]:

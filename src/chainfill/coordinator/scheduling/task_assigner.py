@@ -124,7 +124,7 @@ class TaskAssigner:
         # Pacing counts too, since the first refusal can take many seconds to come.
         is_paced = self._permits.is_backfill_paced(chain.name)
         self._is_paced = is_paced or self._permits.has_rate_limit(chain.name)
-        scheduler.observe_rate_limit(self._is_paced, now)
+        scheduler.sizer.observe_rate_limit(self._is_paced, now)
         for task_id in scheduler.find_costly_discovery(self._permits.get_range_cap(chain.name)):
             self.cancel_task(task_id)
         if considers_merges and (session := self.idle_sessions.peek()) and (task := chain.lease_merge()):
@@ -134,7 +134,7 @@ class TaskAssigner:
 
     def rebalance_tasks(self) -> None:
         """Near the end, a worker can hold many tasks that are each too short to split."""
-        if self._scheduler.is_rate_limited or self._has_unleased_blocks():
+        if self._scheduler.sizer.is_rate_limited or self._has_unleased_blocks():
             return
         leases = self._scheduler.leases.items()
         counts = Counter(self._owners[task_id] for task_id, lease in leases if lease.status.is_fetching)

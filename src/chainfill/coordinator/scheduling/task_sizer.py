@@ -1,0 +1,94 @@
+"""Sizes tasks from the call density that earlier ones have measured nearby. No I/O and no clock."""
+
+from bisect import bisect_left, insort
+
+from chainfill.model.config.model import ChainDefinition
+from chainfill.protocol import Task, TaskStatus
+
+TASK_CALLS = 48
+TASK_OVERHEAD_RATIO = 16
+"""Calls per filter of a task, since the first and the last response of each filter are partly empty."""
+RATE_LIMITED_TASK_SCALE = 12
+"""Under a rate limit calls are scarcer than workers, so tasks are this much longer."""
+RATE_LIMIT_MEMORY_SECONDS = 3.0
+"""While a rate is being learned, pacing comes and goes. Each pause would cut all work into short tasks."""
+MAX_UNGATED_TASK_CALLS = 720
+"""Bounds the logs of one task that wait for the frontier."""
+MAX_TASK_OVERSIZE = 2.5
+SPAN_GROWTH = 16
+"""A task spans at most this many times the longest earlier one, since density and caps can surprise."""
+MIN_SPLIT_CALLS = 4
+MIN_BACKLOG_BLOCKS = 10_000
+"""This many blocks may need far more calls than their task has estimated so far."""
+HINT_BUCKET_BITS = 10
+
+
+class Measurements:
+    """What the tasks of one kind have reported."""
+
+    def __init__(self) -> None:
+        self.longest_span = 0
+        self.finished_count = 0
+        self._buckets: list[int] = []
+        self._statuses: dict[int, TaskStatus] = {}
+
+    def add(self, status: TaskStatus) -> None:
+        bucket = status.next_block >> HINT_BUCKET_BITS
+        if bucket not in self._statuses:
+            insort(self._buckets, bucket)
+        self._statuses[bucket] = status
+
+    def find_nearest(self, block_number: int) -> TaskStatus | None:
+        bucket = block_number >> HINT_BUCKET_BITS
+        index = bisect_left(self._buckets, bucket)
+        neighbours = self._buckets[max(0, index - 1) : index + 1]
+        return self._statuses[min(neighbours, key=lambda entry: abs(entry - bucket))] if neighbours else None
+
+
+class TaskSizer:
+    def __init__(self) -> None:
+        self.discovery = Measurements()
+        self.data = Measurements()
+        self.is_rate_limited = False
+        self._rate_limit_time = float("-inf")
+
+    def observe_rate_limit(self, is_limited: bool, now: float) -> None:
+        if is_limited:
+            self._rate_limit_time = now
+        self.is_rate_limited = now - self._rate_limit_time <= RATE_LIMIT_MEMORY_SECONDS
+
+    def get_measurements(self, event_mask: int) -> Measurements:
+        return self.data if event_mask else self.discovery
+
+    def choose_end(
+        self, measurements: Measurements, definition: ChainDefinition, first_block: int, last_block: int
+    ) -> int:
+        """Return the end of a task from `first_block`, in a backfill that ends at `last_block`."""
+        span = max(definition.chunk_size, SPAN_GROWTH * measurements.longest_span)
+        nearest = measurements.find_nearest(first_block)
+        if nearest is not None and nearest.calls_per_block > 0:
+            span = min(span, max(1, int(self._get_task_calls(nearest) / nearest.calls_per_block)))
+        # A short remainder would cost a task of its own.
+        return last_block if last_block - first_block < span * 1.25 else first_block + span - 1
+
+    def is_worth_splitting(self, status: TaskStatus) -> bool:
+        """Each filter starts anew after a split, and a task with more filters makes more calls at once."""
+        min_calls = max(MIN_SPLIT_CALLS, status.calls_per_task**2 / 3 if self.is_rate_limited else 0)
+        return status.remaining_calls >= min_calls
+
+    def is_far_from_end(self, task: Task, status: TaskStatus) -> bool:
+        has_many_blocks = status.last_block - status.next_block >= MIN_BACKLOG_BLOCKS
+        if self.is_rate_limited:
+            return has_many_blocks or status.remaining_calls > TASK_CALLS
+        is_unmeasured = status.next_block == task.first_block
+        return has_many_blocks if is_unmeasured else status.remaining_calls > self._get_task_calls(status)
+
+    def is_oversized(self, task: Task, status: TaskStatus) -> bool:
+        max_calls = MAX_TASK_OVERSIZE * self._get_task_calls(status)
+        if task.pending_discovery_mask:
+            max_calls = min(max_calls, MAX_UNGATED_TASK_CALLS)
+        return status.remaining_calls > max_calls and not task.replaces
+
+    def _get_task_calls(self, nearest: TaskStatus) -> float:
+        call_count = max(TASK_CALLS, TASK_OVERHEAD_RATIO * nearest.calls_per_task)
+        return call_count * (RATE_LIMITED_TASK_SCALE if self.is_rate_limited else 1)
