@@ -14,6 +14,7 @@ from concurrent.futures import BrokenExecutor, ProcessPoolExecutor
 from itertools import chain, zip_longest
 
 from chainfill.query import warm_up as query_warm_up
+from chainfill.query.sql.tables import warm_up_tables
 from chainfill.runtime.jit import CacheMissError, forbid_compilation
 from chainfill.settings import count_usable_cores
 from chainfill.supervisor.processes import exit_with_parent
@@ -22,11 +23,11 @@ from chainfill.worker import warm_up as worker_warm_up
 
 logger = logging.getLogger(__name__)
 
-_STEPS = {
+_STEPS: dict[ProcessRole, query_warm_up.Steps] = {
     Role.API: query_warm_up.WARM_UP_STEPS,
     Role.COORDINATOR: worker_warm_up.WARM_UP_STEPS,
     ScanRole.LOOKUP: query_warm_up.WARM_UP_STEPS,
-    ScanRole.TASK: query_warm_up.WARM_UP_STEPS,
+    ScanRole.TASK: (*query_warm_up.WARM_UP_STEPS, warm_up_tables),
     Role.WORKER: worker_warm_up.WARM_UP_STEPS,
 }
 
@@ -66,4 +67,4 @@ def _run_steps(role: ProcessRole) -> None:
 
 if __name__ == "__main__":
     gc.disable()
-    compile_kernels(list(Role))
+    compile_kernels(list(_STEPS))

@@ -76,7 +76,8 @@ class BulkLauncher:
     def _start_service(self, directory: int) -> None:
         with ExitStack() as stack:
             listeners = {
-                role: stack.enter_context(create_listener(directory, role)).fileno() for role in Role
+                role: stack.enter_context(create_listener(directory, role)).fileno()
+                for role in (Role.READER, Role.ENGINE, Role.FRAGMENT)
             }
             # -P keeps the working directory off the module path.
             command = [sys.executable, "-P", "-m", "chainfill.query.bulk"]
@@ -87,7 +88,7 @@ class BulkLauncher:
         sandbox_options = SandboxOptions(
             get_sql_limits(self._config),
             engines=Pool(listeners[Role.ENGINE], MAX_CONCURRENT_QUERIES * self._settings.api_process_count),
-            fragments=Pool(listeners[Role.FRAGMENT], 2 * count_readers(self._config)),
+            fragments=Pool(listeners[Role.FRAGMENT], count_readers(self._config)),
         )
         pickle.dump(sandbox_options, self._process.stdin)
         pickle.dump((self._settings, self._config, listeners), self._process.stdin)

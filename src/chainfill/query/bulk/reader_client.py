@@ -107,7 +107,7 @@ class ReaderClient:
                 TaskConnection, holder.host, holder.node.task_port, ssl=self._directory.tls_context
             )
             return await self._request_result(connection, task)
-        except (EOFError, OSError, ObjectStoreError) as error:
+        except (EOFError, OSError, ObjectStoreError, UnavailableError) as error:
             raise HolderError(f"{holder.node.name} did not run a task: {error!r}") from None
 
     async def _run_locally(self, task: HolderTask[Result]) -> Result:

@@ -8,13 +8,11 @@ from functools import partial
 
 import pyarrow.parquet  # noqa: F401 (for the readers)
 
-from chainfill.model.abi import EventRenderer, parse_signature
-from chainfill.model.logs import LogBatch
 from chainfill.query.bulk.dispatcher import Dispatcher
 from chainfill.query.bulk.launcher import count_readers, get_sql_limits
 from chainfill.query.bulk.reader import serve_partitions
 from chainfill.query.bulk.sockets import Role, open_connection
-from chainfill.query.sql.tables import EventTable, TableDecoder
+from chainfill.query.sql.tables import warm_up_tables
 from chainfill.query.sql.tasks import FragmentClient
 from chainfill.query.warm_up import warm_up
 
@@ -22,10 +20,7 @@ from chainfill.query.warm_up import warm_up
 def _load_code() -> None:
     """No thread may be left running, since the workers are forked."""
     warm_up()
-    event = parse_signature("Sample(uint256 number, string text)")
-    table = EventTable("chain", "table", "source", (event,), event)
-    TableDecoder(table, table.column_names, use_bignum=True).build_batch(LogBatch.empty(), -1)
-    EventRenderer([]).to_arrow(LogBatch.empty(), -1)
+    warm_up_tables()
     gc.freeze()
 
 
@@ -36,8 +31,7 @@ def run_service() -> None:
     except EOFError:
         return  # The API process ended before it sent them.
     _load_code()
-    FragmentClient.connect = partial(open_connection, settings, Role.FRAGMENT)
-    FragmentClient.limits = get_sql_limits(config)
+    FragmentClient.configure(partial(open_connection, settings, Role.FRAGMENT), get_sql_limits(config))
     dispatcher = Dispatcher()
     dispatcher.add_pool(
         socket.socket(fileno=listeners[Role.READER]),

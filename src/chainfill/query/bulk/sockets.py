@@ -13,6 +13,8 @@ class Role(StrEnum):
     READER = "reader"
     ENGINE = "engine"
     FRAGMENT = "fragment"
+    HOLDER_FRAGMENT = "holder-fragment"
+    """Of the task process of a storage node."""
 
 
 @contextmanager

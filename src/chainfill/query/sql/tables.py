@@ -11,7 +11,7 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from chainfill.model.abi import Event, EventRenderer
+from chainfill.model.abi import Event, EventRenderer, parse_signature
 from chainfill.model.abi.columns import (
     ColumnDecoder,
     DecodedRows,
@@ -141,6 +141,13 @@ def list_tables(definition: ChainDefinition) -> list[EventTable]:
         EventTable(definition.name, name, source.name, source.events, event)
         for name, (source, event) in zip(names, entries, strict=True)
     ]
+
+
+def warm_up_tables() -> None:
+    """Load the kernels of the decoders."""
+    event = parse_signature("Sample(uint256 number, string text)")
+    for table in (EventTable("chain", "table", "source", (event,), event), ChainTable("chain", "table", ())):
+        table.create_decoder(table.column_names).build_batch(LogBatch.empty(), -1)
 
 
 def _make_unique(names: Sequence[str], reserved_names: Collection[str] = ()) -> list[str]:

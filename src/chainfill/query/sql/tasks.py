@@ -23,14 +23,18 @@ _outcome_decoder = msgspec.msgpack.Decoder(FragmentResult | Failure)
 
 
 class FragmentClient:
-    """The bulk service sets the attributes before it forks its readers."""
+    """A parent of readers configures it before it forks them."""
 
-    connect: ClassVar[Callable[[], socket.socket]]
-    limits: ClassVar[Limits]
+    _connect: ClassVar[Callable[[], socket.socket]]
+    _limits: ClassVar[Limits]
+
+    @classmethod
+    def configure(cls, connect: Callable[[], socket.socket], limits: Limits) -> None:
+        cls._connect, cls._limits = connect, limits
 
     @classmethod
     async def run_fragment(cls, fragment: bytes, batches: AsyncIterable[Buffer]) -> Buffer:
-        async with connect_sandbox(cls.connect, cls.limits) as connection:
+        async with connect_sandbox(cls._connect, cls._limits) as connection:
             await connection.send_frame(fragment)
             async for batch in batches:
                 await connection.send_frame(batch)

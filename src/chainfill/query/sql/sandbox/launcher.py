@@ -24,13 +24,16 @@ class Pool(msgspec.Struct):
 
 class SandboxOptions(msgspec.Struct):
     limits: Limits
-    engines: Pool
     fragments: Pool
+    engines: Pool | None = None
+
+    @property
+    def listeners(self) -> list[int]:
+        return [pool.listener for pool in (self.fragments, self.engines) if pool]
 
 
 def start_sandbox(options: SandboxOptions) -> None:
     """Hand the listeners over. If either process ends the other does, so that a client restarts both."""
-    listeners = options.engines.listener, options.fragments.listener
     environment = {name: os.environ[name] for name in _INHERITED_VARIABLES if name in os.environ}
     # The output is relayed, since this process's own may be a terminal or a file that can be read.
     process = subprocess.Popen(
@@ -38,10 +41,10 @@ def start_sandbox(options: SandboxOptions) -> None:
         stdin=subprocess.PIPE,
         stdout=subprocess.PIPE,
         stderr=subprocess.STDOUT,
-        pass_fds=listeners,
+        pass_fds=options.listeners,
         env=environment | {"OPENBLAS_NUM_THREADS": "1", "OMP_NUM_THREADS": "1", "TZ": "UTC"},
     )
-    for listener in listeners:
+    for listener in options.listeners:
         os.close(listener)
 
     def relay_output() -> None:

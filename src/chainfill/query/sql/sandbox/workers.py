@@ -1,8 +1,10 @@
 """The main loops of the confined processes. Each serves one connection at a time."""
 
+import gc
 import os
 import signal
 import socket
+import sys
 from collections.abc import Callable, Iterator
 from contextlib import closing, contextmanager, suppress
 from functools import partial
@@ -14,7 +16,7 @@ import msgspec
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from chainfill.query.bulk.dispatcher import WorkerChannel, exit_on_hangup
+from chainfill.query.bulk.dispatcher import Dispatcher, WorkerChannel, exit_on_hangup
 from chainfill.query.bulk.frames import Buffer, receive_frame, send_frame
 from chainfill.query.errors import InvalidRequestError
 from chainfill.query.sql import messages
@@ -22,14 +24,42 @@ from chainfill.query.sql.engine.api_client import ApiClient
 from chainfill.query.sql.engine.database import Database
 from chainfill.query.sql.engine.fragments import FilterFragment, run_fragment
 from chainfill.query.sql.engine.queries import run_query
+from chainfill.query.sql.sandbox.confinement import prepare_confinement
+from chainfill.query.sql.sandbox.launcher import SandboxOptions
 
+ENGINE_NICENESS = 10
+FRAGMENT_NICENESS = 19
+"""Lookups and indexing get the CPU first, then short queries."""
 TIMEOUT_MARGIN_SECONDS = 10
 """The client enforces the time limit. If it is paused, the process ends itself this much later."""
 
 Value = TypeVar("Value")
 
 
-def load_code(limits: messages.Limits) -> None:
+def run_sandbox(options: SandboxOptions) -> None:
+    """Serve until standard input closes, which happens when the parent ends."""
+
+    def serve_confined(
+        serve: Callable[[messages.Limits, WorkerChannel], None], niceness: int, channel: WorkerChannel
+    ) -> None:
+        os.nice(niceness)
+        confine_process()
+        serve(options.limits, channel)
+
+    confine_process = prepare_confinement()
+    _load_code(options.limits)
+    gc.freeze()
+    dispatcher = Dispatcher()
+    for pool, serve in (
+        (options.engines, partial(serve_confined, _serve_queries, ENGINE_NICENESS)),
+        (options.fragments, partial(serve_confined, _serve_fragments, FRAGMENT_NICENESS)),
+    ):
+        if pool is not None:
+            dispatcher.add_pool(socket.socket(fileno=pool.listener), serve, pool.size)
+    dispatcher.run_until_readable(sys.stdin.fileno())
+
+
+def _load_code(limits: messages.Limits) -> None:
     """Import what the libraries import lazily, since a confined process opens no file. Leaves no thread."""
     with closing(Database(limits, thread_count=1)) as database:
         run_query(
@@ -39,7 +69,7 @@ def load_code(limits: messages.Limits) -> None:
         list(FilterFragment(rows.schema, ["value"], pc.field("value") > 0).apply(database, rows.to_batches()))
 
 
-def serve_queries(limits: messages.Limits, channel: WorkerChannel) -> None:
+def _serve_queries(limits: messages.Limits, channel: WorkerChannel) -> None:
     while True:
         # Opening a database takes longer than a small query does, so that precedes the query.
         with closing(Database(limits, limits.thread_count)) as database, _accept_client(channel) as client:
@@ -49,7 +79,7 @@ def serve_queries(limits: messages.Limits, channel: WorkerChannel) -> None:
             client.send_outcome(_catch_failure(partial(run_query, database, request, api)))
 
 
-def serve_fragments(limits: messages.Limits, channel: WorkerChannel) -> None:
+def _serve_fragments(limits: messages.Limits, channel: WorkerChannel) -> None:
     database = Database(limits, thread_count=1)
     while True:
         with _accept_client(channel) as client:
