@@ -41,7 +41,7 @@ async def _send_scans(session, url, chain, outcomes):
     async with asyncio.TaskGroup() as tasks:
         while True:
             parameters = {"args.amount0In.gte": str(2**200 + random.getrandbits(64)), "order": "desc"}
-            request = session.get(f"{url}/v1/chains/{chain}/events", params={**parameters, "limit": 10_000})
+            request = session.get(f"{url}/v1/chains/{chain}/events", params=parameters)
             tasks.create_task(_count_outcome(request, outcomes))
             await asyncio.sleep(random.expovariate(SCANS_PER_SECOND))
 

@@ -40,6 +40,7 @@ class ChainStatus(Struct):
     config_version: str | None
     pending_config_version: str | None
     last_error: str | None
+    last_error_time: float | None
     finality_warning: str | None
 
 
@@ -108,6 +109,15 @@ class ClusterStatus(Struct):
     worker_counts: dict[str, int]
     replicas: list[ReplicaHealth]
     under_replicated_segment_count: int
+    lost_worker_nodes: dict[str, float] = {}
+
+
+class Overview(Struct):
+    """`activities` are in the order of `chains`."""
+
+    chains: list[ChainStatus]
+    activities: list[ChainActivity]
+    cluster: ClusterStatus
 
 
 class LogFields(Struct, kw_only=True):

@@ -22,6 +22,7 @@ MODELS = (
     models.SourceList,
     models.ChainActivity,
     models.ClusterStatus,
+    models.Overview,
     models.EventPage,
     models.ChildPage,
     models.ErrorBody,
@@ -148,6 +149,12 @@ def _describe_paths() -> Json:
         ),
         _describe_path(
             "/v1/cluster", "getCluster", "Leader, workers and replicas", _describe_json("ClusterStatus")
+        ),
+        _describe_path(
+            "/v1/overview",
+            "getOverview",
+            "All statuses and activities, and the cluster",
+            _describe_json("Overview"),
         ),
         _describe_path("/metrics", "getMetrics", "Prometheus metrics", _describe_text("text/plain")),
         _describe_path("/healthz", "getHealth", "Liveness probe", any_object),

@@ -156,6 +156,7 @@ def _build_chain_status(
     watermark = snapshot.watermark if snapshot else None
     watermark_hash = None if watermark is None else state.get_watermark_hash(watermark)
     indexing_state, stall_reason = reader.get_indexing_state()
+    last_error = next((entry for entry in reversed(state.rollbacks) if entry.is_error), None)
     return models.ChainStatus(
         chain=chain.name,
         chain_id=newest.chain_id,
@@ -181,7 +182,8 @@ def _build_chain_status(
         estimated_seconds_left=progress.estimated_seconds_left if progress else None,
         config_version=active_version,
         pending_config_version=None if newest.version == active_version else newest.version,
-        last_error=next((entry.reason for entry in reversed(state.rollbacks) if entry.is_error), None),
+        last_error=last_error.reason if last_error else None,
+        last_error_time=last_error.unix_time if last_error else None,
         finality_warning=state.get_finality_warning(),
     )
 

@@ -20,7 +20,7 @@ from chainfill.metastore.commit_log import list_log_names
 from chainfill.metastore.connect import raise_format_version
 from chainfill.metastore.election import Leadership, NotLeaderError
 from chainfill.metastore.manifest import DeactivateDefinitions
-from chainfill.metastore.progress import PROGRESS_KEY, Progress
+from chainfill.metastore.progress import PROGRESS_KEY, Progress, find_lost_worker_nodes, get_progress
 from chainfill.metastore.prune_requests import PruneRequest, delete_prune_request, list_prune_requests
 from chainfill.metastore.repair_requests import delete_repair_request, list_repair_requests
 from chainfill.metastore.store import MetadataStore, MetadataUnavailableError
@@ -173,13 +173,18 @@ class Term:
                 continue
 
     async def _publish_progress(self) -> None:
+        progress = None
+        with contextlib.suppress(MetadataUnavailableError):
+            progress = await get_progress(self._store)
         while True:
             await asyncio.sleep(PROGRESS_INTERVAL_SECONDS)
+            worker_counts = self.dispatcher.count_workers()
             progress = Progress(
                 leader=self._node,
                 term=self._leadership.term,
                 unix_time=time.time(),
-                worker_counts=self.dispatcher.count_workers(),
+                worker_counts=worker_counts,
+                lost_worker_nodes=find_lost_worker_nodes(progress, worker_counts),
                 chains=self.dispatcher.get_progress(),
                 failure_reasons={
                     self._chains[name].definition.key: reason

@@ -8,6 +8,8 @@ from msgspec import Struct
 from chainfill.metastore.store import MetadataStore
 
 PROGRESS_KEY = "progress"
+LOST_NODE_SECONDS = 3600.0
+"""After this long without workers, a node is taken for removed."""
 
 
 class ChainProgress(Struct, frozen=True):
@@ -32,6 +34,19 @@ class Progress(Struct, frozen=True):
     """By chain name."""
     failure_reasons: dict[str, str] = {}
     """By chain key. A chain that has failed on the leader may be unable to commit a stall reason."""
+    lost_worker_nodes: dict[str, float] = {}
+    """The Unix time at which each last had a connected worker."""
+
+
+def find_lost_worker_nodes(previous: Progress | None, worker_counts: dict[str, int]) -> dict[str, float]:
+    if previous is None:
+        return {}
+    last_times = previous.lost_worker_nodes | dict.fromkeys(previous.worker_counts, previous.unix_time)
+    return {
+        node: unix_time
+        for node, unix_time in last_times.items()
+        if node not in worker_counts and previous.unix_time - unix_time < LOST_NODE_SECONDS
+    }
 
 
 async def get_progress(store: MetadataStore) -> Progress | None:

@@ -1,6 +1,7 @@
-import { createElement, createTable, fetchJson, formatCount, getChainPath, updateChildren } from "./common.js";
+import { createElement, createTable, fetchJson, formatCount, formatTime, getChainPath, updateChildren } from "./common.js";
 
 const LISTED_REORG_COUNT = 4;
+const LAST_ERROR_SECONDS = 3600;
 const LIMIT_UNITS = { max_range: "blocks", max_results: "logs", max_addresses: "addresses", max_topics: "topics", max_batch_size: "calls a batch" };
 const ENDPOINT_COUNTS = {
   "Budget/s": "requests_per_second",
@@ -85,12 +86,6 @@ function createEndpointTable(endpoints) {
   return createTable(headings, rows, "No leader has reported on them.");
 }
 
-function formatTime(unixTime) {
-  const time = new Date(unixTime * 1000);
-  const isToday = time.toDateString() === new Date().toDateString();
-  return time.toLocaleString("en-GB", { dateStyle: isToday ? undefined : "medium", timeStyle: "medium" });
-}
-
 function createReorgTable(rollbacks) {
   const rows = rollbacks.slice(0, LISTED_REORG_COUNT).map((rollback) => [
     formatTime(rollback.unix_time),
@@ -119,6 +114,24 @@ export function createChainCard() {
   return document.getElementById("chain-template").content.firstElementChild.cloneNode(true);
 }
 
+/** The indexer has corrected the error by itself, so it is shown for an hour or until it is dismissed. */
+function showLastError(card, { chain, last_error: reason, last_error_time: unixTime }) {
+  const notice = card.querySelector(".last-error");
+  const storageKey = `dismissedError/${chain}`;
+  const isRecent = reason !== null && Date.now() / 1000 - unixTime < LAST_ERROR_SECONDS;
+  notice.hidden = !isRecent || sessionStorage.getItem(storageKey) === String(unixTime);
+  if (notice.hidden) return;
+  updateChildren(notice.firstElementChild, [createElement("span", `Last error, ${formatTime(unixTime)}: ${reason}`)]);
+  notice.querySelector("button").onclick = () => {
+    sessionStorage.setItem(storageKey, unixTime);
+    notice.hidden = true;
+  };
+}
+
+export function markStateUnknown(card) {
+  Object.assign(card.querySelector(".state"), { textContent: "unknown", className: "state unknown" });
+}
+
 export function updateChainCard(card, status, activity) {
   card.querySelector("h2").textContent = status.chain;
   const isIncomplete = status.state === "backfilling" || (status.state === "stalled" && status.saved_fraction < 1);
@@ -128,8 +141,9 @@ export function updateChainCard(card, status, activity) {
   card.querySelector(".identity").textContent =
     `chain id ${status.chain_id}, replication factor ${status.replication_factor}` +
     (isChanging ? ", backfilling a config change" : "");
-  const problem = status.stall_reason ?? (status.last_error && `Last error: ${status.last_error}`);
+  const problem = status.stall_reason ?? status.finality_warning;
   Object.assign(card.querySelector(".alert"), { textContent: problem, hidden: !problem });
+  showLastError(card, status);
   updateChildren(card.querySelector(".figures"), createFigures(status));
   drawChunkMap(card, status, activity);
   updateChildren(card.querySelector(".endpoints"), [createEndpointTable(activity.endpoints)]);

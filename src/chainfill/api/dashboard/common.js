@@ -1,5 +1,8 @@
 // All text reaches the page through textContent, so data from the chain is never parsed as markup.
 
+const MAX_QUOTA_WAIT_SECONDS = 5;
+const NO_ANSWER = { code: "no_answer", message: "The server does not answer." };
+
 export function createElement(tag, text = "", className = "") {
   return Object.assign(document.createElement(tag), { textContent: text, className });
 }
@@ -32,10 +35,20 @@ export function formatQuantity(count, noun) {
   return `${formatCount(count)} ${noun}${count === 1 ? "" : "s"}`;
 }
 
+export function formatTime(unixTime) {
+  const time = new Date(unixTime * 1000);
+  const isToday = time.toDateString() === new Date().toDateString();
+  return time.toLocaleString("en-GB", { dateStyle: isToday ? undefined : "medium", timeStyle: "medium" });
+}
+
+export function sleep(seconds) {
+  return new Promise((resolve) => setTimeout(resolve, seconds * 1000));
+}
+
 export class ApiError extends Error {
-  constructor({ code, message }) {
+  constructor({ code, message }, retrySeconds = 0) {
     super(message);
-    this.code = code;
+    Object.assign(this, { code, retrySeconds });
   }
 }
 
@@ -45,17 +58,28 @@ function keepLargeInteger(_, value, context) {
   return isRounded && context ? context.source : value;
 }
 
-export async function fetchJson(path, { body, timeoutSeconds = 10 } = {}) {
-  const key = sessionStorage.getItem("apiKey");
-  const response = await fetch(path, {
-    method: body ? "POST" : "GET",
-    headers: { ...(key && { Authorization: `Bearer ${key}` }), ...(body && { "Content-Type": "application/json" }) },
-    body: body && JSON.stringify(body),
-    signal: AbortSignal.timeout(timeoutSeconds * 1000),
-  });
-  const result = JSON.parse(await response.text(), keepLargeInteger);
-  if (!response.ok) throw new ApiError(result.error);
-  return result;
+/** Throws only `ApiError`. A short wait for the key's quota is no error. */
+export async function fetchJson(path, { body, timeoutSeconds = 8, signal } = {}) {
+  const deadline = performance.now() + 1000 * MAX_QUOTA_WAIT_SECONDS;
+  for (;;) {
+    const key = sessionStorage.getItem("apiKey");
+    let response, result;
+    try {
+      response = await fetch(path, {
+        method: body ? "POST" : "GET",
+        headers: { ...(key && { Authorization: `Bearer ${key}` }), ...(body && { "Content-Type": "application/json" }) },
+        body: body && JSON.stringify(body),
+        signal: AbortSignal.any([AbortSignal.timeout(timeoutSeconds * 1000), signal].filter(Boolean)),
+      });
+      result = JSON.parse(await response.text(), keepLargeInteger);
+    } catch {
+      throw new ApiError(NO_ANSWER);
+    }
+    if (response.ok) return result;
+    const error = new ApiError(result.error ?? NO_ANSWER, Number(response.headers.get("Retry-After")));
+    if (error.code !== "rate_limited" || performance.now() + 1000 * error.retrySeconds > deadline) throw error;
+    await sleep(error.retrySeconds);
+  }
 }
 
 export function getChainPath(chain, resource) {

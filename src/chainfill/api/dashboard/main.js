@@ -1,37 +1,50 @@
-import { createChainCard, refreshSources, updateChainCard } from "./chain_card.js";
-import { ApiError, createElement, fetchJson, formatQuantity, getChainPath, updateChildren } from "./common.js";
-import { showQueryBox } from "./query_box.js";
+import { createChainCard, markStateUnknown, refreshSources, updateChainCard } from "./chain_card.js";
+import { ApiError, createElement, fetchJson, formatQuantity, formatTime, sleep, updateChildren } from "./common.js";
+import { isQueryStarting, showQueryBox } from "./query_box.js";
 
-const REFRESH_INTERVAL_MS = 1000;
+const REFRESH_SECONDS = 1;
 const MAX_LISTED_NODE_COUNT = 5;
 
 const connection = document.getElementById("connection");
 const keyForm = document.getElementById("key-form");
+const keyInput = document.getElementById("key");
+const changeKeyButton = document.getElementById("change-key");
 const cards = new Map();
+let refreshTime = null;
 
 function createWorkerItems(nodes) {
   const texts = nodes.map(([node, count]) => `${node}: ${formatQuantity(count, "worker")}`);
   if (nodes.length === 0) return [createElement("li", "no workers", "failed")];
   if (nodes.length <= MAX_LISTED_NODE_COUNT) return texts.map((text) => createElement("li", text));
   const workerCount = nodes.reduce((sum, [, count]) => sum + count, 0);
-  const item = createElement("li", `${formatCount(workerCount)} workers on ${nodes.length} nodes`);
+  const item = createElement("li", `${formatQuantity(workerCount, "worker")} on ${nodes.length} nodes`);
   return [Object.assign(item, { title: texts.join("\n") })];
 }
 
-function showCluster({ leader, worker_counts: workerCounts, replicas }) {
+function formatNames(names) {
+  const omittedCount = names.length - MAX_LISTED_NODE_COUNT;
+  return names.slice(0, MAX_LISTED_NODE_COUNT).join(", ") + (omittedCount > 0 ? ` and ${omittedCount} more` : "");
+}
+
+function showCluster(cluster) {
+  const { leader, under_replicated_segment_count: segmentCount } = cluster;
   const items = [createElement("li", leader ? `leader ${leader}` : "no leader", leader ? "" : "failed")];
-  if (leader) items.push(...createWorkerItems(Object.entries(workerCounts).sort()));
-  for (const [role, members] of Map.groupBy(replicas, (replica) => replica.role)) {
-    const failed = members.filter((member) => !member.healthy).map((member) => member.address);
+  if (leader) items.push(...createWorkerItems(Object.entries(cluster.worker_counts).sort()));
+  const lostNodes = Object.entries(cluster.lost_worker_nodes).map(([node, time]) => `${node} since ${formatTime(time)}`);
+  if (lostNodes.length) items.push(createElement("li", `no workers on ${formatNames(lostNodes.sort())}`, "failed"));
+  for (const [role, members] of Map.groupBy(cluster.replicas, (replica) => replica.role)) {
+    const failed = members.filter((member) => !member.healthy);
+    const names = formatNames(failed.map(({ node, address }) => (node ? `${node} (${address})` : address)));
     const text = `${role} ${members.length - failed.length}/${members.length}`;
-    items.push(failed.length ? createElement("li", `${text}, down: ${failed.join(", ")}`, "failed") : createElement("li", text));
+    items.push(failed.length ? createElement("li", `${text}, unhealthy: ${names}`, "failed") : createElement("li", text));
   }
+  if (segmentCount) items.push(createElement("li", formatQuantity(segmentCount, "under-replicated segment"), "failed"));
   updateChildren(document.getElementById("cluster"), items);
 }
 
 async function refreshPage() {
-  const [{ chains }, cluster] = await Promise.all([fetchJson("v1/chains"), fetchJson("v1/cluster")]);
-  const activities = await Promise.all(chains.map(({ chain }) => fetchJson(getChainPath(chain, "activity"))));
+  const { chains, activities, cluster } = await fetchJson("v1/overview");
+  refreshTime = Date.now() / 1000;
   const names = chains.map(({ chain }) => chain);
   if (names.join() !== [...cards.keys()].join()) {
     cards.clear();
@@ -41,23 +54,40 @@ async function refreshPage() {
   chains.forEach((status, index) => updateChainCard(cards.get(status.chain), status, activities[index]));
   showCluster(cluster);
   showQueryBox(names);
-  await Promise.all(names.map((name) => refreshSources(cards.get(name), name)));
+  connection.hidden = true;
+  document.body.classList.remove("disconnected");
+  for (const [name, card] of cards) if (!isQueryStarting()) await refreshSources(card, name);
+}
+
+function showKeyForm() {
+  if (!keyForm.hidden) return;
+  keyForm.hidden = false;
+  keyInput.focus();
 }
 
 function showFailure(error) {
-  connection.hidden = !error;
-  connection.textContent = error instanceof ApiError ? error.message : "The server does not answer. Retrying.";
-  document.body.classList.toggle("disconnected", Boolean(error));
-  keyForm.hidden = error?.code !== "unauthorized";
+  if (!(error instanceof ApiError)) reportError(error);
+  connection.hidden = false;
+  connection.textContent = error.message + (refreshTime ? ` The figures below are from ${formatTime(refreshTime)}.` : "");
+  document.body.classList.add("disconnected");
+  cards.forEach(markStateUnknown);
+  if (error.code === "unauthorized") showKeyForm();
 }
 
+changeKeyButton.addEventListener("click", () => (keyForm.hidden ? showKeyForm() : (keyForm.hidden = true)));
 keyForm.addEventListener("submit", (event) => {
   event.preventDefault();
   // A header cannot hold other characters, and no key has them.
-  sessionStorage.setItem("apiKey", document.getElementById("key").value.replace(/[^!-~]/g, ""));
+  sessionStorage.setItem("apiKey", keyInput.value.replace(/[^!-~]/g, ""));
+  keyForm.reset();
+  keyForm.hidden = true;
 });
 
 for (;;) {
-  if (!document.hidden) await refreshPage().then(() => showFailure(null), showFailure);
-  await new Promise((resolve) => setTimeout(resolve, REFRESH_INTERVAL_MS));
+  const key = sessionStorage.getItem("apiKey");
+  changeKeyButton.hidden = !key;
+  if (!document.hidden && !isQueryStarting()) {
+    await refreshPage().catch((error) => key === sessionStorage.getItem("apiKey") && showFailure(error));
+  }
+  await sleep(REFRESH_SECONDS);
 }

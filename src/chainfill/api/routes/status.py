@@ -59,7 +59,12 @@ async def describe_cluster(context: Context) -> models.ClusterStatus:
     if progress is None:
         return models.ClusterStatus(settings.node, None, None, {}, *health)
     return models.ClusterStatus(
-        settings.node, progress.leader, progress.term, progress.worker_counts, *health
+        settings.node,
+        progress.leader,
+        progress.term,
+        progress.worker_counts,
+        *health,
+        progress.lost_worker_nodes,
     )
 
 
@@ -67,6 +72,19 @@ async def describe_cluster(context: Context) -> models.ClusterStatus:
 async def get_cluster_status(request: web.Request) -> web.Response:
     check_no_parameters(request)
     return create_json_response(await describe_cluster(request.app[CONTEXT]))
+
+
+@routes.get("/v1/overview")
+async def get_overview(request: web.Request) -> web.Response:
+    """All that the dashboard refreshes, so that it takes one request of a key's quota."""
+    check_no_parameters(request)
+    context = request.app[CONTEXT]
+    parts = await asyncio.gather(
+        asyncio.gather(*(describe_chain(context, chain) for chain in context.chains.values())),
+        asyncio.gather(*(describe_activity(context, chain) for chain in context.chains.values())),
+        describe_cluster(context),
+    )
+    return create_json_response(models.Overview(*parts))
 
 
 @routes.get("/healthz")
