@@ -120,11 +120,11 @@ async def test_query_box_keeps_drafts_and_shows_details_and_errors_readably(serv
     await expect(page.locator("#query-detail")).to_be_in_viewport(ratio=1)
     await page.keyboard.press("Escape")
 
-    await run_query(page, "sql", "SELECT 1,\n  unknown_column")
-    await expect(page.locator("#query-summary")).to_contain_text("unknown_column")
+    await run_query(page, "sql", "SELECT 1,\n  FROM FROM")
+    await expect(page.locator("#query-summary")).to_contain_text("LINE 2")
     *_, quoted_line, caret_line = (await page.locator("#query-summary").inner_text()).splitlines()
-    assert quoted_line.index("unknown_column") == caret_line.index("^")
-    for kind, draft in {"events": "limit=20", "sql": "SELECT 1,\n  unknown_column"}.items():
+    assert quoted_line.rindex("FROM") == caret_line.index("^")
+    for kind, draft in {"events": "limit=20", "sql": "SELECT 1,\n  FROM FROM"}.items():
         await page.get_by_label("Query type").select_option(kind)
         await expect(page.get_by_label("Query", exact=True)).to_have_value(draft)
 

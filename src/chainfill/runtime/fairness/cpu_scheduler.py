@@ -21,16 +21,23 @@ SHORT_REQUEST_SECONDS = 0.004
 MAX_DEMOTION = 8
 IDLE_ITERATIONS = 3
 """Between time slices. A new request takes as many loop iterations from its socket to the scheduler."""
+ENTRIES_PER_GRANT = 8
+MAX_GRANTS = 16
+"""A long backlog is served in batches, one time slice per client, since the work between them, such as
+rejections, then finds its code in the CPU's cache."""
+MAX_BATCH_PRIORITY_GAP = 2
+"""A light client's next time slice must not wait for a batch of heavy ones."""
 STARVATION_SECONDS = 0.1
 STARVATION_INTERVAL = 4
 """One time slice in this many goes to the oldest entry, if that has waited `STARVATION_SECONDS`."""
-MAX_START_DELAY_SECONDS = 1.0
+MAX_START_DELAY_SECONDS = 0.5
 """A request that has not started by then is rejected if a new one would be."""
 
 Result = TypeVar("Result")
 
 
 class _Waiter(NamedTuple):
+    client: str
     grant: asyncio.Future[bool]
     can_reject: bool
 
@@ -100,7 +107,7 @@ class CpuScheduler:
                 error = raised
 
     def _request_slice(self, account: Account, can_reject: bool) -> asyncio.Future[bool]:
-        waiter = _Waiter(asyncio.get_running_loop().create_future(), can_reject)
+        waiter = _Waiter(account.client, asyncio.get_running_loop().create_future(), can_reject)
         level = get_level(account.load)
         demotion = min(int(account.cpu_seconds / SHORT_REQUEST_SECONDS).bit_length(), MAX_DEMOTION)
         self._backlog.add(Entry(waiter, level, level + demotion, time.monotonic()))
@@ -121,19 +128,25 @@ class CpuScheduler:
         self._idle_count += 1
         if self._idle_count > IDLE_ITERATIONS or self._unscheduled_seconds >= TIME_SLICE_SECONDS:
             self._idle_count, self._unscheduled_seconds = 0, 0.0
-            self._grant_slice(time.monotonic())
+            self._grant_slices(time.monotonic())
         self._schedule_dispatch()
 
-    def _grant_slice(self, now: float) -> None:
-        self._grant_count += 1
-        while self._backlog.length:
+    def _grant_slices(self, now: float) -> None:
+        batch_size = min(1 + self._backlog.length // ENTRIES_PER_GRANT, MAX_GRANTS)
+        clients: set[str] = set()
+        first_priority = next(iter(self._backlog)).priority
+        while self._backlog.length and len(clients) < batch_size:
             entry = next(iter(self._backlog))
             if self._grant_count % STARVATION_INTERVAL == 0:
                 entry = self._backlog.find_overdue(now - STARVATION_SECONDS) or entry
+            client, grant, can_reject = entry.item
+            if client in clients or (clients and entry.priority > first_priority + MAX_BATCH_PRIORITY_GAP):
+                return
             self._backlog.remove(entry)
-            grant, can_reject = entry.item
-            if not grant.cancelled():
-                is_late = can_reject and now - entry.arrival_time > MAX_START_DELAY_SECONDS
-                grant.set_result(not (is_late and self._backlog.is_full(entry.level, now)))
-                if grant.result():
-                    return
+            if grant.cancelled():
+                continue
+            is_late = can_reject and now - entry.arrival_time > MAX_START_DELAY_SECONDS
+            grant.set_result(not (is_late and self._backlog.is_full(entry.level, now)))
+            if grant.result():
+                self._grant_count += 1
+                clients.add(client)
