@@ -148,8 +148,9 @@ class Deployment:
         self._server_count += 1
         # A bound socket that does not listen reserves the port, and the server can share it.
         reservation = self._stack.enter_context(socket.socket())
-        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEPORT, 1)
         reservation.bind(("127.0.0.1", 0))
+        # Before the bind, this option would let the kernel choose a port that another server shares.
+        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEPORT, 1)
         settings = ProcessSettings(
             node="node0",
             name=f"node0/api{self._server_count}",

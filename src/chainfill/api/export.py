@@ -69,7 +69,9 @@ async def _read_partitions(
                 task = task._replace(scan_range=task.scan_range._replace(after=positions[1]))
                 if is_large and len(logs) >= DENSE_BATCH_ROWS:
                     break
-    async with contextlib.aclosing(ParallelScan(task, context.readers).stream_partitions()) as partitions:
+    async with contextlib.aclosing(
+        ParallelScan(task, context.readers).stream_partitions(may_stop_early=True)
+    ) as partitions:
         async for partition in partitions:
             yield partition
 

@@ -123,7 +123,6 @@ showDraft();
 kind.addEventListener("change", showDraft);
 kind.addEventListener("change", showSqlExample);
 text.addEventListener("input", () => (drafts[kind.value] = text.value));
-dialog.addEventListener("mousedown", (event) => event.target === dialog && dialog.close());
 text.addEventListener("keydown", (event) => {
   if (event.key === "Enter" && (kind.value !== "sql" || event.ctrlKey || event.metaKey)) {
     event.preventDefault();

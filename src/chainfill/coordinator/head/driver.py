@@ -25,12 +25,13 @@ from chainfill.coordinator.head.commands import (
 from chainfill.coordinator.head.finality import FinalityCheck
 from chainfill.coordinator.head.follower import MAX_LIVE_BLOCKS_PER_STEP, HeadFollower
 from chainfill.coordinator.head.indexer import build_head_records
+from chainfill.coordinator.head.inline_budget import InlineBudget
 from chainfill.coordinator.head.network_guard import NetworkGuard
 from chainfill.coordinator.head.poll_schedule import MAX_LIVE_POLL_SECONDS, PollSchedule
 from chainfill.coordinator.head.prefetcher import HeadPrefetcher
 from chainfill.coordinator.head.record_verifier import RecordVerifier
 from chainfill.coordinator.record_prefixes import add_reorg_prefixes
-from chainfill.metastore.chain_state import ChainState
+from chainfill.metastore.chain_state import ChainState, count_inline_bytes
 from chainfill.metastore.manifest import DiscardFetches, ManifestEntry, RecordKind, ReportHead
 from chainfill.metastore.operations import Reorg
 from chainfill.metastore.preconditions.branch import WRONG_NETWORK_ADVICE
@@ -57,9 +58,6 @@ Each of its steps holds up the other endpoints, and its head may make theirs loo
 STALL_SECONDS = 5.0
 CHAIN_ID_SECONDS = 4.0
 """New blocks need a chain id this recent: a fork of the chain may continue the stored branch."""
-MAX_INLINE_BLOB_BYTES = 256 << 10
-MAX_INLINE_CHAIN_BYTES = 32 << 20
-"""Past it, head records go to the object store until merges have made room."""
 
 
 class StaleDecisionError(Exception):
@@ -103,6 +101,7 @@ class HeadDriver:
         self._chain_id_check: asyncio.Task[None] | None = None
         self._finality_checks: dict[int, tuple[int, FinalityCheck]] = {}
         """By endpoint, the branch epoch and the result of a check that the follower has not seen."""
+        self._inline_budget = InlineBudget()
         self._was_following = True
         self._has_finality_warning = False
 
@@ -456,15 +455,17 @@ class HeadDriver:
         await self._load_children()
         if self._children.coverage.get_frontier(definition, -1) < gap.first_block - 1:
             raise StaleDecisionError
-        max_inline_bytes = MAX_INLINE_BLOB_BYTES if state.inline_bytes < MAX_INLINE_CHAIN_BYTES else 0
+        max_inline_bytes = self._inline_budget.get_max_blob_bytes(state.inline_bytes, time.monotonic())
         last_block_hash = command.headers[-1].hash
         builders = build_head_records(
             self._children, definition, gap, logs, last_block_hash, max_inline_bytes
         )
-        return [
+        records = [
             await builder.save(self._blobs, state.objects.namespace, state.object_generation)
             for builder in builders
         ]
+        self._inline_budget.record_bytes(sum(map(count_inline_bytes, records)), time.monotonic())
+        return records
 
     async def _load_children(self) -> None:
         try:
