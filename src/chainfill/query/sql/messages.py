@@ -4,7 +4,7 @@ An engine receives a `QueryRequest`, makes calls that are each answered with one
 `Result` or a `Failure`. Nothing that a confined process sends is unpickled or parsed as Arrow outside one.
 """
 
-from typing import Annotated
+from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
@@ -14,6 +14,8 @@ MEMORY_LIMIT_MESSAGE = "The query exceeded its memory limit, api.sql_memory_mib.
 MAX_RESULT_BYTES = 64 << 20
 
 Bound = Annotated[int, Meta(ge=-(2**63), le=2**63 - 1)]
+ScanOrder = Literal["ascending", "descending", "any"]
+"""Of the partitions. With `any`, a fragment gets many segments at once and should return few rows."""
 
 
 class Limits(Struct, frozen=True):
@@ -61,6 +63,7 @@ class Scan(Struct):
     conditions: Conditions
     fragment: bytes | None = None
     """A pickled `engine.fragments.Fragment` to apply to the rows, on the node that reads them."""
+    order: ScanOrder = "ascending"
 
 
 class OpenScan(Struct, tag=True):

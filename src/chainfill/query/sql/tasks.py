@@ -1,7 +1,8 @@
 """What reader processes do for a query. They have credentials, so they pass its fragments on unopened."""
 
 import socket
-from collections.abc import AsyncIterable, AsyncIterator, Callable, Sequence
+from collections.abc import AsyncGenerator, AsyncIterable, AsyncIterator, Callable, Sequence
+from contextlib import aclosing
 from dataclasses import dataclass
 from functools import cached_property
 from typing import ClassVar, NamedTuple
@@ -99,3 +100,24 @@ class PartitionTask(NamedTuple):
         return partition._replace(
             buffers=[await FragmentClient.run_fragment(self.fragment, iterate_batches())]
         )
+
+
+class GroupTask(NamedTuple):
+    """Applies a fragment once to all rows of some block ranges."""
+
+    fragment: bytes
+    scans: list[ScanTask]
+
+    def list_blobs(self) -> list[ObjectBlob]:
+        return [blob for scan in self.scans for blob in scan.list_blobs()]
+
+    async def run(self, scanner: Scanner) -> Buffer:
+        async with aclosing(self._read_batches(scanner)) as batches:
+            return await FragmentClient.run_fragment(self.fragment, batches)
+
+    async def _read_batches(self, scanner: Scanner) -> AsyncGenerator[Buffer]:
+        for scan in self.scans:
+            async with aclosing(scanner.scan(scan.snapshot, scan.event_filter, scan.scan_range)) as batches:
+                async for logs in batches:
+                    for buffer in scan.encoder.encode_logs(logs, scan.finalized_block):
+                        yield buffer

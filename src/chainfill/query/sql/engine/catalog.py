@@ -1,10 +1,11 @@
 """The event tables of one query in its database."""
 
 from collections import defaultdict
-from collections.abc import Sequence
 
-import pyarrow as pa
+import duckdb
 
+from chainfill.query.sql.engine.api_client import ApiClient
+from chainfill.query.sql.engine.batches import BatchDataset
 from chainfill.query.sql.engine.database import CATALOG, UNION_SCHEMA, Database
 from chainfill.query.sql.engine.datasets import TableDataset
 from chainfill.query.sql.engine.syntax import Node, find_nodes
@@ -17,46 +18,79 @@ TABLE_LIST_QUERY = f"""
 _CATALOG_NAMES = frozenset({CATALOG, "temp", "system"})
 
 
-def qualify_ambiguous_tables(tree: Node, datasets: Sequence[TableDataset]) -> bool:
-    """Add the catalog where a chain has the name of one. Return whether `tree` has changed."""
-    names = _CATALOG_NAMES & {dataset.table.chain.lower() for dataset in datasets}
-    tables = [
-        table
-        for table in find_nodes(tree, "BASE_TABLE")
-        if table["schema_name"].lower() in names and not table["catalog_name"]
-    ]
-    for table in tables:
-        table["catalog_name"] = CATALOG
-        table["qualified_name"]["path"].insert(0, CATALOG)
-    return bool(tables)
+class Catalog:
+    def __init__(self, database: Database, api: ApiClient, references: References) -> None:
+        tables = api.describe_tables(references)
+        self._connection = database.connection
+        self._references = references
+        self._chain_names = {table.chain.lower() for table in tables}
+        self.datasets = [
+            TableDataset(table, f"_chainfill_table_{index}_", api) for index, table in enumerate(tables)
+        ]
+        self.string_names = {name.lower() for table in tables for name in table.string_names}
 
+    def find_datasets(self, table: Node) -> list[TableDataset]:
+        return [
+            dataset
+            for dataset in self.datasets
+            if table["table_name"].lower() == dataset.table.name.lower()
+            and table["schema_name"].lower() in ("", dataset.table.chain.lower())
+        ]
 
-def create_placeholders(database: Database, datasets: Sequence[TableDataset], references: References) -> None:
-    """Create the views that the query names over empty tables, since an Arrow scan has no JSON plan."""
-    connection, statements = database.connection, []
-    views: dict[tuple[str, str], list[TableDataset]] = defaultdict(list)
-    for dataset in datasets:
-        connection.from_arrow(pa.Table.from_batches([], dataset.schema)).create(dataset.internal_name)
-        chain, name = dataset.table.chain, dataset.table.name.lower()
-        qualifiers = {qualifier for qualifier, other_name in references.tables if other_name == name}
-        if references.reads_catalog or chain.lower() in qualifiers:
-            statements.append(f"CREATE SCHEMA IF NOT EXISTS {CATALOG}.{quote_identifier(chain)}")
-            views[chain, name].append(dataset)
-        if references.reads_catalog or qualifiers - {chain.lower()}:
-            views[UNION_SCHEMA, name].append(dataset)
-    for (schema, _), members in views.items():
-        name = f"{CATALOG}.{quote_identifier(schema)}.{quote_identifier(members[0].table.name)}"
-        statements.append(
-            f"CREATE VIEW {name} AS {format_union({item.internal_name: item for item in members})}"
-        )
-    if statements:
-        connection.execute("; ".join(dict.fromkeys(statements)))
+    def qualify_ambiguous_tables(self, tree: Node) -> bool:
+        """Add the catalog where a chain has the name of one. Return whether `tree` has changed."""
+        tables = [
+            table
+            for table in find_nodes(tree, "BASE_TABLE")
+            if table["schema_name"].lower() in _CATALOG_NAMES & self._chain_names
+            and not table["catalog_name"]
+        ]
+        for table in tables:
+            table["catalog_name"] = CATALOG
+            table["qualified_name"]["path"].insert(0, CATALOG)
+        return bool(tables)
 
+    def create_placeholders(self) -> None:
+        """Create the views that the query names over empty tables, since an Arrow scan has no JSON plan."""
+        references, statements = self._references, []
+        views: dict[tuple[str, str], list[TableDataset]] = defaultdict(list)
+        for dataset in self.datasets:
+            self._read_no_rows(dataset).create(dataset.internal_name)
+            chain, name = dataset.table.chain, dataset.table.name.lower()
+            qualifiers = {qualifier for qualifier, other_name in references.tables if other_name == name}
+            if references.reads_catalog or chain.lower() in qualifiers:
+                statements.append(f"CREATE SCHEMA IF NOT EXISTS {CATALOG}.{quote_identifier(chain)}")
+                views[chain, name].append(dataset)
+            if references.reads_catalog or qualifiers - {chain.lower()}:
+                views[UNION_SCHEMA, name].append(dataset)
+        for (schema, _), members in views.items():
+            name = f"{CATALOG}.{quote_identifier(schema)}.{quote_identifier(members[0].table.name)}"
+            union = format_union({member.internal_name: member for member in members})
+            statements.append(f"CREATE VIEW {name} AS {union}")
+        if statements:
+            self._connection.execute("; ".join(dict.fromkeys(statements)))
 
-def replace_placeholders(database: Database, datasets: Sequence[TableDataset]) -> None:
-    for dataset in datasets:
-        database.connection.execute(f"DROP TABLE {dataset.internal_name}")
-        database.connection.register(dataset.internal_name, dataset)
+    def replace_placeholders(self, query: str) -> None:
+        for dataset in self.datasets:
+            self._connection.execute(f"DROP TABLE {dataset.internal_name}")
+        if self._references.may_exclude_chains and len(self._chain_names) > 1:
+            self._mark_excluded_tables(query)
+        for dataset in self.datasets:
+            self._connection.register(dataset.internal_name, dataset)
+
+    def _mark_excluded_tables(self, query: str) -> None:
+        """Find the scans that the optimizer removes. A plan does not name an Arrow scan, so a filter does."""
+        for dataset in self.datasets:
+            name = dataset.internal_name
+            self._connection.register(name, self._read_no_rows(dataset).filter(f"error('{name}')"))
+        plan = self._connection.execute(
+            f"EXPLAIN (FORMAT json) FROM query({quote_string(query)})"
+        ).fetchall()[0][1]
+        for dataset in self.datasets:
+            dataset.is_excluded = dataset.internal_name not in plan
+
+    def _read_no_rows(self, dataset: TableDataset) -> duckdb.DuckDBPyRelation:
+        return self._connection.from_arrow(BatchDataset(dataset.schema, lambda *_: ()))
 
 
 def format_union(datasets: dict[str, TableDataset]) -> str:

@@ -23,6 +23,7 @@ class Database:
             f"CREATE SCHEMA {quote_identifier(UNION_SCHEMA)}",
             f"SET search_path = '{quote_identifier(UNION_SCHEMA)},main'",
             "SET GLOBAL TimeZone = 'UTC'",
+            "SET arrow_lossless_conversion = true",
             f"SET memory_limit = '{limits.memory_mib}MiB'",
             "SET enable_external_access = false",
             "SET lock_configuration = true",

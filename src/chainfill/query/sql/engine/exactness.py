@@ -14,6 +14,7 @@ from chainfill.query.sql.engine.syntax import (
     Location,
     Node,
     Parser,
+    Statement,
     find_nodes,
     get_location,
     list_arguments,
@@ -36,16 +37,16 @@ Edit = tuple[Node, Node]
 """An expression of the syntax tree, and the fields to set in it."""
 
 
-def make_exact(parser: Parser, query: str) -> str:
-    """Return `query` with exact constants and `abs` calls. Raises `InvalidRequestError`."""
-    tree = parser.parse_query(query)
-    has_changed = False
-    utc_times = _convert_times_to_utc(parser, tree)
+def make_exact(parser: Parser, statement: Statement) -> bool:
+    """Make constants and `abs` calls exact, and return whether any was not. Raises `InvalidRequestError`."""
+    original_text, has_changed = statement.text, False
+    utc_times = _convert_times_to_utc(parser, statement.tree)
     for _ in range(MAX_PASSES):
-        has_changed |= _cast_large_integers(parser, tree)
-        has_markers = _add_markers(parser, tree, marks_times=bool(utc_times))
-        marked_query = parser.format_query(tree) if has_markers or has_changed else query
-        tree, plan = parser.parse_query(marked_query), parser.bind_query(marked_query)
+        has_changed |= _cast_large_integers(parser, statement.tree)
+        if _add_markers(parser, statement.tree, marks_times=bool(utc_times)) or has_changed:
+            statement.mark_edited()
+        statement.update_locations()
+        tree, plan = statement.tree, parser.bind_query(statement.text)
         findings = check_plan(plan)
         use_counts = Counter(
             get_location(node)
@@ -59,7 +60,8 @@ def make_exact(parser: Parser, query: str) -> str:
         if not edits:
             if findings.errors:
                 raise InvalidRequestError(findings.errors[-1])
-            return parser.format_query(tree) if has_changed else query
+            statement.mark_edited(None if has_changed else original_text)
+            return has_changed
         has_changed = True
     raise InvalidRequestError("The query cannot be made exact. Use bignum_abs and integer constants.")
 
@@ -70,7 +72,7 @@ def _cast_large_integers(parser: Parser, tree: Node) -> bool:
     for constant in _find_literals(tree, "INTEGER"):
         if not -(2**127) <= (value := Decimal(constant["literal"]["text"])) < 2**128:
             digits = constant | {"literal": {"kind": "STRING", "text": f"{value:f}"}}
-            replace_node(constant, parser.parse_expression("value::BIGNUM", digits))
+            replace_node(constant, parser.parse_expression("$1::BIGNUM", digits))
             has_changed = True
     return has_changed
 
@@ -103,7 +105,7 @@ def _add_markers(parser: Parser, tree: Node, marks_times: bool) -> bool:
         elif node.get("function_name", "").lower().startswith("bignum_"):
             markers += [(argument, "_unfolded") for argument in list_arguments(node)]
     for node, name in markers:
-        replace_node(node, parser.parse_expression(f"{name}(value)", node))
+        replace_node(node, parser.parse_expression(f"{name}($1)", node))
     return bool(markers)
 
 

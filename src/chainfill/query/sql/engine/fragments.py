@@ -3,14 +3,17 @@
 import pickle
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
+from functools import partial
 from typing import Protocol
 
 import pyarrow as pa
 import pyarrow.compute as pc
-from pyarrow import acero
 
 from chainfill.query.bulk.frames import Buffer, view_buffer
+from chainfill.query.sql.engine.batches import BatchDataset, filter_batches, read_batches
 from chainfill.query.sql.engine.database import Database
+
+RESULT_BATCH_ROWS = 16_384
 
 
 class Fragment(Protocol):
@@ -28,17 +31,34 @@ class FilterFragment:
     predicate: pc.Expression
 
     def apply(self, database: Database, batches: Iterable[pa.RecordBatch]) -> Iterable[pa.RecordBatch]:
-        # `Table.filter` would use a thread pool, whose hand-overs cost more than a small partition.
-        rows = acero.TableSourceNodeOptions(pa.Table.from_batches(batches, self.input_schema))
-        source = acero.Declaration("table_source", rows)
-        plan = acero.Declaration("filter", acero.FilterNodeOptions(self.predicate), [source])
-        return list(plan.to_table(use_threads=False).select(self.columns).to_batches())
+        return filter_batches(batches, self.columns, self.predicate)
 
 
-def read_batches(frames: Iterable[Buffer], schema: pa.Schema) -> Iterator[pa.RecordBatch]:
-    for frame in frames:
-        for message in pa.ipc.MessageReader.open_stream(pa.py_buffer(frame)):
-            yield pa.ipc.read_record_batch(message, schema)
+@dataclass
+class QueryFragment:
+    """Runs `query` with the rows as the table `input_name`. Its other tables are empty."""
+
+    input_schema: pa.Schema
+    query: str
+    input_name: str
+    table_schemas: dict[str, pa.Schema]
+
+    def apply(self, database: Database, batches: Iterable[pa.RecordBatch]) -> Iterator[pa.RecordBatch]:
+        def read_rows(
+            name: str, columns: list[str], predicate: pc.Expression | None
+        ) -> Iterable[pa.RecordBatch]:
+            # A second scan of the stream would miss rows, so `pop` makes it an error.
+            return filter_batches(unread.pop(), columns, predicate) if name == self.input_name else ()
+
+        connection, unread = database.connection, [batches]
+        try:
+            for name, schema in self.table_schemas.items():
+                connection.register(name, BatchDataset(schema, partial(read_rows, name)))
+            rows: pa.Table = connection.sql(self.query).to_arrow_table(RESULT_BATCH_ROWS)
+            yield from rows.to_batches()
+        finally:
+            for name in self.table_schemas:
+                connection.unregister(name)
 
 
 def run_fragment(database: Database, pickled_fragment: Buffer, frames: Iterable[Buffer]) -> list[Buffer]:

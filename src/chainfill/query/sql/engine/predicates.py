@@ -8,6 +8,7 @@ import re
 from contextlib import suppress
 from datetime import UTC, datetime
 
+from chainfill.query.sql.identifiers import quote_identifier, quote_string
 from chainfill.query.sql.messages import Conditions
 
 _TOKEN = re.compile(r'"(?:[^"\\]|\\.)*"|[()]| and | or ', re.DOTALL)
@@ -32,6 +33,20 @@ def find_conditions(predicate: str) -> Conditions:
             if match[2] in ("==", "<=", "<"):
                 upper_bounds[match[1]] = min(bound, upper_bounds.get(match[1], bound))
     return conditions
+
+
+def format_conditions(conditions: Conditions) -> str:
+    """Return them as a predicate in SQL."""
+    conjuncts = [
+        f"{quote_identifier(column)} IN ({', '.join(map(quote_string, values))})"
+        for column, values in conditions.values.items()
+    ]
+    for operator, bounds in ((">=", conditions.lower_bounds), ("<", conditions.upper_bounds)):
+        for column, inclusive_bound in bounds.items():
+            bound = inclusive_bound + (operator == "<")
+            value = f"make_timestamp_ms({1000 * bound})" if column == "block_timestamp" else bound
+            conjuncts.append(f"{column} {operator} {value}")
+    return " AND ".join(conjuncts) or "true"
 
 
 def _split_operands(expression: str, operator: str) -> list[str]:
@@ -68,6 +83,6 @@ def _parse_bound(comparison: re.Match[str]) -> int | None:
     with suppress(ValueError):
         if comparison[1] == "block_number":
             return int(comparison[3])
-        if comparison[1] == "block_timestamp":
+        if comparison[1] == "block_timestamp" and ":" in comparison[3]:
             return int(datetime.fromisoformat(comparison[3]).replace(tzinfo=UTC).timestamp())
     return None

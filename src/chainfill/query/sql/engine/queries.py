@@ -1,31 +1,61 @@
 """Runs one query, from its text to its result."""
 
-from chainfill.query.sql.engine import catalog
+from contextlib import suppress
+from typing import NamedTuple
+
+import duckdb
+from duckdb.sqltypes import DuckDBPyType
+
 from chainfill.query.sql.engine.api_client import ApiClient
+from chainfill.query.sql.engine.catalog import TABLE_LIST_QUERY, Catalog
 from chainfill.query.sql.engine.database import Database
-from chainfill.query.sql.engine.datasets import TableDataset
+from chainfill.query.sql.engine.distribution.planner import distribute_query
 from chainfill.query.sql.engine.exactness import make_exact
 from chainfill.query.sql.engine.hex_literals import lower_hex_literals
 from chainfill.query.sql.engine.results import fetch_json_rows
 from chainfill.query.sql.engine.statement import find_references, is_table_list, parse_statement
+from chainfill.query.sql.engine.syntax import Statement
 from chainfill.query.sql.messages import Column, QueryRequest, Result
 
 
-def run_query(database: Database, request: QueryRequest, api: ApiClient) -> Result:
+class PreparedQuery(NamedTuple):
+    text: str
+    names: list[str]
+    """Of the columns of the query as it was written."""
+    types: list[DuckDBPyType]
+
+
+def prepare_query(database: Database, query: str, api: ApiClient) -> PreparedQuery:
     """Raises `InvalidRequestError` or `duckdb.Error`. The query's tables stay in `database`."""
-    query, parser = request.query, database.parser
-    tree = parse_statement(parser, query)
-    tables = api.describe_tables(references := find_references(tree))
-    datasets = [TableDataset(table, f"_chainfill_table_{index}", api) for index, table in enumerate(tables)]
-    string_names = {name.lower() for table in tables for name in table.string_names}
+    parser, connection = database.parser, database.connection
+    statement = Statement(parser, query, tree := parse_statement(parser, query))
+    references = find_references(tree)
+    catalog = Catalog(database, api, references)
     if is_table_list(tree):
-        query = catalog.TABLE_LIST_QUERY
-    elif lower_hex_literals(tree, string_names) | catalog.qualify_ambiguous_tables(tree, datasets):
-        query = parser.format_query(tree)
-    catalog.create_placeholders(database, datasets, references)
-    names = database.connection.sql(query).columns
-    query = make_exact(parser, query)
-    catalog.replace_placeholders(database, datasets)
-    types = database.connection.sql(query).types
-    columns = [Column(name, str(type_)) for name, type_ in zip(names, types, strict=True)]
-    return Result(columns, fetch_json_rows(database, query, types))
+        statement = Statement(parser, TABLE_LIST_QUERY, parser.parse_query(TABLE_LIST_QUERY))
+    elif lower_hex_literals(tree, catalog.string_names) | catalog.qualify_ambiguous_tables(tree):
+        statement.mark_edited()
+    catalog.create_placeholders()
+    relation = connection.sql(statement.text)
+    names = relation.columns
+    if make_exact(parser, statement):
+        relation = connection.sql(statement.text)
+    prepared = PreparedQuery(statement.text, names, relation.types)
+    catalog.replace_placeholders(statement.text)
+    if (
+        catalog.datasets
+        and references.reads_rows
+        and distribute_query(database, catalog, api, statement.tree)
+    ):
+        statement.mark_edited()
+        # This fails for a column that is qualified by its chain.
+        with suppress(duckdb.Error):
+            if connection.sql(statement.text).types == prepared.types:
+                return prepared._replace(text=statement.text)
+    return prepared
+
+
+def run_query(database: Database, request: QueryRequest, api: ApiClient) -> Result:
+    query = prepare_query(database, request.query, api)
+    columns = [Column(name, str(type_)) for name, type_ in zip(query.names, query.types, strict=True)]
+    return Result(columns, fetch_json_rows(database, query.text, query.types))

@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from typing import Any, NamedTuple
 
 import duckdb
+import msgspec
 
 from chainfill.query.errors import InvalidRequestError
 
@@ -12,6 +13,11 @@ Node = dict[str, Any]
 Location = tuple[int, int]
 Scope = dict[str, "CommonTable"]
 """The visible common table expressions, by name in lower case."""
+
+
+MAX_CACHED_TEMPLATES = 1024
+
+_templates: dict[str, Node] = {}
 
 
 class CommonTable(NamedTuple):
@@ -31,18 +37,33 @@ class Parser:
     def parse_query(self, query: str) -> Node:
         return self._serialize("json_serialize_sql", query)
 
-    def parse_expression(self, template: str, operand: Node) -> Node:
-        """Return the tree of the expression `template`, with a copy of `operand` in place of its column."""
-        (expression,) = self.parse_query(f"SELECT {template}")["statements"][0]["node"]["select_list"]
-        (column,) = find_nodes(expression, "COLUMN_REF")
-        replace_node(column, operand)
+    def parse_select(self, template: str) -> Node:
+        """Return the root of a query that this package has written."""
+        if template not in _templates:
+            if len(_templates) >= MAX_CACHED_TEMPLATES:
+                _templates.clear()
+            _templates[template] = get_root(self.parse_query(template))
+        return copy_tree(_templates[template])
+
+    def parse_expression(self, template: str, *operands: Node) -> Node:
+        """Return the tree of the expression `template`, with `operands` in place of $1, $2 and so on."""
+        (expression,) = self.parse_select(f"SELECT {template}")["select_list"]
+        for parameter in find_nodes(expression, "PARAMETER"):
+            replace_node(parameter, operands[int(parameter["identifier"]) - 1])
         return dict(expression)
+
+    def format_expression(self, expression: Node) -> str:
+        select = self.parse_select("SELECT 1") | {"select_list": [expression]}
+        return self.format_select(select).removeprefix("SELECT ")
+
+    def format_select(self, node: Node) -> str:
+        return self.format_query({"error": False, "statements": [{"node": node}]})
 
     def bind_query(self, query: str) -> Node:
         return self._serialize("json_serialize_plan", query)
 
     def format_query(self, tree: Node) -> str:
-        return str(self.evaluate_expression("json_deserialize_sql($1)", json.dumps(tree)))
+        return str(self.evaluate_expression("json_deserialize_sql($1)", msgspec.json.encode(tree).decode()))
 
     def evaluate_expression(self, expression: str, parameter: object) -> Any:
         return self._connection.execute(f"SELECT {expression}", [parameter]).fetchall()[0][0]
@@ -54,6 +75,51 @@ class Parser:
         if document["error"]:
             raise InvalidRequestError(document["error_message"])
         return document
+
+
+class Statement:
+    """A syntax tree and its text. A query is printed only after an edit, and parsed only for locations."""
+
+    def __init__(self, parser: Parser, text: str, tree: Node) -> None:
+        self.tree = tree
+        self._parser = parser
+        self._text: str | None = text
+        self._has_locations = True
+
+    @property
+    def text(self) -> str:
+        if self._text is None:
+            self._text = self._parser.format_query(self.tree)
+        return self._text
+
+    def mark_edited(self, equivalent_text: str | None = None) -> None:
+        self._text, self._has_locations = equivalent_text, False
+
+    def update_locations(self) -> None:
+        """Make the locations in `tree` those of `text`."""
+        if not self._has_locations:
+            self.tree, self._has_locations = self._parser.parse_query(self.text), True
+
+
+def get_root(tree: Node) -> Node:
+    root: Node = tree["statements"][0]["node"]
+    return root
+
+
+def copy_tree(tree: Node) -> Node:
+    return msgspec.msgpack.decode(msgspec.msgpack.encode(tree), type=Node)
+
+
+def create_column(*path: str) -> Node:
+    return {"class": "COLUMN_REF", "type": "COLUMN_REF", "alias": "", "column_names": list(path)}
+
+
+def create_table(name: str, alias: str) -> Node:
+    return {"type": "BASE_TABLE", "alias": alias, "table_name": name, "qualified_name": {"path": [name]}}
+
+
+def create_subquery(node: Node, alias: str, column_names: list[str]) -> Node:
+    return {"type": "SUBQUERY", "alias": alias, "subquery": {"node": node}, "column_name_alias": column_names}
 
 
 def walk_nodes(tree: Any) -> Iterator[Node]:
@@ -79,11 +145,18 @@ def walk_scopes(tree: Any, scope: Scope) -> Iterator[tuple[Node, Scope]]:
             if node.get("type") == "RECURSIVE_CTE_NODE":
                 pending.append((node["right"], scope | {node["cte_name"].lower(): CommonTable(node, scope)}))
                 node = node | {"right": None}
-            for entry in node["cte_map"]["map"] if "cte_map" in node else ():
-                pending.append((entry["value"], scope))
-                scope = scope | {entry["key"].lower(): CommonTable(entry["value"], scope)}
+            if "cte_map" in node:
+                scope = extend_scope(scope, node)
             yield node, scope
+            # The definitions come after the query's own clauses.
+            pending += [scope[entry["key"].lower()] for entry in node.get("cte_map", {}).get("map", ())]
             pending += [(value, scope) for name, value in node.items() if value and name != "cte_map"]
+
+
+def extend_scope(scope: Scope, query: Node) -> Scope:
+    for entry in query["cte_map"]["map"]:
+        scope = scope | {entry["key"].lower(): CommonTable(entry["value"], scope)}
+    return scope
 
 
 def find_common_table(table: Node, scope: Scope) -> CommonTable | None:

@@ -22,6 +22,7 @@ from chainfill.query.errors import InvalidRequestError
 from chainfill.query.sql import messages
 from chainfill.query.sql.engine.api_client import ApiClient
 from chainfill.query.sql.engine.database import Database
+from chainfill.query.sql.engine.distribution.row_functions import load_row_functions
 from chainfill.query.sql.engine.fragments import FilterFragment, run_fragment
 from chainfill.query.sql.engine.queries import run_query
 from chainfill.query.sql.sandbox.confinement import prepare_confinement
@@ -65,6 +66,7 @@ def _load_code(limits: messages.Limits) -> None:
         run_query(
             database, messages.QueryRequest("SELECT bignum_multiply(1, 1), '1'"), ApiClient(lambda _: b"")
         )
+        load_row_functions(database.connection)
         rows = pa.table({"value": [1]})
         list(FilterFragment(rows.schema, ["value"], pc.field("value") > 0).apply(database, rows.to_batches()))
 

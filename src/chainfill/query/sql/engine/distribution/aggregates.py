@@ -1,0 +1,95 @@
+"""How each aggregate is computed from partial results."""
+
+from typing import NamedTuple
+
+from chainfill.query.sql.engine.syntax import Node, Parser, list_arguments
+
+_SELF_MERGING = frozenset({"sum", "min", "max", "bool_and", "bool_or", "bit_and", "bit_or", "bit_xor"})
+_ARGUMENT_OF_EXTREME = frozenset({"arg_min", "argmin", "min_by", "arg_max", "argmax", "max_by"})
+_STATISTICS = frozenset(
+    {
+        "stddev",
+        "stddev_samp",
+        "stddev_pop",
+        "variance",
+        "var_samp",
+        "var_pop",
+        "corr",
+        "covar_samp",
+        "covar_pop",
+    }
+)
+"""All their arguments are DOUBLE, and DuckDB can export their state."""
+
+
+class SplitAggregate(NamedTuple):
+    partials: list[Node]
+    """The aggregates that a fragment computes."""
+    merge: Node
+    """Reads them as the columns `get_partial_name(index)`."""
+
+
+def get_partial_name(index: int) -> str:
+    return f"_chainfill_partial_{index}"
+
+
+def split_aggregate(parser: Parser, call: Node, first_index: int) -> SplitAggregate | None:
+    """Return None for a call that is not an aggregate with a rule here."""
+
+    def vary_call(template: str, *operands: Node) -> Node:
+        return parser.parse_expression(template, *operands) | {
+            key: call[key] for key in ("filter", "order_bys")
+        }
+
+    name, arguments = call["function_name"].lower(), list_arguments(call)
+    orders = call["order_bys"]["orders"]
+    first, second = get_partial_name(first_index), get_partial_name(first_index + 1)
+    partials = [call | {"alias": ""}]
+    # In `amount.sum()`, the parser takes the first argument for a schema.
+    if (
+        call["distinct"]
+        or call["export_state"]
+        or call["schema"]
+        or any(item["name"] for item in call["arguments"])
+    ):
+        return None
+    if orders:
+        if name not in ("first", "last"):
+            return None
+        partials += [vary_call(f"{name}($1)", order["expression"]) for order in orders]
+        merged_orders = [
+            order | {"expression": parser.parse_expression(get_partial_name(index))}
+            for index, order in enumerate(orders, first_index + 1)
+        ]
+        order_bys = call["order_bys"] | {"orders": merged_orders}
+        return SplitAggregate(
+            partials, parser.parse_expression(f"{name}({first})") | {"order_bys": order_bys}
+        )
+    if name in _SELF_MERGING and len(arguments) == 1:
+        merge = f"{name}({first})"
+    elif name in ("count", "count_star"):
+        merge = f"coalesce(sum({first}), 0)::BIGINT"
+    elif name in ("count_if", "countif"):
+        merge = f"sum({first})"
+    elif name in ("avg", "mean"):
+        partials = [vary_call("sum($1)", *arguments), vary_call("count($1)", *arguments)]
+        merge = f"sum({first})::DOUBLE / sum({second})"
+    elif name in _ARGUMENT_OF_EXTREME and len(arguments) == 2:
+        # These skip the rows whose first argument is null.
+        partials.append(vary_call(f"{name}(CASE WHEN $1 IS NOT NULL THEN $2 END, $2)", *arguments))
+        merge = f"{name}({first}, {second})"
+    elif name in _STATISTICS:
+        partials[0]["export_state"] = True
+        merge = (
+            f"finalize(combine_aggr(to_aggregate_state({first}, '{name}', {['DOUBLE'] * len(arguments)})))"
+        )
+    else:
+        return None
+    return SplitAggregate(partials, parser.parse_expression(merge))
+
+
+def ignores_duplicates(call: Node) -> bool:
+    """Tell whether it is an aggregate whose value depends only on the set of its arguments."""
+    name = call["function_name"].lower()
+    is_unordered = name in _SELF_MERGING or name in ("count", "avg")
+    return not call["schema"] and ((call["distinct"] and is_unordered) or name == "approx_count_distinct")

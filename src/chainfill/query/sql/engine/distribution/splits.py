@@ -1,0 +1,214 @@
+"""Divides one SELECT over a `Source` into a fragment and a SELECT over the fragment's results.
+
+A fragment has all columns of the source, and is the original SELECT with more outputs. So both parts
+resolve aliases, ordinals and GROUP BY ALL as the original does, and DuckDB prunes what neither needs.
+
+| SELECT | The fragment's rows |
+|---|---|
+| Aggregates or DISTINCT | Any one row of each group, with the partial aggregates |
+| LIMIT | The first rows |
+| Another with WHERE | Those that satisfy it |
+"""
+
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+
+from chainfill.query.sql.engine.distribution.aggregates import (
+    get_partial_name,
+    ignores_duplicates,
+    split_aggregate,
+)
+from chainfill.query.sql.engine.distribution.row_functions import is_row_expression, is_row_node
+from chainfill.query.sql.engine.distribution.sources import has_grouping
+from chainfill.query.sql.engine.syntax import (
+    Node,
+    Parser,
+    copy_tree,
+    create_column,
+    find_nodes,
+    list_arguments,
+    replace_node,
+)
+from chainfill.query.sql.messages import ScanOrder
+
+MAX_PUSHED_LIMIT = 1_000_000
+
+
+@dataclass
+class Split:
+    fragment: Node
+    outputs: dict[str, str]
+    """The fragment's column for each one that `remainder` reads."""
+    remainder: Node
+    order: ScanOrder
+    limit: int | None = None
+    sort_column: str | None = None
+    """The column of the source that is the first sort key, with its nulls last."""
+    is_descending: bool = False
+
+
+class Splitter:
+    def __init__(self, parser: Parser, select: Node, alias: str, column_names: Sequence[str]) -> None:
+        """`alias` and `column_names` are those of the source."""
+        self._parser = parser
+        self._select = select
+        self._alias = alias
+        self._columns = {name.lower(): name for name in column_names}
+        self._modifiers = {modifier["type"]: modifier for modifier in select["modifiers"]}
+
+    def list_splits(self) -> Iterator[Split]:
+        """Yield the candidates, best first. One may still fail to bind."""
+        if self._select["sample"] or not is_row_expression(self._select["where_clause"], self._columns):
+            return
+        for create_split in (self._split_groups, self._split_limit, self._split_filter):
+            if split := create_split():
+                yield split
+
+    def _split_groups(self) -> Split | None:
+        select, parser = self._select, self._parser
+        clauses = {name: select[name] for name in ("select_list", "having", "qualify", "modifiers")}
+        keys = select["group_expressions"]
+        if self._reads_whole_rows([clauses, keys]) or not is_row_expression(keys, self._columns):
+            return None
+        if (aggregates := self._replace_aggregates(clauses := copy_tree(clauses))) is None:
+            return None
+        partials, distinct_keys = aggregates
+        fragment: Node = select | {"modifiers": [], "qualify": None}
+        if not (partials or distinct_keys or has_grouping(select)):
+            is_distinct = self._modifiers.get("DISTINCT_MODIFIER", {}).get("distinct_on_targets") == []
+            if not is_distinct or find_nodes(clauses, "WINDOW"):
+                return None
+            fragment["aggregate_handling"] = "FORCE_AGGREGATES"
+        for item, original in zip(clauses["select_list"], select["select_list"], strict=True):
+            if not item["alias"] and item != original:
+                item["alias"] = parser.format_expression(original)
+        names = [*self._columns.values(), *map(get_partial_name, range(len(partials)))]
+        row = [parser.parse_expression("first($1)", column) for column in self._list_source_columns()]
+        outputs = _add_outputs(fragment, names, [*row, *partials])
+        if fragment["aggregate_handling"] == "FORCE_AGGREGATES":
+            fragment["select_list"] += distinct_keys
+        elif keys := [*keys, *distinct_keys]:
+            fragment |= {"group_expressions": keys, "group_sets": [list(range(len(keys)))]}
+        fragment["having"] = parser.parse_expression("count(*) > 0")
+        return Split(fragment, outputs, select | clauses | {"where_clause": None}, "any")
+
+    def _replace_aggregates(self, tree: Node) -> tuple[list[Node], list[Node]] | None:
+        """Return the partial aggregates and the further group keys, or None if a call cannot be split."""
+        partials: list[Node] = []
+        distinct_keys: list[Node] = []
+        pending: list[object] = [tree]
+        while pending:
+            if isinstance(node := pending.pop(), list):
+                pending += node
+            elif not isinstance(node, dict):
+                continue
+            elif is_row_node(node, self._columns) or node["class"] == "WINDOW":
+                pending += node.values()
+            elif node["class"] != "FUNCTION" or not is_row_expression(list(node.values()), self._columns):
+                return None
+            elif ignores_duplicates(node):
+                # A bare constant in GROUP BY would be an ordinal.
+                for operand in filter(None, [*list_arguments(node), node["filter"]]):
+                    distinct_keys.append(self._parser.parse_expression("coalesce($1)", operand))
+            elif aggregate := split_aggregate(self._parser, node, len(partials)):
+                partials += aggregate.partials
+                replace_node(node, aggregate.merge)
+            else:
+                return None
+        return partials, distinct_keys
+
+    def _split_limit(self) -> Split | None:
+        select, modifiers = self._select, self._modifiers
+        if [*modifiers] not in (["LIMIT_MODIFIER"], ["ORDER_MODIFIER", "LIMIT_MODIFIER"]):
+            return None
+        bounds = [bound for name in ("limit", "offset") if (bound := modifiers["LIMIT_MODIFIER"][name])]
+        counts = [count for count in map(_get_integer, bounds) if count is not None]
+        if (
+            len(modifiers) < len(select["modifiers"])
+            or modifiers["LIMIT_MODIFIER"]["limit"] is None
+            or modifiers["LIMIT_MODIFIER"]["limit_type"] != "ROW_COUNT"
+            or len(counts) < len(bounds)
+            or not 0 < (limit := sum(counts)) <= MAX_PUSHED_LIMIT
+            or has_grouping(select)
+            or not is_row_expression(
+                [select["select_list"], select["modifiers"], select["qualify"]], self._columns
+            )
+        ):
+            return None
+        pushed_limit = {"limit": self._parser.parse_expression(str(limit)), "offset": None}
+        fragment = select | {"modifiers": [*select["modifiers"][:-1], select["modifiers"][-1] | pushed_limit]}
+        outputs = _add_outputs(fragment, list(self._columns.values()), self._list_source_columns())
+        split = Split(fragment, outputs, select | {"where_clause": None}, "ascending", limit)
+        if "ORDER_MODIFIER" in modifiers:
+            order = modifiers["ORDER_MODIFIER"]["orders"][0]
+            split.order, split.is_descending = "any", order["type"] == "DESCENDING"
+            if "FIRST" not in order["null_order"]:
+                split.sort_column = self._find_sort_column(order["expression"])
+        return split
+
+    def _split_filter(self) -> Split | None:
+        select = self._select
+        if select["where_clause"] is None:
+            return None
+        fragment: Node = self._parser.parse_select("FROM source") | {
+            "where_clause": select["where_clause"],
+            "select_list": [],
+        }
+        outputs = _add_outputs(fragment, list(self._columns.values()), self._list_source_columns())
+        return Split(fragment, outputs, select | {"where_clause": None}, "ascending")
+
+    def _list_source_columns(self) -> list[Node]:
+        return [create_column(self._alias, name) for name in self._columns.values()]
+
+    def _reads_whole_rows(self, tree: object) -> bool:
+        """Such an expression would see the partial aggregates as further columns."""
+        names = {column["column_names"][-1].lower() for column in find_nodes(tree, "COLUMN_REF")}
+        orders = [
+            order["expression"]
+            for modifier in find_nodes(tree, "ORDER_MODIFIER")
+            for order in modifier["orders"]
+        ]
+        order_by_all_ids = {id(item) for item in orders if item.get("columns") and item["expr"] is None}
+        has_star = any(id(star) not in order_by_all_ids for star in find_nodes(tree, "STAR"))
+        return has_star or self._alias.lower() in names - self._columns.keys()
+
+    def _find_sort_column(self, key: Node) -> str | None:
+        items = self._select["select_list"]
+        stars = find_nodes(items, "STAR")
+        if any(
+            star not in items
+            or star["relation_name"].lower() not in ("", self._alias.lower())
+            or star["replace_list"]
+            or star["rename_list"]
+            or star["columns"]
+            for star in stars
+        ):
+            return None
+        if (ordinal := _get_integer(key)) is not None and not stars:
+            key = items[ordinal - 1]
+        elif len(names := key.get("column_names", ())) == 1:
+            matches = [item for item in items if _get_output_name(item).lower() == names[0].lower()]
+            if len(matches) + bool(stars and matches) > 1:
+                return None
+            key = matches[0] if matches else key
+        *qualifiers, name = [part.lower() for part in key.get("column_names", [""])]
+        return self._columns.get(name) if qualifiers in ([], [self._alias.lower()]) else None
+
+
+def _add_outputs(select: Node, names: Sequence[str], expressions: Sequence[Node]) -> dict[str, str]:
+    """Their aliases hide no name that the other clauses use."""
+    aliases = {name: f"_chainfill_output_{index}" for index, name in enumerate(names)}
+    outputs = [
+        expression | {"alias": alias} for expression, alias in zip(expressions, aliases.values(), strict=True)
+    ]
+    select["select_list"] = [*select["select_list"], *outputs]
+    return aliases
+
+
+def _get_output_name(item: Node) -> str:
+    return str(item["alias"] or item.get("column_names", [""])[-1])
+
+
+def _get_integer(expression: Node) -> int | None:
+    literal = expression.get("literal", {})
+    return int(literal["text"]) if literal.get("kind") == "INTEGER" else None

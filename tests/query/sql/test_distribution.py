@@ -1,0 +1,198 @@
+"""The plan with fragments, against the plan that reads whole tables."""
+
+import asyncio
+import json
+import os
+from contextlib import closing
+from dataclasses import replace
+from random import Random
+from typing import NamedTuple
+
+import pytest
+from msgspec.structs import replace as replace_struct
+
+from chainfill.query.bulk import partitions
+from chainfill.query.sql import scans
+from chainfill.query.sql.engine import queries
+from tests.model.abi.generators import encode_log, generate_integer
+from tests.query.bulk.local_readers import LocalReaders
+from tests.query.sql.local_engine import LocalEngine, LocalSession, use_local_fragments
+from tests.query.sql.query_generator import LAST_BLOCK, POOLS, SENDERS, START_TIME, generate_query
+from tests.query.stored_chain import StoredChain, parse_definition
+
+SOURCES = """
+[sources.Pool]
+events = [
+    "Swap(address indexed sender, int256 amount, int24 tick)",
+    "Mint(address indexed sender, int24 tick, uint256 amount, (uint256 fee, string note) detail)",
+]
+chains.test.addresses = "*"
+"""
+SEED_COUNT = int(os.environ.get("CHAINFILL_SQL_SEEDS", "4"))
+QUERIES_PER_SEED = 40
+
+
+class Outcome(NamedTuple):
+    columns: list
+    rows: list
+    byte_count: int
+    task_count: int
+    scans: list
+
+
+async def store_chain(directory, definition):
+    """Blocks share timestamps, a few timestamps are out of order, and a few logs do not decode."""
+    random = Random(definition.name)
+    swap, mint = definition.sources[0].events
+    logs = []
+    for index, block in enumerate(sorted(random.randrange(LAST_BLOCK + 1) for _ in range(1200))):
+        sender, tick = random.choice(SENDERS), random.randrange(-5, 6)
+        fields = {
+            "block_number": block,
+            "block_timestamp": START_TIME + {20: 90, 170: -3}.get(block, block // 3) * 3600,
+            "log_index": index,
+            "address": bytes.fromhex(random.choice(POOLS)[2:]),
+        }
+        if random.random() < 0.7:
+            log = encode_log(swap, [sender, generate_integer(random, 256, True), tick], **fields)
+        else:
+            log = encode_log(mint, [sender, tick, generate_integer(random, 256, False), (1, "a")], **fields)
+        logs.append(replace(log, data=b"") if random.random() < 0.03 else log)
+    chain = StoredChain(directory, definition, LAST_BLOCK)
+    for first in range(0, LAST_BLOCK, 40):
+        rows = [log for log in logs if first <= log.block_number < first + 40]
+        await chain.add_record(rows, first, first + 39)
+    return chain
+
+
+@pytest.fixture(scope="module")
+def chains(tmp_path_factory):
+    directory, definition = tmp_path_factory.mktemp("chains"), parse_definition(SOURCES)
+    definitions = [definition, replace_struct(definition, name="other", version="2")]
+    return [asyncio.run(store_chain(directory, item)) for item in definitions]
+
+
+@pytest.fixture
+def run_both_plans(chains, monkeypatch):
+    """Its function asserts that the results are equal, and returns the outcome with and without fragments."""
+
+    def run_query(query):
+        readers.task_count = 0
+        with closing(LocalEngine()) as engine, closing(LocalSession(readers, chains)) as session:
+            result = engine.run_query(query, session)
+        rows = json.loads(result.rows)
+        return Outcome(result.columns, rows, session.byte_count, readers.task_count, session.requests)
+
+    def run(query, is_ordered=True):
+        with monkeypatch.context() as patch:
+            patch.setattr(queries, "distribute_query", lambda *_: False)
+            expected = run_query(query)
+        actual = run_query(query)
+        if not is_ordered:
+            for rows in (actual.rows, expected.rows):
+                rows.sort(
+                    key=lambda row: [f"{item:.7g}" if type(item) is float else str(item) for item in row]
+                )
+        assert actual.columns == expected.columns, query
+        assert actual.rows == [
+            [pytest.approx(item, rel=1e-9) if type(item) is float else item for item in row]
+            for row in expected.rows
+        ], query
+        return actual, expected
+
+    readers = LocalReaders(chains[0].directory)
+    use_local_fragments(monkeypatch)
+    monkeypatch.setattr(partitions, "MIN_PARTITION_ROWS", 100)
+    monkeypatch.setattr(scans, "MIN_GROUP_ROWS", 1)
+    return run
+
+
+@pytest.mark.parametrize("seed", range(SEED_COUNT))
+def test_plans_agree_on_generated_queries(run_both_plans, seed):
+    random = Random(seed)
+    outcomes = [run_both_plans(*generate_query(random)) for _ in range(QUERIES_PER_SEED)]
+    assert sum(actual.byte_count != expected.byte_count for actual, expected in outcomes) > len(outcomes) / 3
+    assert sum(bool(actual.rows) for actual, _ in outcomes) > len(outcomes) / 2
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT address, sum(abs(amount)), count(*) FROM Pool_Swap GROUP BY 1 ORDER BY 2 DESC LIMIT 2",
+        "SELECT block_timestamp::DATE AS day, sum(sum(amount)) OVER (ORDER BY day)"
+        " FROM Pool_Swap GROUP BY day"
+        " ORDER BY ALL",
+        "WITH volumes(pool, volume) AS (SELECT address, abs(amount) FROM Pool_Swap UNION ALL"
+        " SELECT address, amount FROM Pool_Mint) SELECT pool, sum(volume)"
+        " FROM volumes GROUP BY ALL ORDER BY 1",
+        "SELECT avg(abs(amount)), stddev(tick), arg_max(sender, log_index) FROM test.Pool_Swap",
+        "SELECT first(amount ORDER BY log_index), last(sender ORDER BY log_index) FROM test.Pool_Swap",
+        "SELECT count(DISTINCT sender) FROM Pool_Swap",
+        "SELECT DISTINCT address FROM events ORDER BY 1",
+        "SELECT (SELECT max(sender) FROM Pool_Swap), (SELECT max(sender) FROM Pool_Mint)",
+        "FROM test.Pool_Swap ORDER BY abs(amount) DESC, log_index LIMIT 3",
+        "FROM test.Pool_Mint WHERE log_index % 100 = 0",
+        "FROM test.events LIMIT 2",
+    ],
+)
+def test_fragments_send_a_small_part_of_the_bytes(run_both_plans, query):
+    actual, expected = run_both_plans(query)
+    assert actual.rows and actual.byte_count < expected.byte_count / 4
+
+
+def test_latest_rows_are_read_from_the_end_of_the_chain(run_both_plans):
+    actual, _ = run_both_plans("FROM test.Pool_Swap ORDER BY block_number DESC, log_index DESC LIMIT 10")
+    assert (len(actual.rows), actual.task_count) == (10, 2)
+
+
+def test_predicate_on_a_group_key_reaches_the_index(run_both_plans):
+    groups = "SELECT address AS pool, sum(amount) AS net FROM test.Pool_Swap GROUP BY 1"
+    actual, _ = run_both_plans(f"FROM ({groups}) WHERE pool = '{POOLS[0]}'")
+    assert [(scan.order, scan.conditions.values) for scan in actual.scans] == [
+        ("any", {"address": POOLS[:1]})
+    ]
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT t::VARCHAR, count(*) FROM (SELECT tick FROM Pool_Swap) AS t GROUP BY 1",
+        "SELECT *, count(*) FROM (SELECT tick FROM Pool_Swap) GROUP BY ALL",
+        "SELECT max(COLUMNS('tick|amount')) FROM Pool_Swap",
+        "SELECT concat(*COLUMNS(*)), count(*) FROM (SELECT tick FROM Pool_Swap) GROUP BY tick",
+        'SELECT "count_star()" FROM (SELECT count(*) FROM Pool_Swap)',
+        "SELECT to_json(t) FROM (SELECT sum(tick) FROM Pool_Swap) AS t",
+        "SELECT test.Pool_Swap.tick, count(*) FROM test.Pool_Swap GROUP BY 1",
+        "SELECT tick.sum(), wavg(tick, log_index) FROM Pool_Swap",
+        "SELECT unnest([1, 2]), count(*) FROM Pool_Swap",
+        "SELECT count(*) FROM (SELECT unnest([tick, 1]) FROM Pool_Swap)",
+        "SELECT count(DISTINCT now()), count(DISTINCT current_timestamp) FROM Pool_Swap",
+        "SELECT avg(block_timestamp), avg(INTERVAL (tick) DAY) FROM Pool_Swap",
+        "SELECT sum(log_index::HUGEINT << 100), max(tick::UHUGEINT) FROM Pool_Swap WHERE tick > 0",
+        "SELECT side, count(*) FROM (SELECT if(tick > 0, 'b', 'a')::ENUM('b', 'a') AS side"
+        " FROM Pool_Swap) GROUP BY 1",
+        "SELECT lower(max(if(block_number > 100, 'a', 'B') COLLATE NOCASE)) FROM Pool_Swap",
+        "SELECT nothing, count(*) FROM (SELECT NULL AS nothing FROM Pool_Swap) GROUP BY 1",
+        "SELECT user, (SELECT count(*) FROM Pool_Swap WHERE chain = user) FROM (VALUES ('test')) AS v(user)",
+        "SELECT n FROM (SELECT x, count(*) AS n FROM (SELECT tick / 0 AS x"
+        " FROM Pool_Swap) GROUP BY 1) WHERE x > 0",
+        "SELECT tick + 1 AS next, count(*) FROM Pool_Swap WHERE next > 2 GROUP BY next",
+        "SELECT detail.note, sum(detail.fee) FROM Pool_Mint GROUP BY ALL",
+        "SELECT chain, tick, grouping(chain, tick), count(*) FROM Pool_Swap GROUP BY ROLLUP (chain, tick)",
+        "SELECT 1 FROM Pool_Swap HAVING true",
+        "SELECT 1 FROM Pool_Swap GROUP BY ()",
+        "SELECT DISTINCT 1 FROM Pool_Swap WHERE tick > 100",
+        "SELECT DISTINCT ON (tick) tick, amount FROM test.Pool_Swap ORDER BY tick, log_index",
+        "WITH Pool_Swap AS (SELECT 1 AS tick) SELECT sum(tick) FROM Pool_Swap",
+        "WITH Pool_Swap AS (FROM Pool_Swap WHERE tick = 1) SELECT sum(tick) FROM Pool_Swap",
+        "WITH RECURSIVE r(n) AS (SELECT max(tick) FROM Pool_Swap UNION SELECT max(n) - 1"
+        " FROM r WHERE n > 0) FROM r",
+        "SELECT count(*) FROM (FROM Pool_Swap LIMIT 10%)",
+        "SELECT count(*) FROM (FROM Pool_Swap OFFSET 10)",
+        "SELECT count(*) FROM Pool_Swap USING SAMPLE 10",
+        "PIVOT (SELECT chain, tick FROM Pool_Swap) ON chain IN ('test', 'other') USING count(*)",
+        "SELECT column_name, max FROM (SUMMARIZE SELECT tick, count(*) FROM Pool_Swap GROUP BY 1)",
+    ],
+)
+def test_plans_agree_on_unusual_queries(run_both_plans, query):
+    run_both_plans(query, is_ordered=False)
