@@ -73,6 +73,8 @@ async def _admit_request(request: web.Request, handler: Handler, route: str) -> 
     admission.ledger.count_request(client.slot)
     try:
         access.charge(client)
+        if route in QUERY_ROUTES and admission.is_overloaded(client):
+            raise OverloadedError
         with access.open_request(client):
             account = LedgerAccount(admission.ledger, client)
             return await admission.scheduler.run(

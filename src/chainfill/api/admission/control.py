@@ -11,6 +11,7 @@ from chainfill.api.admission.ledger import Ledger
 from chainfill.api.auth.access import Client
 from chainfill.query.errors import UnavailableError
 from chainfill.runtime.fairness.accounts import Ticket, get_ticket
+from chainfill.runtime.fairness.backlog import LEVEL_COUNT, get_level
 from chainfill.runtime.fairness.cpu_scheduler import CpuScheduler
 from chainfill.runtime.fairness.errors import OverloadedError
 from chainfill.runtime.fairness.fair_queue import FairQueue
@@ -20,6 +21,8 @@ MIN_LOOKUP_SLOTS = 64
 LOOKUP_WINDOW_SECONDS = 0.5
 """As many further lookups may be in progress as have ended in this time, so a slow store gets few."""
 MAX_LOOKUP_DELAY_SECONDS = 2.0
+HOLDER_REJECTION_SECONDS = 0.02
+"""After a storage node has rejected a client, those with as high a load are rejected here for this long."""
 EXPORT_READ_SLOTS = 16
 MAX_OPEN_EXPORTS = 128
 MAX_EXPORT_DELAY_SECONDS = 30.0
@@ -38,6 +41,7 @@ class AdmissionControl:
         """Exports that hold partitions in memory."""
         self._lookups = FairQueue(MIN_LOOKUP_SLOTS, MAX_LOOKUP_DELAY_SECONDS)
         self._recent_lookup_count = self._lookup_end_time = 0.0
+        self._rejection_end_times = [0.0] * LEVEL_COUNT
         self._next_rebalance_time = 0.0 if process_count > 1 else math.inf
 
     @property
@@ -48,19 +52,34 @@ class AdmissionControl:
     def is_overloaded(self, client: Client) -> bool:
         """Return whether a new lookup of `client` would be rejected."""
         load = self.ledger.get_load(client.slot, time.time())
-        return self.scheduler.is_full(load) or self._lookups.is_full(Ticket(client.name, load))
+        return (
+            self._is_rejected_by_holder(load)
+            or self.scheduler.is_full(load)
+            or self._lookups.is_full(Ticket(client.name, load))
+        )
 
     @contextlib.asynccontextmanager
     async def admit_lookup(self) -> AsyncIterator[None]:
         try:
             async with self._lookups.acquire(get_ticket()), asyncio.timeout(LOOKUP_TIMEOUT_SECONDS):
                 self._resize_lookup_queue(ended_count=0)
-                yield
+                try:
+                    yield
+                except OverloadedError:
+                    self._record_holder_rejection(get_ticket().load)
+                    raise
                 self._resize_lookup_queue(ended_count=1)
         except OverloadedError as error:
             raise UnavailableError(str(error)) from error
         except TimeoutError:
             raise UnavailableError(f"The read took more than {LOOKUP_TIMEOUT_SECONDS:g} seconds.") from None
+
+    def _record_holder_rejection(self, load: float) -> None:
+        for level in range(get_level(load), LEVEL_COUNT):
+            self._rejection_end_times[level] = time.monotonic() + HOLDER_REJECTION_SECONDS
+
+    def _is_rejected_by_holder(self, load: float) -> bool:
+        return time.monotonic() < self._rejection_end_times[get_level(load)]
 
     def _resize_lookup_queue(self, ended_count: int) -> None:
         now = time.monotonic()
