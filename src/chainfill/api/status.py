@@ -242,7 +242,7 @@ def _describe_source(state: ChainState, definition: ChainDefinition, source: Sou
         end = min(
             state.tip.number, *(state.coverage.get_prefix_end(kind, part) for kind in kinds for part in parts)
         )
-        return end if end >= source.start_block else None
+        return state.exclude_incomplete_blocks(end, source.start_block) if end >= source.start_block else None
 
     return models.SourceStatus(
         name=source.name,

@@ -94,6 +94,7 @@ class ChainLeader:
         """Rises when a commit may change what workers need to know."""
         self._chain = chain
         self._permits = permits
+        self._served_ranges: list[tuple[int, int] | None] = []
         self._head = HeadDriver(
             chain, replica, self.committer, children, blobs, transport, permits, self._has_backlog
         )
@@ -234,8 +235,10 @@ class ChainLeader:
         return operations
 
     def _build_puts(self, operations: Sequence[Operation]) -> dict[str, bytes]:
-        """A leader that continued a repair without knowing the endpoint's fault would repeat the fault."""
-        if any(isinstance(operation, SetSuspectRanges) for operation in operations):
+        """The next leader must know which blocks each endpoint has served, and the fault behind a repair."""
+        served_ranges = [stats.audit.served_blocks for stats in self._permits.list_trust_states(self.name)]
+        has_changed, self._served_ranges = served_ranges != self._served_ranges, served_ranges
+        if has_changed or any(isinstance(operation, SetSuspectRanges) for operation in operations):
             return {ENDPOINT_STATE_KEY: self._permits.export_state()}
         return {}
 

@@ -208,9 +208,7 @@ class ChainState:
         ancestor = self.get_ancestor(epoch)
         return ancestor is not None and ancestor < block_number
 
-    def _get_prefix_end(
-        self, definition: ChainDefinition, kinds: Iterable[RecordKind], max_block: int = MAX_BLOCK
-    ) -> int | None:
+    def _get_prefix_end(self, definition: ChainDefinition, kinds: Iterable[RecordKind]) -> int | None:
         if self.tip is None:
             return None
         limit = (
@@ -218,11 +216,23 @@ class ChainState:
         )
         parts = definition.parts.sources
         ends = (self.coverage.get_prefix_end(kind, part) for kind in kinds for part in parts)
-        end = min([limit, max_block, *ends])
+        end = min([limit, *ends])
         return None if end < min(source.start_block for source in definition.sources) <= limit else end
 
+    def get_saved_block(self, definition: ChainDefinition) -> int | None:
+        """Return the end of the gap-free prefix, which may have blocks that are known to lack logs."""
+        return self._get_prefix_end(definition, RecordKind)
+
+    def exclude_incomplete_blocks(self, block_number: int | None, start_block: int) -> int | None:
+        """Lower `block_number` below the blocks that are known to lack logs."""
+        first_block = self.suspect_ranges.first_pending_block
+        if block_number is None or block_number < first_block:
+            return block_number
+        return first_block - 1 if first_block > start_block else None
+
     def get_watermark(self, definition: ChainDefinition) -> int | None:
-        return self._get_prefix_end(definition, RecordKind, self.suspect_ranges.first_pending_block - 1)
+        start_block = min(source.start_block for source in definition.sources)
+        return self.exclude_incomplete_blocks(self.get_saved_block(definition), start_block)
 
     def get_watermark_hash(self, watermark: int) -> bytes | None:
         if self.end_block is not None and self.end_block.number == watermark:
@@ -267,7 +277,9 @@ class ChainState:
             watermark=watermark,
             watermark_hash=None if watermark is None else self.get_watermark_hash(watermark),
             finalized_block=self.get_finalized_block(watermark),
-            discovery_frontier=self._get_prefix_end(definition, [RecordKind.CHILDREN]),
+            discovery_frontier=self.exclude_incomplete_blocks(
+                self._get_prefix_end(definition, [RecordKind.CHILDREN]), 0
+            ),
             branch_epoch=self.branch_epoch,
             rollbacks=self.rollbacks,
             timestamps=self.timestamps,

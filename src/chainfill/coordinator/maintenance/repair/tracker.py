@@ -79,7 +79,9 @@ class RepairTracker:
             records = [record for record in state.records.values() if _has_object(record, request.object_key)]
         else:
             records = _find_range_records(state, request.first_block, request.last_block)
-            last_block = min(request.last_block, state.tip.number if state.tip else -1)
+            # The follower may hold the logs of blocks above the tip.
+            head_block = state.head_report.head_block if state.head_report else -1
+            last_block = min(request.last_block, max(state.tip.number, head_block) if state.tip else -1)
             if request.first_block <= last_block:
                 for kind, fingerprint in product(RecordKind, find_used_fingerprints(state)):
                     pending.get_blocks(kind, fingerprint).add(request.first_block, last_block)
