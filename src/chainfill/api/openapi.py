@@ -10,10 +10,17 @@ from aiohttp import web
 
 from chainfill.api import models
 from chainfill.api.middleware import OPEN_ROUTES
-from chainfill.api.parameters import CHILD_PARAMETERS, EVENT_PARAMETERS, PARAMETERS, STREAM_PARAMETERS
+from chainfill.api.parameters import (
+    CHANGE_PARAMETERS,
+    CHILD_PARAMETERS,
+    EVENT_PARAMETERS,
+    PARAMETERS,
+    STREAM_PARAMETERS,
+)
 from chainfill.api.responses import create_json_response
 from chainfill.api.routes.sql import SqlRequest, SqlResponse
 from chainfill.query.export.formats import CONTENT_TYPES
+from chainfill.table_feed import ChainUpdate
 
 Json = dict[str, Any]
 
@@ -26,6 +33,7 @@ MODELS = (
     models.EventPage,
     models.ChildPage,
     models.ErrorBody,
+    ChainUpdate,
     SqlRequest,
     SqlResponse,
 )
@@ -58,15 +66,16 @@ def _describe_text(*content_types: str) -> Json:
     return {content_type: {} for content_type in content_types}
 
 
-def _describe_filters(names: Sequence[str]) -> list[Json]:
+def _describe_parameters(names: Sequence[str]) -> list[Json]:
     return [
-        *(
-            {"name": name, "in": "query", "description": item.description, "schema": item.schema}
-            for name, item in PARAMETERS.items()
-            if name in names
-        ),
-        ARGUMENT_FILTERS,
+        {"name": name, "in": "query", "description": item.description, "schema": item.schema}
+        for name, item in PARAMETERS.items()
+        if name in names
     ]
+
+
+def _describe_filters(names: Sequence[str]) -> list[Json]:
+    return [*_describe_parameters(names), ARGUMENT_FILTERS]
 
 
 def _describe_path(
@@ -136,6 +145,13 @@ def _describe_paths() -> Json:
             "Server-sent messages: events, rollback, finalized, stale, config and heartbeat",
             _describe_text("text/event-stream"),
             [*_describe_filters(STREAM_PARAMETERS), last_event_id],
+        ),
+        _describe_path(
+            f"{chain}/changes",
+            "getChanges",
+            "The tables, with the blocks that have changed since a cursor",
+            _describe_json("ChainUpdate"),
+            _describe_parameters(CHANGE_PARAMETERS),
         ),
         _describe_path(
             f"{chain}/rpc",

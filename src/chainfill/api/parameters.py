@@ -65,7 +65,10 @@ PARAMETERS = {
         "Maximum size of a JSON page.",
         {"type": "integer", "minimum": 1, "maximum": MAX_LIMIT, "default": DEFAULT_LIMIT},
     ),
-    "cursor": Parameter("`next_cursor` or `poll_cursor` of the previous page.", {"type": "string"}),
+    "cursor": Parameter(
+        "`next_cursor` or `poll_cursor` of the previous page, or the change feed's `cursor`.",
+        {"type": "string"},
+    ),
     "timeout": Parameter(
         "Seconds to wait for the range to become complete before refusing.",
         {"type": "number", "minimum": 0, "maximum": MAX_TIMEOUT_SECONDS, "default": DEFAULT_TIMEOUT_SECONDS},
@@ -89,6 +92,7 @@ _ANCHOR = ("branch_epoch", "anchor_block")
 _EVENT_FILTERS = (*_COMMON, "event", "transaction_hash")
 STREAM_PARAMETERS = (*_EVENT_FILTERS, "access_token")
 EVENT_PARAMETERS = (*_EVENT_FILTERS, "order", "limit", "cursor", "format", "decode", *_ANCHOR)
+CHANGE_PARAMETERS = ("to_block", "cursor", "timeout")
 CHILD_PARAMETERS = (*_COMMON, "parent", "order", "limit", "cursor")
 
 
@@ -152,14 +156,14 @@ class Query:
     def get_limit(self) -> int:
         return self._get_integer("limit", DEFAULT_LIMIT, 1, MAX_LIMIT)
 
-    def _get_to_block(self) -> int | BlockTag:
+    def get_to_block(self) -> int | BlockTag:
         text = self._values.get("to_block", ["latest"])[0]
         for tag in BLOCK_TAGS:
             if text == tag:
                 return tag
         return self._get_integer("to_block", 0, 0, MAX_BLOCK, ", latest, watermark or finalized")
 
-    def _get_timeout(self) -> float:
+    def get_timeout(self) -> float:
         if "timeout" not in self._values:
             return DEFAULT_TIMEOUT_SECONDS
         text = self._values["timeout"][0]
@@ -235,7 +239,7 @@ class Query:
         )
 
     def get_range_request(self) -> RangeRequest:
-        first_block, to_block = self._get_integer("from_block", 0, 0, MAX_BLOCK), self._get_to_block()
+        first_block, to_block = self._get_integer("from_block", 0, 0, MAX_BLOCK), self.get_to_block()
         if isinstance(to_block, int) and first_block > to_block:
             raise InvalidRequestError(f"from_block ({first_block}) is above to_block ({to_block}).")
         return RangeRequest(
@@ -243,6 +247,6 @@ class Query:
             to_block,
             self.descending,
             self._get_cursor(),
-            self._get_timeout(),
+            self.get_timeout(),
             self._get_anchor(),
         )

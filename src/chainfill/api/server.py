@@ -16,6 +16,7 @@ from chainfill.api.context import CONTEXT, Chain, Context
 from chainfill.api.jsonrpc import routes as rpc_routes
 from chainfill.api.middleware import add_common_headers, handle_request, is_server_error
 from chainfill.api.request_metrics import PUBLISH_INTERVAL_SECONDS
+from chainfill.api.routes import changes as change_routes
 from chainfill.api.routes import dashboard as dashboard_routes
 from chainfill.api.routes import events as event_routes
 from chainfill.api.routes import metrics as metrics_routes
@@ -49,6 +50,7 @@ def create_application(context: Context) -> web.Application:
     application.cleanup_ctx.append(run_bulk_service)
     application.on_response_prepare.append(add_common_headers)
     application.add_routes(event_routes.routes)
+    application.add_routes(change_routes.routes)
     application.add_routes(status_routes.routes)
     application.add_routes(stream_routes.routes)
     application.add_routes(rpc_routes.routes)

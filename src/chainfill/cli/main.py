@@ -18,6 +18,7 @@ from chainfill.cli import (
     prune,
     repair,
     run,
+    sink,
     sql,
     status,
     verify,
@@ -56,6 +57,7 @@ app.command("simulate")(simulate)
 app.command("status")(status.show_status)
 app.command("sql")(sql.run_sql)
 app.command("export")(export.export_events)
+app.add_typer(sink.app, name="sink")
 app.command("apply")(apply.apply_config_file)
 app.command("verify")(verify.verify_events)
 app.command("repair")(repair.repair_range)

@@ -1,7 +1,7 @@
 """Cursors hold all that is needed to continue a read, so any API server accepts them."""
 
 import base64
-from typing import Annotated
+from typing import Annotated, TypeVar
 
 import msgspec
 from msgspec import Meta, Struct
@@ -63,18 +63,22 @@ class Cursor(Struct, frozen=True, array_like=True):
         )
 
 
-_decoder = msgspec.msgpack.Decoder(Cursor)
+TokenT = TypeVar("TokenT", bound=Struct)
 
 
-def encode_cursor(cursor: Cursor) -> str:
+def encode_cursor(cursor: Struct) -> str:
     return base64.urlsafe_b64encode(msgspec.msgpack.encode(cursor)).rstrip(b"=").decode()
 
 
-def decode_cursor(text: str, query_digest: int, parameter: str = "cursor") -> Cursor:
+def decode_token(text: str, token_type: type[TokenT], parameter: str = "cursor") -> TokenT:
     try:
-        cursor = _decoder.decode(base64.urlsafe_b64decode(text + "=="))
+        return msgspec.msgpack.decode(base64.urlsafe_b64decode(text + "=="), type=token_type)
     except (ValueError, msgspec.DecodeError):
         raise InvalidRequestError(f"{parameter} is not a value that this API returned.") from None
+
+
+def decode_cursor(text: str, query_digest: int, parameter: str = "cursor") -> Cursor:
+    cursor = decode_token(text, Cursor, parameter)
     if cursor.query_digest != query_digest:
         raise InvalidRequestError(
             f"{parameter} belongs to another query. Repeat the chain, filters and order that returned it."

@@ -7,6 +7,7 @@ from typing import Any
 from chainfill.model.abi import EventRenderer
 from chainfill.query.bulk.frames import Buffer
 from chainfill.query.bulk.tasks import Encoder
+from chainfill.query.export.copy_encoder import COPY_SCHEMA, CopyEncoder
 from chainfill.query.export.encoders import ArrowEncoder, CsvEncoder, NdjsonEncoder, ParquetEncoder
 from chainfill.query.export.parquet_concatenation import ParquetConcatenation
 from chainfill.query.filters import EventFilter
@@ -18,6 +19,7 @@ CONTENT_TYPES = {
     "arrow": "application/vnd.apache.arrow.stream",
     "parquet": "application/vnd.apache.parquet",
     "csv": "text/csv",
+    "copy": "application/vnd.apache.arrow.stream",
 }
 _ARROW_END_OF_STREAM = b"\xff\xff\xff\xff\0\0\0\0"
 
@@ -60,6 +62,10 @@ def create_format(name: str, event_filter: EventFilter, include_args: bool) -> E
     if name == "arrow":
         schema = EventRenderer.arrow_schema.serialize().to_pybytes()
         return ExportFormat(ArrowEncoder(sources, include_args), schema, _ARROW_END_OF_STREAM)
+    if name == "copy":
+        names = [source_name for source_name, _ in sources]
+        tables = [(names.index(table.source), table) for table in list_tables(event_filter.definition)]
+        return ExportFormat(CopyEncoder(tables), COPY_SCHEMA.serialize().to_pybytes(), _ARROW_END_OF_STREAM)
     if name == "parquet":
         return _ParquetFormat(ParquetEncoder(_select_table(event_filter)))
     encoder = CsvEncoder(_select_table(event_filter))

@@ -167,7 +167,14 @@ def _make_unique(names: Sequence[str], reserved_names: Collection[str] = ()) -> 
 class TableDecoder:
     """Builds some columns of a table. Thread-safe."""
 
-    def __init__(self, table: EventTable, column_names: Sequence[str], use_bignum: bool) -> None:
+    def __init__(
+        self,
+        table: EventTable,
+        column_names: Sequence[str],
+        use_bignum: bool,
+        has_all_raw_values: bool = False,
+    ) -> None:
+        self._min_raw_status = 0 if has_all_raw_values else LOSSY
         self._table = table
         self._column_names = list(column_names)
         names = [table.argument_names[name] for name in column_names if name in table.argument_names]
@@ -193,9 +200,9 @@ class TableDecoder:
             case "decode_error":
                 return build_error_column(decoded.statuses)
             case "raw_topics":
-                return _build_raw_topics(logs, rows, decoded.statuses >= LOSSY)
+                return _build_raw_topics(logs, rows, decoded.statuses >= self._min_raw_status)
             case "raw_data":
-                return _build_raw_data(logs, rows, decoded.statuses >= LOSSY)
+                return _build_raw_data(logs, rows, decoded.statuses >= self._min_raw_status)
         return _build_log_column(self._table, name, logs, rows, finalized_block)
 
 

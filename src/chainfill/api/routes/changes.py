@@ -1,0 +1,61 @@
+"""The change feed by table."""
+
+import time
+
+from aiohttp import web
+
+from chainfill.api.context import CONTEXT
+from chainfill.api.parameters import CHANGE_PARAMETERS, Query
+from chainfill.api.responses import create_json_response
+from chainfill.api.status import report_current_state
+from chainfill.metastore.snapshot import Snapshot
+from chainfill.query.cursors import decode_token, encode_cursor
+from chainfill.query.errors import IncompleteRangeError, InvalidRequestError
+from chainfill.query.snapshots import ChainReader
+from chainfill.query.table_changes import FeedCursor, list_table_updates
+from chainfill.table_feed import ChainUpdate
+
+routes = web.RouteTableDef()
+
+
+def _read_position(
+    reader: ChainReader, previous: FeedCursor | None, is_finalized_only: bool
+) -> tuple[Snapshot, FeedCursor]:
+    snapshot, namespace = reader.get_active_snapshot(), reader.replica.state.objects.namespace
+    if snapshot is None or not namespace or not reader.is_ready:
+        raise IncompleteRangeError("The leader has not loaded the chain yet.", watermark=None)
+    if previous is not None and previous.namespace == namespace:
+        reader.check_epoch(previous.position.epoch)
+    to_block = snapshot.finalized_block if is_finalized_only else reader.get_confirmed_block(snapshot)
+    return snapshot, FeedCursor(namespace, snapshot.definition.version, snapshot.feed_position, to_block)
+
+
+@routes.get("/v1/chains/{chain}/changes")
+async def get_changes(request: web.Request) -> web.Response:
+    chain = request.app[CONTEXT].get_chain(request)
+    reader, query = chain.reader, Query(request, CHANGE_PARAMETERS)
+    to_block, deadline = query.get_to_block(), time.monotonic() + query.get_timeout()
+    if isinstance(to_block, int):
+        raise InvalidRequestError("The change feed has no end: to_block must be latest or finalized.")
+    previous = decode_token(query.get_values("cursor")[0], FeedCursor) if "cursor" in query else None
+    # Afterwards, every process of this node can answer the export for the response's range.
+    async with report_current_state(chain):
+        while True:
+            snapshot, cursor = await reader.wait_until_accepted(
+                lambda: _read_position(reader, previous, to_block == "finalized"), deadline
+            )
+            if cursor != previous or time.monotonic() >= deadline:
+                break
+            await reader.replica.wait_for_change(deadline - time.monotonic())
+        is_related = previous is not None and previous.namespace == cursor.namespace
+        update = ChainUpdate(
+            tables=list_table_updates(
+                reader.replica.state, snapshot.definition, previous if is_related else None
+            ),
+            cursor=encode_cursor(cursor),
+            to_block=cursor.to_block,
+            finalized_block=snapshot.finalized_block,
+            branch_epoch=cursor.position.epoch,
+            config_version=cursor.config_version,
+        )
+        return create_json_response(update)

@@ -1,0 +1,28 @@
+"""`chainfill sink`."""
+
+from typing import Annotated
+
+import typer
+
+from chainfill.cli.api_options import ApiKeyOption, ApiUrlOption, LocalNodeOption, resolve_api_access
+
+app = typer.Typer(no_args_is_help=True, help="Keep a copy of the events in another database.")
+
+
+@app.command("postgres")
+def run_postgres_sink(
+    dsn: Annotated[str, typer.Argument(envvar="CHAINFILL_DSN", help="postgresql://USER@HOST/DATABASE")],
+    chains: Annotated[list[str] | None, typer.Option("--chain", help="Repeatable. Default: all.")] = None,
+    is_finalized_only: Annotated[
+        bool, typer.Option("--finalized", help="Copy only finalized events.")
+    ] = False,
+    api_url: ApiUrlOption = None,
+    api_key: ApiKeyOption = None,
+    data_directory: LocalNodeOption = None,
+) -> None:
+    """Keep one table per source and event in PostgreSQL in step with the API, until interrupted."""
+    from chainfill.sinks.postgres.service import run_sink
+    from chainfill.supervisor.log_format import configure_logging
+
+    configure_logging(is_json=False, process_name="sink")
+    run_sink(dsn, *resolve_api_access(api_url, api_key, data_directory), chains or (), is_finalized_only)

@@ -1,0 +1,59 @@
+"""Reads the change feed by table, for a consumer that keeps a copy of the tables. No I/O."""
+
+from collections.abc import Iterable
+
+from msgspec import Struct
+
+from chainfill.metastore.chain_state import ChainState
+from chainfill.metastore.change_feed import FeedPosition, Scope
+from chainfill.metastore.config_changes import find_config_changes
+from chainfill.metastore.coverage import BlockSet
+from chainfill.metastore.manifest import Change
+from chainfill.model.config.model import MAX_BLOCK, ChainDefinition
+from chainfill.query.cursor_checks import list_data_changes
+from chainfill.query.export.copy_encoder import list_copy_columns
+from chainfill.query.sql.tables import EventTable, list_tables
+from chainfill.table_feed import ChangedBlocks, TableUpdate
+
+
+class FeedCursor(Struct, frozen=True, array_like=True):
+    namespace: str
+    """Differs between chains and between deployments, whose epochs are unrelated."""
+    config_version: str
+    position: FeedPosition
+    to_block: int | None
+
+
+def list_table_updates(
+    state: ChainState, definition: ChainDefinition, cursor: FeedCursor | None
+) -> list[TableUpdate]:
+    """Return each table of `definition`, with its changes since `cursor`."""
+    changes: list[Change] = []
+    previous, previous_tables = None, set()
+    if cursor is not None and (previous := state.find_definition(cursor.config_version)):
+        changes = [*list_data_changes(state, cursor.position), *find_config_changes(previous, definition)]
+        previous_tables = {(table.name, table.source, table.event) for table in list_tables(previous)}
+    updates = []
+    for table in list_tables(definition):
+        ranges = [(0, MAX_BLOCK)]
+        if previous and (table.name, table.source, table.event) in previous_tables:
+            relevant = filter(_build_scope(table, (previous, definition)).is_affected_by, changes)
+            ranges = [(change.ancestor_block + 1, change.last_block) for change in relevant]
+        blocks = [
+            ChangedBlocks(first, last if last < MAX_BLOCK else None) for first, last in BlockSet(ranges)
+        ]
+        updates.append(
+            TableUpdate(table.name, table.source, table.event.name, list_copy_columns(table), blocks)
+        )
+    return updates
+
+
+def _build_scope(table: EventTable, definitions: Iterable[ChainDefinition]) -> Scope:
+    sources = frozenset(
+        part.fingerprint
+        for definition in definitions
+        for source in definition.sources
+        if source.name == table.source
+        for part in (source, *definition.list_parts(source))
+    )
+    return Scope(sources=sources, topics=None if table.event.anonymous else frozenset({table.event.topic0}))

@@ -1,0 +1,112 @@
+"""Keeps one chain's tables in step with the API.
+
+Rules:
+
+- After each transaction, every table has exactly its rows through its watermark, as they were at the saved
+  cursor. So a change is applied to all tables at once, and a reader never sees two branches.
+- All state is in the database. After any failure, the follower connects again and reads it.
+"""
+
+import contextlib
+import logging
+import time
+from typing import NoReturn
+
+import psycopg
+
+from chainfill.api_requests import ApiRequestError
+from chainfill.sinks.feed_client import FeedClient
+from chainfill.sinks.planner import Load, plan_correction, plan_loads
+from chainfill.sinks.postgres.connection import open_connection
+from chainfill.sinks.postgres.schema import ChainSchema, ConcurrentWriteError, Connection
+from chainfill.table_feed import ChainUpdate
+
+logger = logging.getLogger(__name__)
+
+RETRY_SECONDS = 0.5
+LOG_INTERVAL_SECONDS = 10.0
+LOAD_SECONDS = 20.0
+SHARED_LOAD_SECONDS = 2.0
+"""A load is committed after the first time, or after the second while other tables wait for new blocks."""
+
+_TEMPORARY_ERRORS = (
+    ApiRequestError,
+    ConcurrentWriteError,
+    psycopg.OperationalError,
+    psycopg.errors.IdleInTransactionSessionTimeout,
+    psycopg.errors.ReadOnlySqlTransaction,
+    psycopg.errors.UndefinedTable,
+)
+
+
+class ChainFollower:
+    def __init__(self, dsn: str, client: FeedClient) -> None:
+        self._dsn = dsn
+        self._client = client
+        self._log_times: dict[int, float] = {}
+
+    def run(self) -> NoReturn:
+        """Raises only what a retry cannot cure, such as a rejected key or a missing privilege."""
+        while True:
+            try:
+                with open_connection(self._dsn) as connection:
+                    self._follow_chain(connection)
+            except _TEMPORARY_ERRORS as error:
+                code = error.code if isinstance(error, ApiRequestError) else None
+                if code == "unauthorized":
+                    raise
+                if code != "reorg":
+                    self._log_periodically(logging.WARNING, f"{' '.join(str(error).split())} (retrying)")
+                time.sleep(RETRY_SECONDS)
+
+    def _follow_chain(self, connection: Connection) -> NoReturn:
+        schema = ChainSchema(connection, self._client.chain)
+        is_current = False
+        while True:
+            update = self._client.fetch_update(schema.cursor, waits_for_change=is_current)
+            with connection.transaction():
+                self._correct_tables(schema, update)
+            watermarks = schema.get_watermarks(update)
+            load_seconds = SHARED_LOAD_SECONDS if len(set(watermarks.values())) > 1 else LOAD_SECONDS
+            for load in plan_loads(update, watermarks):
+                with connection.transaction():
+                    schema.lock_chain()
+                    watermark = self._copy_rows(schema, update, load, time.monotonic() + load_seconds)
+                    schema.save_position(update, {table.name: watermark for table in load.tables})
+            watermarks = schema.get_watermarks(update)
+            is_current = not plan_loads(update, watermarks)
+            if update.to_block is not None and watermarks:
+                copied_block = max(0, min(watermarks.values()))
+                self._log_periodically(logging.INFO, f"watermark {copied_block:,} of {update.to_block:,}")
+
+    def _correct_tables(self, schema: ChainSchema, update: ChainUpdate) -> None:
+        schema.lock_chain()
+        schema.define_tables(update.tables)
+        stored_watermarks = schema.get_watermarks(update)
+        watermarks, replacements = plan_correction(update, stored_watermarks)
+        for table in update.tables:
+            if watermarks[table.name] < stored_watermarks[table.name]:
+                schema.delete_rows(table, watermarks[table.name] + 1, stored_watermarks[table.name])
+        for load in replacements:
+            for table in load.tables:
+                schema.delete_rows(table, load.first_block, load.last_block)
+            self._copy_rows(schema, update, load, deadline=float("inf"))
+        schema.save_position(update, watermarks)
+
+    def _copy_rows(self, schema: ChainSchema, update: ChainUpdate, load: Load, deadline: float) -> int:
+        """Copy `load`, or its first blocks if `deadline` passes. Return the last complete block."""
+        with contextlib.closing(self._client.stream_rows(update, *load)) as batches:
+            for rows, last_block in batches:
+                for table in load.tables:
+                    if table.name in rows:
+                        schema.copy_rows(table, rows[table.name])
+                if time.monotonic() > deadline and last_block > load.first_block:
+                    for table in load.tables:
+                        schema.delete_rows(table, last_block, last_block)
+                    return last_block - 1
+        return load.last_block
+
+    def _log_periodically(self, level: int, message: str) -> None:
+        if time.monotonic() >= self._log_times.get(level, float("-inf")) + LOG_INTERVAL_SECONDS:
+            self._log_times[level] = time.monotonic()
+            logger.log(level, "%s: %s", self._client.chain, message)

@@ -1,0 +1,189 @@
+"""One chain's schema in PostgreSQL: its event tables, and its rows in the sink's own tables.
+
+Rows are deleted and columns altered in place. `TRUNCATE` and a new table would look empty to a reader with
+an older snapshot, and a new table would lose the user's indexes, views and grants.
+"""
+
+import hashlib
+from collections.abc import Mapping
+from typing import Any, NamedTuple
+
+import msgspec
+import psycopg
+from psycopg.sql import SQL, Composed, Identifier
+from psycopg.types.json import Jsonb
+
+from chainfill.sinks.planner import NO_WATERMARK
+from chainfill.table_feed import ChainUpdate, TableColumn, TableUpdate
+
+Connection = psycopg.Connection[tuple[Any, ...]]
+
+MAX_IDENTIFIER_BYTES = 63
+SYSTEM_COLUMNS = frozenset({"tableoid", "xmin", "xmax", "cmin", "cmax", "ctid"})
+_SETUP_LOCK_ID = int.from_bytes(b"chainfil")
+_SETUP_STATEMENTS = """
+CREATE TABLE chainfill.chains (
+    chain text PRIMARY KEY,
+    watermark bigint,
+    finalized_block bigint,
+    config_version text,
+    cursor text,
+    revision bigint NOT NULL DEFAULT 0,
+    updated_at timestamptz
+);
+CREATE TABLE chainfill.tables (
+    chain text REFERENCES chainfill.chains ON DELETE CASCADE,
+    table_name text,
+    watermark bigint,
+    columns jsonb NOT NULL,
+    PRIMARY KEY (chain, table_name)
+)
+"""
+
+
+class ConcurrentWriteError(Exception):
+    """Another sink has changed the chain's tables since their state was read."""
+
+
+class StoredTable(NamedTuple):
+    watermark: int
+    columns: list[TableColumn]
+
+
+def convert_name(name: str) -> str:
+    """Return the PostgreSQL name. It is in lower case, so that a query can spell it without quotes."""
+    lower_name = name.lower()
+    if len(encoded := lower_name.encode()) > MAX_IDENTIFIER_BYTES:
+        suffix = f"_{hashlib.sha256(encoded).hexdigest()[:8]}"
+        return encoded[: MAX_IDENTIFIER_BYTES - len(suffix)].decode(errors="ignore") + suffix
+    return f"{lower_name}_argument" if lower_name in SYSTEM_COLUMNS else lower_name
+
+
+def _create_schema(connection: Connection, name: str) -> None:
+    """`IF NOT EXISTS` needs the privilege to create schemas even if this one exists."""
+    if not connection.execute("SELECT 1 FROM pg_namespace WHERE nspname = %s", [name]).fetchone():
+        connection.execute(SQL("CREATE SCHEMA {}").format(Identifier(name)))
+
+
+def _define_column(column: TableColumn) -> Composed:
+    return SQL("{} {}").format(Identifier(convert_name(column.name)), SQL(column.type))
+
+
+class ChainSchema:
+    """Caches the stored state, so it must be discarded after a failed transaction."""
+
+    def __init__(self, connection: Connection, chain: str) -> None:
+        self._connection = connection
+        self._chain = convert_name(chain)
+        with connection.transaction():
+            connection.execute("SELECT pg_advisory_xact_lock(%s)", [_SETUP_LOCK_ID])
+            _create_schema(connection, "chainfill")
+            _create_schema(connection, self._chain)
+            if connection.execute("SELECT to_regclass('chainfill.chains')").fetchone() == (None,):
+                connection.execute(_SETUP_STATEMENTS)
+        with connection.transaction():
+            connection.execute(
+                "INSERT INTO chainfill.chains VALUES (%s) ON CONFLICT DO NOTHING", [self._chain]
+            )
+            query = "SELECT cursor, revision FROM chainfill.chains WHERE chain = %s FOR UPDATE"
+            [(cursor, revision)] = connection.execute(query, [self._chain])
+            # A table that the user has dropped is created and loaded again.
+            connection.execute(
+                "DELETE FROM chainfill.tables"
+                " WHERE chain = %s AND to_regclass(format('%%I.%%I', chain, table_name)) IS NULL",
+                [self._chain],
+            )
+            query = (
+                "SELECT table_name, coalesce(watermark, %s), columns FROM chainfill.tables WHERE chain = %s"
+            )
+            self._tables = {
+                name: StoredTable(watermark, msgspec.convert(columns, list[TableColumn]))
+                for name, watermark, columns in connection.execute(query, [NO_WATERMARK, self._chain])
+            }
+        self.cursor: str | None = cursor
+        self._revision: int = revision
+
+    def get_watermarks(self, update: ChainUpdate) -> dict[str, int]:
+        """Return the watermarks of the tables that are stored with the columns of `update`."""
+        stored = ((table, self._tables.get(convert_name(table.name))) for table in update.tables)
+        return {
+            table.name: item.watermark for table, item in stored if item and item.columns == table.columns
+        }
+
+    def lock_chain(self) -> None:
+        """Begin each transaction with this, so that two sinks never apply the same step."""
+        statement = "UPDATE chainfill.chains SET revision = revision + 1 WHERE chain = %s AND revision = %s"
+        if not self._connection.execute(statement, [self._chain, self._revision]).rowcount:
+            raise ConcurrentWriteError(f"another sink is writing to schema {self._chain}")
+        self._revision += 1
+
+    def define_tables(self, tables: list[TableUpdate]) -> None:
+        """Create, alter and drop tables until exactly `tables` exist."""
+        expected = {convert_name(table.name): table for table in tables}
+        for name in self._tables.keys() - expected.keys():
+            self._connection.execute(SQL("DROP TABLE {}").format(Identifier(self._chain, name)))
+            statement = "DELETE FROM chainfill.tables WHERE chain = %s AND table_name = %s"
+            self._connection.execute(statement, [self._chain, name])
+            del self._tables[name]
+        for name, table in expected.items():
+            if name not in self._tables:
+                self._create_table(table)
+            elif self._tables[name].columns != table.columns:
+                self._alter_table(table, self._tables[name].columns)
+            else:
+                continue
+            self._connection.execute(
+                "INSERT INTO chainfill.tables VALUES (%s, %s, NULL, %s) ON CONFLICT (chain, table_name)"
+                " DO UPDATE SET watermark = NULL, columns = excluded.columns",
+                [self._chain, name, Jsonb(msgspec.to_builtins(table.columns))],
+            )
+            self._tables[name] = StoredTable(NO_WATERMARK, table.columns)
+
+    def delete_rows(self, table: TableUpdate, first_block: int, last_block: int) -> None:
+        statement = SQL("DELETE FROM {} WHERE block_number BETWEEN {} AND {}")
+        self._connection.execute(statement.format(self._identify(table), first_block, last_block))
+
+    def copy_rows(self, table: TableUpdate, rows: memoryview) -> None:
+        columns = SQL(", ").join(Identifier(convert_name(column.name)) for column in table.columns)
+        statement = SQL("COPY {} ({}) FROM STDIN (FORMAT csv, ENCODING 'UTF8')")
+        with self._connection.cursor().copy(statement.format(self._identify(table), columns)) as copy:
+            copy.write(rows)
+
+    def save_position(self, update: ChainUpdate, watermarks: Mapping[str, int]) -> None:
+        """Save the cursor of `update`, and `watermarks`, which need not name all tables."""
+        changed = {convert_name(name): watermark for name, watermark in watermarks.items()}
+        changed = {name: value for name, value in changed.items() if value != self._tables[name].watermark}
+        if changed:
+            self._connection.execute(
+                "UPDATE chainfill.tables SET watermark = nullif(new.watermark, %s)"
+                " FROM unnest(%s::text[], %s::bigint[]) AS new(name, watermark)"
+                " WHERE chain = %s AND table_name = new.name",
+                [NO_WATERMARK, list(changed), list(changed.values()), self._chain],
+            )
+        self._tables |= {
+            name: self._tables[name]._replace(watermark=value) for name, value in changed.items()
+        }
+        lowest = min((table.watermark for table in self._tables.values()), default=NO_WATERMARK)
+        self._connection.execute(
+            "UPDATE chainfill.chains SET watermark = nullif(%s, %s), finalized_block = %s,"
+            " config_version = %s, cursor = %s, updated_at = now() WHERE chain = %s",
+            [lowest, NO_WATERMARK, update.finalized_block, update.config_version, update.cursor, self._chain],
+        )
+        self.cursor = update.cursor
+
+    def _identify(self, table: TableUpdate) -> Identifier:
+        return Identifier(self._chain, convert_name(table.name))
+
+    def _create_table(self, table: TableUpdate) -> None:
+        statement = SQL("CREATE TABLE {} ({}, PRIMARY KEY (block_number, transaction_index, log_index))")
+        columns = SQL(", ").join(map(_define_column, table.columns))
+        self._connection.execute(statement.format(self._identify(table), columns))
+
+    def _alter_table(self, table: TableUpdate, stored_columns: list[TableColumn]) -> None:
+        self._connection.execute(SQL("DELETE FROM {}").format(self._identify(table)))
+        removed = (
+            Identifier(convert_name(item.name)) for item in stored_columns if item not in table.columns
+        )
+        added = (_define_column(item) for item in table.columns if item not in stored_columns)
+        for action in *map(SQL("DROP COLUMN {}").format, removed), *map(SQL("ADD COLUMN {}").format, added):
+            self._connection.execute(SQL("ALTER TABLE {} {}").format(self._identify(table), action))

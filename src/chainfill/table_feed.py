@@ -1,0 +1,37 @@
+"""The body of `/changes`, which API servers write and sinks read."""
+
+from typing import Literal
+
+from msgspec import Struct
+
+ColumnType = Literal["bigint", "numeric", "boolean", "text", "timestamptz", "jsonb"]
+
+
+class TableColumn(Struct, frozen=True):
+    name: str
+    type: ColumnType
+
+
+class ChangedBlocks(Struct, frozen=True):
+    first_block: int
+    last_block: int | None
+    """None for all later blocks."""
+
+
+class TableUpdate(Struct):
+    name: str
+    source: str
+    event: str
+    columns: list[TableColumn]
+    """Those of `format=copy`, in its order."""
+    changed_blocks: list[ChangedBlocks]
+    """Ascending and disjoint. The rows that a consumer has read from these blocks are void."""
+
+
+class ChainUpdate(Struct):
+    tables: list[TableUpdate]
+    cursor: str
+    to_block: int | None
+    finalized_block: int | None
+    branch_epoch: int
+    config_version: str

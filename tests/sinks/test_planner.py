@@ -1,0 +1,48 @@
+import pytest
+
+from chainfill.sinks.planner import plan_correction, plan_loads
+from chainfill.table_feed import ChainUpdate, ChangedBlocks, TableUpdate
+
+
+def build_update(changes, to_block=1000, finalized_block=900):
+    tables = [
+        TableUpdate(name, "S", name, [], [ChangedBlocks(*item) for item in items])
+        for name, items in changes.items()
+    ]
+    return ChainUpdate(tables, "cursor", to_block, finalized_block, 0, "version")
+
+
+def summarize_loads(loads):
+    return [
+        ("".join(table.name for table in load.tables), load.first_block, load.last_block) for load in loads
+    ]
+
+
+@pytest.mark.parametrize(
+    ("changes", "expected_watermark", "expected_replacements"),
+    [
+        ([], 990, []),
+        ([(995, None)], 990, []),
+        ([(980, None)], 979, []),
+        ([(0, None)], -1, []),
+        ([(10, 20), (980, None)], 979, [("a", 10, 20)]),
+        ([(850, 950)], 849, []),
+    ],
+)
+def test_correction(changes, expected_watermark, expected_replacements):
+    watermarks, replacements = plan_correction(build_update({"a": changes, "b": []}), {"a": 990, "b": 990})
+    assert watermarks == {"a": expected_watermark, "b": 990}
+    assert summarize_loads(replacements) == expected_replacements
+
+
+@pytest.mark.parametrize(
+    ("watermarks", "expected"),
+    [
+        ({"a": -1, "b": -1}, [("ab", 0, 900)]),
+        ({"a": 900, "b": 900}, [("ab", 901, 1000)]),
+        ({"a": 1000, "b": 1005}, []),
+        ({"a": 990, "b": 500, "c": -1}, [("a", 991, 1000), ("c", 0, 500)]),
+    ],
+)
+def test_loads(watermarks, expected):
+    assert summarize_loads(plan_loads(build_update(dict.fromkeys(watermarks, ())), watermarks)) == expected
