@@ -140,6 +140,7 @@ class ScriptedLeader:
         base = BlockId(self.FINALIZED_BLOCK, get_block_hash(self.FINALIZED_BLOCK, 0))
         await self.commit(
             records.ProposeDefinition(self.definition),
+            records.SetObjectNamespace("scripted", 0.0),
             records.SetBase(base),
             records.SetFinalized(base.number),
         )

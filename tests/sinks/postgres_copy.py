@@ -46,7 +46,7 @@ class PostgresCopy:
 
     def wait_for_status(self, status):
         """Wait until the copy has the config and the watermark of the API's `status`, in a later step."""
-        revisions = set()
+        update_times = set()
 
         def is_current():
             for sink in self.sinks:
@@ -55,8 +55,8 @@ class PostgresCopy:
                 return False
             for row in self.run_query("SELECT * FROM chainfill.chains WHERE chain = %s", status["chain"]):
                 if all(row[key] == status[key] for key in ("watermark", "config_version")):
-                    revisions.add(row["revision"])
+                    update_times.add(row["updated_at"])
             # The first two may come from requests that began before `status`.
-            return len(revisions) > 2
+            return len(update_times) > 2
 
         wait_until(is_current, f"watermark {status['watermark']} in the copy", timeout=120)

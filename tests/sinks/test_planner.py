@@ -38,11 +38,15 @@ def test_correction(changes, expected_watermark, expected_replacements):
 @pytest.mark.parametrize(
     ("watermarks", "expected"),
     [
-        ({"a": -1, "b": -1}, [("ab", 0, 900)]),
-        ({"a": 900, "b": 900}, [("ab", 901, 1000)]),
-        ({"a": 1000, "b": 1005}, []),
-        ({"a": 990, "b": 500, "c": -1}, [("a", 991, 1000), ("c", 0, 500)]),
+        ({"a": -1, "b": -1}, [("a", 0, 49_900), ("b", 0, 49_900)]),
+        ({"a": 49_900, "b": 5}, [("b", 6, 49_900)]),
+        ({"a": 49_000, "b": 49_000}, [("ab", 49_001, 50_000)]),
+        ({"a": 50_000, "b": 50_005}, []),
+        ({"a": 49_990, "b": 500, "c": -1}, [("a", 49_991, 50_000), ("c", 0, 49_900), ("b", 501, 49_900)]),
     ],
 )
 def test_loads(watermarks, expected):
-    assert summarize_loads(plan_loads(build_update(dict.fromkeys(watermarks, ())), watermarks)) == expected
+    assert (
+        summarize_loads(plan_loads(build_update(dict.fromkeys(watermarks, ()), 50_000, 49_900), watermarks))
+        == expected
+    )

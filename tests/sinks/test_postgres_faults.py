@@ -183,29 +183,23 @@ def test_long_load_commits_whole_blocks(testbed, copy, monkeypatch):
     indexer = testbed.start_indexer(simulator.config_path)
     head_block = indexer.wait_for_paused_head(simulator.chain)["watermark"]
     monkeypatch.setattr(follower, "LOAD_SECONDS", 0)
-    watermarks = []
+    watermarks = set()
 
     class CheckingClient(FeedClient):
         def fetch_update(self, cursor, waits_for_change):
             if cursor is not None:
-                [status] = copy.run_query("SELECT watermark FROM chainfill.chains")
-                names = [
-                    row["table_name"] for row in copy.run_query("SELECT table_name FROM chainfill.tables")
-                ]
-                [total] = copy.run_query(
-                    "SELECT "
-                    + " + ".join(f"(SELECT count(*) FROM sim.{name})" for name in names)
-                    + " AS count"
-                )
-                assert (
-                    total["count"]
-                    == simulator.chain.get("truth", to_block=status["watermark"])["event_count"]
-                )
-                watermarks.append(status["watermark"])
-                if status["watermark"] == head_block:
+                tables = copy.run_query("SELECT table_name, watermark FROM chainfill.tables")
+                for name, watermark in map(dict.values, tables):
+                    assert not copy.run_query(
+                        f"SELECT 1 FROM sim.{name} WHERE block_number > {watermark or 0}"
+                    )
+                    watermarks.add(watermark)
+                if all(table["watermark"] == head_block for table in tables):
                     raise KeyboardInterrupt
             return super().fetch_update(cursor, waits_for_change)
 
     with pytest.raises(KeyboardInterrupt):
-        follower.ChainFollower(copy.server.url, CheckingClient(indexer.api.url, None, "sim", False)).run()
-    assert len(watermarks) > 2
+        follower.ChainFollower(copy.server.url, CheckingClient(indexer.api.url, None, "sim", False), 4).run()
+    assert len(watermarks) > 4
+    row_count = sum(len(rows) for _, rows in copy.read_snapshot("sim")[1].values())
+    assert row_count == simulator.chain.get("truth")["event_count"]

@@ -1,5 +1,6 @@
 """`chainfill sink`."""
 
+import signal
 from typing import Annotated
 
 import typer
@@ -16,6 +17,10 @@ def run_postgres_sink(
     is_finalized_only: Annotated[
         bool, typer.Option("--finalized", help="Copy only finalized events.")
     ] = False,
+    connection_count: Annotated[
+        int,
+        typer.Option("--connections", min=1, max=64, help="Tables of a chain that load at the same time."),
+    ] = 4,
     api_url: ApiUrlOption = None,
     api_key: ApiKeyOption = None,
     data_directory: LocalNodeOption = None,
@@ -24,5 +29,13 @@ def run_postgres_sink(
     from chainfill.sinks.postgres.service import run_sink
     from chainfill.supervisor.log_format import configure_logging
 
+    # All state is transactional, so an interrupt need not wait for the loading threads.
+    signal.signal(signal.SIGINT, signal.SIG_DFL)
     configure_logging(is_json=False, process_name="sink")
-    run_sink(dsn, *resolve_api_access(api_url, api_key, data_directory), chains or (), is_finalized_only)
+    run_sink(
+        dsn,
+        *resolve_api_access(api_url, api_key, data_directory),
+        chains or (),
+        is_finalized_only,
+        connection_count,
+    )

@@ -9,6 +9,8 @@ from typing import NamedTuple
 from chainfill.table_feed import ChainUpdate, TableUpdate
 
 NO_WATERMARK = -1
+MAX_SHARED_BLOCKS = 10_000
+"""A longer range is loaded table by table, so that the database can use a core for each."""
 
 
 class Load(NamedTuple):
@@ -49,19 +51,22 @@ def plan_correction(update: ChainUpdate, watermarks: Mapping[str, int]) -> Corre
 
 
 def plan_loads(update: ChainUpdate, watermarks: Mapping[str, int]) -> list[Load]:
-    """Return the next range of the most advanced tables, and then that of the least advanced ones."""
-    if update.to_block is None or not watermarks:
-        return []
-    levels = sorted(set(watermarks.values()))
-    loads = []
-    for level in dict.fromkeys([levels[-1], levels[0]]):
-        # Tables that reach another one's watermark share its scans from there on.
-        last_block = min([update.to_block, *(other for other in levels if other > level)])
-        finalized_block = update.finalized_block
-        # A reorg of its end would void a long load.
-        if finalized_block is not None and level < finalized_block < last_block:
-            last_block = finalized_block
-        if level < last_block:
-            tables = [table for table in update.tables if watermarks[table.name] == level]
-            loads.append(Load(tables, level + 1, last_block))
-    return loads
+    """Return the ranges that the tables lack, the most urgent first. Each is one transaction."""
+    shared: list[Load] = []
+    separate: list[Load] = []
+    for watermark in sorted(set(watermarks.values())):
+        if (last_block := update.to_block) is None or last_block <= watermark:
+            break
+        tables = [table for table in update.tables if watermarks[table.name] == watermark]
+        if last_block - watermark <= MAX_SHARED_BLOCKS:
+            shared.append(Load(tables, watermark + 1, last_block))
+            continue
+        if update.finalized_block is not None and update.finalized_block - watermark > MAX_SHARED_BLOCKS:
+            last_block = update.finalized_block  # A reorg of its end would void a long load.
+        separate += [Load([table], watermark + 1, last_block) for table in tables]
+    return shared + separate if has_unfinalized_blocks(update, watermarks) else separate or shared
+
+
+def has_unfinalized_blocks(update: ChainUpdate, watermarks: Mapping[str, int]) -> bool:
+    """Tell whether a reorg can affect the copy, so that a long load must not delay the next update."""
+    return max(watermarks.values(), default=NO_WATERMARK) > (update.finalized_block or 0)

@@ -14,6 +14,7 @@ from chainfill.testbed.processes import BackgroundProcess
 from chainfill.testbed.waiting import wait_until
 
 PACKAGE_SPEC = "postgresql >=17"
+BULK_LOAD_SETTINGS = {"shared_buffers": "4GB", "max_wal_size": "16GB", "checkpoint_timeout": "30min"}
 
 
 class PostgresServer:

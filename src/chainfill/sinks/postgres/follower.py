@@ -10,13 +10,14 @@ Rules:
 import contextlib
 import logging
 import time
+from concurrent.futures import ThreadPoolExecutor
 from typing import NoReturn
 
 import psycopg
 
 from chainfill.api_requests import ApiRequestError
 from chainfill.sinks.feed_client import FeedClient
-from chainfill.sinks.planner import Load, plan_correction, plan_loads
+from chainfill.sinks.planner import Load, has_unfinalized_blocks, plan_correction, plan_loads
 from chainfill.sinks.postgres.connection import open_connection
 from chainfill.sinks.postgres.schema import ChainSchema, ConcurrentWriteError, Connection
 from chainfill.table_feed import ChainUpdate
@@ -26,12 +27,13 @@ logger = logging.getLogger(__name__)
 RETRY_SECONDS = 0.5
 LOG_INTERVAL_SECONDS = 10.0
 LOAD_SECONDS = 20.0
-SHARED_LOAD_SECONDS = 2.0
-"""A load is committed after the first time, or after the second while other tables wait for new blocks."""
+HEAD_LOAD_SECONDS = 2.0
+"""A load is committed after the first time, or after the second while other tables follow the head."""
 
 _TEMPORARY_ERRORS = (
     ApiRequestError,
     ConcurrentWriteError,
+    OSError,
     psycopg.OperationalError,
     psycopg.errors.IdleInTransactionSessionTimeout,
     psycopg.errors.ReadOnlySqlTransaction,
@@ -40,9 +42,10 @@ _TEMPORARY_ERRORS = (
 
 
 class ChainFollower:
-    def __init__(self, dsn: str, client: FeedClient) -> None:
+    def __init__(self, dsn: str, client: FeedClient, connection_count: int) -> None:
         self._dsn = dsn
         self._client = client
+        self._connection_count = connection_count
         self._log_times: dict[int, float] = {}
 
     def run(self) -> NoReturn:
@@ -64,15 +67,9 @@ class ChainFollower:
         is_current = False
         while True:
             update = self._client.fetch_update(schema.cursor, waits_for_change=is_current)
-            with connection.transaction():
+            with schema.open_transaction():
                 self._correct_tables(schema, update)
-            watermarks = schema.get_watermarks(update)
-            load_seconds = SHARED_LOAD_SECONDS if len(set(watermarks.values())) > 1 else LOAD_SECONDS
-            for load in plan_loads(update, watermarks):
-                with connection.transaction():
-                    schema.lock_chain()
-                    watermark = self._copy_rows(schema, update, load, time.monotonic() + load_seconds)
-                    schema.save_position(update, {table.name: watermark for table in load.tables})
+            self._load_tables(schema, update)
             watermarks = schema.get_watermarks(update)
             is_current = not plan_loads(update, watermarks)
             if update.to_block is not None and watermarks:
@@ -80,7 +77,6 @@ class ChainFollower:
                 self._log_periodically(logging.INFO, f"watermark {copied_block:,} of {update.to_block:,}")
 
     def _correct_tables(self, schema: ChainSchema, update: ChainUpdate) -> None:
-        schema.lock_chain()
         schema.define_tables(update.tables)
         stored_watermarks = schema.get_watermarks(update)
         watermarks, replacements = plan_correction(update, stored_watermarks)
@@ -91,7 +87,29 @@ class ChainFollower:
             for table in load.tables:
                 schema.delete_rows(table, load.first_block, load.last_block)
             self._copy_rows(schema, update, load, deadline=float("inf"))
-        schema.save_position(update, watermarks)
+        schema.save_watermarks(watermarks)
+        schema.save_cursor(update)
+
+    def _load_tables(self, schema: ChainSchema, update: ChainUpdate) -> None:
+        watermarks = schema.get_watermarks(update)
+        is_at_head = has_unfinalized_blocks(update, watermarks)
+        deadline = time.monotonic() + (HEAD_LOAD_SECONDS if is_at_head else LOAD_SECONDS)
+
+        def run_load(schema: ChainSchema, load: Load) -> None:
+            with schema.open_transaction():
+                watermark = self._copy_rows(schema, update, load, deadline)
+                schema.save_watermarks({table.name: watermark for table in load.tables})
+
+        def run_parallel_load(load: Load) -> None:
+            if time.monotonic() < deadline or load is loads[0]:
+                with open_connection(self._dsn) as connection:
+                    run_load(schema.use_connection(connection), load)
+
+        if len(loads := plan_loads(update, watermarks)) == 1:
+            run_load(schema, loads[0])
+        elif loads:
+            with ThreadPoolExecutor(self._connection_count) as executor:
+                list(executor.map(run_parallel_load, loads))
 
     def _copy_rows(self, schema: ChainSchema, update: ChainUpdate, load: Load, deadline: float) -> int:
         """Copy `load`, or its first blocks if `deadline` passes. Return the last complete block."""

@@ -4,9 +4,11 @@ Rows are deleted and columns altered in place. `TRUNCATE` and a new table would 
 an older snapshot, and a new table would lose the user's indexes, views and grants.
 """
 
+import contextlib
+import copy
 import hashlib
-from collections.abc import Mapping
-from typing import Any, NamedTuple
+from collections.abc import Iterator, Mapping
+from typing import Any, NamedTuple, Self
 
 import msgspec
 import psycopg
@@ -22,22 +24,26 @@ MAX_IDENTIFIER_BYTES = 63
 SYSTEM_COLUMNS = frozenset({"tableoid", "xmin", "xmax", "cmin", "cmax", "ctid"})
 _SETUP_LOCK_ID = int.from_bytes(b"chainfil")
 _SETUP_STATEMENTS = """
-CREATE TABLE chainfill.chains (
+CREATE TABLE chainfill.cursors (
     chain text PRIMARY KEY,
-    watermark bigint,
     finalized_block bigint,
     config_version text,
     cursor text,
-    revision bigint NOT NULL DEFAULT 0,
+    fencing_token bigint NOT NULL DEFAULT 0,
     updated_at timestamptz
 );
 CREATE TABLE chainfill.tables (
-    chain text REFERENCES chainfill.chains ON DELETE CASCADE,
+    chain text REFERENCES chainfill.cursors ON DELETE CASCADE,
     table_name text,
     watermark bigint,
     columns jsonb NOT NULL,
     PRIMARY KEY (chain, table_name)
-)
+);
+CREATE VIEW chainfill.chains AS
+SELECT chain, nullif(min(coalesce(watermark, -1)), -1) AS watermark,
+    finalized_block, config_version, updated_at
+FROM chainfill.cursors LEFT JOIN chainfill.tables USING (chain)
+GROUP BY cursors.chain
 """
 
 
@@ -82,11 +88,11 @@ class ChainSchema:
             if connection.execute("SELECT to_regclass('chainfill.chains')").fetchone() == (None,):
                 connection.execute(_SETUP_STATEMENTS)
         with connection.transaction():
-            connection.execute(
-                "INSERT INTO chainfill.chains VALUES (%s) ON CONFLICT DO NOTHING", [self._chain]
+            [(cursor, fencing_token)] = connection.execute(
+                "INSERT INTO chainfill.cursors VALUES (%s) ON CONFLICT (chain)"
+                " DO UPDATE SET fencing_token = cursors.fencing_token + 1 RETURNING cursor, fencing_token",
+                [self._chain],
             )
-            query = "SELECT cursor, revision FROM chainfill.chains WHERE chain = %s FOR UPDATE"
-            [(cursor, revision)] = connection.execute(query, [self._chain])
             # A table that the user has dropped is created and loaded again.
             connection.execute(
                 "DELETE FROM chainfill.tables"
@@ -101,7 +107,13 @@ class ChainSchema:
                 for name, watermark, columns in connection.execute(query, [NO_WATERMARK, self._chain])
             }
         self.cursor: str | None = cursor
-        self._revision: int = revision
+        self._fencing_token: int = fencing_token
+
+    def use_connection(self, connection: Connection) -> Self:
+        """Return a schema for another thread, which shares the cache and must load other tables."""
+        schema = copy.copy(self)
+        schema._connection = connection
+        return schema
 
     def get_watermarks(self, update: ChainUpdate) -> dict[str, int]:
         """Return the watermarks of the tables that are stored with the columns of `update`."""
@@ -110,12 +122,14 @@ class ChainSchema:
             table.name: item.watermark for table, item in stored if item and item.columns == table.columns
         }
 
-    def lock_chain(self) -> None:
-        """Begin each transaction with this, so that two sinks never apply the same step."""
-        statement = "UPDATE chainfill.chains SET revision = revision + 1 WHERE chain = %s AND revision = %s"
-        if not self._connection.execute(statement, [self._chain, self._revision]).rowcount:
-            raise ConcurrentWriteError(f"another sink is writing to schema {self._chain}")
-        self._revision += 1
+    @contextlib.contextmanager
+    def open_transaction(self) -> Iterator[None]:
+        """Only the sink that has read the state last may write, so two sinks never apply the same step."""
+        with self._connection.transaction():
+            query = "SELECT 1 FROM chainfill.cursors WHERE chain = %s AND fencing_token = %s FOR SHARE"
+            if not self._connection.execute(query, [self._chain, self._fencing_token]).rowcount:
+                raise ConcurrentWriteError(f"another sink is writing to schema {self._chain}")
+            yield
 
     def define_tables(self, tables: list[TableUpdate]) -> None:
         """Create, alter and drop tables until exactly `tables` exist."""
@@ -149,8 +163,7 @@ class ChainSchema:
         with self._connection.cursor().copy(statement.format(self._identify(table), columns)) as copy:
             copy.write(rows)
 
-    def save_position(self, update: ChainUpdate, watermarks: Mapping[str, int]) -> None:
-        """Save the cursor of `update`, and `watermarks`, which need not name all tables."""
+    def save_watermarks(self, watermarks: Mapping[str, int]) -> None:
         changed = {convert_name(name): watermark for name, watermark in watermarks.items()}
         changed = {name: value for name, value in changed.items() if value != self._tables[name].watermark}
         if changed:
@@ -163,11 +176,12 @@ class ChainSchema:
         self._tables |= {
             name: self._tables[name]._replace(watermark=value) for name, value in changed.items()
         }
-        lowest = min((table.watermark for table in self._tables.values()), default=NO_WATERMARK)
+
+    def save_cursor(self, update: ChainUpdate) -> None:
         self._connection.execute(
-            "UPDATE chainfill.chains SET watermark = nullif(%s, %s), finalized_block = %s,"
-            " config_version = %s, cursor = %s, updated_at = now() WHERE chain = %s",
-            [lowest, NO_WATERMARK, update.finalized_block, update.config_version, update.cursor, self._chain],
+            "UPDATE chainfill.cursors SET finalized_block = %s, config_version = %s, cursor = %s,"
+            " updated_at = now() WHERE chain = %s",
+            [update.finalized_block, update.config_version, update.cursor, self._chain],
         )
         self.cursor = update.cursor
 

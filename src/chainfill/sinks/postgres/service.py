@@ -18,7 +18,12 @@ CHAIN_POLL_SECONDS = 3.0
 
 
 def run_sink(
-    dsn: str, api_url: str, api_key: str | None, chains: Sequence[str], is_finalized_only: bool
+    dsn: str,
+    api_url: str,
+    api_key: str | None,
+    chains: Sequence[str],
+    is_finalized_only: bool,
+    connection_count: int,
 ) -> NoReturn:
     """Follow `chains`, or without any all chains, those that are added later too.
 
@@ -32,7 +37,7 @@ def run_sink(
 
     def follow_chain(chain: str) -> None:
         try:
-            ChainFollower(dsn, FeedClient(api_url, api_key, chain, is_finalized_only)).run()
+            ChainFollower(dsn, FeedClient(api_url, api_key, chain, is_finalized_only), connection_count).run()
         except psycopg.Error as error:
             failures.put(ChainfillError(f"Cannot write chain {chain} to PostgreSQL: {error}"))
         except Exception as error:
