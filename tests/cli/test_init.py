@@ -28,8 +28,7 @@ def run_init(testbed, tmp_path, monkeypatch):
     def run(*options, rpc_url="${TEST_RPC_URL}", abi="Pool Factory.json"):
         arguments = [
             "init",
-            "--rpc-url",
-            rpc_url,
+            *(["--rpc-url", rpc_url] if rpc_url is not None else []),
             "--address",
             ADDRESS,
             "--abi",
@@ -52,8 +51,8 @@ def test_factory_is_offered_and_the_comment_is_a_working_source(run_init, tmp_pa
     text = path.read_text().replace("path/to/their/abi.json", "Pool.json").replace("# Uncomment", "## ")
     path.write_text(text.replace("\n# ", "\n"))
     assert load_config(path).chains["base"].definition.sources[1].factories[0].path == (1,)
-    with pytest.raises(ChainfillError, match="exists"):
-        run_init()
+    with pytest.raises(ChainfillError, match="already has"):
+        run_init("--start-block", "1200")
 
 
 @pytest.mark.parametrize(
@@ -63,6 +62,59 @@ def test_child_abi_adds_the_child_source(run_init, tmp_path, options, expected_p
     run_init("--child-abi", "Pool.json", "--output", "nested/indexer.toml", *options)
     _, child = load_config(tmp_path / "nested/indexer.toml").chains["base"].definition.sources
     assert (child.name, child.factories[0].path) == ("Pool", expected_path)
+
+
+OTHER_ADDRESS = "0x" + "ab" * 20
+EXISTING_CONFIG = """# Our chains
+[chains.mainnet]
+chain_id = 1
+rpc_urls = "${UNSET_URL}"  # The paid plan
+
+[sources.Pool]
+abi = "./Pool.json"
+"""
+
+
+@pytest.mark.parametrize(
+    "deployment",
+    [
+        f'chains.mainnet = {{ addresses = ["{OTHER_ADDRESS}"], start_block = 500 }}',
+        f'chains = {{ mainnet = {{ addresses = "{OTHER_ADDRESS}", start_block = 500 }} }}',
+        f'chains.mainnet.addresses = ["{OTHER_ADDRESS}"]\nchains.mainnet.start_block = 500\n[api]',
+        f'[sources.Pool.chains.mainnet]\naddresses = [\n  "{OTHER_ADDRESS}" # First\n]\nstart_block = 500',
+    ],
+)
+def test_contracts_are_added_to_an_existing_config(run_init, tmp_path, deployment):
+    path = tmp_path / "chainfill.toml"
+    path.write_text(EXISTING_CONFIG + deployment, "utf-8-sig", newline="\r\n")
+    path.chmod(0o640)
+
+    assert "Added" in run_init("--start-block", "300", rpc_url=None, abi="Pool.json")
+    run_init("--start-block", "7", abi="Pool.json")
+    run_init("--chain", "base", "--start-block", "7", "--child-abi", "Pool.json", rpc_url=None)
+
+    sources = {
+        (name, source.name): (len(source.addresses), source.start_block, len(source.factories))
+        for name, chain in load_config(path, reads_endpoints=False).chains.items()
+        for source in chain.definition.sources
+    }
+    assert sources == {
+        ("mainnet", "Pool"): (2, 300, 0),
+        ("base", "Pool"): (1, 7, 1),
+        ("base", "Pool_Factory"): (1, 7, 0),
+    }
+    assert path.read_text().startswith(EXISTING_CONFIG[: EXISTING_CONFIG.index("[sources")])
+    assert path.stat().st_mode & 0o777 == 0o640
+
+    text = path.read_text()
+    for options, message in [
+        (["--name", "Pool"], "another ABI"),
+        (["--chain", "mainnet"], "serves chain id 8453"),
+        (["--child-abi", "Pool.json", "--start-block", "7"], "already has"),
+    ]:
+        with pytest.raises(ChainfillError, match=message):
+            run_init(*options)
+    assert path.read_text() == text
 
 
 def test_path_that_a_terminal_quoted_is_accepted(run_init):

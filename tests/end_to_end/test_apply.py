@@ -136,9 +136,12 @@ def test_adding_a_chain(testbed):
     indexer.wait_for_head()
     assert indexer.get_clients("base")[0].get_status() is None
 
-    apply_config(testbed, indexer, config)
-
     [base] = [chain for chain in simulator.chains if chain.chain == "base"]
+    head_block = base.get_status()["head_block"]
+
+    apply_config(testbed, indexer, config, "--wait")
+
+    assert indexer.get_clients("base")[0].get_status()["watermark"] >= head_block
     assert_matches_ground_truth(indexer, base)
 
 

@@ -11,6 +11,7 @@ from chainfill.runtime.errors import ChainfillError
 
 if TYPE_CHECKING:
     from chainfill.metastore.chain_state import ChainState
+    from chainfill.metastore.replica import ChainReplica
     from chainfill.metastore.store import MetadataStore
     from chainfill.model.config.model import ChainDefinition
 
@@ -18,7 +19,7 @@ if TYPE_CHECKING:
 def apply_config_file(
     config_path: ConfigArgument,
     data_directory: DataDirectoryOption = DEFAULT_DATA_DIRECTORY,
-    wait: Annotated[bool, typer.Option("--wait", help="Return only when the new config answers.")] = False,
+    wait: Annotated[bool, typer.Option("--wait", help="Return when the new config has caught up.")] = False,
 ) -> None:
     """Change the config of a running deployment. Only what is missing is fetched."""
     from chainfill.metastore.stored_config import apply_config
@@ -33,16 +34,19 @@ def apply_config_file(
     async def replace_config(store: "MetadataStore") -> None:
         await check_endpoints(config)
         previous_chains = await apply_config(store, config_key, config)
-        for change in describe_changes(previous_chains, config.chains):
+        changes = list(describe_changes(previous_chains, config.chains))
+        for change in changes:
             print(f"{change}.", flush=True)
+        # A repeated command can't tell which chains the first one added, so it waits for all.
+        previous_keys = {chain.definition.key for chain in previous_chains.values() if changes}
         for chain in config.chains.values():
-            await _report_outcome(store, chain.definition, wait)
+            await _report_outcome(store, chain.definition, wait, chain.definition.key not in previous_keys)
 
     run_on_store(data_directory, replace_config)
 
 
 async def _report_outcome(
-    store: "MetadataStore", definition: "ChainDefinition", waits_for_switch: bool
+    store: "MetadataStore", definition: "ChainDefinition", waits_for_switch: bool, is_new_chain: bool
 ) -> None:
     from chainfill.metastore.replica import ChainReplica
 
@@ -59,7 +63,31 @@ async def _report_outcome(
         )
         if not is_newest(replica.state):
             raise ChainfillError(f"{subject} was replaced by a later config.")
+    if waits_for_switch and is_new_chain:
+        await _wait_for_head(store, replica, subject)
     print(f"{subject} is active.")
+
+
+async def _wait_for_head(store: "MetadataStore", replica: "ChainReplica", subject: str) -> None:
+    """A new chain's config is active from the start, with nothing indexed. The head moves meanwhile."""
+    from chainfill.query.snapshots import MAX_LIVE_LAG_BLOCKS
+
+    def get_head_block(state: "ChainState") -> int:
+        assert state.head_report is not None
+        end_block, head_block = state.definitions[0].end_block, state.head_report.head_block
+        return head_block if end_block is None else min(end_block, head_block)
+
+    await wait_for_state(store, replica, lambda state: state.head_report is not None)
+    first_head_block = get_head_block(replica.state)
+
+    def has_caught_up(state: "ChainState") -> bool:
+        watermark, head_block = state.get_watermark(state.definitions[0]), get_head_block(state)
+        required_block = max(min(first_head_block, head_block), head_block - MAX_LIVE_LAG_BLOCKS)
+        return watermark is not None and watermark >= required_block
+
+    if not has_caught_up(replica.state):
+        print(f"{subject} is catching up with block {first_head_block:,}.", flush=True)
+        await wait_for_state(store, replica, has_caught_up)
 
 
 def _is_newest(definition: "ChainDefinition", state: "ChainState") -> bool:

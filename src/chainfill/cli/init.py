@@ -20,9 +20,9 @@ RPC_ATTEMPTS = 3
 
 
 def write_config(
-    rpc_url: Annotated[str, typer.Option(prompt="RPC URL", help="A URL, or '${NAME}' to read a variable.")],
     address: Annotated[str, typer.Option(prompt="Contract address", help="The contract or factory.")],
     abi: Annotated[Path, typer.Option(prompt="ABI file", help="ABI array, artifact or Etherscan reply.")],
+    rpc_url: Annotated[str | None, typer.Option(help="A URL, or '${NAME}' to read a variable.")] = None,
     start_block: Annotated[int, typer.Option(min=0, help="Its deployment block, to skip older ones.")] = 0,
     child_abi: Annotated[Path | None, typer.Option(help="ABI of the contracts that it creates.")] = None,
     factories: Annotated[
@@ -30,36 +30,50 @@ def write_config(
     ] = None,
     name: Annotated[str | None, typer.Option(help="Source name. Default: from the ABI file.")] = None,
     chain: Annotated[str | None, typer.Option(help="Chain name. Default: from the chain id.")] = None,
-    output: Annotated[Path, typer.Option("--output", "-o", help="File to create.")] = Path("chainfill.toml"),
+    output: Annotated[Path, typer.Option("--output", "-o", help="File to create or extend.")] = Path(
+        "chainfill.toml"
+    ),
 ) -> None:
-    """Write a config from an RPC URL, a contract address and its ABI."""
+    """Write a config for a contract and its ABI, or add the contract to an existing config."""
     import asyncio
 
     from chainfill.model.abi import load_abi
-    from chainfill.model.config import parse_config
+    from chainfill.model.config import load_config, parse_config
+    from chainfill.model.config.editing import add_contract
     from chainfill.model.config.endpoints import build_endpoints
     from chainfill.model.config.loader import check_name
     from chainfill.model.config.sources import parse_address
-    from chainfill.model.config.template import CHAIN_NAMES, ConfigTemplate, find_creation_candidates
+    from chainfill.model.config.template import ConfigTemplate, find_creation_candidates
+    from chainfill.runtime.files import write_file
 
-    if output.exists():
-        raise ChainfillError(f"{output} exists. Choose another file with --output.")
+    is_extension = output.exists()
+    chains = load_config(output, reads_endpoints=False).chains if is_extension else {}
+    chain_ids = {key: item.definition.chain_id for key, item in chains.items()}
+    if rpc_url is None and chain is None and chain_ids:
+        if len(chain_ids) > 1:
+            raise ChainfillError(f"Pass --chain with one of {', '.join(chain_ids)}, or --rpc-url.")
+        [chain] = chain_ids
+    if rpc_url is None and chain not in chain_ids:
+        rpc_url = typer.prompt("RPC URL")
+    endpoints = () if rpc_url is None else build_endpoints(rpc_url, "--rpc-url")
     abi = _parse_path(str(abi))
-    (endpoint,) = build_endpoints(rpc_url, "--rpc-url")
     address_bytes = parse_address(address, "--address")
     source = name or _derive_name(abi)
     check_name(source, "--name")
     check_name(chain or "default", "--chain")
     events = load_abi(abi)
     creations, child_abi = _choose_creations(find_creation_candidates(events), factories, child_abi)
-    chain_id, has_code = asyncio.run(_inspect_chain(endpoint, address_bytes))
+    if endpoints:
+        chain_id, has_code = asyncio.run(_inspect_chain(endpoints[0], address_bytes))
+    else:
+        chain_id, has_code = chain_ids[chain or ""], True
     child_source = "Child" if child_abi is None else _derive_name(child_abi)
     if child_source == source:
         child_source += "Child"
-    text = ConfigTemplate(
-        chain=chain or CHAIN_NAMES.get(chain_id, f"chain_{chain_id}"),
+    template = ConfigTemplate(
+        chain=_choose_chain_name(chain, chain_id, chain_ids),
         chain_id=chain_id,
-        rpc_url=rpc_url.strip(),
+        rpc_url=(rpc_url or "").strip(),
         source=source,
         abi_path=_get_relative_path(abi, output),
         address=address.strip(),
@@ -67,17 +81,25 @@ def write_config(
         creations=creations,
         child_source=child_source,
         child_abi_path=None if child_abi is None else _get_relative_path(child_abi, output),
-    ).format_toml()
+    )
     try:
         output.parent.mkdir(parents=True, exist_ok=True)
-        parse_config(text, output.parent)
-        # The URL usually holds an API key, so only the owner may read the file.
-        output.touch(0o600, exist_ok=False)
-        output.write_text(text, encoding="utf-8")
+        text, mode = template.format_toml(), 0o600  # The URL usually holds an API key.
+        if is_extension:
+            text = add_contract(output.read_text("utf-8-sig"), template, output.parent)
+            mode = output.stat().st_mode
+        parse_config(text, output.parent, reads_endpoints=False)
+        write_file(output.resolve(), text.encode())
+        output.chmod(mode)
     except OSError as error:
         raise ChainfillError(f"Cannot write {output}: {error.strerror}") from None
 
-    print(f"Wrote {output}: {len(events)} event{'s' * (len(events) != 1)} of {source} on chain {chain_id}.")
+    if is_extension:
+        print(f"Added {template.address} to {output}, in source {source} on chain {template.chain}.")
+    else:
+        print(
+            f"Wrote {output}: {len(events)} event{'s' * (len(events) != 1)} of {source} on chain {chain_id}."
+        )
     if not has_code:
         print(f"Warning: {address.strip()} has no code on chain {chain_id}. Check the address and the URL.")
     if creations and child_abi is not None:
@@ -87,9 +109,21 @@ def write_config(
             f"This looks like a factory: {', '.join(map(str, creations))}. To index the contracts that it "
             f"creates, pass --child-abi FILE or uncomment the end of {output}."
         )
-    if "${" not in rpc_url:
+    if "${" not in template.rpc_url and template.chain not in chain_ids:
         print("The file holds the RPC URL. Before you share it, replace the URL with ${NAME}, a variable.")
-    print(f"Next: chainfill run {output}")
+    print(f"Next: chainfill run {output}" + f", or while it runs: chainfill apply {output}" * is_extension)
+
+
+def _choose_chain_name(name: str | None, chain_id: int, configured_ids: dict[str, int]) -> str:
+    from chainfill.model.config.template import CHAIN_NAMES
+
+    configured_names = (key for key, value in configured_ids.items() if value == chain_id)
+    name = name or next(configured_names, CHAIN_NAMES.get(chain_id, f"chain_{chain_id}"))
+    if configured_ids.get(name, chain_id) != chain_id:
+        raise ChainfillError(
+            f"--rpc-url serves chain id {chain_id}, and chains.{name} has {configured_ids[name]}."
+        )
+    return name
 
 
 def _parse_path(text: str) -> Path:

@@ -21,14 +21,14 @@ MAX_STORED_CONFIG_SIZE = 1_000_000
 _NAME = re.compile(r"[A-Za-z0-9_][A-Za-z0-9_-]{0,63}")
 
 
-def load_config(path: Path) -> Config:
+def load_config(path: Path, reads_endpoints: bool = True) -> Config:
     """Read and validate the TOML file at `path`. Raises `ConfigError`, which names the file and key."""
     try:
         with path.open(encoding="utf-8-sig") as file:
             text = file.read(MAX_CONFIG_FILE_SIZE + 1)
         if len(text) > MAX_CONFIG_FILE_SIZE:
             raise ConfigError(f"the file is larger than {MAX_CONFIG_FILE_SIZE >> 20} MiB")
-        return parse_config(text, path.parent)
+        return parse_config(text, path.parent, reads_endpoints)
     except OSError as error:
         raise ConfigError(f"can't read the config file {path}: {error.strerror}") from None
     except UnicodeDecodeError:
@@ -37,8 +37,11 @@ def load_config(path: Path) -> Config:
         raise ConfigError(f"{path}: {error}") from None
 
 
-def parse_config(text: str, base_directory: Path) -> Config:
-    """Validate TOML text. `base_directory` is where relative `abi` paths start."""
+def parse_config(text: str, base_directory: Path, reads_endpoints: bool = True) -> Config:
+    """Validate TOML text. `base_directory` is where relative `abi` paths start.
+
+    Without `reads_endpoints`, the chains have no endpoints, and their variables need not be set.
+    """
     try:
         root = convert_table(tomllib.loads(text), RootTable, "")
     except (ValueError, RecursionError) as error:
@@ -53,7 +56,8 @@ def parse_config(text: str, base_directory: Path) -> Config:
     sources = declare_sources(root.sources, list(tables), base_directory)
     chains = {
         name: ChainConfig(
-            build_definition(name, table, sources), build_endpoints(table.rpc_urls, f"chains.{name}.rpc_urls")
+            build_definition(name, table, sources),
+            build_endpoints(table.rpc_urls, f"chains.{name}.rpc_urls") if reads_endpoints else (),
         )
         for name, table in tables.items()
     }

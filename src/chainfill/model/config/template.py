@@ -55,27 +55,37 @@ class ConfigTemplate:
     """None writes the child source as a comment."""
 
     def format_toml(self) -> str:
-        deployment = f"addresses = [{_quote_string(self.address)}], start_block = {self.start_block:_}"
-        lines = [
-            f"[chains.{self.chain}]",
-            f"chain_id = {self.chain_id}",
-            f"rpc_urls = [{_quote_string(self.rpc_url)}]",
-            "",
-            f"[sources.{self.source}]",
-            f"abi = {_quote_string(self.abi_path)}  # All its events, unless `events` lists some.",
-            f"chains.{self.chain} = {{ {deployment} }}",
+        return "\n".join(
+            filter(None, [self.format_chain(), self.format_source(), self.format_child_source()])
+        )
+
+    def format_chain(self) -> str:
+        return (
+            f"[chains.{self.chain}]\nchain_id = {self.chain_id}\nrpc_urls = [{_quote_string(self.rpc_url)}]\n"
+        )
+
+    def format_deployment(self) -> str:
+        return f"{{ addresses = [{_quote_string(self.address)}], start_block = {self.start_block:_} }}"
+
+    def format_source(self) -> str:
+        return (
+            f"[sources.{self.source}]\n"
+            f"abi = {_quote_string(self.abi_path)}  # All its events, unless `events` lists some.\n"
+            f"chains.{self.chain} = {self.format_deployment()}\n"
+        )
+
+    def format_child_source(self) -> str:
+        if not self.creations:
+            return ""
+        rules = [
+            f'    {{ source = "{self.source}", event = {_quote_string(event)}, '
+            f"parameter = {_quote_string(name)} }},"
+            for event, name in self.creations
         ]
-        if self.creations:
-            rules = [
-                f'    {{ source = "{self.source}", event = {_quote_string(event)}, '
-                f"parameter = {_quote_string(name)} }},"
-                for event, name in self.creations
-            ]
-            abi_line = f"abi = {_quote_string(self.child_abi_path or 'path/to/their/abi.json')}"
-            child = [f"[sources.{self.child_source}]", abi_line, "factories = [", *rules, "]"]
-            if self.child_abi_path is None:
-                child = [f"# {line}" for line in ("Uncomment to index the created contracts too.", *child)]
-            lines += ["", *child]
+        abi_line = f"abi = {_quote_string(self.child_abi_path or 'path/to/their/abi.json')}"
+        lines = [f"[sources.{self.child_source}]", abi_line, "factories = [", *rules, "]"]
+        if self.child_abi_path is None:
+            lines = [f"# {line}" for line in ("Uncomment to index the created contracts too.", *lines)]
         return "\n".join(lines) + "\n"
 
 

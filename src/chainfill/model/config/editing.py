@@ -1,0 +1,54 @@
+"""Adds a contract to the text of a config, and keeps its comments and layout."""
+
+import tomllib
+from pathlib import Path
+from typing import Any
+
+import tomlkit
+
+from chainfill.model.config.errors import ConfigError
+from chainfill.model.config.template import ConfigTemplate
+
+
+def add_contract(text: str, template: ConfigTemplate, base_directory: Path) -> str:
+    """`text` is a valid config. The contract joins the source of its name if that has the same ABI file."""
+    document: Any = tomlkit.parse(text)
+    sources = document["sources"]
+    added = tomllib.loads(template.format_toml())["sources"]
+    for name in added.keys() & sources.keys():
+        if len({(base_directory / table[name].get("abi", "")).resolve() for table in (sources, added)}) > 1:
+            remedy = "pass --name" if name == template.source else "rename the file of --child-abi"
+            raise ConfigError(f"sources.{name} exists with another ABI; {remedy}")
+    sections = [] if template.chain in document["chains"] else [template.format_chain()]
+    if template.source in sources:
+        _add_deployment(sources[template.source], template)
+    else:
+        sections.append(template.format_source())
+    if template.child_source in added.keys() & sources.keys():
+        rules = sources[template.child_source].setdefault("factories", [])
+        for rule in added[template.child_source]["factories"]:
+            if rule not in rules:
+                rules.append(rule)
+    elif template.child_source in added or template.source not in sources:
+        sections.append(template.format_child_source())
+    if not any(sections) and document.unwrap() == tomllib.loads(text):
+        raise ConfigError(
+            f"sources.{template.source} already has {template.address} on chain {template.chain}"
+        )
+    return "\n".join([tomlkit.dumps(document).rstrip("\n") + "\n", *filter(None, sections)])
+
+
+def _add_deployment(source: Any, template: ConfigTemplate) -> None:
+    if template.chain not in source.get("chains", {}):
+        source.setdefault("chains", tomlkit.inline_table())[template.chain] = tomlkit.value(
+            template.format_deployment()
+        )
+        return
+    deployment = source["chains"][template.chain]
+    if isinstance(deployment.setdefault("addresses", []), str):
+        deployment["addresses"] = [deployment["addresses"]]
+    if not {address.strip().lower() for address in deployment["addresses"]} & {"*", template.address.lower()}:
+        deployment["addresses"].append(template.address)
+    # Without a `start_block`, a source with listed addresses starts at block 0.
+    if deployment.get("start_block", 0) > template.start_block:
+        deployment["start_block"] = template.start_block
