@@ -18,6 +18,7 @@ from chainfill.runtime.fairness.errors import OverloadedError
 from chainfill.runtime.heap import Heap
 from chainfill.settings import ProcessSettings, S3Location
 from chainfill.storage import BlobStore, MissingObjectError, ObjectStore
+from chainfill.storage.cache.readahead import Readahead
 from chainfill.storage.reader import SegmentReader, is_segment
 from chainfill.storage_node.bucket_holders import maintain_registration
 
@@ -59,6 +60,7 @@ class LookupService:
         self._settings = settings
         self._reader = SegmentReader(BlobStore(objects, settings.cache_directory, settings.cache_bytes))
         self._scheduler = CpuScheduler()
+        self._readahead = Readahead()
 
     @contextlib.asynccontextmanager
     async def serve(self) -> AsyncIterator[int]:
@@ -75,6 +77,7 @@ class LookupService:
             yield server.sockets[0].getsockname()[1]
         finally:
             server.close()
+            self._readahead.close()
             for transport in list(self.transports):
                 transport.abort()
 
@@ -92,8 +95,11 @@ class LookupService:
         """A missing copy is left to another holder. A damaged part of a copy is downloaded from one."""
         if not isinstance(self._settings.objects, S3Location):
             for read in request.reads:
-                if is_segment(read.blob) and not self._reader.blobs.objects.get_local_path(read.blob.key):
+                assert is_segment(read.blob)
+                if (path := self._reader.blobs.objects.get_local_path(read.blob.key)) is None:
                     raise MissingObjectError(read.blob.key)
+                if read.row_group_bitmap is not None:
+                    self._readahead.record_read(path)
         return await read_segments(self._reader, request.query, request.reads)
 
 
