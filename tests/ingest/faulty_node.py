@@ -27,7 +27,7 @@ from tests.rpc.fake_provider import (
 )
 
 HEAD_BLOCK = 30_000
-SENDER = f"0x{'ab' * 20}"
+SENDERS = (f"0x{'cd' * 20}", f"0x{'ab' * 20}")
 OWN_ADDRESS = f"0x{ADDRESS.hex()}"
 
 
@@ -67,8 +67,14 @@ class FaultyNode(FakeProvider):
             bloom |= compute_bloom(log["address"]) | compute_bloom(log["topics"][0])
         fields = {"logsBloom": f"0x{bloom:0512x}", "transactions": [log["transactionHash"] for log in logs]}
         if has_full_transactions:
-            fields["transactions"] = [{"hash": value, "from": SENDER} for value in fields["transactions"]]
+            fields["transactions"] = list(map(self._format_transaction, logs))
         return self.edit_header(super()._format_header(number, False) | fields)
+
+    def _format_transaction(self, log):
+        """One account calls the declared contract, and another account all other contracts."""
+        is_own = log["address"] == OWN_ADDRESS
+        nonce = get_index(log) - (0 if is_own else len(self.blocks))
+        return {"hash": log["transactionHash"], "from": SENDERS[is_own], "nonce": hex(nonce)}
 
     def _list_true_logs(self, first_block, last_block, parameters=None):
         logs = super()._list_logs(first_block, last_block, parameters)

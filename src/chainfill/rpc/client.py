@@ -215,7 +215,6 @@ class ChainClient:
                     client,
                     range(start_block, last_block + 1),
                     permit.probe_addresses,
-                    has_all_addresses=permit.has_all_addresses,
                 )
                 report.audit.call_count = client.call_count - probe_call_count
             report.outcome = Outcome.SUCCESS

@@ -12,6 +12,7 @@ from chainfill.ingest.audit.sampling import (
     build_filter_for_logs,
     choose_reference_logs,
     draw_window,
+    find_gapped_blocks,
     find_widest_gap,
     list_suspect_blocks,
 )
@@ -41,7 +42,9 @@ class Sample:
     async def add_random_block(self, reader: AuditReader, empty_block_count: int = 2) -> None:
         """Prefer a block that seems to lack a log. On a sparse chain it has a bloom and no logs."""
         suspect_blocks, log_blocks = list_suspect_blocks(self.logs), set(self.logs.block_number.tolist())
-        is_gap_unusual = 0 < 2 * len(suspect_blocks) < len(log_blocks)
+        is_gap_unusual = 0 < 2 * len(suspect_blocks) < len(log_blocks) or (
+            reader.has_consecutive_indexes and find_gapped_blocks(self.logs, self.logs.log_index)
+        )
         if not is_gap_unusual and 0 < 2 * len(log_blocks) < len(self.blocks):
             drawn = random.sample(self.blocks, min(len(self.blocks), 4 * empty_block_count))
             headers = await reader.read_headers(
@@ -53,8 +56,16 @@ class Sample:
                 return
         reader.has_read_log_block |= bool(log_blocks)
         number = random.choice(suspect_blocks or sorted(log_blocks) or self.blocks)
-        for sampled in await reader.read_headers([number]):
-            if sampled.header.has_transactions:
+        # A block that lacks no log shows whether the chain's blooms are exact.
+        controls = (
+            []
+            if reader.has_exact_blooms or not suspect_blocks
+            else sorted(log_blocks.difference(suspect_blocks))[:1]
+        )
+        headers = await reader.read_headers([number, *controls])
+        reader.select_unexplained(headers, self.logs)
+        for sampled in headers:
+            if sampled.header.number == number and sampled.header.has_transactions:
                 await self.add_block(reader, sampled)
 
 
@@ -84,12 +95,14 @@ async def read_sample(
     blocks, logs = await read_checked_window(reader, log_filter, blocks, known_logs)
     if logs is None:
         return Sample(blocks, LogBatch.empty(), [])
-    if 32 * len(logs) < len(blocks) * log_density and len(bounds) > 2 * len(blocks):
+    shortfall = 4 if len(logs) < len(blocks) else 32
+    if shortfall * len(logs) < len(blocks) * log_density and len(bounds) > 2 * len(blocks):
         width = min(reader.get_window_width((len(logs) + 1) / len(blocks)), len(bounds))
         start = min(blocks.start, bounds.stop - int(width))
         if width > 2 * len(blocks):
             wider = await reader.read_window(log_filter, range(start, start + int(width)))
-            return Sample(wider.blocks if wider.logs else blocks, unite_logs(logs, wider.logs or logs), [])
+            is_consistent = wider.logs is not None and (bool(wider.logs) or not logs)
+            return Sample(wider.blocks if is_consistent else blocks, unite_logs(logs, wider.logs or logs), [])
     gap = find_widest_gap(logs.block_number, blocks)
     log_density = max(log_density, len(logs) / (len(blocks) - len(gap) + 1) if len(logs) > 2 else 0)
     if 2 * len(gap) > len(blocks) and len(gap) * log_density > SURPRISING_GAP_SPACINGS:

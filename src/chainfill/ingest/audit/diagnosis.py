@@ -100,12 +100,13 @@ class _Diagnosis:
             f" {len(query.log_filter.topics or ())} topics for blocks {query.blocks[0]}-{query.blocks[-1]}"
             f" omits a log of 0x{bytes(self._log.address[0]).hex()} in block {block}"
         )
+        log = build_reference_log(self._log, 0, len(self._expected))
         if workaround is not None and workaround.first_block > 1:
-            return Omission(workaround.first_block - 1, reason)  # Those blocks exist, so they are pruned.
+            return Omission(workaround.first_block - 1, reason, log)  # Those blocks exist, but are pruned.
         lowest = self._reader.client.limits.lowest_reference_log
         if workaround is None and lowest is not None and lowest.block_number < block:
             block = MAX_BLOCK - 1  # It is not pruned there, so it may lack logs of any block.
-        return Omission(block, reason, build_reference_log(self._log, 0, len(self._expected)), workaround)
+        return Omission(block, reason, log, workaround)
 
     async def _is_reproducible(self, is_proven: bool) -> bool:
         """A response with logs on both sides of the omitted one is neither empty by chance nor cut."""

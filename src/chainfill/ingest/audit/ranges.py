@@ -215,7 +215,7 @@ class _RangeAudit:
             return logs
         log_filter = LogFilter(None, sent.addresses) if limits.requires_address else UNFILTERED
         width = min(max_width, reader.get_window_width(density))
-        for part in divide_blocks(self._query.blocks, MAX_TRUSTED_WINDOW_COUNT):
+        for part in divide_blocks(self._query.blocks, MAX_TRUSTED_WINDOW_COUNT)[::-1]:
             window = await reader.read_window(log_filter, draw_window(part, width))
             logs = unite_logs(logs, window.logs or LogBatch.empty())
             if len(np.unique(logs.block_number)) >= TRUSTED_LOG_BLOCK_COUNT:

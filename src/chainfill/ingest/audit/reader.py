@@ -5,12 +5,19 @@ import contextlib
 import random
 from collections.abc import Callable, Sequence
 from dataclasses import replace
-from typing import NamedTuple
+from itertools import compress
+from typing import Any, NamedTuple
 
 import msgspec
 
-from chainfill.ingest.audit.sampling import Query
-from chainfill.ingest.audit.verdicts import BlockReading, Verdict, find_pruned_block, judge_block
+from chainfill.ingest.audit.sampling import Query, find_gapped_blocks
+from chainfill.ingest.audit.verdicts import (
+    MIN_INCOMPLETE_COUNT,
+    BlockReading,
+    Verdict,
+    find_pruned_block,
+    judge_block,
+)
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.endpoint_client import EndpointClient, is_conclusive
 from chainfill.rpc.endpoints.audit_findings import Omission
@@ -33,6 +40,8 @@ REGION_BLOCK_COUNT = 128
 REGION_BATCH_SIZE = 16
 CONFIRMATION_COUNT = 12
 """Responses that must agree before a fault counts as persistent, since backends may differ."""
+
+_UNSPECIFIC_OUTCOMES = (Outcome.UNKNOWN_ERROR, Outcome.UNAVAILABLE)
 
 
 class SampledHeader(NamedTuple):
@@ -60,6 +69,14 @@ class AuditReader:
         self.has_found_omission = False
         self.has_read_log_block = False
         """Only a block with logs shows whether the chain's blooms are exact."""
+        self.has_consecutive_indexes = False
+        """The endpoint numbers the logs of a block without gaps."""
+        self.refused_blocks: list[int] = []
+        """The starts of the windows that the endpoint has reported as pruned."""
+        self.state_roots: set[str] = set()
+        """Of the headers read so far. Some nodes send one value for all blocks."""
+        self._transactions: dict[bytes, dict[str, Any]] = {}
+        self._batch_size = REGION_BATCH_SIZE
         self._max_log_count = 0
         self._is_sequential = True
         """A cap would have left consecutive logs of every response."""
@@ -102,9 +119,15 @@ class AuditReader:
                 break
             result = await self.send_query(Query(log_filter, blocks))
             if (failure := result.failure) is None:
+                if log_filter is UNFILTERED and (logs := result.logs) and not self.has_consecutive_indexes:
+                    block_count = len(set(logs.block_number.tolist()))
+                    gapped_count = len(find_gapped_blocks(logs, logs.log_index))
+                    self.has_consecutive_indexes = block_count - gapped_count > max(2, block_count / 4)
                 return Window(blocks, result.logs)
             if failure.outcome is Outcome.ADDRESS_REQUIRED:
                 self.client.report(requires_address=True)
+            if failure.outcome is Outcome.PRUNED:
+                self.refused_blocks.append(blocks.start)
             if failure.outcome in (Outcome.ADDRESS_REQUIRED, Outcome.PRUNED, Outcome.TIMEOUT):
                 break
             if failure.outcome is Outcome.RANGE_TOO_WIDE and (failure.stated_limit or width) < width:
@@ -116,7 +139,7 @@ class AuditReader:
     async def read_headers(self, numbers: Sequence[int]) -> list[SampledHeader]:
         """Return those that the endpoint serves."""
         headers = []
-        results = await self.client.call([build_header_call(number) for number in numbers], _is_final)
+        results = await self._call_in_batches([build_header_call(number) for number in numbers])
         for number, result in zip(numbers, results, strict=True):
             with contextlib.suppress(RpcError):
                 if (
@@ -126,7 +149,47 @@ class AuditReader:
                     hashes = result.value.get("transactions")
                     hashes = [str(value).lower() for value in hashes] if isinstance(hashes, list) else []
                     headers.append(SampledHeader(header, hashes))
+                    self.state_roots.add(header.state_root)
         return headers
+
+    async def _call_in_batches(self, calls: Sequence[Call]) -> list[CallResult]:
+        """Send concurrent batches, and smaller ones if one fails as a whole for an unknown reason."""
+        if len(calls) <= self._batch_size:
+            results = await self.client.call(calls, _is_final)
+            if len(calls) <= 1 or not all(
+                result.failure and result.failure.outcome in _UNSPECIFIC_OUTCOMES for result in results
+            ):
+                return results
+            self._batch_size = min(self._batch_size, len(calls) // 2)
+        batches = [
+            calls[start : start + self._batch_size] for start in range(0, len(calls), self._batch_size)
+        ]
+        return [
+            result
+            for results in await asyncio.gather(*map(self._call_in_batches, batches))
+            for result in results
+        ]
+
+    async def read_transaction(self, log: LogBatch) -> dict[str, Any]:
+        """Return the transaction of `log` from its block, since a node may index only recent ones by hash."""
+        if (key := bytes(log.transaction_hash[0])) not in self._transactions:
+            call = Call("eth_getBlockByNumber", (hex(int(log.block_number[0])), True))
+            [result] = await self.client.call([call], _is_final)
+            self._transactions[key] = {}
+            with contextlib.suppress(AttributeError, LookupError, TypeError):
+                entries = result.value["transactions"]
+                by_hash = {str(entry.get("hash")).lower(): entry for entry in entries}
+                # A system log has no transaction of its own.
+                self._transactions[key] = by_hash.get(f"0x{key.hex()}", entries[-1])
+        return self._transactions[key]
+
+    def select_unexplained(self, headers: Sequence[SampledHeader], logs: LogBatch) -> list[SampledHeader]:
+        """Return the `headers` whose blooms show more than `logs`."""
+        readings = [
+            BlockReading(sampled.header, _select_block(logs, sampled.header), False) for sampled in headers
+        ]
+        self.has_exact_blooms |= any(reading.has_exact_bloom for reading in readings)
+        return list(compress(headers, map(self._has_unexplained_bloom, readings)))
 
     async def read_block(
         self, sample: SampledHeader, known_logs: LogBatch, reads_all: bool = False
@@ -169,6 +232,7 @@ class AuditReader:
         logs = (await self.read_window(UNFILTERED, blocks)).logs or LogBatch.empty()
         numbers = sorted(blocks, key=lambda number: abs(number - block_number))
         verdicts: list[tuple[int, Verdict]] = []
+        incomplete_count = 0
         for offset in range(0, len(numbers), REGION_BATCH_SIZE):
             for sample in await self.read_headers(numbers[offset : offset + REGION_BATCH_SIZE]):
                 reading = BlockReading(sample.header, _select_block(logs, sample.header), is_whole=False)
@@ -179,11 +243,27 @@ class AuditReader:
                 verdicts.append((sample.header.number, verdict))
                 if sample.header.logs_bloom is None and reading.logs:
                     return None  # The chain has no blooms.
-            if any(verdict is Verdict.PRUNED for _, verdict in verdicts):
-                break
+                incomplete_count += verdict is Verdict.INCOMPLETE
+                is_decided = verdict is Verdict.PRUNED or incomplete_count >= 2 * MIN_INCOMPLETE_COUNT
+                if is_decided and (number := find_pruned_block(verdicts)) is not None:
+                    return build_bloom_omission(number)
         if (number := find_pruned_block(verdicts)) is None:
             return None
-        return Omission(number, f"the bloom of block {number} shows logs that it does not serve")
+        return build_bloom_omission(number)
+
+    def has_index_gap(self, reading: BlockReading) -> bool:
+        """Whether both the log indexes and the bloom suggest that `reading` lacks a log."""
+        logs = reading.logs
+        return (
+            self.has_consecutive_indexes
+            and self._has_unexplained_bloom(reading)
+            and bool(find_gapped_blocks(logs, logs.log_index))
+        )
+
+    def _lacks_event(self, reading: BlockReading) -> bool:
+        topics = {event.topic0 for source in self.client.sources for event in source.events}
+        absent = tuple(topics - set(map(bytes, reading.logs.topics[:, 0])))
+        return LogFilter(absent, None).may_match_bloom(reading.header.logs_bloom or b"")
 
     def _has_unexplained_bloom(self, reading: BlockReading) -> bool:
         return reading.has_unexplained_bloom(self.has_exact_blooms)
@@ -236,16 +316,22 @@ class AuditReader:
         receipts = [result.value for result in results if isinstance(result.value, dict)]
         is_absent = any(result == CallResult() or _has_outcome(Outcome.PRUNED)(result) for result in results)
         has_reverted = any(receipt.get("status") in ("0x0", 0) for receipt in receipts)
+        have_all_succeeded = len(receipts) in (0, len(hashes)) and not has_reverted
         reading = replace(
             reading,
             lacks_transaction_receipt=is_absent or (reading.lacks_transaction_receipt and not receipts),
-            has_unexplained_transaction=bool(hashes)
-            and len(receipts) in (0, len(hashes))
-            and not has_reverted,
+            has_unexplained_transaction=bool(hashes) and have_all_succeeded,
+            has_unexplained_gap=have_all_succeeded
+            and self.has_index_gap(reading)
+            and self._lacks_event(reading),
         )
         with contextlib.suppress(MalformedResponseError):
             reading = _add_logs(reading, parse_response(msgspec.json.encode({"result": receipts}))[0].logs)
         return reading
+
+
+def build_bloom_omission(number: int) -> Omission:
+    return Omission(number, f"the bloom of block {number} shows logs that it does not serve")
 
 
 def unite_logs(logs: LogBatch, other: LogBatch) -> LogBatch:

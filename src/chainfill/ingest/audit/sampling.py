@@ -4,7 +4,7 @@ import math
 import random
 from collections import Counter
 from collections.abc import Iterable
-from itertools import compress
+from itertools import compress, pairwise
 from typing import NamedTuple
 
 import numpy as np
@@ -16,6 +16,7 @@ from chainfill.rpc.endpoints.permits import EndpointLimits
 from chainfill.rpc.log_filter import LogFilter
 from chainfill.rpc.validation import drop_unrequested_logs
 
+STRATUM_COUNT = 4
 SHAPE_GROWTH = 4
 UNDERFLOW_INDEX = 2**31
 REFERENCE_LOG_COUNT = 10
@@ -53,6 +54,26 @@ def draw_window(blocks: range, block_count: float) -> range:
 def divide_blocks(blocks: range, part_count: int) -> list[range]:
     size = math.ceil(len(blocks) / part_count) or 1
     return [blocks[start : start + size] for start in range(0, len(blocks), size)]
+
+
+def choose_history_windows(blocks: range, width: int) -> list[tuple[range, range]]:
+    """Return windows at both ends of `blocks` and at random in between, each with its stratum."""
+    *strata, newest = divide_blocks(blocks, STRATUM_COUNT)
+    windows = []
+    if strata:
+        # The first blocks are pruned first, but may have few of the contracts.
+        middle = max(width, math.ceil(len(strata[0]) / 2))
+        oldest, strata[0] = strata[0][:middle], strata[0][middle:]
+        windows.append((oldest[:width], oldest))
+    windows += [(draw_window(stratum, width), stratum) for stratum in strata if stratum]
+    return [*windows, (newest[-width:], newest)]
+
+
+def list_gaps(log_blocks: NDArray[np.int64], blocks: range) -> list[range]:
+    """Return the runs of `blocks` without a log, the longest first."""
+    inner = np.unique(log_blocks[(log_blocks >= blocks.start) & (log_blocks < blocks.stop)]).tolist()
+    gaps = (range(lower + 1, upper) for lower, upper in pairwise([blocks.start - 1, *inner, blocks.stop]))
+    return sorted(filter(None, gaps), key=len, reverse=True)
 
 
 def find_widest_gap(log_blocks: NDArray[np.int64], blocks: range) -> range:
@@ -98,15 +119,19 @@ class GapTracker:
         ]
 
 
+def find_gapped_blocks(logs: LogBatch, indexes: NDArray[np.uint32]) -> set[int]:
+    """Return the blocks in which the `indexes` of `logs` skip a value."""
+    positions = set(zip(logs.block_number.tolist(), indexes.tolist(), strict=True))
+    counts = Counter(block for block, index in positions if index < UNDERFLOW_INDEX)
+    return {block for block, index in positions if counts[block] <= index < UNDERFLOW_INDEX}
+
+
 def list_suspect_blocks(logs: LogBatch) -> list[int]:
     """Return the blocks with a gap in their log or transaction indexes, and if possible in both."""
-    blocks: set[int] = set()
-    for column in (logs.log_index, logs.transaction_index):
-        positions = set(zip(logs.block_number.tolist(), column.tolist(), strict=True))
-        counts = Counter(block for block, _ in positions)
-        gapped = {block for block, index in positions if counts[block] <= index < UNDERFLOW_INDEX}
-        blocks = (blocks & gapped) or blocks or gapped
-    return sorted(blocks)
+    by_log, by_transaction = (
+        find_gapped_blocks(logs, column) for column in (logs.log_index, logs.transaction_index)
+    )
+    return sorted((by_log & by_transaction) or by_log or by_transaction)
 
 
 def choose_edge_blocks(log_blocks: NDArray[np.int64], first_block: int, max_count: int) -> range:

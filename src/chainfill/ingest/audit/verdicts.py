@@ -43,6 +43,8 @@ class BlockReading:
     lacks_transaction_receipt: bool = False
     has_unexplained_transaction: bool = False
     """A transaction has no logs, and as far as the endpoint has receipts, none has reverted."""
+    has_unexplained_gap: bool = False
+    """A log index is skipped, no transaction has reverted, and only the bloom has a declared event."""
 
     @cached_property
     def rebuilt_bloom(self) -> int:
@@ -73,7 +75,11 @@ def judge_block(reading: BlockReading, log_filter: LogFilter, has_exact_blooms: 
         may_match = not reading.logs or log_filter.may_match_bloom(reading.header.logs_bloom or b"")
         if reading.lacks_transaction_receipt and may_match:
             return Verdict.PRUNED
-        if reading.lacks_transaction_receipt or reading.has_unexplained_transaction:
+        if (
+            reading.lacks_transaction_receipt
+            or reading.has_unexplained_transaction
+            or reading.has_unexplained_gap
+        ):
             return Verdict.INCOMPLETE
     if reading.lacks_block_receipts:
         return Verdict.LACKS_RECEIPTS

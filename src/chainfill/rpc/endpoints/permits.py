@@ -136,8 +136,6 @@ class Permit(Struct, omit_defaults=True):
     """The holder audits the blocks of its query."""
     prefetched_ids: list[int] = []
     """Further permits for one call each, on any blocks. See `PrefetchedPermits`."""
-    has_all_addresses: bool = False
-    """No source needs a log of other contracts than `probe_addresses` and their descendants."""
 
 
 class QueryShape(Struct, frozen=True, array_like=True):

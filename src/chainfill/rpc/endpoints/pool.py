@@ -454,7 +454,6 @@ class EndpointPool:
                     chain.start_block,
                     not checks_history,
                     tuple(addresses[-MAX_PROBE_ADDRESSES:]),
-                    has_all_addresses=len(addresses) <= MAX_PROBE_ADDRESSES and not has_wildcard,
                 )
             )
         return permits

@@ -15,7 +15,7 @@ from tests.ingest.faulty_node import (
     open_nodes,
     run_backfill,
 )
-from tests.rpc.fake_provider import ADDRESS, EVENT
+from tests.rpc.fake_provider import ADDRESS, EVENT, format_hash
 
 
 @pytest.fixture(params=range(3))
@@ -28,9 +28,7 @@ async def run_audit(node):
     """Return the omission and the number of calls."""
     async with open_nodes(node) as (client, _):
         endpoint = client.select_endpoint(0, 0)
-        report = await audit_history(
-            endpoint, range(HEAD_BLOCK), [ADDRESS], LogFilter((EVENT.topic0,), None), has_all_addresses=True
-        )
+        report = await audit_history(endpoint, range(HEAD_BLOCK), [ADDRESS], LogFilter((EVENT.topic0,), None))
     return report.omission, endpoint.call_count
 
 
@@ -81,12 +79,53 @@ async def test_absent_code_replaces_the_search_only_if_the_state_is_not_zeroed(i
     assert is_pruned or call_count <= 50
 
 
-@pytest.mark.parametrize(("deployment_block", "max_call_count"), [(0, 40), (20_000, 850)])
-async def test_honest_sparse_chain_pays_for_headers_only_if_its_contracts_change(
-    deployment_block, max_call_count, seed
+@pytest.mark.parametrize("has_state_roots", [False, True])
+@pytest.mark.parametrize("deployment_block", [0, 20_000])
+async def test_late_deployment_on_a_sparse_chain_stays_within_the_budget(
+    deployment_block, has_state_roots, seed
 ):
     node = FaultyNode(40, 5, seed)
+    node.has_state_roots = has_state_roots
     node.blocks = [block for block in node.blocks if block >= deployment_block]
     omission, call_count = await run_audit(node)
     assert omission is None
-    assert call_count <= max_call_count
+    assert call_count <= 40
+
+
+@pytest.mark.parametrize("is_pruned", [False, True])
+async def test_nonce_shows_a_pruned_log_on_a_chain_with_two_logs(is_pruned):
+    node = FaultyNode(1_000)
+    node.has_state_roots, node.blocks = False, [17_004, 20_006][not is_pruned :]
+    node.omits = lambda log, _: get_block(log) < 18_000
+    omission, call_count = await run_audit(node)
+    assert (omission and omission.block_number) == (17_004 if is_pruned else None)
+    assert is_pruned or call_count <= 40
+
+
+async def test_pruned_contract_whose_transactions_have_other_logs_shows_in_the_log_indexes(seed):
+    def list_true_logs(first_block, last_block, query=None):
+        # Each log of the declared contract precedes a log of another contract in the same transaction.
+        logs = FaultyNode._list_true_logs(node, first_block, last_block, query)
+        for log in logs:
+            index = int(log["address"] != OWN_ADDRESS and get_block(log) in own_blocks)
+            log.update(
+                logIndex=hex(index), transactionIndex="0x0", transactionHash=format_hash(get_block(log) << 32)
+            )
+        return logs
+
+    node = FaultyNode(600, 20, seed)
+    own_blocks = set(node.blocks)
+    node.blocks, node.other_blocks = sorted(own_blocks), sorted(own_blocks.union(node.other_blocks))
+    node.has_state_roots, node._list_true_logs = False, list_true_logs
+    assert (await run_audit(node))[0] is None
+    node.omits = lambda log, _: log["address"] == OWN_ADDRESS and get_block(log) < 9_000
+    omission, _ = await run_audit(node)
+    assert omission.block_number in own_blocks and omission.block_number < 9_000
+
+
+async def test_state_change_between_the_windows_is_explained_by_a_served_log(seed):
+    node = FaultyNode(1_500, seed=seed)
+    node.max_range = 500
+    omission, call_count = await run_audit(node)
+    assert omission is None
+    assert call_count <= 40
