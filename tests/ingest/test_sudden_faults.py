@@ -210,7 +210,7 @@ async def test_reorg_that_removes_the_recent_canary_is_no_omission():
 
 async def test_new_probe_keeps_a_recent_canary_that_the_endpoint_omits(monkeypatch):
     monkeypatch.setattr("chainfill.rpc.endpoints.pool.HISTORY_PROBE_INTERVAL", 0)
-    monkeypatch.setattr("chainfill.ingest.sources.get_logs.filter_stream.MAX_PROMPT_RETRIES", 12)
+    monkeypatch.setattr("chainfill.ingest.sources.get_logs.retry_state.MAX_PROMPT_RETRIES", 12)
     await test_fault_of_all_backends_is_waited_out("index lag", 0.3)
 
 

@@ -1,7 +1,6 @@
 """Repeats a request that takes far longer than similar ones, and takes the first answer."""
 
 import asyncio
-import contextlib
 import time
 from collections import deque
 from collections.abc import Callable, Coroutine
@@ -20,8 +19,59 @@ MAX_BACKOFF_SECONDS = 1.0
 """Requests that were sent into an outage never answer, so only a new one can find its end."""
 
 
+class HedgedAttempts:
+    """Starts an attempt whenever the newest one ends or is overdue. Earlier ones keep running."""
+
+    def __init__(self, max_count: int) -> None:
+        self._max_count = max_count
+        self._tasks: list[asyncio.Task[None]] = []
+        self._wakeup = asyncio.Event()
+        self._timer: asyncio.TimerHandle | None = None
+        self._is_overdue = False
+
+    @property
+    def running_count(self) -> int:
+        return len(self._tasks)
+
+    def set_hedge_delay(self, seconds: float | None) -> None:
+        """The newest attempt is overdue after `seconds`. With None, as at its start, it never is."""
+        if self._timer is not None:
+            self._timer.cancel()
+        self._timer, self._is_overdue = None, False
+        if seconds is not None:
+            self._timer = asyncio.get_running_loop().call_later(seconds, self._mark_overdue)
+
+    async def run_until(
+        self, is_done: Callable[[], bool], make_attempt: Callable[[bool], Coroutine[Any, Any, None]]
+    ) -> None:
+        """`make_attempt` is told whether the attempt before it is overdue. Raises what an attempt raises."""
+        try:
+            while not is_done():
+                if not self._tasks or self._tasks[-1].done() or self._is_overdue:
+                    is_hedge = bool(self._tasks) and not self._tasks[-1].done()
+                    self._tasks = [task for task in self._tasks if not task.done()]
+                    if len(self._tasks) >= self._max_count:
+                        self._tasks.pop(1).cancel()  # The oldest may be a slow one that is about to finish.
+                    self.set_hedge_delay(None)
+                    self._tasks.append(asyncio.create_task(make_attempt(is_hedge)))
+                    self._tasks[-1].add_done_callback(lambda _: self._wakeup.set())
+                await self._wakeup.wait()
+                self._wakeup.clear()
+                for task in self._tasks:
+                    if task.done():
+                        task.result()
+        finally:
+            self.set_hedge_delay(None)
+            while self._tasks:
+                self._tasks.pop().cancel()
+
+    def _mark_overdue(self) -> None:
+        self._is_overdue = True
+        self._wakeup.set()
+
+
 class Hedger:
-    """For one kind of request."""
+    """Chooses the hedge delay for one kind of request from its latencies."""
 
     def __init__(self) -> None:
         self._latencies: deque[float] = deque(maxlen=MAX_SAMPLE_COUNT)
@@ -33,34 +83,23 @@ class Hedger:
         is_success: Callable[[Result], bool],
     ) -> Result:
         """Return the result of `request`, or an earlier success of `repeat_request`."""
+        results: list[Result] = []
+        attempts, delay = HedgedAttempts(max_count=2), self._get_delay()
 
-        async def run_hedges(request_timeout: asyncio.Timeout) -> Result:
-            """Each hedge replaces the one before it."""
-            delay = self._get_delay()
-            await asyncio.sleep(delay)
-            while True:
-                delay = max(delay, min(2 * delay, MAX_BACKOFF_SECONDS))
-                with contextlib.suppress(TimeoutError):
-                    async with asyncio.timeout(delay):
-                        if is_success(hedged_result := await repeat_request()):
-                            request_timeout.reschedule(0)
-                            return hedged_result
-                        await asyncio.sleep(delay)
+        async def make_attempt(is_hedge: bool) -> None:
+            nonlocal delay
+            delay = max(delay, min(2 * delay, MAX_BACKOFF_SECONDS)) if is_hedge else delay
+            attempts.set_hedge_delay(delay)
+            result = await (repeat_request() if is_hedge else request)
+            if is_hedge and not is_success(result):
+                await asyncio.Event().wait()  # Until the next hedge replaces this one.
+            results.append(result)
 
         start_time = time.monotonic()
-        try:
-            async with asyncio.timeout(None) as timeout:
-                hedges = asyncio.create_task(run_hedges(timeout))
-                result = await request
-        except TimeoutError:
-            if not timeout.expired():
-                raise
-            result = hedges.result()
-        finally:
-            hedges.cancel()
-        if is_success(result):
+        await attempts.run_until(lambda: bool(results), make_attempt)
+        if is_success(results[0]):
             self._latencies.append(time.monotonic() - start_time)
-        return result
+        return results[0]
 
     def _get_delay(self) -> float:
         latencies = sorted(self._latencies) or [0.0]

@@ -4,14 +4,16 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from chainfill.ingest.sources.get_logs.gap_checks import Check
-from chainfill.ingest.sources.get_logs.range_response import MIN_PADDED_BLOCKS, RangeQuery
+from chainfill.ingest.sources.get_logs.range_response import MIN_PADDED_BLOCKS, RangeQuery, RangeResponse
+from chainfill.model.logs import LogBatch
 from chainfill.rpc.endpoints.audit_findings import ReferenceLog
 from chainfill.rpc.endpoints.permits import EndpointLimits, Outcome
 from chainfill.rpc.errors import InvalidResponseError
 from chainfill.rpc.headers import BlockHeader, build_header_call, is_block_missing, parse_header
 from chainfill.rpc.log_filter import LogFilter
-from chainfill.rpc.reference_logs import build_reference_filter, has_reference_log
-from chainfill.rpc.request_context import Call, CallResult
+from chainfill.rpc.reference_logs import build_reference_filter, build_reference_log, has_reference_log
+from chainfill.rpc.request_context import Call, CallResult, RequestContext
+from chainfill.rpc.validation import drop_unrequested_logs, is_sequential, sort_logs
 
 CheckTarget = ReferenceLog | int
 """A known log, or the number of a header."""
@@ -65,6 +67,32 @@ class Batch(NamedTuple):
                     CheckResult(check, has_reference_log(result.logs, target), target, has_log_array=True)
                 )
         return evaluated
+
+
+def read_response(
+    context: RequestContext, log_filter: LogFilter, query: RangeQuery, result: CallResult, last_block: int
+) -> tuple[RangeResponse, LogBatch]:
+    """Return the requested logs in order, and add them to the report. `last_block` is that of the task."""
+    if result.logs is None:
+        raise InvalidResponseError("eth_getLogs returned no array")
+    report, limits = context.report, context.limits
+    requested = drop_unrequested_logs(result.logs, log_filter, *query[:2])
+    logs = sort_logs(requested)
+    report.served_ranges += ((query.first_block, query.last_block),)
+    report.has_unrequested_logs |= len(requested) < len(result.logs)
+    report.log_count, report.is_empty = max(report.log_count, len(logs)), not logs
+    if logs:
+        block, lowest = logs.block_number.item(0), limits.lowest_reference_log
+        if report.lowest_log_block is None and block < (lowest.block_number if lowest else last_block + 1):
+            report.lowest_log_block, report.lowest_reference_log = block, build_reference_log(logs, 0)
+    response = RangeResponse(
+        query,
+        logs.block_number,
+        len(result.logs),
+        is_sequential(result.logs, requested, limits),
+        report.has_unrequested_logs or limits.has_sent_unrequested_logs,
+    )
+    return response, logs
 
 
 def choose_check_blocks(

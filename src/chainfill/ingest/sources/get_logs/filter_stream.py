@@ -1,8 +1,5 @@
 """Sends the calls that a `FilterCursor` plans, with retries and hedges, and reports what they show."""
 
-import asyncio
-import contextlib
-import math
 from functools import partial
 from itertools import takewhile
 
@@ -11,20 +8,21 @@ from chainfill.ingest.audit.ranges import (
     ServedQuery,
     ServedRange,
     audit_contradiction,
-    audit_failed_check,
     audit_range,
 )
 from chainfill.ingest.audit.sampling import GapTracker, Query
-from chainfill.ingest.sources.get_logs.batch import Batch, CheckResult, CheckTarget, choose_check_blocks
-from chainfill.ingest.sources.get_logs.filter_cursor import FilterCursor, TaskBounds
+from chainfill.ingest.sources.get_logs.batch import Batch, CheckResult, read_response
+from chainfill.ingest.sources.get_logs.block_reads import read_whole_blocks
+from chainfill.ingest.sources.get_logs.check_targets import CheckTargets
+from chainfill.ingest.sources.get_logs.filter_cursor import FilterCursor
 from chainfill.ingest.sources.get_logs.log_buffer import Insertion
 from chainfill.ingest.sources.get_logs.numbering import Numbering
-from chainfill.ingest.sources.get_logs.range_response import RangeQuery, RangeResponse
+from chainfill.ingest.sources.get_logs.query_bounds import QueryBounds, TaskBounds
+from chainfill.ingest.sources.get_logs.range_response import RangeQuery
 from chainfill.ingest.sources.get_logs.range_sizer import RangeSizer
+from chainfill.ingest.sources.get_logs.retry_state import RetryState
 from chainfill.ingest.sources.get_logs.sentinel_events import SentinelEvents, fetch_sample
 from chainfill.model.logs import LogBatch
-from chainfill.rpc.block_logs import fetch_whole_block
-from chainfill.rpc.block_query import fetch_receipt_logs
 from chainfill.rpc.calls import CallResult
 from chainfill.rpc.client import ChainClient
 from chainfill.rpc.endpoint_client import EndpointClient
@@ -33,10 +31,9 @@ from chainfill.rpc.endpoints.permits import EndpointLimits, Outcome, QueryShape
 from chainfill.rpc.errors import InvalidResponseError, OversizedBlockError, RpcError
 from chainfill.rpc.failures import Failure
 from chainfill.rpc.log_filter import LogFilter
-from chainfill.rpc.reference_logs import build_reference_log
 from chainfill.rpc.request_context import RequestContext, wait_before_retry
 from chainfill.rpc.stall_tracker import StallTracker
-from chainfill.rpc.validation import MIN_HIDDEN_CAP, drop_unrequested_logs, is_sequential, sort_logs
+from chainfill.runtime.hedging import HedgedAttempts
 
 REQUEST_TIMEOUT = 120.0
 MAX_CONCURRENT_ATTEMPTS = 3
@@ -44,10 +41,6 @@ MAX_HEDGE_GROWTH = 8
 CONCURRENT_BLOCK_COUNT = 32
 MIN_SAMPLED_RANGES = 6
 """A task with fewer ranges left gains less from sentinel events than their sample costs."""
-MAX_PROMPT_RETRIES = 16
-"""An endpoint that keeps lacking a block or omitting logs is then audited, and asked only slowly."""
-MAX_PROMPT_BATCHES = 512
-"""Without a new log or a proven block, as when all checks draw errors."""
 
 _FILTER_REFUSALS = (Outcome.TOO_MANY_RESULTS, Outcome.TOO_MANY_ADDRESSES, Outcome.QUERY_TOO_SLOW)
 
@@ -89,8 +82,9 @@ class FilterStream:
         self._bounds = bounds._replace(get_last_block=lambda: max(bounds.get_last_block(), self.next_block))
         self._is_scan_avoidable = is_scan_avoidable
         self._stall = StallTracker(client.report)
-        self._failed_check_count = 0
-        """Batches in a row, among those with checks, in which one has failed."""
+        self._retries = RetryState()
+        self._attempts = HedgedAttempts(MAX_CONCURRENT_ATTEMPTS)
+        self._hedge_count = 0
         self._endpoint_index = 0
         """Of the last response."""
         self._failed_endpoints = 0
@@ -98,9 +92,6 @@ class FilterStream:
         self._skipped_blocks: set[int] = set()
         """A node may refuse a range that starts or ends at one of these numbers."""
         self._gaps = GapTracker(first_block)
-        self._hedge_time = math.inf
-        self._hedge_count = self._omission_count = self._contradiction_count = self._idle_count = 0
-        self._wakeup = asyncio.Event()
         self._in_flight: tuple[RequestContext, Batch] | None = None
         self._restart()
 
@@ -114,7 +105,11 @@ class FilterStream:
         self._conditions = self._sentinels.query_filter, self._combine_workarounds()
         self._query_filter = self._conditions[0].apply_workaround(self._conditions[1])
         self._cursor = FilterCursor(
-            self.next_block, self._bounds, self.sizer, len(client.chain.endpoints), client.limits
+            self.next_block,
+            QueryBounds(self._bounds, self._skipped_blocks),
+            self.sizer,
+            len(client.chain.endpoints),
+            client.limits,
         )
         self._queries: list[ServedQuery] = []
         """Those that no audit has seen."""
@@ -126,7 +121,7 @@ class FilterStream:
         """
         with self._stall:
             while True:
-                await self._run_attempts()
+                await self._attempts.run_until(self._has_new_blocks, self._make_attempt)
                 proof = self._cursor.proof
                 blocks = range(self.next_block, min(proof.next_block, self._bounds.get_last_block() + 1))
                 logs = self._select_own_logs(self._cursor.take_logs(blocks[0], blocks[-1]))
@@ -140,42 +135,13 @@ class FilterStream:
             if not limits.has_omitted_logs:
                 self._client.report(index, unconfirmed_blocks=(blocks[0], blocks[-1]))
         proof.has_weak_gap = False
-        self._failed_endpoints = self._hedge_count = self._omission_count = self._contradiction_count = (
-            self._idle_count
-        ) = 0
+        self._failed_endpoints, self._hedge_count, self._retries = 0, 0, RetryState()
         self._gaps.record_logs(logs.block_number)
         self.next_block = blocks.stop
         return logs
 
-    async def _run_attempts(self) -> None:
-        """Start an attempt whenever one ends without progress, or the newest is overdue."""
-        loop = asyncio.get_running_loop()
-        attempts: list[asyncio.Task[None]] = []
-        try:
-            while self._cursor.proof.next_block <= self.next_block:
-                if not attempts or attempts[-1].done() or loop.time() >= self._hedge_time:
-                    if attempts and not attempts[-1].done():
-                        self._record_overdue_request()
-                    attempts = [attempt for attempt in attempts if not attempt.done()]
-                    if len(attempts) >= MAX_CONCURRENT_ATTEMPTS:
-                        attempts.pop(1).cancel()  # The oldest may be a slow query that is about to finish.
-                    if not attempts:
-                        await self._update_sentinels()
-                    self._hedge_time = math.inf
-                    attempts.append(asyncio.create_task(self._make_attempt()))
-                    attempts[-1].add_done_callback(lambda _: self._wakeup.set())
-                is_timed = self._hedge_time < math.inf
-                timer = loop.call_at(self._hedge_time + 0.01, self._wakeup.set) if is_timed else None
-                await self._wakeup.wait()
-                self._wakeup.clear()
-                if timer is not None:
-                    timer.cancel()
-                for attempt in attempts:
-                    if attempt.done():
-                        attempt.result()
-        finally:
-            for attempt in attempts:
-                attempt.cancel()
+    def _has_new_blocks(self) -> bool:
+        return self._cursor.proof.next_block > self.next_block
 
     def _record_overdue_request(self) -> None:
         self._hedge_count += 1
@@ -200,7 +166,11 @@ class FilterStream:
             else:
                 self._restart()
 
-    async def _make_attempt(self) -> None:
+    async def _make_attempt(self, is_hedge: bool) -> None:
+        if is_hedge:
+            self._record_overdue_request()
+        elif self._attempts.running_count == 1:
+            await self._update_sentinels()
         limits = self._client.limits.get(self._endpoint_index) or EndpointLimits()
         request = self._client.build_request(
             self._cursor.proof.next_block,
@@ -234,12 +204,13 @@ class FilterStream:
                 is_fallback = bool(is_avoided) and self._cursor.proof.needs_other_endpoint
                 should_wait = not await self._send_batch(context, batch, is_fallback)
         if self._in_flight is not None and self._in_flight[0] is context:
-            self._in_flight, self._hedge_time = None, math.inf
+            self._in_flight = None
+            self._attempts.set_hedge_delay(None)
         if batch is None:
             await self._read_blocks(context)
         elif should_wait:
-            counts = self._omission_count - MAX_PROMPT_RETRIES, self._idle_count - MAX_PROMPT_BATCHES
-            await wait_before_retry(max(self.sizer.failure_count, *counts), context.report.retry_after)
+            failure_count = max(self.sizer.failure_count, self._retries.backoff_count)
+            await wait_before_retry(failure_count, context.report.retry_after)
 
     def _choose_avoided_endpoints(self) -> int:
         proof = self._cursor.proof
@@ -278,25 +249,28 @@ class FilterStream:
             report.query = QueryShape(*query[:2], query_filter.address_count, query_filter.checksum)
         self._in_flight = context, batch
         hedge_delay = context.limits.hedge_delay * min(2**self._hedge_count, MAX_HEDGE_GROWTH)
-        self._hedge_time = asyncio.get_running_loop().time() + hedge_delay
-        self._wakeup.set()
+        self._attempts.set_hedge_delay(hedge_delay)
         calls = batch.build_calls(
             query_filter, context.limits, self._bounds.lowest_block, self._skipped_blocks
         )
         results = await context.send(calls, REQUEST_TIMEOUT)
-        batch, checks = await self._drop_void_checks(context, batch, batch.evaluate_checks(results))
+        checks = batch.evaluate_checks(results)
+        if sum(check.has_passed for check in checks) < len(batch.checks):
+            batch, checks = await self._open_targets(context).drop_void_checks(batch, checks)
         if cursor is not self._cursor:
             return True
 
         self._record_checks(context, batch, checks)
-        is_audit_due = (self._idle_count + 1) % MAX_PROMPT_RETRIES == 0
-        if is_audit_due and await self._audit_failed_check(context, checks):
-            self._restart()
+        omitted = [check for check in checks if check.has_log_array and not check.has_passed]
+        if omitted and self._retries.start_audit("check"):
+            self._attempts.set_hedge_delay(None)
+            if await self._open_targets(context).audit_check(omitted[0], self._bounds.lowest_block):
+                self._restart()
         if cursor is not self._cursor:
             return True
         if batch.queries and results[0].failure is not None:
             if results[0].failure.outcome is Outcome.UNKNOWN_BLOCK and self.sizer.failure_count % 4 == 1:
-                await self._find_skipped_blocks(context, list(batch.queries[0][:2]))
+                await self._open_targets(context).find_skipped_blocks(list(batch.queries[0][:2]))
                 if skipped := self._skipped_blocks.intersection(batch.queries[0][:2]):
                     cursor.exclude_blocks(skipped)
                     return True
@@ -307,70 +281,18 @@ class FilterStream:
                 cursor.record_refusal(query, result.failure)
         if report.outcome in (*_FILTER_REFUSALS, Outcome.UNKNOWN_ERROR):
             report.query = None  # Another call drew the error, so no cap may be inferred.
+        has_fault = not all(check.has_passed for check in checks)
+        responses = takewhile(lambda result: result.failure is None and self._cursor is cursor, results)
         try:
-            for query, result in zip(
-                batch.queries, takewhile(lambda result: result.failure is None, results), strict=False
-            ):
-                if self._cursor is cursor:
-                    await self._record_response(context, batch, query, result, is_fallback)
+            for query, result in zip(batch.queries, responses, strict=False):
+                has_fault |= await self._record_response(context, batch, query, result, is_fallback)
         except InvalidResponseError as error:
             self._restart()  # Either response may be the wrong one.
             context.record_failure(failure := Failure(Outcome.UNAVAILABLE, str(error)))
             return self._handle_failure(context, batch, failure)
-        self._idle_count += not batch.is_forward
-        report.needs_probe = (
-            self._omission_count > MAX_PROMPT_RETRIES or self._idle_count > MAX_PROMPT_BATCHES
-        )
+        self._retries.record_batch(batch.is_forward, has_fault, has_result=bool(checks or batch.queries))
+        report.needs_probe = self._retries.backoff_count > 0
         return not report.needs_probe
-
-    async def _drop_void_checks(
-        self, context: RequestContext, batch: Batch, checks: list[CheckResult]
-    ) -> tuple[Batch, list[CheckResult]]:
-        """No endpoint has a skipped block number, or a log that a reorg below finality has removed."""
-        doubted = {target for _, target in batch.checks} - {
-            check.target for check in checks if check.has_passed
-        }
-        for target in () if context.report.refused_count else doubted:
-            has_log_array = any(check.has_log_array for check in checks if check.target == target)
-            if await self._is_target_void(context, target, has_log_array):
-                kept = [entry for entry in batch.checks if entry[1] != target]
-                if context.report.failed_count == len(batch.checks) - len(kept):
-                    context.report.outcome = Outcome.SUCCESS
-                batch, checks = (
-                    batch._replace(checks=kept),
-                    [check for check in checks if check.target != target],
-                )
-        return batch, checks
-
-    async def _is_target_void(
-        self, context: RequestContext, target: CheckTarget, has_log_array: bool
-    ) -> bool:
-        client = self._select_endpoint(context.permit.endpoint_index)
-        with contextlib.suppress(RpcError):
-            if isinstance(target, int):
-                [header] = await client.get_headers([target])
-                if is_skipped := header is not None and header.is_skipped:
-                    self._cursor.skipped_block = target
-                return is_skipped
-            if target == context.limits.highest_reference_log:
-                [header] = await client.get_headers([target.block_number])
-                if header is not None and header.hash != target.block_hash:
-                    client.report(needs_probe=True)
-                    return True
-            if not has_log_array and context.report.outcome is Outcome.UNKNOWN_BLOCK:
-                numbers = [max(0, target.block_number - 1), target.block_number + 1]
-                return bool(await self._find_skipped_blocks(context, numbers))
-        return False
-
-    async def _find_skipped_blocks(self, context: RequestContext, numbers: list[int]) -> set[int]:
-        """Return those of `numbers` that the chain skips, if that was not known yet."""
-        skipped: set[int] = set()
-        with contextlib.suppress(RpcError):
-            headers = await self._select_endpoint(context.permit.endpoint_index).get_headers(numbers)
-            skipped = {header.number for header in headers if header and header.is_skipped}
-        skipped -= self._skipped_blocks
-        self._skipped_blocks |= skipped
-        return skipped
 
     def _record_checks(self, context: RequestContext, batch: Batch, checks: list[CheckResult]) -> None:
         self._cursor.record_checks(batch, checks, is_rate_limited=context.report.refused_count > 0)
@@ -389,11 +311,6 @@ class FilterStream:
         elif len(checks) < len(batch.checks):
             self._record_failure(context, batch, context.report.error)
         if checks:
-            if not failed and self._failed_check_count > MAX_PROMPT_RETRIES:
-                # An outage has ended. The gap's many confirmations must not inherit its backoff.
-                self._idle_count = 0
-            self._failed_check_count = self._failed_check_count + 1 if failed else 0
-            self._omission_count = self._omission_count + 1 if failed else 0
             passed_count = sum(check.has_passed and check.has_log_array for check in checks)
             self._client.report(
                 context.permit.endpoint_index,
@@ -403,29 +320,12 @@ class FilterStream:
 
     async def _record_response(
         self, context: RequestContext, batch: Batch, query: RangeQuery, result: CallResult, is_fallback: bool
-    ) -> None:
-        if result.logs is None:
-            raise InvalidResponseError("eth_getLogs returned no array")
-        report, limits = context.report, context.limits
+    ) -> bool:
+        """Return whether the response omits known logs and has no new one. Raises `InvalidResponseError`."""
+        limits = context.limits
         endpoint_index = self._endpoint_index = context.permit.endpoint_index
-        requested = drop_unrequested_logs(result.logs, self._query_filter, *query[:2])
-        logs = sort_logs(requested)
-        report.served_ranges += ((query.first_block, query.last_block),)
-        report.has_unrequested_logs |= len(requested) < len(result.logs)
-        report.log_count, report.is_empty = max(report.log_count, len(logs)), not logs
-        if logs:
-            self.sizer.bytes_per_log = logs.nbytes / len(logs)
-            block, lowest = logs.block_number.item(0), limits.lowest_reference_log
-            if report.lowest_log_block is None and block < (
-                lowest.block_number if lowest else self._bounds.get_last_block() + 1
-            ):
-                report.lowest_log_block, report.lowest_reference_log = block, build_reference_log(logs, 0)
-        response = RangeResponse(
-            query,
-            logs.block_number,
-            len(result.logs),
-            is_sequential(result.logs, requested, limits),
-            report.has_unrequested_logs or limits.has_sent_unrequested_logs,
+        response, logs = read_response(
+            context, self._query_filter, query, result, self._bounds.get_last_block()
         )
         insertion, refuted = self._cursor.record_response(batch, response, logs, endpoint_index, is_fallback)
         self._client.hash_links.record_logs(logs, query.first_block)
@@ -454,36 +354,22 @@ class FilterStream:
                 is_truncation_disruptive=is_truncation
                 and not (claim.is_tail and claim.response.is_sequential),
             )
-        if not any(claim.response.query is query for claim in refuted):
-            self._omission_count *= bool(batch.checks) and query is batch.queries[0]
-            if batch.is_forward:
-                self._failed_endpoints = 0
-                self._stall.reset()
-        elif not insertion.new_count:
+        is_refuted = any(claim.response.query is query for claim in refuted)
+        if batch.is_forward and not is_refuted:
+            self._failed_endpoints = 0
+            self._stall.reset()
+        if has_fault := is_refuted and not insertion.new_count:
             self._record_failure(context, batch, "its responses omit logs")
-            self._omission_count += 1
-            self._contradiction_count += 1
         for claim in refuted[-1:]:
             # No proof holds against an endpoint that omits logs between others.
             is_urgent = claim.is_span and not (claim.response.may_be_truncated or self._has_audited_span)
-            if is_urgent or self._contradiction_count >= MAX_PROMPT_RETRIES:
-                self._has_audited_span, self._contradiction_count = self._has_audited_span or is_urgent, 0
+            if is_urgent or (has_fault and self._retries.start_audit("response")):
+                self._has_audited_span |= is_urgent
                 await self._audit_contradiction(claim.response.endpoint_index, claim.response.query)
-
-    async def _audit_failed_check(self, context: RequestContext, checks: list[CheckResult]) -> bool:
-        """A fault may affect the shape of the checks and not that of the filter."""
-        for check in checks:
-            if check.has_log_array and not (check.has_passed or isinstance(check.target, int)):
-                self._hedge_time = math.inf
-                blocks = choose_check_blocks(
-                    check.block_number, context.limits, self._bounds.lowest_block, self._skipped_blocks
-                )
-                client = self._select_endpoint(context.permit.endpoint_index)
-                return await audit_failed_check(client, check.target, blocks)
-        return False
+        return has_fault
 
     async def _audit_contradiction(self, endpoint_index: int, query: RangeQuery) -> None:
-        self._hedge_time = math.inf
+        self._attempts.set_hedge_delay(None)
         sent = Query(self._query_filter, range(query.first_block, query.last_block + 1))
         if await audit_contradiction(
             self._select_endpoint(endpoint_index), sent, self._cursor.buffer.get_logs(*query[:2])
@@ -523,23 +409,8 @@ class FilterStream:
         cursor, client = self._cursor, self._select_endpoint(context.permit.endpoint_index)
         block_count = CONCURRENT_BLOCK_COUNT if self._needs_receipts(context.limits) else 1
         numbers = range(cursor.proof.next_block, self._bounds.get_last_block() + 1)[:block_count]
-        # An endpoint that omits logs may send any part of a block, so its response needs a second route.
-        min_partial_count = 1 if context.limits.has_omitted_logs else MIN_HIDDEN_CAP
-        suspect_count = 0 if context.limits.audit.workaround.reads_blocks else min_partial_count
         try:
-            headers = list(filter(None, await client.get_headers(numbers)))
-            if len(headers) < len(numbers):
-                raise client.build_error(f"it does not have block {numbers[-1]}")
-            logs = LogBatch.concatenate(
-                await asyncio.gather(
-                    *(
-                        fetch_whole_block(client, header, self._query_filter, suspect_count)
-                        for header in headers
-                    )
-                )
-            )
-            for header in headers if self._numbering.is_shared and len(logs) >= suspect_count else ():
-                self._numbering.record_receipts(await fetch_receipt_logs(client, header), logs)
+            headers, logs = await read_whole_blocks(client, numbers, self._query_filter, self._numbering)
             if cursor is not self._cursor or cursor.proof.next_block not in numbers[:1]:
                 return
             if len(logs) < cursor.buffer.count_logs(numbers[0], numbers[-1]):
@@ -565,6 +436,11 @@ class FilterStream:
 
     def _select_own_logs(self, logs: LogBatch) -> LogBatch:
         return logs if self._query_filter is self.log_filter else logs.take(self.log_filter.match(logs))
+
+    def _open_targets(self, context: RequestContext) -> CheckTargets:
+        return CheckTargets(
+            self._select_endpoint(context.permit.endpoint_index), context, self._skipped_blocks
+        )
 
     def _select_endpoint(self, endpoint_index: int) -> EndpointClient:
         return self._client.select_endpoint(endpoint_index, self._cursor.proof.next_block)

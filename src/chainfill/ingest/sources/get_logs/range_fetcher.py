@@ -9,7 +9,6 @@ import numpy as np
 from numpy.typing import NDArray
 
 from chainfill.ingest.log_source import FetchedRange
-from chainfill.ingest.sources.get_logs.filter_cursor import TaskBounds
 from chainfill.ingest.sources.get_logs.filter_stream import FilterRefusedError, FilterStream
 from chainfill.ingest.sources.get_logs.merge_buffer import SpillError
 from chainfill.ingest.sources.get_logs.merge_memory import TYPICAL_LOG_BYTES, MergeBudget, MergeReservation
@@ -17,6 +16,7 @@ from chainfill.ingest.sources.get_logs.numbering import Numbering, NumberingChan
 from chainfill.ingest.sources.get_logs.plan_runner import MemoryContentionError, PlanRunner
 from chainfill.ingest.sources.get_logs.planner import FetchHint, Planner
 from chainfill.ingest.sources.get_logs.plans import Group, Plan
+from chainfill.ingest.sources.get_logs.query_bounds import TaskBounds
 from chainfill.ingest.sources.get_logs.range_sizer import RangeSizer
 from chainfill.ingest.sources.get_logs.sentinel_events import SentinelEvents
 from chainfill.model.logs import LogBatch

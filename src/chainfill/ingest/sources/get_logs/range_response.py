@@ -6,6 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from chainfill.rpc.endpoints.permits import EndpointLimits
+from chainfill.rpc.failures import Failure
 from chainfill.rpc.validation import (
     MAX_UNREQUESTED_LOG_COUNT,
     MIN_HIDDEN_CAP,
@@ -27,6 +28,11 @@ class RangeQuery(NamedTuple):
     @property
     def block_count(self) -> int:
         return self.last_block - self.first_block + 1
+
+    def get_suggested_end(self, failure: Failure) -> int | None:
+        """Return the last block of the narrower range that `failure` suggests."""
+        hint = failure.suggested_range
+        return hint[1] if hint and hint[0] == self.first_block <= hint[1] < self.last_block else None
 
 
 class RangeResponse(NamedTuple):

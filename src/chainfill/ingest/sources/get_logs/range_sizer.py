@@ -138,15 +138,13 @@ class RangeSizer:
                 self._cap_share *= CAP_SHARE_DECREASE
             self._responses_since_miss = 0
         self._refusal_count += 1
-        hint = failure.suggested_range
         # A hint may repeat the refused range, or break another cap, so one that has failed is the last.
-        has_hint = bool(
-            hint and hint[0] == query.first_block <= hint[1] < query.last_block and self._refusal_count == 1
-        )
+        last_block = query.get_suggested_end(failure) if self._refusal_count == 1 else None
         if failure.outcome is Outcome.TOO_MANY_RESULTS:
-            self._refused_block, self._refused_count, self._errors.has_hints = query.last_block, 0, has_hint
-        if hint and has_hint:
-            self.limit_block_count(hint[1] + 1 - first_new_block)
+            self._refused_block, self._refused_count = query.last_block, 0
+            self._errors.has_hints = last_block is not None
+        if last_block is not None:
+            self.limit_block_count(last_block + 1 - first_new_block)
         elif (
             failure.outcome is Outcome.RANGE_TOO_WIDE and 0 < (failure.stated_limit or 0) < query.block_count
         ):

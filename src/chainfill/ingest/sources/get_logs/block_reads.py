@@ -1,0 +1,29 @@
+"""Reads blocks by their hash and from their receipts, where no range query can prove them."""
+
+import asyncio
+
+from chainfill.ingest.sources.get_logs.numbering import Numbering
+from chainfill.model.logs import LogBatch
+from chainfill.rpc.block_logs import fetch_whole_block
+from chainfill.rpc.block_query import fetch_receipt_logs
+from chainfill.rpc.endpoint_client import EndpointClient
+from chainfill.rpc.headers import BlockHeader
+from chainfill.rpc.log_filter import LogFilter
+from chainfill.rpc.validation import MIN_HIDDEN_CAP
+
+
+async def read_whole_blocks(
+    client: EndpointClient, numbers: range, log_filter: LogFilter, numbering: Numbering
+) -> tuple[list[BlockHeader], LogBatch]:
+    """Raises `RpcError`."""
+    # An endpoint that omits logs may send any part of a block, so its response needs a second route.
+    min_partial_count = 1 if client.limits.has_omitted_logs else MIN_HIDDEN_CAP
+    suspect_count = 0 if client.limits.audit.workaround.reads_blocks else min_partial_count
+    headers = list(filter(None, await client.get_headers(numbers)))
+    if len(headers) < len(numbers):
+        raise client.build_error(f"it does not have block {numbers[-1]}")
+    reads = (fetch_whole_block(client, header, log_filter, suspect_count) for header in headers)
+    logs = LogBatch.concatenate(await asyncio.gather(*reads))
+    for header in headers if numbering.is_shared and len(logs) >= suspect_count else ():
+        numbering.record_receipts(await fetch_receipt_logs(client, header), logs)
+    return headers, logs

@@ -1,0 +1,65 @@
+"""Finds out whether a check has failed because of its target, or because of its shape."""
+
+import contextlib
+
+from chainfill.ingest.audit.ranges import audit_failed_check
+from chainfill.ingest.sources.get_logs.batch import Batch, CheckResult, CheckTarget, choose_check_blocks
+from chainfill.rpc.endpoint_client import EndpointClient
+from chainfill.rpc.endpoints.permits import Outcome
+from chainfill.rpc.errors import RpcError
+from chainfill.rpc.request_context import RequestContext
+
+
+class CheckTargets:
+    """`client` is for the endpoint of `context`. `skipped_blocks` gains the numbers without a block."""
+
+    def __init__(self, client: EndpointClient, context: RequestContext, skipped_blocks: set[int]) -> None:
+        self._client = client
+        self._context = context
+        self._skipped_blocks = skipped_blocks
+
+    async def drop_void_checks(
+        self, batch: Batch, checks: list[CheckResult]
+    ) -> tuple[Batch, list[CheckResult]]:
+        """No endpoint has a skipped block number, or a log that a reorg below finality has removed."""
+        report = self._context.report
+        passed_targets = {check.target for check in checks if check.has_passed}
+        for target in {target for _, target in batch.checks} - passed_targets:
+            has_log_array = any(check.has_log_array for check in checks if check.target == target)
+            if not report.refused_count and await self._is_target_void(target, has_log_array):
+                kept = [entry for entry in batch.checks if entry[1] != target]
+                if report.failed_count == len(batch.checks) - len(kept):
+                    report.outcome = Outcome.SUCCESS
+                batch = batch._replace(checks=kept)
+                checks = [check for check in checks if check.target != target]
+        return batch, checks
+
+    async def find_skipped_blocks(self, numbers: list[int]) -> bool:
+        """Return whether the chain skips one of `numbers`, and that was not known yet."""
+        known_count = len(self._skipped_blocks)
+        with contextlib.suppress(RpcError):
+            headers = await self._client.get_headers(numbers)
+            self._skipped_blocks.update(header.number for header in headers if header and header.is_skipped)
+        return len(self._skipped_blocks) > known_count
+
+    async def audit_check(self, check: CheckResult, lowest_block: int) -> bool:
+        """Return whether a persistent fault affects the shape of `check`, whose target is a log."""
+        assert not isinstance(check.target, int)
+        blocks = choose_check_blocks(
+            check.block_number, self._context.limits, lowest_block, self._skipped_blocks
+        )
+        return await audit_failed_check(self._client, check.target, blocks)
+
+    async def _is_target_void(self, target: CheckTarget, has_log_array: bool) -> bool:
+        if isinstance(target, int):
+            await self.find_skipped_blocks([target])
+            return target in self._skipped_blocks
+        if target == self._context.limits.highest_reference_log:
+            with contextlib.suppress(RpcError):
+                [header] = await self._client.get_headers([target.block_number])
+                if header is not None and header.hash != target.block_hash:
+                    self._client.report(needs_probe=True)
+                    return True
+        if has_log_array or self._context.report.outcome is not Outcome.UNKNOWN_BLOCK:
+            return False
+        return await self.find_skipped_blocks([max(0, target.block_number - 1), target.block_number + 1])

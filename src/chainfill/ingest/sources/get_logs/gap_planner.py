@@ -1,0 +1,295 @@
+"""Decides which calls prove the gaps that forward queries have left. No I/O and no clock."""
+
+import itertools
+import math
+from collections import Counter
+from collections.abc import Iterator, Sequence
+from itertools import islice
+from typing import NamedTuple
+
+import numpy as np
+
+from chainfill.ingest.sources.get_logs.batch import Batch, CheckResult, CheckTarget
+from chainfill.ingest.sources.get_logs.gap_checks import (
+    Check,
+    choose_confirmation_count,
+    count_required_checks,
+    get_accepted_risk,
+)
+from chainfill.ingest.sources.get_logs.log_buffer import LogBuffer
+from chainfill.ingest.sources.get_logs.query_bounds import QueryBounds
+from chainfill.ingest.sources.get_logs.range_proof import Gap, RangeProof
+from chainfill.ingest.sources.get_logs.range_response import (
+    MIN_PADDED_BLOCKS,
+    RangeQuery,
+    needs_padding,
+)
+from chainfill.ingest.sources.get_logs.range_sizer import RangeSizer
+from chainfill.model.config.model import MAX_BLOCK
+from chainfill.model.logs import LogBatch
+from chainfill.rpc.endpoints.audit_findings import ReferenceLog
+from chainfill.rpc.endpoints.permits import EndpointLimits
+from chainfill.rpc.failures import Failure
+from chainfill.rpc.reference_logs import build_reference_log
+from chainfill.rpc.validation import MIN_HIDDEN_CAP
+
+MARGIN_GROWTH = 6
+MAX_MARGIN_ATTEMPTS = 3
+"""The blocks of a margin that shows no log may be the very cause of an empty response."""
+MIN_SHARING_QUERIES = 12
+"""With this many queries to repeat, the checks go ahead of them and not into each of their batches."""
+PROBED_GAP_SPACINGS = 3
+MAX_BATCH_QUERIES = 32
+MAX_READ_GAP_BLOCKS = 3
+"""Reading these by their hash takes fewer calls than confirming them."""
+MAX_TARGET_ERRORS = 3
+MAX_TARGET_ERRORS_AFTER_RESPONSE = 16
+"""In a row. Random errors must not replace a reference log that shows a fault."""
+
+
+class _GapQuery(NamedTuple):
+    query: RangeQuery | None
+    """None for a block that must be read whole."""
+    is_bridge: bool = False
+
+
+class GapPlanner:
+    def __init__(
+        self, first_block: int, bounds: QueryBounds, sizer: RangeSizer, buffer: LogBuffer, proof: RangeProof
+    ) -> None:
+        self._first_block = first_block
+        self._bounds = bounds
+        self._sizer = sizer
+        self._buffer = buffer
+        self._proof = proof
+        self.anchored_count = 0
+        self.repeated_count = 0
+        """The queries of the window that confirm a gap and have yet to be repeated."""
+        self._checked_count = 0
+        """The batches of the window that had only checks, and passed them."""
+        self._attempt_count = 0
+        """The batches for the gap at the frontier."""
+        self.block_limit = MAX_BLOCK
+        self._reference_log: ReferenceLog | None = None
+        """The last log below the frontier, which outlasts a rolling pruning window."""
+        self._error_counts: Counter[CheckTarget] = Counter()
+
+    def record_checks(self, batch: Batch, results: Sequence[CheckResult], is_rate_limited: bool) -> None:
+        self._attempt_count += bool(batch.queries) and not (batch.is_forward or is_rate_limited)
+        self._checked_count += not batch.queries and sum(result.has_passed for result in results) == len(
+            batch.checks
+        )
+        if not is_rate_limited:
+            self._error_counts.update({target for _, target in batch.checks})
+        for result in results:
+            self._error_counts[result.target] = MAX_TARGET_ERRORS - MAX_TARGET_ERRORS_AFTER_RESPONSE
+
+    def record_failure(self, query: RangeQuery, failure: Failure, is_too_large: bool) -> None:
+        last_block = query.get_suggested_end(failure)
+        self.block_limit = (
+            max(1, query.block_count // 2) if last_block is None else last_block + 1 - query.first_block
+        )
+        self._attempt_count -= is_too_large
+
+    def record_progress(self) -> None:
+        self._attempt_count, self.repeated_count = 0, max(0, self.repeated_count - 1)
+        self._error_counts.clear()
+        self.block_limit = min(4 * self.block_limit, MAX_BLOCK)
+
+    def record_proven_logs(self, logs: LogBatch) -> None:
+        self._reference_log = build_reference_log(logs, len(logs) - 1)
+
+    def can_wait(self, forward_block: int, limits: EndpointLimits) -> bool:
+        """Whether the gap at the frontier needs checks, which it can share with later gaps."""
+        entry = next(self._iterate_gap_queries(limits, forward_block - 1), None)
+        return not (self.repeated_count or (entry is not None and (entry.is_bridge or entry.query is None)))
+
+    def plan_batch(self, forward_block: int, limits: EndpointLimits, call_count: int) -> Batch | None:
+        last_block = min(max(forward_block - 1, self._proof.next_block), self._bounds.task.get_last_block())
+        planned = self._iterate_gap_queries(limits, last_block)
+        entries = list(islice(planned, MAX_BATCH_QUERIES) if self.repeated_count else planned)
+        if (first_query := entries[0].query) is None:
+            return None
+        if entries[0].is_bridge and self._attempt_count < MAX_MARGIN_ATTEMPTS and not self.repeated_count:
+            return Batch([first_query], [])
+        if not self.repeated_count:
+            repeated = [query for query, is_bridge in entries if query is not None and not is_bridge]
+            # Checks count only after a gap's first confirmation.
+            unconfirmed = [
+                query for query in repeated if not all(map(self._proof.is_confirmed_once, query[:2]))
+            ]
+            if unconfirmed and self._attempt_count * call_count < len(repeated) > 1:
+                return Batch(unconfirmed[:call_count], [])
+            self.repeated_count, self._checked_count = len(repeated), 0
+
+        is_shared = self.repeated_count >= MIN_SHARING_QUERIES and self._is_clean(last_block, limits)
+        # One fault can hit every gap of a window, so a window gets the most checks, and a repair if needed.
+        confirmation_count = (
+            limits.required_confirmations
+            if is_shared
+            else choose_confirmation_count(max(1, self.repeated_count), limits)
+        )
+        counts = {check: self._proof.count_missing_checks(check, confirmation_count) for check in Check}
+        if is_shared and self._checked_count < count_required_checks(
+            confirmation_count, get_accepted_risk(limits)
+        ):
+            targets = self._choose_targets(max(last_block, forward_block - 1), limits)
+            if self._checked_count < self.anchored_count - 1:
+                del targets[Check.UPPER]  # The responses above the last gap have repeated known logs.
+            return Batch([], list(targets.items()))
+        # Any response may show a log that makes further checks unnecessary.
+        batch_count = max(1, confirmation_count - self._proof.confirmation_count)
+        max_count = max(1, (call_count - 1) // len(Check))
+        counts = {check: min(math.ceil(count / batch_count), max_count) for check, count in counts.items()}
+        query_count = 1 if self._bounds.has_missed_block else max(1, call_count - sum(counts.values()))
+        # Only the first query's failure changes the plan, so none that guesses beyond the task may follow it.
+        later = [query for query, _ in entries[1:] if query is not None and query.last_block < forward_block]
+        # A faulty endpoint needs many repetitions, which must not repeat large responses.
+        queries = [
+            first_query,
+            *(
+                query
+                for query in later
+                if not limits.has_omitted_logs or self._buffer.count_logs(*query[:2]) < MIN_HIDDEN_CAP
+            ),
+        ][:query_count]
+        targets = self._choose_targets(max(query.last_block for query in queries), limits)
+        checks = [(check, targets[check]) for check in Check for _ in range(counts[check])]
+        return Batch(queries, checks)
+
+    def _is_clean(self, last_block: int, limits: EndpointLimits) -> bool:
+        """Whether checks count without a confirmation in their batch."""
+        has_errors = max(self._error_counts.values(), default=0) >= MAX_TARGET_ERRORS
+        return last_block <= limits.lowest_head and not (
+            limits.has_omitted_logs or has_errors or self._proof.has_failed_check
+        )
+
+    def _probe_gap(self, gap: Gap, query: RangeQuery) -> Iterator[_GapQuery]:
+        """Repeating a query repeats a fault of its start or width, so one query starts inside a long gap."""
+        last_block = min(gap.last_block - gap.ends_at_log, query.last_block)
+        first_block = (gap.first_block + 3 * last_block) // 4
+        is_long = first_block - gap.first_block > max(
+            MIN_PADDED_BLOCKS, PROBED_GAP_SPACINGS * self._sizer.log_spacing
+        )
+        if is_long and not self._proof.has_query_from(
+            range((gap.first_block + last_block) // 2, first_block + 1)
+        ):
+            yield _GapQuery(RangeQuery(first_block, last_block))
+
+    def _iterate_gap_queries(self, limits: EndpointLimits, last_block: int) -> Iterator[_GapQuery]:
+        """Yield queries that cover all gaps through `last_block`, in order."""
+        max_count = min(self.block_limit, limits.max_range or MAX_BLOCK)
+        attempt_count = self._attempt_count
+        covered_position = -1
+        for gap in self._proof.iterate_gaps(last_block):
+            if 2 * gap.last_block + 2 - gap.ends_at_log <= covered_position:
+                continue
+            block = max(gap.first_block, covered_position // 2)
+            if block == gap.first_block and (
+                query := self._bridge_gap(gap, max_count, attempt_count, limits)
+            ):
+                yield _GapQuery(query, is_bridge=True)
+                covered_position = 2 * (self._buffer.find_last_block(query.last_block) or 0) + 1
+                block = gap.last_block + 1
+            while block <= gap.last_block:
+                query = self._bounds.clip_query(
+                    block, min(block + max_count - 1, max(last_block, gap.last_block)), block, limits
+                )
+                blocks = self._buffer.list_blocks(block, query.last_block)
+                if len(blocks) >= MIN_HIDDEN_CAP:
+                    query = RangeQuery(block, blocks.item(MIN_HIDDEN_CAP - 1) - 1)
+                is_short = gap.last_block - gap.first_block < MAX_READ_GAP_BLOCKS and any(
+                    gap.first_block - 1 <= oversized <= gap.last_block + 1
+                    for oversized in self._bounds.oversized_blocks
+                )
+                is_short |= (
+                    limits.has_omitted_logs
+                    and MAX_READ_GAP_BLOCKS * (gap.last_block + 1 - gap.first_block)
+                    <= limits.required_confirmations
+                    and gap.ends_at_log
+                )
+                is_read = block in self._bounds.oversized_blocks or query.last_block < block or is_short
+                if (
+                    block == gap.first_block
+                    and not is_read
+                    and (gap.starts_at_log or block == self._first_block)
+                ):
+                    yield from self._probe_gap(gap, query)
+                yield _GapQuery(None if is_read else query)
+                block = block + 1 if is_read else query.last_block + 1
+                covered_position, max_count = 2 * block, min(2 * max_count, limits.max_range or MAX_BLOCK)
+            attempt_count = 0
+
+    def _bridge_gap(
+        self, gap: Gap, max_count: int, attempt_count: int, limits: EndpointLimits
+    ) -> RangeQuery | None:
+        """Return a query with a log on both sides of `gap`. Beyond the task's ends that is a guess."""
+        anchor_block = self._buffer.find_last_block(gap.first_block - (not gap.starts_at_log))
+        padding = int(needs_padding(limits) or gap.last_block - (anchor_block or 0) + 1 < max_count)
+        first_block = gap.first_block if anchor_block is None else anchor_block - padding
+        # The log after the gap must not be in the last block, whose logs an endpoint may add after a cut.
+        is_end_padded = limits.has_sent_unrequested_logs or (
+            needs_padding(limits) and gap.last_block < limits.lowest_head
+        )
+        last_block = gap.last_block + (gap.ends_at_log and is_end_padded)
+        free_block_count = max_count - (last_block - first_block + 1)
+        margin = max(self._sizer.get_margin(), last_block - first_block) * MARGIN_GROWTH ** (
+            attempt_count + 1
+        )
+        is_guess = anchor_block is None or not gap.ends_at_log
+        if free_block_count < 0 or (
+            is_guess
+            and (attempt_count >= MAX_MARGIN_ATTEMPTS or free_block_count < (limits.max_range or 0) // 4)
+        ):
+            return None
+        if anchor_block is None:
+            first_block -= min(margin, free_block_count // (2 - gap.ends_at_log))
+        if not gap.ends_at_log:
+            is_task_end = gap.last_block == self._bounds.task.get_last_block()
+            last_block = (
+                min(self._bounds.extend_task_end(limits, margin), first_block + max_count - 1)
+                if is_task_end
+                else 0
+            )
+        elif limits.max_range and not attempt_count:
+            # It may bridge further gaps.
+            blocks = self._buffer.list_blocks(first_block, first_block + max_count - 1)
+            last_block = int(np.max(blocks[: 4 * MIN_HIDDEN_CAP][:-1], initial=last_block))
+        query = self._bounds.clip_query(
+            first_block, max(last_block, gap.first_block), gap.first_block, limits
+        )
+        has_lower_end = query.first_block <= (
+            gap.first_block - 1 if anchor_block is None else anchor_block - padding
+        )
+        has_upper_end = query.last_block >= gap.last_block + (not gap.ends_at_log)
+        log_count = self._buffer.count_logs(*query[:2])
+        is_futile = (
+            log_count > limits.max_results
+            or gap.first_block in self._bounds.oversized_blocks
+            or (
+                log_count >= MIN_HIDDEN_CAP
+                and attempt_count > MAX_MARGIN_ATTEMPTS + limits.required_confirmations
+            )
+        )
+        return query if has_lower_end and has_upper_end and not is_futile else None
+
+    def _choose_targets(self, last_block: int, limits: EndpointLimits) -> dict[Check, CheckTarget]:
+        header_block = next(
+            block for block in itertools.count(last_block) if block not in self._bounds.skipped_blocks
+        )
+
+        def choose_target(lowest_block: int, *logs: ReferenceLog | None) -> CheckTarget:
+            for log in filter(None, logs):
+                if log.block_number >= lowest_block and self._error_counts[log] < MAX_TARGET_ERRORS:
+                    return log
+            return header_block
+
+        # A backend that lags by a known distance still serves the blocks below its head.
+        highest = limits.highest_reference_log
+        highest = highest if highest and highest.block_number <= limits.lowest_head else None
+        return {
+            Check.UPPER: choose_target(header_block, highest),
+            Check.LOWER: choose_target(
+                limits.history_start, self._reference_log, limits.lowest_reference_log, highest
+            ),
+        }

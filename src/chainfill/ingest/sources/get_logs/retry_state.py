@@ -1,0 +1,41 @@
+"""When the batches of one filter back off, and when their faults are audited. No I/O and no clock."""
+
+from dataclasses import dataclass, field
+from typing import Literal
+
+MAX_PROMPT_RETRIES = 16
+"""An endpoint that keeps lacking a block or omitting logs is then audited, and asked only slowly."""
+MAX_PROMPT_BATCHES = 512
+"""Without a new log or a proven block, as when all checks draw errors."""
+
+
+@dataclass(slots=True)
+class RetryState:
+    """Counts from the last block that was proven."""
+
+    _idle_count: int = 0
+    """The batches that covered no new block."""
+    _fault_count: int = 0
+    """The last batches in a row with a failed check or an omitted log."""
+    _audit_counts: dict[str, int] = field(default_factory=dict)
+    """`_idle_count` at the last audit of each subject."""
+
+    @property
+    def backoff_count(self) -> int:
+        """The batches beyond those that may follow each other at once."""
+        return max(0, self._fault_count - MAX_PROMPT_RETRIES, self._idle_count - MAX_PROMPT_BATCHES)
+
+    def record_batch(self, is_forward: bool, has_fault: bool, has_result: bool) -> None:
+        self._idle_count += has_fault or not is_forward
+        self._fault_count += has_fault
+        if has_result and not has_fault:
+            if self._fault_count > MAX_PROMPT_RETRIES:
+                # An outage has ended. The gap's many confirmations must not inherit its backoff.
+                self._idle_count, self._audit_counts = 0, {}
+            self._fault_count = 0
+
+    def start_audit(self, subject: Literal["check", "response"]) -> bool:
+        """Return whether the current fault is to be audited, which one of every few batches is."""
+        if is_due := self._idle_count + 1 - self._audit_counts.get(subject, 0) >= MAX_PROMPT_RETRIES:
+            self._audit_counts[subject] = self._idle_count + 1
+        return is_due
