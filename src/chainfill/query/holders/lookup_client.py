@@ -41,6 +41,7 @@ class _Connection(FrameProtocol):
 
     def __init__(self, holder: Holder, tls: ssl.SSLContext) -> None:
         super().__init__()
+        self._holder = holder
         self._name = holder.node.name
         self._request_ids = itertools.count()
         self._replies: dict[int, asyncio.Future[_TimedResult]] = {}
@@ -75,6 +76,8 @@ class _Connection(FrameProtocol):
         reply = _reply_decoder.decode(frame)
         self._silence_deadline = time.monotonic() + SILENCE_TIMEOUT_SECONDS
         if (future := self._replies.pop(reply.request_id)).cancelled():
+            # Its stall is over, and the other holders would have to read its segments from their disks.
+            self._holder.failover_deadline = 0.0
             return
         if isinstance(reply, LookupFailure):
             future.set_exception(OverloadedError() if reply.is_overloaded else HolderError(reply.reason))
