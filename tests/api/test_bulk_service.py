@@ -76,9 +76,10 @@ async def test_api_processes_share_one_service_and_replace_it(deployment, server
     assert await asyncio.gather(*map(count_swaps, 2 * servers)) == 4 * [expected]
     service = find_bulk_service()
 
-    workers = [process for process in service.children(recursive=True) if not process.children()]
-    for worker in workers:
-        worker.kill()
+    sandbox = min(service.children(), key=psutil.Process.create_time)
+    for worker in (workers := set(service.children(recursive=True)) - {sandbox}):
+        with contextlib.suppress(psutil.NoSuchProcess):
+            worker.kill()
     await wait_for_exit(workers)
     assert await count_swaps(server) == expected
     assert find_bulk_service() == service

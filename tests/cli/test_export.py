@@ -4,6 +4,7 @@ import asyncio
 import csv
 import json
 import socket
+from datetime import date
 from threading import Thread
 
 import pyarrow.parquet
@@ -15,6 +16,8 @@ from chainfill.cli.sql import format_table
 from chainfill.query.bulk import partitions
 from chainfill.runtime.errors import ChainfillError
 from tests.api.conftest import deployment, leader, server  # noqa: F401
+from tests.api.scripted_leader import build_config
+from tests.harness.waiting import wait_until_async
 
 # ruff: noqa: F811
 
@@ -94,3 +97,62 @@ async def test_sql_prints_a_table_or_the_refusal(server):
 def test_table_shows_control_characters_as_escapes():
     result = {"columns": [{"name": "name", "type": "VARCHAR"}], "rows": [["\x1b[2J\x9b"], [None]]}
     assert format_table(result).splitlines()[2:] == ['"\\u001b[2J\\u009b"', "NULL"]
+
+
+async def test_query_result_is_exact_in_every_format(server, leader, tmp_path):
+    query = """
+        SELECT sum(amount) AS net, count(*) AS n, count(*) > 0 AS n, DATE '2024-05-01' AS day,
+            [min(amount)] AS "a,b", '=1,"2"' || chr(10) AS text, '-5' AS digits,
+            '' AS empty, NULL::INT AS nothing
+        FROM Pool_Swap"""
+    amounts = [int(event["args"]["amount"]) for event in leader.list_events(sources=["Pool"])]
+    expected = {"net": str(sum(amounts)), "n": len(amounts), "n_2": True, "day": "2024-05-01"}
+    expected |= {"a,b": [str(min(amounts))], "text": '=1,"2"\n', "digits": "-5", "empty": "", "nothing": None}
+    for suffix in ("parquet", "csv", "ndjson"):
+        result = await run_command(server.url, "export", tmp_path / f"sums.{suffix}", "--sql", query)
+        assert "test through block 110" in result.stderr
+        await run_command(server.url, "export", tmp_path / f"none.{suffix}", "--sql", "SELECT 1 AS a LIMIT 0")
+    assert json.loads((tmp_path / "sums.ndjson").read_text()) == expected
+    assert pyarrow.parquet.read_table(tmp_path / "sums.parquet").to_pylist() == [
+        expected | {"day": date(2024, 5, 1)}
+    ]
+    texts = {"n": str(len(amounts)), "n_2": "true", "a,b": json.dumps(expected["a,b"]), "nothing": ""}
+    assert read_csv(tmp_path / "sums.csv") == [expected | texts | {"text": "'" + expected["text"]}]
+    assert pyarrow.parquet.read_table(tmp_path / "none.parquet").to_pydict() == {"a": []}
+    assert [(tmp_path / f"none.{suffix}").read_text() for suffix in ("csv", "ndjson")] == ["a\n", ""]
+
+
+@pytest.mark.usefixtures("server")
+async def test_query_result_may_exceed_the_limits_on_rows_and_memory(deployment, leader, tmp_path):
+    server = await deployment.start_server(build_config("[api]\nsql_memory_mib = 64\nsql_threads = 2"))
+    query = "SELECT i, transaction_hash || block_hash AS hashes FROM Pool_Swap, range(5000) AS r(i)"
+    await run_command(server.url, "export", tmp_path / "large.parquet", "--sql", query)
+    rows = pyarrow.parquet.read_table(tmp_path / "large.parquet")
+    assert (len(rows), rows.nbytes > 96 << 20) == (5000 * len(leader.list_events(sources=["Pool"])), True)
+
+
+@pytest.mark.parametrize("suffix", ["parquet", "csv", "ndjson"])
+async def test_query_that_fails_after_many_rows_leaves_no_file(server, tmp_path, suffix):
+    (directory := tmp_path / "output").mkdir()
+    query = (
+        "SELECT if(i < 900000, repeat('x', 50), error('row ' || i || ' is bad')) FROM range(1000000) AS r(i)"
+    )
+    with pytest.raises(ChainfillError, match="row 900000 is bad"):
+        await run_command(server.url, "export", directory / f"rows.{suffix}", "--sql", query)
+    assert not list(directory.iterdir())
+
+
+async def test_reorg_after_the_first_rows_gives_the_result_of_the_new_branch(server, leader, tmp_path):
+    async def has_received_rows():
+        return any(path.stat().st_size for path in tmp_path.glob(".chainfill-export-*/*"))
+
+    query = """
+        SELECT (SELECT sum(amount) FROM Pool_Swap) AS net FROM range(2000000) AS r(i)
+        WHERE i <> 1990000 OR sleep_ms(1500) IS NULL"""
+    command = asyncio.create_task(run_command(server.url, "export", tmp_path / "net.csv", "--sql", query))
+    await wait_until_async(has_received_rows, timeout=120)
+    await leader.reorganize(102, length=9)
+    await command
+    net = sum(int(event["args"]["amount"]) for event in leader.list_events(sources=["Pool"]))
+    lines = (tmp_path / "net.csv").read_text().splitlines()
+    assert (len(lines), set(lines)) == (2_000_001, {"net", str(net)})

@@ -161,7 +161,11 @@ def _describe_paths() -> Json:
             body=rpc_message,
         ),
         _describe_path(
-            "/v1/sql", "runSql", "A read-only SQL query", _describe_json("SqlResponse"), body=sql_request
+            "/v1/sql",
+            "runSql",
+            "A read-only SQL query",
+            _describe_json("SqlResponse") | exports,
+            body=sql_request,
         ),
         _describe_path(
             "/v1/cluster", "getCluster", "Leader, workers and replicas", _describe_json("ClusterStatus")

@@ -1,9 +1,8 @@
 """One run of a query: answers its engine's calls from pinned snapshots."""
 
 import asyncio
-import contextlib
 import time
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import replace
 from functools import partial
 
@@ -32,6 +31,8 @@ PRIORITY_CPU_SECONDS = 0.25
 MAX_OPEN_SCANS = 64
 """Each holds some partitions in the memory of this process."""
 
+OutputFunction = Callable[["SqlSession", bytes], Awaitable[None]]
+
 _message_decoder = msgspec.msgpack.Decoder(messages.Call | messages.Result | messages.Failure)
 
 
@@ -56,13 +57,15 @@ class SqlSession:
         self._schemas: list[messages.TableSchema] = []
         self._scans: dict[int, tuple[Chain, PartitionStream]] = {}
 
-    async def run_query(self, request: messages.QueryRequest) -> messages.Result:
-        """Cancelling this ends the query's processes."""
+    async def run_query(
+        self, request: messages.QueryRequest, send_output: OutputFunction | None = None
+    ) -> messages.Result:
+        """Cancelling this ends the query's processes. An export needs `send_output`."""
         connect = partial(self._context.bulk_launcher.connect, Role.ENGINE)
         try:
             async with connect_sandbox(connect, self._limits, PRIORITY_CPU_SECONDS) as connection:
                 await connection.send_frame(msgspec.msgpack.encode(request))
-                return await self._answer_calls(connection)
+                return await self._answer_calls(connection, send_output)
         finally:
             await self._close_scans(list(self._scans))
 
@@ -85,12 +88,15 @@ class SqlSession:
         for chain, pinned in self.pins.items():
             chain.reader.check_block(pinned, pinned.last_block)
 
-    async def _answer_calls(self, connection: SandboxConnection) -> messages.Result:
-        timeout_seconds = self._limits.timeout_seconds
-        with contextlib.suppress(TimeoutError):
+    async def _answer_calls(
+        self, connection: SandboxConnection, send_output: OutputFunction | None
+    ) -> messages.Result:
+        """The time limit of an export starts again with each partition that it reads or sends."""
+        timeout_seconds, loop = self._limits.timeout_seconds, asyncio.get_running_loop()
+        try:
             async with asyncio.timeout(timeout_seconds) as timeout:
                 while True:
-                    answer: Sequence[Buffer]
+                    answer: Sequence[Buffer] = []
                     match message := _message_decoder.decode(await connection.receive_frame()):
                         case messages.Result():
                             return message
@@ -99,25 +105,37 @@ class SqlSession:
                         case messages.References():
                             timeout.reschedule(None)  # The readers may still be starting.
                             answer = [msgspec.msgpack.encode(await self._resolve_references(message))]
-                            timeout.reschedule(asyncio.get_running_loop().time() + timeout_seconds)
+                        case messages.RequiredChains():
+                            for chain_name in message.names:
+                                await self._pin_chain(self._get_chain(chain_name))
                         case messages.OpenScan():
                             await self._open_scan(message)
                             answer = await self._read_scan(message.scan_id)
                         case messages.ReadScan():
                             answer = await self._read_scan(message.scan_id)
+                        case messages.Output() if send_output:
+                            timeout.reschedule(None)
+                            await send_output(self, message.content)
+                    if send_output or timeout.when() is None:
+                        timeout.reschedule(loop.time() + timeout_seconds)
                     await connection.send_frame(*answer)
+        except TimeoutError:
+            if not timeout.expired():
+                raise
         raise InvalidRequestError(
             f"The query exceeded its time limit, api.sql_timeout_seconds = {timeout_seconds:g}. "
             "Filter on address, block_number or block_timestamp."
         )
 
+    def _get_chain(self, name: str) -> Chain:
+        return {chain.name: chain for chain in self._selections}[name]
+
     async def _resolve_references(self, references: messages.References) -> list[messages.TableSchema]:
         self._selections = self._catalog.select_tables(self._range_requests, references)
-        qualifiers = {qualifier for qualifier, _ in references.tables}
+        are_all_needed = not references.may_exclude_chains or len(self._selections) == 1
         tables: list[Table] = []
         for chain, selection in self._selections.items():
-            is_needed = chain.name.lower() in qualifiers or not references.may_exclude_chains
-            if references.reads_rows and is_needed:
+            if references.reads_rows and are_all_needed:
                 definition = (await self._pin_chain(chain)).snapshot.definition
             else:
                 try:
@@ -145,7 +163,7 @@ class SqlSession:
         if len(self._scans) >= MAX_OPEN_SCANS:
             raise InvalidRequestError(f"The query reads more than {MAX_OPEN_SCANS} tables at the same time.")
         request = message.scan
-        chain = {chain.name: chain for chain in self._selections}[request.chain]
+        chain = self._get_chain(request.chain)
         pinned = await self._pin_chain(chain)
         table = self._selections[chain].get_filter(pinned.snapshot.definition)[request.table]
         if (await self._catalog.load_schemas([table]))[0] not in self._schemas:

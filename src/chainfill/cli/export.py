@@ -1,21 +1,26 @@
 """`chainfill export`."""
 
+import json
 import signal
 import sys
 import threading
-from collections.abc import Sequence
+import time
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager, suppress
 from enum import StrEnum
+from http.client import HTTPException, HTTPResponse
 from pathlib import Path
-from typing import Annotated, Any
+from typing import Annotated, Any, BinaryIO
 
 import typer
 
-from chainfill.api_requests import open_response, request_json
+from chainfill.api_requests import MAX_RETRY_SECONDS, ApiRequestError, open_response, request_json
 from chainfill.cli.api_options import ApiKeyOption, ApiUrlOption, LocalNodeOption, resolve_api_access
-from chainfill.cli.sql import ToBlockOption
+from chainfill.cli.sql import ToBlockOption, create_query_body
 from chainfill.runtime.errors import ChainfillError
 
 COPY_BYTES = 1 << 20
+MAX_REORG_RETRIES = 3
 
 
 class FileFormat(StrEnum):
@@ -26,6 +31,9 @@ class FileFormat(StrEnum):
 
 def export_events(
     output: Annotated[Path, typer.Argument(dir_okay=False, help="A .parquet, .csv or .ndjson file.")],
+    query: Annotated[
+        str | None, typer.Option("--sql", help="Write the result of this query, or of standard input for -.")
+    ] = None,
     chain: Annotated[str | None, typer.Option(help="Needed if there are several chains.")] = None,
     sources: Annotated[list[str] | None, typer.Option("--source", help="Repeat for several.")] = None,
     events: Annotated[
@@ -40,38 +48,97 @@ def export_events(
     api_key: ApiKeyOption = None,
     data_directory: LocalNodeOption = None,
 ) -> None:
-    """Write decoded events to a file. If they are all of one event, each argument is a column."""
-    from tempfile import TemporaryDirectory
-    from urllib.parse import quote, urlencode
-
+    """Write decoded events, or the whole result of a SQL query, to a file."""
     url, api_key = resolve_api_access(url, api_key, data_directory)
     file_format = file_format or _infer_format(output)
     if output.exists() and not (overwrite and output.is_file()):
         raise ChainfillError(f"{output} exists. Choose another name, or pass --overwrite to replace a file.")
-    chain = chain or _get_only_chain(request_json(url, api_key, "/v1/chains")["chains"])
-    filters = {"source": sources or [], "event": events or [], "address": addresses or []}
-    parameters = {**filters, "from_block": from_block, "to_block": to_block, "format": file_format}
-    target = f"/v1/chains/{quote(chain, safe='')}/events?{urlencode(parameters, doseq=True)}"
-    buffer = memoryview(bytearray(COPY_BYTES))
+    filters = {
+        "source": sources or [],
+        "event": events or [],
+        "address": addresses or [],
+        "from_block": from_block,
+    }
+    if query is not None and any(filters.values()):
+        raise ChainfillError("With --sql, write --source, --event, --address and --from-block in the query.")
+    with _create_atomically(output) as file:
+        if query is not None:
+            body = create_query_body(query, to_block) | {"chain": chain, "format": file_format}
+            scope = _download_result(url, api_key, body, file)
+        else:
+            chain = chain or _get_only_chain(request_json(url, api_key, "/v1/chains")["chains"])
+            parameters = filters | {"to_block": to_block, "format": file_format}
+            scope = _download_events(url, api_key, chain, parameters, file)
+    print(f"Wrote {scope} to {output}, {output.stat().st_size:,} bytes", file=sys.stderr)
+
+
+@contextmanager
+def _create_atomically(output: Path) -> Iterator[BinaryIO]:
+    """The file gets its name only when it is complete."""
+    from tempfile import TemporaryDirectory
+
     if threading.current_thread() is threading.main_thread():
         signal.signal(signal.SIGTERM, signal.default_int_handler)  # Removes the partial file too.
     try:
-        # The file gets its name only when it is complete.
         with TemporaryDirectory(prefix=".chainfill-export-", dir=output.parent) as directory:
-            path = Path(directory) / "events"
-            with open_response(url, api_key, target) as response, path.open("wb") as file:
-                last_block = int(response.headers["Chainfill-To-Block"])
-                config_version = response.headers["Chainfill-Config-Version"]
-                if from_block > last_block:
-                    raise ChainfillError(f"--from-block {from_block} is above {to_block} block {last_block}.")
-                # A read raises unless the final chunk arrives, which states that the range is complete.
-                while size := response.readinto(buffer):
-                    file.write(buffer[:size])
-            byte_count = path.replace(output).stat().st_size
+            with (path := Path(directory) / "partial").open("w+b") as file:
+                yield file
+            path.replace(output)
     except OSError as error:
         raise ChainfillError(f"Cannot write {output}: {error.strerror or error}") from None
-    scope = f"{chain} through block {last_block} under config version {config_version}"
-    print(f"Wrote {scope} to {output}, {byte_count:,} bytes", file=sys.stderr)
+
+
+def _copy_body(response: HTTPResponse, file: BinaryIO) -> None:
+    """Raises unless the final chunk arrives, which states that the content is complete."""
+    while content := response.read1(COPY_BYTES):
+        file.write(content)
+
+
+def _download_events(
+    url: str, api_key: str | None, chain: str, parameters: dict[str, Any], file: BinaryIO
+) -> str:
+    from urllib.parse import quote, urlencode
+
+    target = f"/v1/chains/{quote(chain, safe='')}/events?{urlencode(parameters, doseq=True)}"
+    with open_response(url, api_key, target) as response:
+        from_block, last_block = parameters["from_block"], int(response.headers["Chainfill-To-Block"])
+        if from_block > last_block:
+            raise ChainfillError(
+                f"--from-block {from_block} is above {parameters['to_block']} block {last_block}."
+            )
+        _copy_body(response, file)
+    config_version = response.headers["Chainfill-Config-Version"]
+    return f"{chain} through block {last_block} under config version {config_version}"
+
+
+def _download_result(url: str, api_key: str | None, body: dict[str, Any], file: BinaryIO) -> str:
+    """Start again if a reorg or a missing timestamp ends the response."""
+    reorg_count, deadline = 0, time.monotonic() + MAX_RETRY_SECONDS
+    while True:
+        file.truncate(file.seek(0))
+        with open_response(url, api_key, "/v1/sql", body) as response:
+            try:
+                _copy_body(response, file)
+                ranges = response.headers["Chainfill-To-Blocks"].replace("=", " through block ")
+                return f"the result over {ranges}" if ranges else "the result"
+            except HTTPException:
+                if not (error := _read_trailing_error(file)):
+                    raise
+        if error["code"] == "reorg":
+            if (reorg_count := reorg_count + 1) > MAX_REORG_RETRIES:
+                raise ApiRequestError("The branch changed during each attempt. Use --to-block finalized.")
+        elif "missing_timestamp_block" in error and time.monotonic() < deadline:
+            time.sleep(1)
+        else:
+            raise ApiRequestError(error["message"], error["code"])
+
+
+def _read_trailing_error(file: BinaryIO) -> dict[str, Any]:
+    file.seek(max(file.tell() - COPY_BYTES, 0))
+    with suppress(ValueError, LookupError, TypeError):
+        error = dict(json.loads(file.read().splitlines()[-1])["error"])
+        return error if {"code", "message"} <= error.keys() else {}
+    return {}
 
 
 def _infer_format(output: Path) -> FileFormat:

@@ -25,17 +25,20 @@ def run_sql(
 ) -> None:
     """Run a read-only SQL query and print the result as a table. Start with SHOW TABLES."""
     url, api_key = resolve_api_access(url, api_key, data_directory)
-    body = {
-        "query": sys.stdin.read().removeprefix("\ufeff") if query == "-" else query,
-        "to_block": int(to_block) if to_block.isdecimal() else to_block,
-    }
-    result = request_json(url, api_key, "/v1/sql", body)
+    result = request_json(url, api_key, "/v1/sql", create_query_body(query, to_block))
     if as_json:
         print(json.dumps(result))
         return
     print(format_table(result))
     ranges = "".join(f", {chain} through block {block}" for chain, block in result["to_block"].items())
     print(f"{len(result['rows']):,} row{'s' * (len(result['rows']) != 1)}{ranges}", file=sys.stderr)
+
+
+def create_query_body(query: str, to_block: str) -> dict[str, Any]:
+    return {
+        "query": sys.stdin.read().removeprefix("\ufeff") if query == "-" else query,
+        "to_block": int(to_block) if to_block.isdecimal() else to_block,
+    }
 
 
 def format_table(result: dict[str, Any]) -> str:

@@ -61,6 +61,8 @@ class LocalSession:
             names = {name for _, name in message.tables}
             tables = [table for table, _ in self._tables.values() if table.name.lower() in names]
             return msgspec.msgpack.encode(await SchemaTask(tables).run(None))
+        if isinstance(message, messages.RequiredChains):
+            return b""
         if isinstance(message, messages.OpenScan):
             scan = message.scan
             table, snapshot = self._tables[scan.chain, scan.table]

@@ -1,6 +1,5 @@
 """`POST /v1/sql`: pins the chains that a query names, runs it, and confirms their branches."""
 
-import contextlib
 from typing import Annotated, Any, cast
 
 import msgspec
@@ -11,9 +10,11 @@ from chainfill.api.context import CONTEXT, Context
 from chainfill.api.parameters import MAX_TIMEOUT_SECONDS, check_no_parameters
 from chainfill.api.responses import create_json_response
 from chainfill.api.sql_catalog import SqlCatalog
+from chainfill.api.sql_export import SqlExport
 from chainfill.api.sql_session import ChainNotReadyError, SqlSession
 from chainfill.model.config.model import MAX_BLOCK
 from chainfill.query.errors import InvalidRequestError, ReorgError, StaleHeadError, UnknownChainError
+from chainfill.query.export.formats import CONTENT_TYPES
 from chainfill.query.snapshots import DEFAULT_TIMEOUT_SECONDS, MAX_READ_ATTEMPTS, BlockTag, RangeRequest
 from chainfill.query.sql import messages
 from chainfill.runtime.fairness.accounts import get_ticket
@@ -31,6 +32,8 @@ class SqlRequest(Struct, forbid_unknown_fields=True):
     timeout: Annotated[float, Meta(ge=0, le=MAX_TIMEOUT_SECONDS)] = DEFAULT_TIMEOUT_SECONDS
     chain: str | None = None
     """The query sees only the tables of this chain."""
+    format: messages.FileFormat | None = None
+    """Send a result of any size as a file of this format."""
 
     def create_range_request(self, chain_name: str) -> RangeRequest:
         to_block = (
@@ -54,9 +57,10 @@ class SqlService:
         config = context.api_config
         self._context = context
         self._queue = FairQueue(messages.MAX_CONCURRENT_QUERIES, config.sql_timeout_seconds)
+        self._export_queue = FairQueue(messages.MAX_CONCURRENT_EXPORTS, config.sql_timeout_seconds)
         self._catalog = SqlCatalog(context.readers)
 
-    async def run_query(self, request: web.Request) -> web.Response:
+    async def run_query(self, request: web.Request) -> web.StreamResponse:
         check_no_parameters(request)
         try:
             body = msgspec.json.decode(await request.read(), type=SqlRequest)
@@ -68,36 +72,55 @@ class SqlService:
                 raise UnknownChainError(f"to_block has the unknown chain {name!r}. Use {', '.join(chains)}.")
         if body.chain is not None and body.chain not in chains:
             raise UnknownChainError(f"Unknown chain {body.chain!r}. The chains are {', '.join(chains)}.")
+        if body.format is None:
+            return create_json_response(_create_response(*await self._run_until_confirmed(body, None)))
+        export = SqlExport(request, CONTENT_TYPES[body.format])
+        with export.abort_on_error():
+            session, _ = await self._run_until_confirmed(body, export)
+            await export.send_content(session, b"")
+        return export.response
+
+    async def _run_until_confirmed(
+        self, body: SqlRequest, export: SqlExport | None
+    ) -> tuple[SqlSession, messages.Result]:
         for _ in range(MAX_READ_ATTEMPTS):
-            with contextlib.suppress(ReorgError):
-                return create_json_response(await self._read_result(body))
+            try:
+                session, result = await self._run_when_ready(body, export)
+                await session.confirm_branches()
+                return session, result
+            except ReorgError:
+                if export and export.response.prepared:
+                    raise
         raise StaleHeadError(
             f"The branch changed during each of {MAX_READ_ATTEMPTS} runs. Ask for to_block=finalized."
         )
 
-    async def _read_result(self, body: SqlRequest) -> SqlResponse:
-        range_requests = {
-            chain: body.create_range_request(name)
-            for name, chain in self._context.chains.items()
-            if body.chain in (None, name)
-        }
+    async def _run_when_ready(
+        self, body: SqlRequest, export: SqlExport | None
+    ) -> tuple[SqlSession, messages.Result]:
+        chains = [chain for name, chain in self._context.chains.items() if body.chain in (None, name)]
+        range_requests = {chain: body.create_range_request(chain.name) for chain in chains}
+        request = messages.QueryRequest(body.query, body.format)
         while True:
             session = SqlSession(self._context, self._catalog, range_requests)
             try:
-                async with self._queue.acquire(get_ticket()):
-                    result = await session.run_query(messages.QueryRequest(body.query))
-                break
+                async with (self._export_queue if export else self._queue).acquire(get_ticket()):
+                    return session, await session.run_query(request, export.send_content if export else None)
             except ChainNotReadyError as error:
+                if export and export.response.prepared:
+                    raise error.cause from None
                 await session.wait_for_chain(error)
-        await session.confirm_branches()
-        pins = session.pins
-        return SqlResponse(
-            result.columns,
-            cast("list[list[Any]]", msgspec.Raw(result.rows)),
-            {chain.name: pinned.last_block for chain, pinned in pins.items()},
-            {chain.name: pinned.snapshot.finalized_block for chain, pinned in pins.items()},
-            {chain.name: pinned.snapshot.definition.version for chain, pinned in pins.items()},
-        )
+
+
+def _create_response(session: SqlSession, result: messages.Result) -> SqlResponse:
+    pins = {chain.name: pinned for chain, pinned in session.pins.items()}
+    return SqlResponse(
+        result.columns,
+        cast("list[list[Any]]", msgspec.Raw(result.rows)),
+        {name: pinned.last_block for name, pinned in pins.items()},
+        {name: pinned.snapshot.finalized_block for name, pinned in pins.items()},
+        {name: pinned.snapshot.definition.version for name, pinned in pins.items()},
+    )
 
 
 SERVICE = web.AppKey("sql", SqlService)
@@ -109,5 +132,5 @@ async def create_service(application: web.Application) -> None:
 
 
 @routes.post("/v1/sql")
-async def run_query(request: web.Request) -> web.Response:
+async def run_query(request: web.Request) -> web.StreamResponse:
     return await request.app[SERVICE].run_query(request)

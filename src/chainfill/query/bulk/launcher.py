@@ -12,7 +12,7 @@ from dataclasses import replace
 from chainfill.metastore.snapshot import Snapshot
 from chainfill.model.config.model import ApiConfig
 from chainfill.query.bulk.sockets import Role, create_listener, open_connection, open_socket_directory
-from chainfill.query.sql.messages import MAX_CONCURRENT_QUERIES, Limits
+from chainfill.query.sql.messages import MAX_CONCURRENT_EXPORTS, MAX_CONCURRENT_QUERIES, Limits
 from chainfill.query.sql.sandbox.launcher import Pool, SandboxOptions
 from chainfill.settings import ProcessSettings, count_usable_cores
 
@@ -85,9 +85,10 @@ class BulkLauncher:
                 command, stdin=subprocess.PIPE, pass_fds=list(listeners.values())
             )
         assert self._process.stdin is not None
+        engine_count = (MAX_CONCURRENT_QUERIES + MAX_CONCURRENT_EXPORTS) * self._settings.api_process_count
         sandbox_options = SandboxOptions(
             get_sql_limits(self._config),
-            engines=Pool(listeners[Role.ENGINE], MAX_CONCURRENT_QUERIES * self._settings.api_process_count),
+            engines=Pool(listeners[Role.ENGINE], engine_count),
             fragments=Pool(listeners[Role.FRAGMENT], count_readers(self._config)),
         )
         pickle.dump(sandbox_options, self._process.stdin)

@@ -12,7 +12,7 @@ from chainfill.model.abi import EventRenderer
 from chainfill.model.logs import LogBatch
 from chainfill.query.bulk.frames import Buffer, view_buffer
 from chainfill.query.bulk.tasks import Encoder
-from chainfill.query.sql.identifiers import quote_identifier
+from chainfill.query.sql.identifiers import escape_formula, quote_identifier
 from chainfill.query.sql.tables import Decoder, EventTable, Sources, Table, get_renderer
 
 if TYPE_CHECKING:
@@ -113,8 +113,7 @@ class CsvEncoder(_ColumnEncoder):
         if pa.types.is_nested(field.type):
             return f"to_json({name})"
         if isinstance(self.table, EventTable) and field.name in self.table.list_columns("string"):
-            # Anyone can emit a string, and a spreadsheet would run one that looks like a formula.
-            return rf"regexp_replace({name}, '^(\s*[=+@-]|[\t\r''])', '''\1')"
+            return escape_formula(name)
         return name
 
 

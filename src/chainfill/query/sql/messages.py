@@ -9,11 +9,13 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct
 
 MAX_CONCURRENT_QUERIES = 4
-"""Per API process. One client gets half of them."""
+MAX_CONCURRENT_EXPORTS = 4
+"""Both per API process. One client gets half of each."""
 MEMORY_LIMIT_MESSAGE = "The query exceeded its memory limit, api.sql_memory_mib."
 MAX_RESULT_BYTES = 64 << 20
 
 Bound = Annotated[int, Meta(ge=-(2**63), le=2**63 - 1)]
+FileFormat = Literal["parquet", "csv", "ndjson"]
 ScanOrder = Literal["ascending", "descending", "any"]
 """Of the partitions. With `any`, a fragment gets many segments at once and should return few rows."""
 
@@ -27,6 +29,8 @@ class Limits(Struct, frozen=True):
 
 class QueryRequest(Struct):
     query: str
+    file_format: FileFormat | None = None
+    """With one, the rows are sent as `Output`, and their number has no limit."""
 
 
 class References(Struct, tag=True):
@@ -37,7 +41,7 @@ class References(Struct, tag=True):
     reads_rows: bool
     reads_catalog: bool
     may_exclude_chains: bool
-    """The query uses the column `chain`, so only its scans tell which chains it needs."""
+    """The query uses the column `chain`, so only its plan tells which chains it needs."""
 
 
 class TableSchema(Struct, frozen=True):
@@ -46,6 +50,12 @@ class TableSchema(Struct, frozen=True):
     arrow_schema: bytes
     string_names: tuple[str, ...]
     """The columns and struct fields that hold `string` arguments."""
+
+
+class RequiredChains(Struct, tag=True):
+    """Those of several that no predicate excludes. Answered with no bytes, once they are pinned."""
+
+    names: list[str]
 
 
 class Conditions(Struct):
@@ -80,6 +90,12 @@ class ReadScan(Struct, tag=True):
     scan_id: int
 
 
+class Output(Struct, tag=True):
+    """The next bytes of an export. Answered with no bytes, once they are sent."""
+
+    content: bytes
+
+
 class Column(Struct):
     name: str
     type: str
@@ -99,4 +115,4 @@ class Failure(Struct, tag=True):
     message: str
 
 
-Call = References | OpenScan | ReadScan
+Call = References | RequiredChains | OpenScan | ReadScan | Output

@@ -2,7 +2,7 @@
 
 import re
 from abc import ABC, abstractmethod
-from collections.abc import Collection, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass
 from functools import cached_property, lru_cache
 from typing import Protocol
@@ -22,7 +22,7 @@ from chainfill.model.abi.columns import (
 from chainfill.model.abi.decoder import LOSSY, Integers
 from chainfill.model.config.model import ChainDefinition
 from chainfill.model.logs import MAX_TOPIC_COUNT, LogBatch
-from chainfill.query.sql.identifiers import quote_identifier
+from chainfill.query.sql.identifiers import make_names_unique, quote_identifier
 
 # `count(*)` reads the first column, so that one is cheap to build.
 LEADING_COLUMNS = (
@@ -99,7 +99,7 @@ class EventTable(Table):
     def argument_names(self) -> dict[str, str]:
         """The parameter name by column name."""
         names = [parameter.name for parameter in self.event.parameters]
-        return dict(zip(_make_unique(names, LEADING_COLUMNS + TRAILING_COLUMNS), names, strict=True))
+        return dict(zip(make_names_unique(names, LEADING_COLUMNS + TRAILING_COLUMNS), names, strict=True))
 
     @property
     def column_names(self) -> tuple[str, ...]:
@@ -136,7 +136,9 @@ def create_chain_table(definition: ChainDefinition) -> ChainTable:
 
 def list_tables(definition: ChainDefinition) -> list[EventTable]:
     entries = [(source, event) for source in definition.sources for event in source.events]
-    names = _make_unique([re.sub(r"\W", "_", f"{source.name}_{event.name}") for source, event in entries])
+    names = make_names_unique(
+        [re.sub(r"\W", "_", f"{source.name}_{event.name}") for source, event in entries]
+    )
     return [
         EventTable(definition.name, name, source.name, source.events, event)
         for name, (source, event) in zip(names, entries, strict=True)
@@ -148,20 +150,6 @@ def warm_up_tables() -> None:
     event = parse_signature("Sample(uint256 number, string text)")
     for table in (EventTable("chain", "table", "source", (event,), event), ChainTable("chain", "table", ())):
         table.create_decoder(table.column_names).build_batch(LogBatch.empty(), -1)
-
-
-def _make_unique(names: Sequence[str], reserved_names: Collection[str] = ()) -> list[str]:
-    """Append _2, _3 and so on to repeated names. SQL ignores letter case."""
-    declared_names = {name.lower() for name in names}
-    used_names = set(reserved_names)
-    unique_names = []
-    for name in names:
-        candidate, number = name, 2
-        while candidate.lower() in used_names or (candidate != name and candidate.lower() in declared_names):
-            candidate, number = f"{name}_{number}", number + 1
-        used_names.add(candidate.lower())
-        unique_names.append(candidate)
-    return unique_names
 
 
 class TableDecoder:

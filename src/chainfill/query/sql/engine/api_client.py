@@ -25,6 +25,12 @@ class ApiClient:
             return []
         return msgspec.msgpack.decode(self._call(references), type=list[messages.TableSchema])
 
+    def pin_chains(self, names: list[str]) -> None:
+        self._call(messages.RequiredChains(names))
+
+    def send_output(self, content: bytes) -> None:
+        self._call(messages.Output(content))
+
     def read_scan(self, scan: messages.Scan) -> Generator[Buffer]:
         """Yield each non-empty partition."""
         with self._lock:

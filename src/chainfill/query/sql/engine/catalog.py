@@ -22,6 +22,7 @@ class Catalog:
     def __init__(self, database: Database, api: ApiClient, references: References) -> None:
         tables = api.describe_tables(references)
         self._connection = database.connection
+        self._api = api
         self._references = references
         self._chain_names = {table.chain.lower() for table in tables}
         self.datasets = [
@@ -88,6 +89,7 @@ class Catalog:
         ).fetchall()[0][1]
         for dataset in self.datasets:
             dataset.is_excluded = dataset.internal_name not in plan
+        self._api.pin_chains([dataset.table.chain for dataset in self.datasets if not dataset.is_excluded])
 
     def _read_no_rows(self, dataset: TableDataset) -> duckdb.DuckDBPyRelation:
         return self._connection.from_arrow(BatchDataset(dataset.schema, lambda *_: ()))

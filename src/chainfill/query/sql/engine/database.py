@@ -26,6 +26,7 @@ class Database:
             "SET arrow_lossless_conversion = true",
             f"SET memory_limit = '{limits.memory_mib}MiB'",
             "SET enable_external_access = false",
+            "SET allowed_configs = ['arrow_lossless_conversion']",
             "SET lock_configuration = true",
         ):
             self.connection.execute(statement)

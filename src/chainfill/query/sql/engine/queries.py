@@ -1,10 +1,8 @@
 """Runs one query, from its text to its result."""
 
 from contextlib import suppress
-from typing import NamedTuple
 
 import duckdb
-from duckdb.sqltypes import DuckDBPyType
 
 from chainfill.query.sql.engine.api_client import ApiClient
 from chainfill.query.sql.engine.catalog import TABLE_LIST_QUERY, Catalog
@@ -12,17 +10,10 @@ from chainfill.query.sql.engine.database import Database
 from chainfill.query.sql.engine.distribution.planner import distribute_query
 from chainfill.query.sql.engine.exactness import make_exact
 from chainfill.query.sql.engine.hex_literals import lower_hex_literals
-from chainfill.query.sql.engine.results import fetch_json_rows
+from chainfill.query.sql.engine.results import PreparedQuery, encode_file, fetch_json_rows
 from chainfill.query.sql.engine.statement import find_references, is_table_list, parse_statement
 from chainfill.query.sql.engine.syntax import Statement
 from chainfill.query.sql.messages import Column, QueryRequest, Result
-
-
-class PreparedQuery(NamedTuple):
-    text: str
-    names: list[str]
-    """Of the columns of the query as it was written."""
-    types: list[DuckDBPyType]
 
 
 def prepare_query(database: Database, query: str, api: ApiClient) -> PreparedQuery:
@@ -40,7 +31,7 @@ def prepare_query(database: Database, query: str, api: ApiClient) -> PreparedQue
     names = relation.columns
     if make_exact(parser, statement):
         relation = connection.sql(statement.text)
-    prepared = PreparedQuery(statement.text, names, relation.types)
+    prepared = PreparedQuery(connection, statement.text, names, relation.types)
     catalog.replace_placeholders(statement.text)
     if (
         catalog.datasets
@@ -58,4 +49,8 @@ def prepare_query(database: Database, query: str, api: ApiClient) -> PreparedQue
 def run_query(database: Database, request: QueryRequest, api: ApiClient) -> Result:
     query = prepare_query(database, request.query, api)
     columns = [Column(name, str(type_)) for name, type_ in zip(query.names, query.types, strict=True)]
-    return Result(columns, fetch_json_rows(database, query.text, query.types))
+    if request.file_format is None:
+        return Result(columns, fetch_json_rows(query, database.limits.max_rows))
+    for content in encode_file(query, request.file_format):
+        api.send_output(content)
+    return Result(columns, b"[]")

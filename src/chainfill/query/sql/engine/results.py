@@ -1,45 +1,151 @@
 """Encodes the rows of a query."""
 
-from collections.abc import Sequence
-from typing import Any
+import csv
+import io
+from collections.abc import Collection, Iterator
+from typing import Any, NamedTuple
 
 import duckdb
 import msgspec
+import pyarrow as pa
+import pyarrow.compute as pc
+import pyarrow.parquet
 from duckdb.sqltypes import VARCHAR, DuckDBPyType
 
+from chainfill.query.bulk.frames import view_buffer
 from chainfill.query.errors import InvalidRequestError
-from chainfill.query.sql.engine.database import Database
-from chainfill.query.sql.messages import MAX_RESULT_BYTES
+from chainfill.query.sql.identifiers import escape_formula, make_names_unique, quote_identifier, quote_string
+from chainfill.query.sql.messages import MAX_RESULT_BYTES, FileFormat
 
 _JSON_TYPES = frozenset(
-    {"boolean", "varchar", "float", "double", "tinyint", "smallint", "integer", "bigint"}
+    {"boolean", "float", "double", "tinyint", "smallint", "integer", "bigint"}
     | {"utinyint", "usmallint", "uinteger"}
 )
+_PARQUET_TYPES = _JSON_TYPES | {
+    *("ubigint", "decimal", "blob", "date", "time"),
+    *("timestamp", "timestamp_s", "timestamp_ms", "timestamp_ns", "timestamp with time zone"),
+}
 _FETCH_ROWS = 2048
+_BATCH_ROWS = 8192
+ROW_GROUP_BYTES = 16 << 20
 
 
-def fetch_json_rows(database: Database, query: str, types: Sequence[DuckDBPyType]) -> bytes:
-    connection, max_rows = database.connection, database.limits.max_rows
-    casts = [f"#{index + 1}::{_get_json_type(connection, type_)}" for index, type_ in enumerate(types)]
-    connection.execute(f"SELECT {', '.join(casts)} FROM query($1) LIMIT {max_rows + 1}", [query])
+class PreparedQuery(NamedTuple):
+    connection: duckdb.DuckDBPyConnection
+    text: str
+    names: list[str]
+    """Of the columns of the query as it was written."""
+    types: list[DuckDBPyType]
+
+    def list_casts(self, kept_types: Collection[str]) -> list[str]:
+        """Return an expression per column that has text in place of every other type."""
+        return [
+            f"#{index}::{self._convert_type(type_, kept_types)}" for index, type_ in enumerate(self.types, 1)
+        ]
+
+    def format_select(self, expressions: list[str]) -> str:
+        return f"SELECT {', '.join(expressions)} FROM query({quote_string(self.text)})"
+
+    def fetch_rows(self, clause: str = "") -> Iterator[list[tuple[Any, ...]]]:
+        """Yield batches of rows of JSON values."""
+        self.connection.execute(f"{self.format_select(self.list_casts(_JSON_TYPES))} {clause}")
+        while rows := self.connection.fetchmany(_FETCH_ROWS):
+            yield rows
+
+    def open_reader(self, expressions: list[str]) -> pa.RecordBatchReader:
+        return self.connection.sql(self.format_select(expressions)).to_arrow_reader(_BATCH_ROWS)
+
+    def _convert_type(self, type_: DuckDBPyType, kept_types: Collection[str]) -> DuckDBPyType:
+        children: Any = type_.children if type_.id in ("list", "array", "struct") else None
+        if type_.id in ("list", "array"):
+            return self.connection.list_type(self._convert_type(children[0][1], kept_types))
+        if type_.id == "struct" and all(name for name, _ in children):
+            return self.connection.struct_type(
+                {name: self._convert_type(child, kept_types) for name, child in children}
+            )
+        return type_ if type_.id in kept_types else VARCHAR
+
+
+def fetch_json_rows(query: PreparedQuery, max_rows: int) -> bytes:
     parts = []
     row_count = byte_count = 0
-    while rows := connection.fetchmany(_FETCH_ROWS):
+    for rows in query.fetch_rows(f"LIMIT {max_rows + 1}"):
         parts.append(msgspec.json.encode(rows)[1:-1])
         row_count, byte_count = row_count + len(rows), byte_count + len(parts[-1])
         if row_count > max_rows or byte_count > MAX_RESULT_BYTES:
             limit = f"{max_rows:,} rows" if row_count > max_rows else f"{MAX_RESULT_BYTES >> 20} MiB"
             raise InvalidRequestError(
-                f"The result has more than {limit}. Aggregate, add a LIMIT, or use chainfill export."
+                f"The result has more than {limit}. Aggregate, add a LIMIT, or use chainfill export --sql."
             )
     return b"[" + b",".join(parts) + b"]"
 
 
-def _get_json_type(connection: duckdb.DuckDBPyConnection, type_: DuckDBPyType) -> DuckDBPyType:
-    """Return `type_` with text in place of each type that a JSON value can't hold exactly."""
-    children: Any = type_.children if type_.id in ("list", "array", "struct") else None
-    if type_.id in ("list", "array"):
-        return connection.list_type(_get_json_type(connection, children[0][1]))
-    if type_.id == "struct" and all(name for name, _ in children):
-        return connection.struct_type({name: _get_json_type(connection, child) for name, child in children})
-    return type_ if type_.id in _JSON_TYPES else VARCHAR
+def encode_file(query: PreparedQuery, file_format: FileFormat) -> Iterator[bytes]:
+    """Yield the file's content as DuckDB produces the rows."""
+    # Other programs do not know DuckDB's extension types.
+    query.connection.execute("SET arrow_lossless_conversion = false")
+    encode = {"ndjson": _encode_ndjson, "csv": _encode_csv, "parquet": _encode_parquet}[file_format]
+    return encode(query._replace(names=make_names_unique(query.names)))
+
+
+def _encode_ndjson(query: PreparedQuery) -> Iterator[bytes]:
+    encoder = msgspec.json.Encoder()
+    for rows in query.fetch_rows():
+        yield encoder.encode_lines([dict(zip(query.names, row, strict=True)) for row in rows])
+
+
+def _encode_csv(query: PreparedQuery) -> Iterator[bytes]:
+    """DuckDB builds the lines, on all its threads. Its own writer needs a file."""
+    fields = map(_format_csv_field, query.list_casts(_JSON_TYPES), query.types)
+    reader = query.open_reader(["concat({}, chr(10))".format(", ',', ".join(fields))])
+    csv.writer(header := io.StringIO(), lineterminator="\n").writerow(query.names)
+    # The header waits for the first rows, so that an early error precedes the response.
+    prefix = header.getvalue().encode()
+    for batch in reader:
+        lines = pa.ListArray.from_arrays([0, len(batch)], batch[0])
+        yield prefix + view_buffer(pc.binary_join(lines, "")[0].as_buffer())
+        prefix = b""
+    yield prefix
+
+
+def _format_csv_field(value: str, type_: DuckDBPyType) -> str:
+    if type_.id in _PARQUET_TYPES - {"blob"} or type_.id == "bignum":
+        return value
+    text = f"to_json({value})::VARCHAR" if type_.id in ("list", "array", "struct") else value
+    text = f"if(regexp_full_match({text}, '-[0-9.]+'), {text}, {escape_formula(text)})"
+    return rf"""if(regexp_matches({text}, '^$|[",\r\n]'), '"' || replace({text}, '"', '""') || '"', {text})"""
+
+
+class _Sink(io.RawIOBase):
+    def __init__(self) -> None:
+        self._parts: list[bytes] = []
+
+    def writable(self) -> bool:
+        return True
+
+    def write(self, data: Any) -> int:
+        self._parts.append(bytes(data))
+        return len(data)
+
+    def take_content(self) -> bytes:
+        parts, self._parts = self._parts, []
+        return b"".join(parts)
+
+
+def _encode_parquet(query: PreparedQuery) -> Iterator[bytes]:
+    casts = zip(query.list_casts(_PARQUET_TYPES), query.names, strict=True)
+    reader = query.open_reader([f"{cast} AS {quote_identifier(name)}" for cast, name in casts])
+    sink = _Sink()
+    batches, byte_count = [], 0
+    with pyarrow.parquet.ParquetWriter(
+        sink, reader.schema, compression="zstd", compression_level=1
+    ) as writer:
+        for batch in reader:
+            batches.append(batch)
+            if (byte_count := byte_count + batch.nbytes) >= ROW_GROUP_BYTES:
+                writer.write_table(pa.Table.from_batches(batches))
+                batches, byte_count = [], 0
+                yield sink.take_content()
+        if batches:
+            writer.write_table(pa.Table.from_batches(batches))
+    yield sink.take_content()

@@ -46,10 +46,11 @@ def find_references(tree: Node) -> References:
         for table in find_nodes(node, "BASE_TABLE")
     }
     names = {(table["schema_name"].lower(), table["table_name"].lower()) for table in tables}
+    reads_rows = any(id(table) not in described_ids for table in tables)
     return References(
         tables=names,
-        reads_rows=any(id(table) not in described_ids for table in tables),
+        reads_rows=reads_rows,
         reads_catalog=any(node["query"] is None for node in descriptions)
         or any(schema == "information_schema" for schema, _ in names),
-        may_exclude_chains="chain" in columns,
+        may_exclude_chains=reads_rows and "chain" in columns,
     )

@@ -9,7 +9,7 @@ from collections.abc import Callable, Iterator
 from contextlib import closing, contextmanager, suppress
 from functools import partial
 from threading import Event, Lock
-from typing import TypeVar
+from typing import TypeVar, get_args
 
 import duckdb
 import msgspec
@@ -63,9 +63,9 @@ def run_sandbox(options: SandboxOptions) -> None:
 def _load_code(limits: messages.Limits) -> None:
     """Import what the libraries import lazily, since a confined process opens no file. Leaves no thread."""
     with closing(Database(limits, thread_count=1)) as database:
-        run_query(
-            database, messages.QueryRequest("SELECT bignum_multiply(1, 1), '1'"), ApiClient(lambda _: b"")
-        )
+        for file_format in (None, *get_args(messages.FileFormat)):
+            request = messages.QueryRequest("SELECT bignum_multiply(1, 1), '1'", file_format)
+            run_query(database, request, ApiClient(lambda _: b""))
         load_row_functions(database.connection)
         rows = pa.table({"value": [1]})
         list(FilterFragment(rows.schema, ["value"], pc.field("value") > 0).apply(database, rows.to_batches()))
@@ -107,8 +107,10 @@ class _Client:
 
     def call(self, limits: messages.Limits, message: messages.Call) -> Buffer:
         with self._call_lock:
-            if isinstance(message, messages.References):
+            if isinstance(message, messages.References | messages.RequiredChains):
                 self._is_idle.set()
+            elif isinstance(message, messages.Output):
+                signal.setitimer(signal.ITIMER_REAL, 0)  # The download may be slow.
             send_frame(self.connection, msgspec.msgpack.encode(message))
             answer = receive_frame(self.connection)
             self._is_idle.clear()
@@ -131,7 +133,8 @@ class _Client:
 def _accept_client(channel: WorkerChannel) -> Iterator[_Client]:
     niceness = os.getpriority(os.PRIO_PROCESS, 0)
     with channel.receive_connection() as connection, suppress(EOFError, ConnectionError):
-        send_frame(connection, b"%d" % os.getpid())
+        with suppress(ConnectionError):  # The first read then fails.
+            send_frame(connection, b"%d" % os.getpid())
         yield _Client(connection)
     signal.setitimer(signal.ITIMER_REAL, 0)
     if os.getpriority(os.PRIO_PROCESS, 0) != niceness:
@@ -150,14 +153,16 @@ def _catch_failure(run: Callable[[], Value]) -> Value | messages.Failure:
         return messages.Failure(str(error))
     except RecursionError:
         return messages.Failure("The query is nested too deeply.")
-    except duckdb.OutOfMemoryException:
-        return messages.Failure(messages.MEMORY_LIMIT_MESSAGE)
-    except duckdb.Error as error:
+    except ConnectionError:
+        raise
+    except (duckdb.Error, pa.ArrowException, OSError) as error:  # An Arrow stream has DuckDB's as OSError.
         return messages.Failure(_format_error(error))
 
 
-def _format_error(error: duckdb.Error) -> str:
+def _format_error(error: Exception) -> str:
     message = str(error).partition("\n\nAt:")[0]
+    if message.startswith("Out of Memory Error"):
+        return messages.MEMORY_LIMIT_MESSAGE
     if message.startswith("Catalog Error: Table with name"):
         # The database has only the tables that the query names, so DuckDB would suggest its own.
         return f"{message.splitlines()[0]} A table is named SOURCE_EVENT, and SHOW TABLES lists them."
