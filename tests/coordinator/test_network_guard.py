@@ -21,8 +21,8 @@ async def test_fetches_that_started_during_an_exclusion_are_discarded_before_the
 
     state = Mock(backfill_end_block=100, get_block_hash=lambda _: STORED_HASH)
     client = AsyncMock(chain=Mock(endpoints=[Mock(label="node")]), get_header=AsyncMock(return_value=header))
-    permits = Mock(describe_endpoints=lambda _: [Mock(call_count=0)], get_waiting_count=lambda _: 0)
-    guard = NetworkGuard(state, client, permits, discard_fetches)
+    permits = Mock(describe_endpoints=lambda _: [Mock(call_count=0)])
+    guard = NetworkGuard(state, client, permits, discard_fetches, lambda: True)
     guard.call_when_verified(commit_record)
     task = asyncio.create_task(guard.run())
     await asyncio.wait_for(is_committed.wait(), 60)

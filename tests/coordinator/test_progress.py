@@ -59,6 +59,13 @@ def test_remaining_time_follows_the_fetched_blocks(estimator):
     assert estimator.estimate_progress(105, [lease], limits).seconds_left == pytest.approx(20, rel=0.05)
 
 
+def test_scanned_blocks_count_half_until_they_are_proven(estimator):
+    limits, task = CallLimits(10, 1_000), Task("task", "test", DEFINITION.version, 0, HALF, 2 * HALF - 1, 7)
+    estimator.estimate_progress(100, [], limits)
+    lease = Lease(task, DEFINITION, TaskStatus(task.id, HALF, task.last_block, scanned_block=task.last_block))
+    assert estimator.estimate_progress(130, [lease], limits).seconds_left == pytest.approx(30)
+
+
 def test_rate_covers_only_the_window():
     meter = RateMeter()
     assert meter.measure_rate(0) == 0

@@ -176,7 +176,8 @@ def test_stall_reason_names_range_endpoints_and_causes():
     driver = Driver(build_chain(endpoint_count=2))
     driver.report(is_probe=True, audit=AuditReport(history=HistoryReport(history_start=500)))
     driver.finish(driver.acquire(), Outcome.QUOTA_EXCEEDED, error="Payment Required")
-    driver.enqueue(10, last_block=99)
+    assert driver.acquire(10, last_block=99).endpoint_index == 0  # Headers may outlast the logs.
+    driver.enqueue(10, last_block=99, is_log_query=True)
     assert driver.pool.get_stall_reason("test", driver.now + 6) == (
         "no endpoint can serve blocks 10-99 "
         "(e0: its log history starts at about block 500; e1: Payment Required)"

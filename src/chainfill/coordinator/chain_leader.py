@@ -189,9 +189,9 @@ class ChainLeader:
 
     def submit_commit_request(self, request: CommitRequest, callback: CommitCallback) -> None:
         receiver = self.committer if request.difference is None else self.repairs
-        submit = partial(receiver.submit_commit_request, request, callback)
+        submit = partial(receiver.submit_commit_request, callback=callback)
         if request.replaces and request.difference is None:
-            submit()  # A merge has fetched nothing.
+            submit(request)  # A merge has fetched nothing.
         else:
             self._head.record_verifier.submit_record(request, submit, callback)
 

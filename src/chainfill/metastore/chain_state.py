@@ -192,7 +192,8 @@ class ChainState:
         if block_hash := self.header_chain.get_hash(number):
             return block_hash
         records = (record for kind in RecordKind for record in self.get_records(kind, number, number))
-        return next((record.last_block_hash for record in records if record.last_block == number), None)
+        hashes = (record.last_block_hash for record in records if record.last_block == number)
+        return next(filter(None, hashes), None)
 
     def get_records(
         self, kind: RecordKind, first_block: int = 0, last_block: int = MAX_BLOCK

@@ -25,8 +25,16 @@ from chainfill.model.config.model import MAX_BLOCK
 from chainfill.model.logs.block_timestamps import BlockTimestamps
 
 PAGE_BLOCK_COUNT = 32_768
-ORDERED_CHAIN_IDS = frozenset({1, 100, 137, 8453, 42161, 43114})
-"""Ethereum, Gnosis, Polygon, Base, Arbitrum One and Avalanche reject a block that precedes its parent."""
+ORDERED_CHAIN_IDS = frozenset().union(
+    (1, 17000, 560048, 11155111),  # Ethereum, Holesky, Hoodi, Sepolia
+    (100, 10200),  # Gnosis, Chiado
+    (137, 80002),  # Polygon, Amoy
+    (56,),  # BNB Smart Chain
+    (43114, 43113),  # Avalanche, Fuji
+    (42161, 42170, 421614),  # Arbitrum One, Nova, Sepolia
+    (8453, 84532, 130, 480, 1868, 34443, 57073, 7777777, 11155420),  # The OP Stack, with Bedrock from genesis
+)
+"""These chains reject a block whose timestamp precedes its parent's."""
 
 
 class TimestampTimeline(Struct, frozen=True):

@@ -15,10 +15,16 @@ from chainfill.rpc.block_query import (
     validate_block_logs,
 )
 from chainfill.rpc.endpoint_client import EndpointClient
-from chainfill.rpc.errors import InvalidResponseError, OversizedBlockError
+from chainfill.rpc.errors import (
+    BlockHashMismatchError,
+    InvalidResponseError,
+    OversizedBlockError,
+    PositionConflictError,
+)
 from chainfill.rpc.headers import BlockHeader
-from chainfill.rpc.log_comparison import find_renumbered, match_logs, merge_responses
+from chainfill.rpc.log_comparison import find_renumbered, match_logs, merge_responses, subtract_logs
 from chainfill.rpc.log_filter import LogFilter
+from chainfill.rpc.other_log_hashes import check_branch_by_transactions, detect_other_log_hashes
 from chainfill.rpc.validation import (
     MIN_HIDDEN_CAP,
     drop_unrequested_logs,
@@ -36,8 +42,35 @@ async def fetch_whole_block(
 
     A response with `suspect_count` logs or more counts as truncated, whatever earlier ones had.
     """
-    logs = await _fetch_untruncated(client, header, log_filter, suspect_count, may_use_receipts=True)
+    had_other_hashes = client.has_other_log_hashes
+    try:
+        logs = await _fetch_untruncated(client, header, log_filter, suspect_count, may_use_receipts=True)
+    except BlockHashMismatchError:
+        if had_other_hashes or not await detect_other_log_hashes(client):
+            raise
+        return await fetch_whole_block(client, header, log_filter, suspect_count)
+    except PositionConflictError:
+        if (confirmed := await _read_ambiguous_block(client, header, log_filter)) is None:
+            raise
+        logs = confirmed
+    if client.has_other_log_hashes:
+        await check_branch_by_transactions(client, header, logs)
     return replace(logs, block_timestamp=np.full(len(logs), header.timestamp, np.int64))
+
+
+async def _read_ambiguous_block(
+    client: EndpointClient, header: BlockHeader, log_filter: LogFilter
+) -> LogBatch | None:
+    """Return the logs of the receipts, if `eth_getLogs` shows no others."""
+    receipt_logs = await fetch_receipt_logs(client, header) or await fetch_transaction_logs(client, header)
+    if not receipt_logs:
+        return None
+    for part in log_filter.partition(client.limits):
+        [result] = await client.call([part.build_range_call(header.number, header.number)])
+        logs = drop_unrequested_logs(result.logs or LogBatch.empty(), part, header.number, header.number)
+        if subtract_logs(logs, receipt_logs):
+            return None
+    return validate_block_logs(client, receipt_logs, header, log_filter)
 
 
 async def _fetch_untruncated(

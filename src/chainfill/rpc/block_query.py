@@ -12,14 +12,19 @@ import msgspec
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.endpoint_client import BLOCK_INDEPENDENT_OUTCOMES, EndpointClient
 from chainfill.rpc.endpoints.permits import Outcome
-from chainfill.rpc.errors import RpcError
+from chainfill.rpc.errors import BlockHashMismatchError, PositionConflictError, RpcError
 from chainfill.rpc.headers import BlockHeader, build_header_call
 from chainfill.rpc.invalid_logs import check_invalid_logs
 from chainfill.rpc.log_comparison import merge_responses
 from chainfill.rpc.log_filter import UNFILTERED, LogFilter, pack_addresses
 from chainfill.rpc.parser.responses import MalformedResponseError, parse_response
 from chainfill.rpc.request_context import Call, CallResult
-from chainfill.rpc.validation import drop_unrequested_logs, is_possibly_truncated, sort_logs
+from chainfill.rpc.validation import (
+    drop_unrequested_logs,
+    is_possibly_truncated,
+    separate_positions,
+    sort_logs,
+)
 
 ANSWERS_WITHOUT_RECEIPTS = 5
 RENUMBERING_ANSWERS = 3
@@ -122,7 +127,12 @@ async def fetch_receipt_logs(client: EndpointClient, header: BlockHeader) -> Log
         return LogBatch.empty()
     if not client.limits.supports_receipts:
         return None
-    [result] = await _call_until_found(client, [Call("eth_getBlockReceipts", (f"0x{header.hash.hex()}",))])
+    call = Call("eth_getBlockReceipts", (f"0x{header.hash.hex()}",))
+    # Asking again costs far less than a call for each transaction.
+    for _ in range(ATTEMPTS_PER_ANSWER if client.has_served_receipts and header.has_transactions else 1):
+        [result] = await _call_until_found(client, [call])
+        if not result.is_empty_array:
+            break
     # Where only receipts can serve the head, a wrong guess would stall it.
     if _is_unsupported(result) or (
         _has_outcome(result, Outcome.UNKNOWN_ERROR) and not client.limits.requires_address
@@ -136,7 +146,16 @@ async def fetch_receipt_logs(client: EndpointClient, header: BlockHeader) -> Log
     is_doubtful = result.is_empty_array or header.logs_bloom or has_omitted_logs(client)
     if not logs and header.has_transactions and is_doubtful:
         logs = await fetch_transaction_logs(client, header) or logs
-    return validate_block_logs(client, logs, header, UNFILTERED)
+    return validate_receipt_logs(client, logs, header)
+
+
+def validate_receipt_logs(client: EndpointClient, logs: LogBatch, header: BlockHeader) -> LogBatch:
+    """Logs that share a position in the receipts all exist, and any filter can number them alike."""
+    try:
+        return validate_block_logs(client, logs, header, UNFILTERED)
+    except PositionConflictError:
+        logs = separate_positions(_select_logs(logs, header, UNFILTERED))
+        return validate_block_logs(client, logs, header, UNFILTERED)
 
 
 def validate_block_logs(
@@ -146,9 +165,10 @@ def validate_block_logs(
     try:
         logs = sort_logs(_select_logs(logs, header, log_filter))
     except RpcError as error:
-        raise client.build_error(str(error)) from None
-    if len(logs) and logs.block_hash[0].tobytes() != header.hash:
-        raise client.build_error(f"the logs of block {header.number} have another block hash than its header")
+        raise type(error)(f"{client.endpoint.label}: {error}") from None
+    if len(logs) and logs.block_hash[0].tobytes() != header.hash and not client.has_other_log_hashes:
+        cause = f"the logs of block {header.number} have another block hash than its header"
+        raise BlockHashMismatchError(f"{client.endpoint.label}: {cause}")
     return logs
 
 
@@ -210,7 +230,7 @@ async def fetch_transaction_logs(client: EndpointClient, header: BlockHeader) ->
                     reply.invalid_logs, client.sources, Call("eth_getTransactionReceipt", ())
                 ):
                     raise client.build_error(failure.message)
-                return reply.logs
+                return reply.logs and validate_receipt_logs(client, reply.logs, header)
     raise MissingLogsError(
         f"{client.endpoint.label}: neither logs nor receipts show that block {header.number} has no events"
     )
@@ -244,8 +264,10 @@ async def _repeat_query(
 async def _call_until_found(client: EndpointClient, calls: list[Call]) -> list[CallResult]:
     """Repeat the calls whose result is null, which may come from a backend that lags."""
     results = dict.fromkeys(range(len(calls)), CallResult())
-    for _ in range(ATTEMPTS_PER_ANSWER):
+    for attempt in range(ATTEMPTS_PER_ANSWER * len(calls).bit_length()):
         indexes = [index for index, result in results.items() if result == CallResult()]
+        if attempt >= ATTEMPTS_PER_ANSWER and len(indexes) == len(calls):
+            break
         results.update(
             zip(indexes, await client.call([calls[index] for index in indexes], _is_unsupported), strict=True)
         )

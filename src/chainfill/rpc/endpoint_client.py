@@ -75,6 +75,8 @@ class EndpointClient:
         """Logs that trail a new header say nothing about finalized ranges, so the pool is not told."""
         self.has_system_logs = False
         """The chain has logs outside of its transactions, which neither blooms nor receipts show."""
+        self.has_other_log_hashes = False
+        """The chain's logs never have the hash of their header, as on XDC."""
         self.has_served_receipts = False
         self.known_transaction_hash: bytes | None = None
         """Of an indexed transaction, whose receipt shows whether the endpoint serves any."""

@@ -25,3 +25,11 @@ class OversizedBlockError(RpcError):
 
 class AddressFilterRequiredError(RpcError):
     """Every endpoint refuses `eth_getLogs` without addresses, and the addresses are not known yet."""
+
+
+class PositionConflictError(InvalidResponseError):
+    """Two different logs have the same block number, transaction index and log index."""
+
+
+class BlockHashMismatchError(RpcError):
+    """The logs of a block have another block hash than its header."""

@@ -6,11 +6,17 @@ response is from the stored branch if its highest block is. That block needs no 
 - another response has it below its own highest block, or
 - a later response repeats it, and a check of a higher block has passed in between.
 
+The latest responses of two filters also vouch for each other if they share a block. Merging them compares
+the hashes of all blocks that they share.
+
 See journal/network-identity-and-finality.md.
 """
 
 from collections.abc import Sequence
 from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
 
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.endpoints.audit_findings import ReferenceLog
@@ -20,6 +26,7 @@ from chainfill.rpc.reference_logs import build_reference_log, has_reference_log
 EDGE_LOG_COUNT = 64
 """Responses overlap at their ends, so only the hashes of this many logs at each end are remembered."""
 MAX_LINKED_HASHES = 8_192
+SAMPLE_LOG_COUNT = 256
 
 
 @dataclass(slots=True)
@@ -35,13 +42,23 @@ class HashLinks:
     def __init__(self) -> None:
         self._unverified: dict[bytes, _UnverifiedBlock] = {}
         self._linked_hashes: set[bytes] = set()
+        self._samples: dict[int, tuple[bytes, set[bytes]]] = {}
+        """By filter checksum, the highest hash of its latest response and a sample of the others."""
 
     def list_unverified_blocks(self, last_block: int) -> tuple[ReferenceLog, ...]:
         """Return the blocks that must be on the stored branch before those through `last_block` are saved."""
-        return tuple(entry.log for entry in self._unverified.values() if entry.first_block <= last_block)
+        samples, covered_hashes, blocks = dict(self._samples.values()), set[bytes](), []
+        entries = (entry for entry in self._unverified.values() if entry.first_block <= last_block)
+        for entry in sorted(entries, key=lambda entry: entry.log.block_number, reverse=True):
+            sample = samples.get(entry.log.block_hash, set())
+            if covered_hashes.isdisjoint(sample):
+                blocks.append(entry.log)
+            covered_hashes |= sample
+        return tuple(blocks)
 
-    def record_logs(self, logs: LogBatch, first_block: int) -> None:
+    def record_logs(self, logs: LogBatch, first_block: int, filter_checksum: int) -> None:
         """Record the sorted response to a range query from `first_block`."""
+        self._samples.pop(filter_checksum, None)
         if not logs:
             return
         highest, lowest_block = build_reference_log(logs, len(logs) - 1), logs.block_number.item(0)
@@ -55,7 +72,11 @@ class HashLinks:
         if len(self._linked_hashes) > MAX_LINKED_HASHES:
             self._linked_hashes.clear()
         for hashes in logs.block_hash[:EDGE_LOG_COUNT], logs.block_hash[-EDGE_LOG_COUNT:]:
-            self._linked_hashes.update(hashes.view("V32").ravel().tolist())
+            self._linked_hashes.update(_list_hashes(hashes))
+        # Sampling by block number makes the responses of different filters choose the same blocks.
+        mask = (1 << (len(logs) // SAMPLE_LOG_COUNT).bit_length()) - 1
+        sample = set(_list_hashes(logs.block_hash[np.flatnonzero(logs.block_number & mask == 0)]))
+        self._samples[filter_checksum] = highest.block_hash, sample
 
     def record_headers(self, headers: Sequence[BlockHeader], first_block: int) -> None:
         """Record ascending `headers` on which the blocks from `first_block` depend."""
@@ -78,3 +99,8 @@ class HashLinks:
             for entry in self._unverified.values():
                 if entry.first_block <= log.block_number <= entry.log.block_number:
                     entry.first_block = min(entry.first_block, first_block)
+
+
+def _list_hashes(hashes: NDArray[np.uint8]) -> list[bytes]:
+    values: list[bytes] = hashes.view("V32").ravel().tolist()
+    return values

@@ -45,7 +45,8 @@ class HeadAudit:
         if log_filter.checksum != self._filter_checksum:
             self._blocks, self._filter_checksum = {}, log_filter.checksum
         counts = Counter(logs.block_number.tolist())
-        self._blocks |= {header.number: ServedBlock(header.hash, counts[header.number]) for header in headers}
+        if logs or len(headers) <= MAX_INTERVAL_BLOCKS:  # A longer empty range has had a second query.
+            self._blocks |= {item.number: ServedBlock(item.hash, counts[item.number]) for item in headers}
         numbers = [*(header.number for header in headers), *(self._served_range or ())]
         self._served_range = (min(numbers), max(numbers)) if numbers else None
 

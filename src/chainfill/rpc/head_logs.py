@@ -170,6 +170,12 @@ class HeadLogReader:
 
     async def _fetch_block(self, header: BlockHeader, log_filter: LogFilter) -> LogBatch:
         client = self._client
+        if log_filter.exceeds(client.limits) and await self._choose_filters(log_filter, [header]) == [
+            UNFILTERED
+        ]:
+            logs = await self._fetch_block(header, UNFILTERED)  # One query replaces one for each partition.
+            self._densities[UNFILTERED.checksum] = len(logs)
+            return logs.take(log_filter.match(logs))
         logs = await fetch_whole_block(client, header, log_filter)
         if not self._take_cap_check(len(logs), header.number):
             return logs

@@ -1,15 +1,18 @@
 """Checks on the logs of one response."""
 
+from dataclasses import replace
+
 import numpy as np
 from numpy.typing import NDArray
 
 from chainfill.model.logs import ConflictingLogsError, LogBatch
 from chainfill.rpc.endpoints.permits import EndpointLimits
-from chainfill.rpc.errors import InvalidResponseError
+from chainfill.rpc.errors import InvalidResponseError, PositionConflictError
 from chainfill.rpc.log_filter import LogFilter
 from chainfill.runtime.jit import kernel
 from chainfill.runtime.memory import WORD_SIZE, compare_words, get_address
 
+MAX_LOG_INDEX = 2**32 - 1
 MIN_HIDDEN_CAP = 16
 MAX_UNREQUESTED_LOG_COUNT = 8
 SURPRISING_GAP_LOG_COUNT = 12
@@ -30,10 +33,26 @@ def sort_logs(*batches: LogBatch, drops_unmatched: bool = False) -> LogBatch:
     try:
         logs = LogBatch.merge(batches, drops_unmatched)
     except ConflictingLogsError as error:
-        raise InvalidResponseError(str(error)) from None
+        raise PositionConflictError(str(error)) from None
     if (row := _find_hash_conflict(logs.block_number, logs.block_hash)) >= 0:
         raise InvalidResponseError(f"the logs of block {logs.block_number[row]} have two hashes")
     return logs
+
+
+def list_ambiguous_blocks(logs: LogBatch) -> set[int]:
+    """Return the blocks in which several of `logs` share a position."""
+    positions = np.stack([logs.block_number, logs.transaction_index, logs.log_index], axis=1)
+    positions, counts = np.unique(positions, axis=0, return_counts=True)
+    return set(positions[counts > 1, 0].tolist())
+
+
+def separate_positions(logs: LogBatch) -> LogBatch:
+    """Raise each repeated `log_index` of one block's receipts to the next free one of its transaction."""
+    logs = logs.take(np.lexsort((logs.log_index, logs.transaction_index)))
+    log_index = logs.log_index.copy()
+    for row in np.flatnonzero(logs.transaction_index[1:] == logs.transaction_index[:-1]):
+        log_index[row + 1] = max(log_index[row + 1], min(int(log_index[row]) + 1, MAX_LOG_INDEX))
+    return replace(logs, log_index=log_index)
 
 
 @kernel

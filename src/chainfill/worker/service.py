@@ -205,6 +205,8 @@ class Worker:
         match message:
             case LeaderHeartbeat(awaited_blocks):
                 self._sinks.flush_due(awaited_blocks)
+                for runner, _ in self._runners.values():
+                    runner.report_scan()
             case ChainUpdate(chain_key) if chain_key not in self._discarded_chains:
                 with self._guard_view(chain_key):
                     self._get_view(chain_key).apply_update(message)

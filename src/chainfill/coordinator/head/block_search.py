@@ -24,7 +24,7 @@ def find_ancestor(state: ChainState, head: BlockHeader, conflict_block: int) -> 
     hashes = {block.number: block.hash for block in state.header_chain.checkpoints} | {
         record.last_block: record.last_block_hash
         for record in state.records.values()
-        if record.id not in state.unverified_records
+        if record.last_block_hash and record.id not in state.unverified_records
     }
     limit = min(conflict_block, state.blocks[0].number)
     return (

@@ -87,7 +87,11 @@ class HeadDriver:
         self._client = ChainClient(chain, transport, permits)
         self._follower = HeadFollower(self._state, [endpoint.label for endpoint in chain.endpoints])
         self.network_guard = NetworkGuard(
-            self._state, self._client, permits, lambda: committer.commit(lambda: [DiscardFetches()])
+            self._state,
+            self._client,
+            permits,
+            lambda: committer.commit(lambda: [DiscardFetches()]),
+            self._has_spare_rate,
         )
         self.record_verifier = RecordVerifier(self._state, self._client, self.network_guard)
         self._lock = asyncio.Lock()
@@ -156,6 +160,12 @@ class HeadDriver:
             coverage.get_prefix_end(RecordKind.EVENTS, source) < backfill_end_block
             for source in definition.sources
         )
+
+    def _has_spare_rate(self) -> bool:
+        """Whether a check costs the backfill less than a delayed commit would."""
+        name = self._chain.definition.name
+        is_busy = self._permits.is_backfill_paced(name) and self._has_scheduler_backlog()
+        return not (is_busy or self._permits.get_waiting_count(name))
 
     def _is_following(self) -> bool:
         definition = self._state.definition
@@ -274,10 +284,11 @@ class HeadDriver:
         """Return whether the step has rolled the chain back."""
         schedule = self._schedules[endpoint_index]
         branch: list[BlockHeader] = []
+        is_following = self._is_following()
         if head is not None:
             branch, has_right_id = await asyncio.gather(
                 self._prefetch_blocks(head, finality, endpoint_index),
-                self._recheck_chain_id(head, endpoint_index),
+                self._recheck_chain_id(head, is_following or finality is not None, endpoint_index),
             )
             head = head if has_right_id else None
         if epoch == self._state.branch_epoch:
@@ -293,7 +304,7 @@ class HeadDriver:
             observation = Observation(
                 endpoint_index, head, sequence, epoch, time.monotonic(), time.time(), finality
             )
-            has_failed = not await self._handle_observation(observation, branch) or head is None
+            has_failed = not await self._handle_observation(observation, branch, is_following) or head is None
             self._prefetcher.discard_stored()
             # An unanswered poll holds nobody up, so it never delays the next one.
             schedule.failure_count = 1 if head is None else (schedule.failure_count + 1) * has_failed
@@ -324,10 +335,11 @@ class HeadDriver:
             raise ChainIdMismatchError(reason) from None
         self._chain_id_times[endpoint_index] = start_time
 
-    async def _recheck_chain_id(self, head: BlockHeader, endpoint_index: int) -> bool:
+    async def _recheck_chain_id(self, head: BlockHeader, may_store_blocks: bool, endpoint_index: int) -> bool:
         """Return False if a new head comes from another chain. A failed call does not stop the head."""
         age = time.monotonic() - self._chain_id_times.get(endpoint_index, -math.inf)
-        if age > CHAIN_ID_SECONDS and head.hash != self._state.header_chain.get_hash(head.number):
+        is_new = head.hash != self._state.header_chain.get_hash(head.number)
+        if age > CHAIN_ID_SECONDS and may_store_blocks and is_new:
             try:
                 await self._check_chain_id(endpoint_index)
             except RpcError as error:
@@ -372,8 +384,11 @@ class HeadDriver:
             await prefetcher.prefetch_logs(definitions, new_headers, endpoint_index)
         return branch
 
-    async def _handle_observation(self, observation: Observation, branch: list[BlockHeader]) -> bool:
-        self._was_following = self._is_following()
+    async def _handle_observation(
+        self, observation: Observation, branch: list[BlockHeader], is_following: bool
+    ) -> bool:
+        """`is_following` is as of the step's start, which decided whether to check the chain id."""
+        self._was_following = is_following and self._is_following()
         steps = self._follower.handle_observation(observation, self._was_following)
         try:
             command = next(steps)

@@ -56,7 +56,7 @@ INITIAL_BLOCKS_PER_STEP = 16
 """Only a failure makes a step smaller, since each step costs about five calls besides its headers."""
 MAX_BLOCKS_PER_STEP = 512
 MAX_LIVE_BLOCKS_PER_STEP = 128
-MAX_BLOCKS_PER_LOG_STEP = 2_048
+MAX_BLOCKS_PER_LOG_STEP = 4_096
 MAX_LOGS_PER_STEP = 100_000
 MAX_LOG_STEP_GROWTH = 8
 """A range of logs costs the same calls whatever its length, so a catch-up fetches them in longer steps."""
@@ -79,7 +79,7 @@ class HeadFollower:
         self.finality = FinalityResolver(state, len(self.views))
         self._state = state
         self._step_size = INITIAL_BLOCKS_PER_STEP
-        self._log_step_size = 0
+        self._log_step_size = MAX_LIVE_BLOCKS_PER_STEP
         self._deferred_headers: list[BlockHeader] = []
         """Of appended blocks whose logs are not fetched yet."""
         self._links = LinkVerifier(state)

@@ -34,11 +34,13 @@ class NetworkGuard:
         client: ChainClient,
         permits: LocalPermitSource,
         discard_fetches: Callable[[], Awaitable[object]],
+        has_spare_rate: Callable[[], bool],
     ) -> None:
         self._state = state
         self._client = client
         self._permits = permits
         self._discard_fetches = discard_fetches
+        self._has_spare_rate = has_spare_rate
         self._name = client.chain.definition.name
         self._labels = [endpoint.label for endpoint in client.chain.endpoints]
         self._network = NetworkState(len(self._labels))
@@ -103,7 +105,7 @@ class NetworkGuard:
         network = self._network
         while True:
             call_count = self._permits.describe_endpoints(self._name)[endpoint_index].call_count
-            has_spare_rate, now = not self._permits.get_waiting_count(self._name), time.monotonic()
+            has_spare_rate, now = self._has_spare_rate(), time.monotonic()
             has_spare_rate |= network.endpoints[endpoint_index].verified_time < self._urgent_time
             if self._state.tip and network.is_check_due(endpoint_index, call_count, has_spare_rate, now):
                 network.record_start(endpoint_index, call_count, now)

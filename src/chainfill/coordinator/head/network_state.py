@@ -13,10 +13,11 @@ Rules:
 import math
 from dataclasses import dataclass
 
-CALLS_PER_CHECK = 100
-"""Limits the checks to 1% of a busy endpoint's calls, and bounds what an unseen switch can serve."""
+CALLS_PER_CHECK = 1_000
+"""Bounds the calls that are wasted on another network while no commit asks for a check."""
 MIN_INTERVAL_SECONDS = 0.25
 MAX_COMMIT_DELAY_SECONDS = 4.0
+"""While calls are scarce, commits share a check. Their delay doubles from `MIN_INTERVAL_SECONDS` to this."""
 RETRY_SECONDS = 1.0
 RESPONSE_TIMEOUT_SECONDS = 3.0
 PASSES_AFTER_MISMATCH = 16
@@ -36,6 +37,7 @@ class EndpointCheckState:
     pass_count: int = 0
     failure: str | None = None
     is_suspended: bool = False
+    commit_delay: float = MIN_INTERVAL_SECONDS / 2
 
     @property
     def exclusion_reason(self) -> str | None:
@@ -62,9 +64,7 @@ class NetworkState:
             return True
         if state.exclusion_reason or state.failure:
             return seconds >= RETRY_SECONDS
-        if state.verified_time < self.awaited_time and (
-            has_spare_rate or seconds >= MAX_COMMIT_DELAY_SECONDS
-        ):
+        if state.verified_time < self.awaited_time and (has_spare_rate or seconds >= state.commit_delay):
             return True
         if state.is_requested:
             return seconds >= RETRY_SECONDS
@@ -85,6 +85,7 @@ class NetworkState:
         state.is_running, state.is_suspended, state.failure = False, False, None
         state.verified_time = state.start_time
         state.pass_count += 1
+        state.commit_delay = min(2 * state.commit_delay, MAX_COMMIT_DELAY_SECONDS)
         if state.pass_count >= PASSES_AFTER_MISMATCH:
             state.mismatch = None
 

@@ -11,6 +11,8 @@ from collections.abc import Callable, Sequence
 from functools import partial
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from chainfill.coordinator.head.network_guard import NetworkGuard
 from chainfill.coordinator.head.network_state import RETRY_SECONDS
 from chainfill.metastore.chain_state import ChainState
@@ -30,7 +32,7 @@ MAX_VERIFIED_HASHES = 65_536
 
 class _PendingRecord(NamedTuple):
     request: CommitRequest
-    accept: Callable[[], None]
+    accept: Callable[[CommitRequest], None]
     reject: Callable[[str], None]
 
 
@@ -43,7 +45,7 @@ class RecordVerifier:
         self._queue: asyncio.Queue[_PendingRecord] = asyncio.Queue()
 
     def submit_record(
-        self, request: CommitRequest, accept: Callable[[], None], reject: Callable[[str], None]
+        self, request: CommitRequest, accept: Callable[[CommitRequest], None], reject: Callable[[str], None]
     ) -> None:
         self._guard.call_when_verified(
             partial(self._queue.put_nowait, _PendingRecord(request, accept, reject))
@@ -69,9 +71,15 @@ class RecordVerifier:
             logger.warning("Chain %s fetches blocks again: %s", request.chain, reason)
         for record in records:
             if reason is None:
-                record.accept()
+                record.accept(self._drop_log_hash(record.request))
             else:
                 record.reject(reason)
+
+    def _drop_log_hash(self, request: CommitRequest) -> CommitRequest:
+        """A record's last hash may be that of a log, and must not be compared with a header's then."""
+        if not any(client.has_other_log_hashes for client in self._clients):
+            return request
+        return replace(request, record=replace(request.record, last_block_hash=b""))
 
     async def _find_mismatch(self, blocks: Sequence[ReferenceLog]) -> str | None:
         if len(self._verified_hashes) > MAX_VERIFIED_HASHES:
@@ -128,5 +136,6 @@ async def _verify_block(
             [result] = await client.call([call])
             match_count += result.logs is not None and has_reference_log(result.logs, block)
             if match_count == (1 if header_hash is None else LOG_QUERY_COUNT):
+                client.has_other_log_hashes |= header_hash is not None
                 return True
     return None if header_hash is None else False

@@ -27,6 +27,8 @@ WINDOW_SHARE = 0.5
 
 _Ranges = NDArray[np.int64]
 """One row of first and last block for each range."""
+_Stages = list[dict[RecordKind, _Ranges]]
+"""The blocks that have yet to pass each of several equally costly stages."""
 
 
 class CallLimits(NamedTuple):
@@ -61,7 +63,7 @@ class BackfillEstimator:
         self.definition = state.definitions[-1]
         self._first_block = min(source.start_block for source in self.definition.sources)
         self.profiles = {kind: DensityProfile(self._first_block, self.last_block) for kind in RecordKind}
-        self._history: deque[tuple[float, dict[RecordKind, _Ranges]]] = deque()
+        self._history: deque[tuple[float, _Stages]] = deque()
         self._start_time = 0.0
         for kind, profile in self.profiles.items():
             # Sources that are nearly complete say nothing about the work of one that was just added.
@@ -81,48 +83,51 @@ class BackfillEstimator:
 
     def estimate_progress(self, now: float, leases: Collection[Lease], limits: CallLimits) -> Estimate:
         unsaved = {kind: self._find_unsaved_blocks(kind) for kind in RecordKind}
-        if self.profiles[RecordKind.EVENTS].is_empty or not any(unsaved[RecordKind.EVENTS]):
+        has_costs = limits.max_range or not self.profiles[RecordKind.EVENTS].is_empty
+        if not (has_costs and any(unsaved[RecordKind.EVENTS])):
             self._history.clear()
             return Estimate()
-        unsaved_work = self._count_work(_to_arrays(unsaved), limits)
+        unsaved_work = self._count_work([_to_arrays(unsaved)], limits)
         all_blocks = BlockSet([(self._first_block, self.last_block)])
-        total_work = self._count_work(_to_arrays(dict.fromkeys(RecordKind, all_blocks)), limits)
-        for lease in leases:
-            last_block = min(
-                lease.task.last_block, max(lease.status.next_block - 1, lease.status.scanned_block)
-            )
-            if self._is_counted(lease.task) and last_block >= lease.task.first_block:
-                for kind in [_get_kind(lease.task), *[RecordKind.CHILDREN] * bool(lease.task.child_mask)]:
-                    unsaved[kind].remove(lease.task.first_block, last_block)
-        return Estimate(
-            1 - unsaved_work / total_work, self._estimate_seconds(now, _to_arrays(unsaved), limits)
-        )
+        total_work = self._count_work([_to_arrays(dict.fromkeys(RecordKind, all_blocks))], limits)
+        # A range that is scanned but not proven takes about as many calls again.
+        stages = []
+        for is_scan in False, True:
+            for lease in leases:
+                task, status = lease.task, lease.status
+                last_block = max(status.next_block - 1, status.scanned_block if is_scan else -1)
+                if self._is_counted(task) and last_block >= task.first_block:
+                    for kind in [_get_kind(task), *[RecordKind.CHILDREN] * bool(task.child_mask)]:
+                        unsaved[kind].remove(task.first_block, min(last_block, task.last_block))
+            stages.append(_to_arrays(unsaved))
+        return Estimate(1 - unsaved_work / total_work, self._estimate_seconds(now, stages, limits))
 
-    def _estimate_seconds(
-        self, now: float, unfetched: dict[RecordKind, _Ranges], limits: CallLimits
-    ) -> float | None:
+    def _estimate_seconds(self, now: float, unfetched: _Stages, limits: CallLimits) -> float | None:
         if not self._history:
             self._start_time = now
         self._history.append((now, unfetched))
-        window = min(max(MIN_WINDOW_SECONDS, WINDOW_SHARE * (now - self._start_time)), MAX_WINDOW_SECONDS)
+        # Under a range cap the cost of a block hardly varies, so older progress is as informative.
+        share = 1 if limits.max_range else WINDOW_SHARE
+        window = min(max(MIN_WINDOW_SECONDS, share * (now - self._start_time)), MAX_WINDOW_SECONDS)
         while now - self._history[0][0] > window:
             self._history.popleft()
         # Both ends are valued by today's profile, so a new sample is not mistaken for progress.
         start_time, earlier = self._history[0]
         work_left = self._count_work(unfetched, limits)
         work_done = self._count_work(earlier, limits) - work_left
-        return (now - start_time) * work_left / work_done if work_done > 0 and work_left else None
+        return (now - start_time) * work_left / work_done if work_done > 0 else None
 
-    def _count_work(self, ranges: dict[RecordKind, _Ranges], limits: CallLimits) -> float:
+    def _count_work(self, stages: _Stages, limits: CallLimits) -> float:
         total = 0.0
         for kind, profile in self.profiles.items():
             # Without discovery tasks, the tasks for events find the children too.
-            if not profile.is_empty:
+            if kind is RecordKind.EVENTS or not profile.is_empty:
                 edges = np.append(profile.edges[:-1], max(profile.edges[-1], self.last_block + 1))
                 min_cost = 1 / (limits.max_range or edges[-1] - edges[0])
                 costs = np.maximum(min_cost, profile.estimate_densities() / limits.max_results)
                 cumulative = np.append(0, np.cumsum(costs * np.diff(edges)))
-                total += np.diff(np.interp(ranges[kind] + [0, 1], edges, cumulative)).sum().item()
+                ranges = np.concatenate([stage[kind] for stage in stages])
+                total += np.diff(np.interp(np.add(ranges, [0, 1]), edges, cumulative)).sum().item()
         return total
 
     def _find_unsaved_blocks(self, kind: RecordKind) -> BlockSet:

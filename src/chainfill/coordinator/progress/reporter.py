@@ -14,6 +14,7 @@ from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.coverage import select_sources
 from chainfill.metastore.manifest import RecordKind
 from chainfill.metastore.progress import ChainProgress
+from chainfill.model.config.model import MAX_BLOCK
 from chainfill.protocol import TaskStatus
 from chainfill.rpc.client import ChainClient
 from chainfill.rpc.endpoints.local_permits import LocalPermitSource
@@ -30,6 +31,7 @@ MAX_SAMPLE_COUNT = 256
 SAMPLE_SHARE = 0.01
 """Of the responses that all events would fill."""
 SAMPLE_LOG_COUNT = 100
+LAST_COMMIT_SECONDS = 0.5
 
 
 class ProgressReporter:
@@ -85,10 +87,24 @@ class ProgressReporter:
             in_flight_ranges=sorted((task.first_block, task.last_block) for task in tasks),
             task_count=len(leases),
             events_per_second=self.saved_events.measure_rate(now),
-            estimated_seconds_left=self._estimate.seconds_left,
+            estimated_seconds_left=self._estimate_seconds_left(),
             endpoints=msgspec.to_builtins(self._permits.describe_endpoints(self._name)),
             saved_fraction=self._estimate.saved_fraction,
         )
+
+    def _estimate_seconds_left(self) -> float | None:
+        """Add the time that the follower then needs, at one header for each unfinalized block."""
+        state, (saved_fraction, seconds) = self._state, self._estimate
+        if self._estimator is None or state.head_report is None or state.tip is None:
+            return None
+        last_block = min(state.head_report.head_block, self._estimator.definition.end_block or MAX_BLOCK)
+        block_count = max(0, last_block - state.tip.number)
+        if seconds is None and (
+            saved_fraction is not None or self._leases or state.stall_reason or not block_count
+        ):
+            return None
+        rate = max(item.requests_per_second for item in self._permits.describe_endpoints(self._name))
+        return (seconds or 0) + LAST_COMMIT_SECONDS + block_count / max(rate, 0.01)
 
     def _get_limits(self) -> CallLimits:
         max_results = max(item.limits.max_results for item in self._permits.describe_endpoints(self._name))
@@ -96,7 +112,7 @@ class ProgressReporter:
 
     def _choose_gap(self, estimator: BackfillEstimator, sample_count: int) -> range | None:
         """Return the blocks in whose middle the next sample is due, if one is."""
-        if self._estimate.seconds_left is None or time.monotonic() - self._idle_time < SAMPLE_DELAY_SECONDS:
+        if not self._estimate.seconds_left or time.monotonic() - self._idle_time < SAMPLE_DELAY_SECONDS:
             return None
         profile = estimator.profiles[RecordKind.EVENTS]
         response_count = (

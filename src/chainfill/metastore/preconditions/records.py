@@ -50,7 +50,10 @@ def check_branch(entry: PendingEntry, record: ManifestEntry, context: FetchConte
         return Rejection(
             f"block {record.last_block} was rolled back after branch epoch {context.branch_epoch}"
         )
-    if entry.get_block_hash(record.last_block) not in (None, record.last_block_hash):
+    if record.last_block_hash and entry.get_block_hash(record.last_block) not in (
+        None,
+        record.last_block_hash,
+    ):
         return Rejection(f"block {record.last_block} has another hash on the stored branch")
     return None
 

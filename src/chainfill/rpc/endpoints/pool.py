@@ -317,6 +317,7 @@ class EndpointPool:
             if self._get_ineligibility(chain, state, request) is None:
                 eligible |= 1 << index
                 healthy |= state.is_healthy << index
+                unsuitable |= (request.priority < state.history_start) << index
                 unsuitable |= (request.is_topic_scan and state.requires_address) << index
                 unsuitable |= state.trust.audit.findings.workaround.reads_blocks << index
         if not eligible and request.is_log_query and request.priority < request.last_block:
@@ -332,7 +333,7 @@ class EndpointPool:
     def _get_ineligibility(self, chain: _Chain, state: EndpointState, request: PermitRequest) -> str | None:
         if reason := state.exclusion_reason or state.wrong_chain_reason:
             return reason
-        if request.priority < state.history_start:
+        if request.is_log_query and request.priority < state.history_start:
             omission = state.trust.audit.findings.omission
             if omission is not None and state.history_start >= MAX_BLOCK:
                 return omission.reason
@@ -408,7 +409,9 @@ class EndpointPool:
         """Under a rate limit there are none, since each call has to wait for those of lower blocks."""
         if not request.prefetch_count or state.limiter.has_limit or not state.is_healthy:
             return 0
-        widest_request = PermitRequest("", chain.start_block, last_block=chain.get_best_head())
+        widest_request = PermitRequest(
+            "", chain.start_block, last_block=chain.get_best_head(), is_log_query=True
+        )
         if self._get_ineligibility(chain, state, widest_request):
             return 0
         return min(request.prefetch_count, int(state.limiter.rate * SPARE_PERMIT_SECONDS))

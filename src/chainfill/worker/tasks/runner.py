@@ -24,6 +24,7 @@ from chainfill.model.config.model import ChainConfig, Endpoint
 from chainfill.model.logs import LogBatch
 from chainfill.protocol import CommitRequest, LateChild, Task, TaskStatus
 from chainfill.rpc.client import ChainClient, RpcTransport
+from chainfill.rpc.errors import RpcError
 from chainfill.rpc.invalid_logs import InvalidLogScope
 from chainfill.runtime.errors import ChainfillError
 from chainfill.storage import BlobStore
@@ -65,6 +66,7 @@ class TaskRunner:
         )
         self._fetcher: LogSource | None = None
         self._next_block = task.first_block
+        self._reported_block = -1
         self._row_count = 0
         self._spools: list[Spool] = []
         self._is_stopped = False
@@ -118,9 +120,23 @@ class TaskRunner:
         if self._fetch_timeout is not None:
             self._fetch_timeout.reschedule(0)
 
+    def report_scan(self) -> None:
+        """Under a range cap a task may scan for many seconds before it has proven a range."""
+        if self._fetcher is not None and self._fetcher.scanned_block > max(
+            self._reported_block, self._next_block
+        ):
+            self._resources.link.send_later(self.get_status())
+
     def get_status(self) -> TaskStatus:
         task, fetcher = self.task, self._fetcher
-        status = TaskStatus(task.id, self._next_block, task.last_block, row_count=self._row_count)
+        self._reported_block = fetcher.scanned_block if fetcher else -1
+        status = TaskStatus(
+            task.id,
+            self._next_block,
+            task.last_block,
+            row_count=self._row_count,
+            scanned_block=self._reported_block,
+        )
         if fetcher is not None and self._next_block > task.first_block:
             hint = fetcher.hint
             status = msgspec.structs.replace(
@@ -131,7 +147,6 @@ class TaskRunner:
                 calls_per_task=hint.calls_per_task,
                 hint=msgspec.msgpack.encode(hint) if fetcher.has_measured else None,
                 discovery_gain=fetcher.discovery_gain,
-                scanned_block=fetcher.scanned_block,
             )
         return status
 
@@ -310,7 +325,13 @@ class TaskRunner:
         )
 
     async def _fetch_block_hash(self, block_number: int) -> bytes:
-        return (await self._client.get_finalized_header(block_number)).hash
+        """Return an empty hash if no endpoint of the task serves the header. No event depends on it."""
+        for endpoint_index in list(self._client.limits) or range(len(self._client.chain.endpoints)):
+            client = self._client.select_endpoint(endpoint_index, block_number)
+            with contextlib.suppress(RpcError):
+                if header := (await client.get_headers([block_number]))[0]:
+                    return header.hash
+        return b""
 
     async def _upload_record(self, builder: RecordBuilder) -> ManifestEntry:
         return await builder.save(

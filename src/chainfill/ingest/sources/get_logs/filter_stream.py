@@ -28,11 +28,12 @@ from chainfill.rpc.client import ChainClient
 from chainfill.rpc.endpoint_client import EndpointClient
 from chainfill.rpc.endpoints.audit_findings import AuditReport, Workaround
 from chainfill.rpc.endpoints.permits import EndpointLimits, Outcome, QueryShape
-from chainfill.rpc.errors import InvalidResponseError, OversizedBlockError, RpcError
+from chainfill.rpc.errors import InvalidResponseError, OversizedBlockError, PositionConflictError, RpcError
 from chainfill.rpc.failures import Failure
 from chainfill.rpc.log_filter import LogFilter
 from chainfill.rpc.request_context import RequestContext, wait_before_retry
 from chainfill.rpc.stall_tracker import StallTracker
+from chainfill.rpc.validation import list_ambiguous_blocks
 from chainfill.runtime.hedging import HedgedAttempts
 
 REQUEST_TIMEOUT = 120.0
@@ -91,6 +92,7 @@ class FilterStream:
         self._has_mixed_numbering = self._has_audited_span = self._has_read_failed = False
         self._skipped_blocks: set[int] = set()
         """A node may refuse a range that starts or ends at one of these numbers."""
+        self._refused_query: RangeQuery | None = None
         self._gaps = GapTracker(first_block)
         self._in_flight: tuple[RequestContext, Batch] | None = None
         self._restart()
@@ -324,11 +326,16 @@ class FilterStream:
         """Return whether the response omits known logs and has no new one. Raises `InvalidResponseError`."""
         limits = context.limits
         endpoint_index = self._endpoint_index = context.permit.endpoint_index
-        response, logs = read_response(
-            context, self._query_filter, query, result, self._bounds.get_last_block()
-        )
+        try:
+            response, logs = read_response(
+                context, self._query_filter, query, result, self._bounds.get_last_block()
+            )
+        except PositionConflictError:
+            # Only the receipts tell whether both logs exist.
+            self._cursor.exclude_blocks(list_ambiguous_blocks(result.logs or LogBatch.empty()))
+            return False
         insertion, refuted = self._cursor.record_response(batch, response, logs, endpoint_index, is_fallback)
-        self._client.hash_links.record_logs(logs, query.first_block)
+        self._client.hash_links.record_logs(logs, query.first_block, self.log_filter.checksum)
         self._record_insertion(insertion, endpoint_index)
         if (
             batch.is_forward
@@ -390,6 +397,12 @@ class FilterStream:
             self._sentinels.drop_events()
             self._restart()
             return True
+        if failure.outcome is Outcome.RANGE_TOO_WIDE:
+            if (
+                batch.queries[0] == self._refused_query
+            ):  # It can't be narrower, so the cause is in its blocks.
+                failure = Failure(Outcome.TOO_MANY_RESULTS, failure.message)
+            self._refused_query = batch.queries[0]
         is_too_large = self._cursor.record_failure(batch, failure)
         if failure.outcome is Outcome.UNKNOWN_BLOCK:
             context.report.missing_block = batch.queries[0].last_block

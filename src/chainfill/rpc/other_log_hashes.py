@@ -1,0 +1,41 @@
+"""Ties logs to a branch on chains, such as XDC, whose logs never have the hash of their header."""
+
+from chainfill.model.logs import LogBatch
+from chainfill.rpc.block_query import has_hash
+from chainfill.rpc.calls import Call
+from chainfill.rpc.endpoint_client import EndpointClient, is_conclusive
+from chainfill.rpc.headers import BlockHeader, build_header_call
+from chainfill.rpc.reference_logs import build_reference_filter, has_reference_log
+
+
+async def detect_other_log_hashes(client: EndpointClient) -> bool:
+    """Tell whether a request by an old block's hash returns logs with another one. Raises `RpcError`.
+
+    Neither a reorg nor a backend on another branch explains that in a single response.
+    """
+    log = client.limits.highest_reference_log or client.limits.lowest_reference_log
+    if client.has_other_log_hashes or log is None:
+        return client.has_other_log_hashes
+    [header] = await client.get_headers([log.block_number])
+    if header is not None and header.hash != log.block_hash:
+        for call in (
+            build_reference_filter(log).build_block_call(header.hash),
+            Call("eth_getBlockReceipts", (f"0x{header.hash.hex()}",)),
+        ):
+            [result] = await client.call([call], is_conclusive)
+            client.has_other_log_hashes |= result.logs is not None and has_reference_log(result.logs, log)
+    return client.has_other_log_hashes
+
+
+async def check_branch_by_transactions(client: EndpointClient, header: BlockHeader, logs: LogBatch) -> None:
+    """Raise `RpcError` unless `header` is still canonical, and lists the transaction of each of `logs`."""
+    if header.is_skipped:
+        return
+    [block] = await client.call([build_header_call(header.number)])
+    if not has_hash(block.value, "hash", header):
+        raise client.build_error(f"block {header.number} changed while its logs were read")
+    transactions = {str(value).lower() for value in block.value.get("transactions") or ()}
+    if any(f"0x{value.tobytes().hex()}" not in transactions for value in logs.transaction_hash):
+        raise client.build_error(
+            f"a log of block {header.number} is from a transaction that its header lacks"
+        )

@@ -1,0 +1,52 @@
+"""Which blocks the leader has to verify for a series of responses."""
+
+import numpy as np
+
+from chainfill.model.logs import LogBatch
+from chainfill.model.logs.batch import ROW_COLUMNS
+from chainfill.rpc.hash_links import HashLinks
+
+
+def record_response(links, blocks, filter_checksum=0, fork_block=10**9):
+    """The blocks from `fork_block` on have the hashes of another network."""
+    columns = {name: np.zeros((len(blocks), *shape), dtype) for name, (dtype, shape) in ROW_COLUMNS.items()}
+    logs = LogBatch(**columns, data_offsets=np.zeros(len(blocks) + 1, np.int64), data=np.empty(0, np.uint8))
+    logs.block_number[:] = logs.block_hash.view(np.int64)[:, 0] = blocks
+    logs.block_hash[:, -1] = logs.block_number >= fork_block
+    links.record_logs(logs, blocks[0], filter_checksum)
+
+
+def list_numbers(links, last_block=1_000):
+    return [block.block_number for block in links.list_unverified_blocks(last_block)]
+
+
+def test_overlapping_responses_need_only_their_highest_block():
+    links = HashLinks()
+    for start in 0, 100, 200:
+        record_response(links, range(start, start + 101, 10))
+    assert list_numbers(links, 50) == [300]
+
+
+def test_response_of_a_fork_is_verified_although_it_repeats_a_block_and_a_later_one_spans_it():
+    links = HashLinks()
+    record_response(links, range(0, 101, 10))
+    record_response(links, range(100, 201, 10), fork_block=150)
+    record_response(links, range(100, 301, 10))
+    assert list_numbers(links) == [300, 200]
+
+
+def test_filters_vouch_for_each_other_only_if_they_share_a_hash():
+    links = HashLinks()
+    record_response(links, range(0, 101, 10), 1)
+    record_response(links, range(0, 100, 7), 2)
+    record_response(links, range(0, 96, 5), 3, fork_block=0)
+    assert list_numbers(links) == [100, 95]
+
+
+def test_repeated_block_is_verified_unless_a_higher_check_has_passed_in_between():
+    links = HashLinks()
+    for checked_block, expected_numbers in (40, [50]), (60, []):
+        record_response(links, [50])
+        links.record_passed_check(checked_block)
+        record_response(links, [50])
+        assert list_numbers(links) == expected_numbers
