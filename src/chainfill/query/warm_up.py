@@ -40,6 +40,7 @@ def _warm_up_indexes() -> None:
     clause = Clause.from_source_mask(1)
     index = SegmentIndex.encode([clause.keys])
     mark_row_groups(index.decode_postings(), 1, [clause])
+    index.probe([clause])
     with tempfile.NamedTemporaryFile() as file:
         write_run(file.file, {0: index})
         file.flush()

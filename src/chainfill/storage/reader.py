@@ -12,10 +12,9 @@ from chainfill.storage.format.layout import Footer, Part, RowGroup
 from chainfill.storage.format.whole_segment import slice_parts
 from chainfill.storage.format.writer import SegmentWriter
 from chainfill.storage.index.keys import Clause
-from chainfill.storage.index.segment_index import Postings, SegmentIndex, mark_row_groups
+from chainfill.storage.index.segment_index import Postings, SegmentIndex
 
 FOOTER_CACHE_BYTES = 64 << 20
-KEY_CACHE_BYTES = 64 << 20
 CONVERTED_CACHE_BYTES = 64 << 20
 DICTIONARY_CACHE_BYTES = 64 << 20
 
@@ -47,7 +46,6 @@ class SegmentReader:
         self._converted_segments: LruCache[Segment] = LruCache(CONVERTED_CACHE_BYTES)
         self._inline_segments: WeakKeyDictionary[InlineBlob, Segment] = WeakKeyDictionary()
         """An entry is freed with its manifest entry, which a compaction or a reorg soon removes."""
-        self._postings: LruCache[tuple[Postings, int]] = LruCache(KEY_CACHE_BYTES)
         self._dictionaries: LruCache[bytes] = LruCache(DICTIONARY_CACHE_BYTES)
 
     def open_local_segment(self, blob: Blob) -> Segment | None:
@@ -107,22 +105,19 @@ class SegmentReader:
         """Return a byte per row group, which is 1 if it has a key of every clause."""
         if not clauses:
             return b"\1" * (await self.open_segment(blob)).footer.row_group_count
-        return bytes(mark_row_groups(*await self.read_postings(blob), clauses))
+        return (await self._read_index(await self.open_segment(blob))).probe(clauses)
 
     async def read_postings(self, blob: Blob) -> tuple[Postings, int]:
-        """Return the postings of the blob's index, and its number of row groups."""
-        if entry := self._postings.get(blob):
-            return entry
+        """Return the postings of a small blob's index, and its number of row groups."""
         segment = await self.open_segment(blob)
+        if segment.postings is None:
+            segment.postings = (await self._read_index(segment)).decode_postings()
+        return segment.postings, segment.footer.row_group_count
+
+    async def _read_index(self, segment: Segment) -> SegmentIndex:
         footer = segment.footer
-        if segment.postings is not None:
-            return segment.postings, footer.row_group_count
         (data,) = await self.read_parts(segment, [footer.index])
-        postings = SegmentIndex(data, footer.row_group_count, footer.key_count).decode_postings()
-        if segment.content is not None:
-            segment.postings = postings
-            return postings, footer.row_group_count
-        return self._postings.put(blob, (postings, footer.row_group_count), postings.nbytes)
+        return SegmentIndex(data, footer.row_group_count, footer.key_count)
 
     def _add_segment(self, blob: ObjectBlob, footer: bytes) -> Segment:
         return self._segments.put(blob, Segment(blob, Footer(blob.key, footer)), len(footer))

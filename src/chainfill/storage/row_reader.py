@@ -21,7 +21,7 @@ async def read_rows(
     reader: SegmentReader,
     decoder: RowDecoder,
     segment: Segment,
-    marks: bytes,
+    row_group_bitmap: bytes,
     blocks: tuple[int, int],
     max_group_count: int,
     fetch_row_group: Callable[[int], Awaitable[bytes]],
@@ -39,7 +39,7 @@ async def read_rows(
         descriptor = -1 if segment.content else reader.blobs.open_local_file(segment.blob)
         source = SegmentBytes(descriptor, content, content_offset, dictionary_index, dictionary)
         status, index, page_count = decoder.add_rows(
-            footer, source, marks, blocks, stop_group_count - decoder.total_group_count
+            footer, source, row_group_bitmap, blocks, stop_group_count - decoder.total_group_count
         )
         segment.page_read_count += page_count
         if status == NEEDS_ROW_GROUP:

@@ -196,7 +196,7 @@ def _decode_segment(
     content_offset: int,
     dictionary_index: int,
     dictionary: bytes,
-    marks: bytes,
+    row_group_bitmap: bytes,
     after: RowPosition,
     end: RowPosition,
     clauses: bytes,
@@ -219,9 +219,9 @@ def _decode_segment(
     page_reader.open_pages(pages, descriptor, get_address(footer) + dictionary_entry, dictionary_content)
     store64(columns, 0)
     status, index, group_count = FINISHED, 0, 0
-    for step in range(len(marks)):
-        index = step if sign > 0 else len(marks) - 1 - step
-        if not marks[index]:
+    for step in range(len(row_group_bitmap)):
+        index = step if sign > 0 else len(row_group_bitmap) - 1 - step
+        if not row_group_bitmap[index]:
             continue
         entry = get_address(footer) + _FOOTER_HEADER_SIZE + _ENTRY_SIZE * index
         first = _get_position(entry + FIELDS.first_block, entry + FIELDS.first_transaction_index, sign)
@@ -349,11 +349,11 @@ class RowDecoder:
         self,
         footer: Footer,
         source: SegmentBytes,
-        marks: bytes,
+        row_group_bitmap: bytes,
         blocks: tuple[int, int],
         max_group_count: int,
     ) -> tuple[int, int, int]:
-        """Continue with the row groups whose byte in `marks` is set, within the inclusive `blocks`.
+        """Continue with the row groups of `row_group_bitmap`, within the inclusive `blocks`.
 
         Returns the status, the index of the row group that caused it, and the number of pages read.
         """
@@ -368,7 +368,7 @@ class RowDecoder:
             footer.data,
             footer.locate_dictionary(source.dictionary_index),
             *source,
-            marks[: footer.row_group_count],
+            row_group_bitmap[: footer.row_group_count],
             self._after,
             end,
             self._clauses,

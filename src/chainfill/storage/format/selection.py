@@ -82,7 +82,7 @@ def _test_reference(clause: int, column: int, reference: int, pages: int, word: 
 
 @subroutine
 def _search_codes(
-    group: int, directory: int, column: int, clause: int, pages: int, marks: int, work: int
+    group: int, directory: int, column: int, clause: int, pages: int, row_bitmap: int, work: int
 ) -> None:
     """Mark each row whose value in the dictionary-encoded `column` has a key of the clause."""
     row_count = load32(directory + layout.ROW_COUNT_FIELD)
@@ -114,7 +114,7 @@ def _search_codes(
             index = start + count_trailing_zeros(matches)
             if index < value_count:
                 row = _find_value_row(bitmap, ranks, row_count, index, row) if bitmap_offset else index
-                store8(marks + row, 1)
+                store8(row_bitmap + row, 1)
             matches &= matches - 1
 
 
@@ -137,7 +137,7 @@ def _test_rows(
     pages: int,
     rows: int,
     count: int,
-    marks: int,
+    row_bitmap: int,
     work: int,
 ) -> None:
     """Mark those of the listed rows whose value in `column` has a key of the clause."""
@@ -168,14 +168,14 @@ def _test_rows(
                 clause, column, reference, pages, word
             )
         if is_match:
-            store8(marks + row, 1)
+            store8(row_bitmap + row, 1)
 
 
 @subroutine
-def _list_marked_rows(marks: int, row_count: int, rows: int) -> int:
+def _list_marked_rows(row_bitmap: int, row_count: int, rows: int) -> int:
     count = 0
     for first_row in range(0, row_count, WORD_SIZE):
-        bits = find_nonzero_bytes(marks + first_row)
+        bits = find_nonzero_bytes(row_bitmap + first_row)
         while bits:
             store64(rows + 8 * count, first_row + count_trailing_zeros(bits))
             count += 1
@@ -209,21 +209,21 @@ def select_rows(
 ) -> int:
     """List the selected rows at `rows` in ascending order, and return their number."""
     count = row_count = load32(directory + layout.ROW_COUNT_FIELD)
-    marks, work = work, work + SCRATCH_SLOT_SIZE
+    row_bitmap, work = work, work + SCRATCH_SLOT_SIZE
     # The first clause tests each distinct value once. It usually leaves few rows for the others to test.
     is_search = clause < clauses_stop and load32(clause + _COLUMN_MASK) & _PLAIN_COLUMNS == 0
     for row in range(0 if is_search else row_count):
         store64(rows + 8 * row, row)
     while clause < clauses_stop and count:
-        fill_bytes(marks, 0, row_count + WORD_SIZE)
+        fill_bytes(row_bitmap, 0, row_count + WORD_SIZE)
         for column in range(layout.COLUMN_COUNT):
             if not load32(clause + _COLUMN_MASK) >> column & 1:
                 continue
             if count == row_count and not _PLAIN_COLUMNS >> column & 1:
-                _search_codes(group, directory, column, clause, pages, marks, work)
+                _search_codes(group, directory, column, clause, pages, row_bitmap, work)
             else:
-                _test_rows(group, directory, column, clause, pages, rows, count, marks, work)
-        count = _list_marked_rows(marks, row_count, rows)
+                _test_rows(group, directory, column, clause, pages, rows, count, row_bitmap, work)
+        count = _list_marked_rows(row_bitmap, row_count, rows)
         clause += _KEYS + 4 * load32(clause + _KEY_COUNT)
     return (
         count if source_mask == ALL_SOURCES else _select_sources(group, directory, source_mask, rows, count)

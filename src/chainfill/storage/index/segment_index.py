@@ -66,6 +66,33 @@ def _read_postings(
         postings[index] = keys[key_index] << GROUP_BITS | code >> 1
 
 
+@kernel
+def _read_keys(data: NDArray[np.uint8], keys: NDArray[np.int64]) -> tuple[int, int]:
+    """Return the number of distinct keys, and the offset of the codes."""
+    count, codes = read_deltas(get_address(data), get_address(keys), len(keys))
+    return count, codes - get_address(data)
+
+
+@kernel
+def _mark_key_indexes(
+    codes: NDArray[np.uint8],
+    code_count: int,
+    bit_width: int,
+    key_indexes: NDArray[np.int64],
+    bitmap: NDArray[np.uint8],
+) -> None:
+    """Set the byte of each row group that has one of the distinct keys at the ascending `key_indexes`."""
+    index, key_index = 0, -1
+    for target in key_indexes:
+        while index < code_count:
+            code = unpack_value(get_address(codes), index, bit_width)
+            if key_index + (code & 1) > target:
+                break
+            index, key_index = index + 1, key_index + (code & 1)
+            if key_index == target:
+                bitmap[code >> 1] = 1
+
+
 class SegmentIndex(NamedTuple):
     data: bytes | memoryview
     row_group_count: int
@@ -85,6 +112,23 @@ class SegmentIndex(NamedTuple):
         size, count = _write_postings(postings, count, bit_width, np.empty_like(postings), output)
         return SegmentIndex(output[:size].tobytes(), len(key_lists), count)
 
+    def probe(self, clauses: Sequence[Clause]) -> bytes:
+        """Return what `mark_row_groups` would, at a fraction of the cost of `decode_postings`."""
+        data, keys = (
+            np.frombuffer(self.data, np.uint8),
+            np.empty(self.key_count + 2 * MINIBLOCK_LENGTH, np.int64),
+        )
+        count, code_offset = _read_keys(data, keys)
+        bitmap, bit_width = np.ones(self.row_group_count, np.uint8), self.row_group_count.bit_length() + 1
+        for clause in clauses:
+            indexes, clause_bitmap = keys[:count].searchsorted(clause.keys), np.zeros_like(bitmap)
+            indexes = indexes[(indexes < count) & (keys[indexes] == clause.keys)]
+            _mark_key_indexes(data[code_offset:], self.key_count, bit_width, indexes, clause_bitmap)
+            bitmap &= clause_bitmap
+            if not bitmap.any():
+                break
+        return bitmap.tobytes()
+
     def decode_postings(self) -> Postings:
         """Return them in ascending order."""
         postings, keys = (
@@ -98,19 +142,19 @@ class SegmentIndex(NamedTuple):
 
 
 @kernel
-def _narrow_marks(postings: Postings, keys: NDArray[np.uint32], marks: bytearray) -> None:
+def _narrow_bitmap(postings: Postings, keys: NDArray[np.uint32], row_group_bitmap: bytearray) -> None:
     for key in keys:
         index = np.searchsorted(postings, np.int64(key) << GROUP_BITS)
         while index < len(postings) and postings[index] >> GROUP_BITS == key:
-            marks[postings[index] & GROUP_MASK] |= 2
+            row_group_bitmap[postings[index] & GROUP_MASK] |= 2
             index += 1
-    for group in range(len(marks)):
-        marks[group] = marks[group] == 3
+    for group in range(len(row_group_bitmap)):
+        row_group_bitmap[group] = row_group_bitmap[group] == 3
 
 
 def mark_row_groups(postings: Postings, row_group_count: int, clauses: Sequence[Clause]) -> bytearray:
     """Return a byte per row group, which is 1 if it has a key of every clause."""
-    marks = bytearray(b"\1" * row_group_count)
+    row_group_bitmap = bytearray(b"\1" * row_group_count)
     for clause in clauses:
-        _narrow_marks(postings, clause.keys, marks)
-    return marks
+        _narrow_bitmap(postings, clause.keys, row_group_bitmap)
+    return row_group_bitmap
