@@ -62,6 +62,42 @@ and read every committed object against its checksum. Nothing was lost. Each was
 | Three bytes overwritten in every file of one node, then another node drained and switched off | The drain took 10 s |
 | The leader killed during a drain | 14 s |
 
+A second campaign, at commit 33d6d5b, had six machines of 2 cores and a client that compared random ranges with the ground truth throughout.
+The provider was stopped with each fault of the first four rows, and was off for the others. After each row every copy in every placement
+was checked against its checksum, and the saved count against the highest that the client had seen. Nothing was lost.
+
+| Fault | Saved events |
+|---|---|
+| Power loss of the leader's machine during the backfill | 5,275,313 |
+| Power loss of all machines during the backfill | 9,222,839 |
+| A full disk for 60 s, and three partitions in a row, the last without a quorum | 18,356,807 |
+| A worker paused between upload and commit for six generations of 12 s. The leader cancelled its task | The same |
+| An old disk, with its etcd member; a flipped bit in every file of a node; all five data directories erased in turn | The same |
+| The leader's machine killed during a drain | The same |
+| After the rest of the backfill: the leader's machine killed during rebalancing, and during a repair | 40,514,624 |
+
+The final digest was exact. Of the client's reads 9,906 were exact, none was wrong, and 1,074 failed; it also asked machines that were off.
+The first try at rebalancing moved nothing, because a backfill that is stalled still counts as running.
+
+The simulation's planted "no fsync" changes only its model of a disk, so it said nothing about the real one. `tests/storage/test_power_loss.py`
+rebuilds real nodes' directories from what they had synced, and fails without the sync of the file or of the directory.
+
+The migration from 0.1.0 was killed 12 times in a row under each of `node`, `cluster` and `run`, at random times and file counts, with
+3.6 million events and no provider. The digests were exact after Garage's files had been deleted.
+
+## Memory for responses
+
+A node reached 3.7 GB under 47 readers. Each response held several copies of a 4 MiB block, and nothing bounded their number.
+`benchmarks/object_store.py --gigabytes 0.1 --readers 400`, one run each on a busy machine:
+
+| | Peak MiB | MB/s |
+|---|---|---|
+| Blocks of 4 MiB | 1,864 | 137 |
+| A budget of 128 MiB, blocks of 1 MiB, writes of 256 KiB | 411 | 247 |
+
+The same benchmark reproduced uvloop's "Fatal error on SSL protocol". The first guess had been a connection closed while its reading was
+paused. It is one closed as its handshake ends, so a cancelled request now leaves its handshake to finish.
+
 ## Decisions
 
 - **A record's disk ids are only a hint for readers.** Later moves are separate log entries. Rewriting the records would invalidate snapshots
@@ -74,6 +110,8 @@ and read every committed object against its checksum. Nothing was lost. Each was
 - **The commit log lists the replaced disks.** The first version counted any disk id toward the majority. In 2 of 1,500 simulated runs a writer was
   paused while its disks were replaced one by one, and then committed an object that existed nowhere. The 100 seeds of the test had passed.
 - **A node that is given up does not make an object lost.** Otherwise a minute's outage of all storage nodes would fetch the whole chain again.
+- **A backup names the storage nodes, but not their addresses.** A restored cluster has to wait for a node that starts late, and must never
+  reach the nodes of an original that still runs with the same secret.
 - **The disk id also depends on the node's name.** A test that overwrote three id files with the same bytes gave three nodes one id. Cloned
   machine images would do the same.
 - **The migration keeps Garage's files.** Deleting them would free the space by itself, but would end the way back to 0.1.0.

@@ -160,7 +160,7 @@ async def test_task_that_hangs_before_its_first_estimate_is_split_for_an_idle_wo
     assert await hanging.wait_for_message(SplitTask) == SplitTask(task.id, is_forced=True)
 
 
-async def test_omission_revokes_the_spare_permits_of_other_workers(leader):
+async def test_omission_revokes_the_prefetched_permits_of_other_workers(leader):
     holder = leader.connect_worker(AcquirePermit(0, PermitRequest("test", 0, prefetch_count=5)))
     assert (await holder.wait_for_message(GrantPermit)).permit.prefetched_ids
     assert holder.list_messages(RevokePrefetchedPermits) == []

@@ -16,7 +16,7 @@ SETTINGS = {
     "provider.max_results": 1000,
     "provider.requests_per_second": 40,
 }
-MAX_WITNESS_COUNT = 100
+MAX_OVERLAP_COUNT = 100
 """A request overlaps its neighbours by a few logs, which prove that the response is complete."""
 
 
@@ -51,7 +51,7 @@ def test_restart_gives_the_exact_result_without_fetching_committed_blocks_again(
 
     assert indexer.api.get_status()["watermark"] >= saved["watermark"]
     assert_matches_ground_truth(indexer, chain)
-    assert chain.get("served", to_block=saved["watermark"])["events_served"] <= MAX_WITNESS_COUNT
+    assert chain.get("served", to_block=saved["watermark"])["events_served"] <= MAX_OVERLAP_COUNT
     # Ranges that were committed out of order, above the watermark, are not fetched again either.
     served = chain.get("served")
     fetched_event_count = served["events_served"] - served["events_served_again"]

@@ -112,7 +112,7 @@ def test_every_row_that_differs_is_in_a_change(seed):
         ("Factory", {"start_block": 25}, Scope(first_block=30, kind=RecordKind.CHILDREN), 29),
     ],
 )
-def test_changes_spare_other_rows(name, fields, scope, expected_ancestor):
+def test_changes_keep_other_rows(name, fields, scope, expected_ancestor):
     new = build_definition(SOURCES | {name: SOURCES[name] | fields})
 
     change = find_deepest_change(find_config_changes(build_definition(SOURCES), new), scope)

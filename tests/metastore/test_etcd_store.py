@@ -73,14 +73,14 @@ async def test_new_client_reads_during_a_stall(etcd_location, member):
 
 
 async def test_pending_read_goes_to_a_member_that_has_restarted(etcd_location, monkeypatch):
-    relay_call, refusal_count = EtcdClient.call, 0
+    relay_call, rejection_count = EtcdClient.call, 0
 
     async def call(client, url, request, timeout):
-        nonlocal refusal_count
+        nonlocal rejection_count
         if url == "without a quorum":
             await asyncio.Event().wait()
-        if refusal_count <= etcd_store.ATTEMPTS_PER_MEMBER:
-            refusal_count += 1
+        if rejection_count <= etcd_store.ATTEMPTS_PER_MEMBER:
+            rejection_count += 1
             raise EtcdCallError(url, "Connection refused", was_sent=False)
         return await relay_call(client, url, request, timeout)
 

@@ -181,19 +181,19 @@ class CommitLog:
         leadership: Leadership,
         conditions: Mapping[str, bytes | None],
         puts: Mapping[str, bytes],
-        witness_key: str,
+        outcome_key: str,
         delete_ranges: Sequence[tuple[str, str]] = (),
     ) -> None:
-        """Repeat a fenced transaction until its outcome is known, which `witness_key` of `puts` shows."""
+        """Repeat a fenced transaction until its outcome is known, which `outcome_key` of `puts` shows."""
         is_retry = False
         while not leadership.has_ended:
             try:
                 if await self._store.transact({**leadership.conditions, **conditions}, puts, delete_ranges):
                     return
-                if is_retry and await self._store.get(witness_key) == puts[witness_key]:
+                if is_retry and await self._store.get(outcome_key) == puts[outcome_key]:
                     return
                 break
             except MetadataUnavailableError:
                 is_retry = True
                 await asyncio.sleep(RETRY_INTERVAL_SECONDS)
-        raise NotLeaderError(f"Term {leadership.term} can no longer write {witness_key}")
+        raise NotLeaderError(f"Term {leadership.term} can no longer write {outcome_key}")
