@@ -34,7 +34,14 @@ The checks sample the endpoint, not its responses. A mock that answered 1 to 12 
 
 Responses already overlap to prove completeness, so a dense task has one run. A hash vouches only for lower blocks, hence the highest one is
 verified. Empty responses have no hash: their checks now compare the known log's block hash, and a header that served as a check is verified like a run.
-A record's own last hash is not verified if it came from a header; no event depends on it.
+
+Two wrong guesses, which the test showed under load. A record's last hash seemed harmless, but a foreign one made its repair fail for good;
+the leader now fetches it together with a verified one. And the audit excluded the endpoint for omitting a foreign log, so it now asks whether
+that log's block is still canonical.
+
+The first version verified one block for each filter and record, and the guard checked whenever no request was waiting for a permit, which
+under a rate limit is often so for a moment. Filters that share a hash now share a header, and commits share a check for up to 4 s while the
+rate is used up. The price: a fork that begins above the last block that two filters share, inside one rerouted response, is unseen.
 
 ## The bound on a reorg
 

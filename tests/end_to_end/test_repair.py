@@ -1,6 +1,7 @@
 """Wrong, missing or scattered stored data is replaced without a wrong answer in between."""
 
 import asyncio
+import itertools
 import json
 import subprocess
 import time
@@ -190,25 +191,27 @@ def test_head_blocks_at_a_new_hidden_cap_are_complete_without_a_repair(testbed):
 
 def test_blocks_that_are_known_to_lack_logs_are_refused_until_their_repair_ends(testbed):
     chain = testbed.start_scripted_chain(head_block=200, finality_depth=10)
-    for block_number in [*range(1, 190), *[201] * 60, *[202] * 45]:
+    for block_number in [*range(1, 190), *[201] * 10]:
         chain.add_log(block_number, build_log(CHILD, "Ping()"))
     indexer = testbed.start_indexer(testbed.write_config(chain.format_config("main") + CONTRACT_SOURCE))
     indexer.wait_for_watermark(200)
-    get_logs, answer = chain._eth_getlogs, chain.answer
-    chain._eth_getlogs = lambda log_filter: get_logs(log_filter)[:37]
-    chain.head_block = 201
-    first_status = indexer.wait_for_watermark(201)
+    chain.finality_depth, chain.head_block = 30, 220
+    first_status = indexer.wait_for_watermark(220)
+    # The node indexes these late. Only the audit's query gets them.
+    for _ in range(95):
+        chain.add_log(201, build_log(CHILD, "Ping()"))
+    answer, reply_counter = chain.answer, itertools.count()
 
     def refuse_cut_block(request):
         reply = answer(request)
-        is_refused = f'"blockNumber": "{hex(201)}"' in json.dumps(reply)
+        is_refused = f'"blockNumber": "{hex(201)}"' in json.dumps(reply) and next(reply_counter)
         return (
             {"id": request["id"], "error": {"code": -32603, "message": "internal error"}}
             if is_refused
             else reply
         )
 
-    chain.answer, chain.head_block = refuse_cut_block, 202
+    chain.answer, chain.head_block = refuse_cut_block, 221
     status = indexer.wait_for_status(lambda status: status["watermark"] == 200, "a lower watermark")
     assert status["branch_epoch"] > first_status["branch_epoch"]
     indexer.kill()

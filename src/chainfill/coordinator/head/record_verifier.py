@@ -5,7 +5,6 @@ network passes only if the endpoint is rerouted a second time, exactly for that 
 """
 
 import asyncio
-import contextlib
 import logging
 from collections.abc import Callable, Sequence
 from functools import partial
@@ -64,37 +63,53 @@ class RecordVerifier:
 
     async def _verify_records(self, records: list[_PendingRecord]) -> None:
         """The blocks of a task's highest record stand for those of its other `records`."""
-        request = max((record.request for record in records), key=lambda request: request.record.last_block)
-        is_discarded = request.context.fetch_epoch not in (None, self._state.fetch_epoch)
-        reason = None if is_discarded else await self._find_mismatch(request.unverified_blocks)
+        requests = [record.request for record in records]
+        highest = max(requests, key=lambda request: request.record.last_block)
+        hashes = {
+            request.record.last_block: self._state.get_block_hash(request.record.last_block)
+            for request in requests
+            if not request.record.last_block_hash
+        }
+        is_discarded = highest.context.fetch_epoch not in (None, self._state.fetch_epoch)
+        reason = None if is_discarded else await self._find_mismatch(highest.unverified_blocks, hashes)
         if reason is not None:
-            logger.warning("Chain %s fetches blocks again: %s", request.chain, reason)
-        for record in records:
+            logger.warning("Chain %s fetches blocks again: %s", highest.chain, reason)
+        # The hash of a log must not be compared with that of a header on such a chain.
+        has_other_hashes = any(client.has_other_log_hashes for client in self._clients)
+        for request, accept, reject in records:
+            log_hash = b"" if has_other_hashes else request.record.last_block_hash
+            block_hash = hashes.get(request.record.last_block) or log_hash
             if reason is None:
-                record.accept(self._drop_log_hash(record.request))
+                accept(replace(request, record=replace(request.record, last_block_hash=block_hash)))
             else:
-                record.reject(reason)
+                reject(reason)
 
-    def _drop_log_hash(self, request: CommitRequest) -> CommitRequest:
-        """A record's last hash may be that of a log, and must not be compared with a header's then."""
-        if not any(client.has_other_log_hashes for client in self._clients):
-            return request
-        return replace(request, record=replace(request.record, last_block_hash=b""))
-
-    async def _find_mismatch(self, blocks: Sequence[ReferenceLog]) -> str | None:
+    async def _find_mismatch(
+        self, blocks: Sequence[ReferenceLog], hashes: dict[int, bytes | None]
+    ) -> str | None:
+        """Also fill in the missing `hashes` that an endpoint serves along with a verified one."""
+        state = self._state
         if len(self._verified_hashes) > MAX_VERIFIED_HASHES:
             self._verified_hashes.clear()
         pending = [
             block
             for block in blocks
             if block.block_hash not in self._verified_hashes
-            and block.block_hash != self._state.header_chain.get_hash(block.block_number)
+            and block.block_hash != state.header_chain.get_hash(block.block_number)
         ]
         for _ in range(MAX_ATTEMPTS):
             for endpoint_index, client in enumerate(self._clients):
-                if not (pending and self._guard.is_endpoint_verified(endpoint_index)):
+                missing = [number for number, block_hash in hashes.items() if block_hash is None]
+                if not ((pending or missing) and self._guard.is_endpoint_verified(endpoint_index)):
                     continue
-                verdicts = await _verify_blocks(client, pending)
+                expected = {(block.block_number, block.block_hash) for block in pending}
+                expected = expected or {(state.blocks[0].number, state.blocks[0].hash)}
+                served = await _fetch_hashes(client, {*missing, *dict(expected)})
+                if expected & served.items():
+                    hashes.update({number: served.get(number) for number in missing})
+                verdicts = await asyncio.gather(
+                    *(_verify_block(client, block, served.get(block.block_number)) for block in pending)
+                )
                 if False in verdicts:
                     number = pending[verdicts.index(False)].block_number
                     return f"a response had block {number} of another network or branch"
@@ -110,16 +125,12 @@ class RecordVerifier:
         return f"no endpoint confirms the hash of block {pending[0].block_number}"
 
 
-async def _verify_blocks(client: EndpointClient, blocks: list[ReferenceLog]) -> list[bool | None]:
-    """Return for each block whether the endpoint has its hash, or None if it shows no hash at all."""
-    hashes: dict[int, bytes] = {}
-    with contextlib.suppress(RpcError):
-        numbers = sorted({block.block_number for block in blocks})
-        headers = await client.get_headers(numbers, raises_if_pruned=False)
-        hashes = {header.number: header.hash for header in filter(None, headers)}
-    return await asyncio.gather(
-        *(_verify_block(client, block, hashes.get(block.block_number)) for block in blocks)
-    )
+async def _fetch_hashes(client: EndpointClient, numbers: set[int]) -> dict[int, bytes]:
+    try:
+        headers = await client.get_headers(sorted(numbers), raises_if_pruned=False)
+    except RpcError:
+        return {}
+    return {header.number: header.hash for header in filter(None, headers)}
 
 
 async def _verify_block(

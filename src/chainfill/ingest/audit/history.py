@@ -157,6 +157,11 @@ class _HistoryAudit:
         if omission.block_number not in self._blocks and omission.log is None:
             return True
         if (log := omission.log) is not None:
+            if any(
+                item.header.hash != log.block_hash
+                for item in await self.reader.read_headers([log.block_number])
+            ):
+                return True  # The log was from another network, or from an abandoned branch.
             # The log may be omitted only if the query has other topics too.
             wider = LogFilter(None, build_reference_filter(log).addresses)
             return await self._has_log(log, first_block=omission.block_number) and await self._has_log(

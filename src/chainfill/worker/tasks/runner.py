@@ -24,7 +24,6 @@ from chainfill.model.config.model import ChainConfig, Endpoint
 from chainfill.model.logs import LogBatch
 from chainfill.protocol import CommitRequest, LateChild, Task, TaskStatus
 from chainfill.rpc.client import ChainClient, RpcTransport
-from chainfill.rpc.errors import RpcError
 from chainfill.rpc.invalid_logs import InvalidLogScope
 from chainfill.runtime.errors import ChainfillError
 from chainfill.storage import BlobStore
@@ -316,22 +315,12 @@ class TaskRunner:
             sources,
             self._upload_record,
             partial(self._request_commit, frontiers),
-            self._fetch_block_hash,
             is_single_record=bool(self.task.replaces),
             # A merge exists to move rows out of the metadata store.
             max_inline_bytes=0 if self.task.is_merge else MAX_INLINE_BYTES,
             has_block_counts=self.task.keeps_block_counts,
             start_block=min(source.start_block for source in self._definition.sources),
         )
-
-    async def _fetch_block_hash(self, block_number: int) -> bytes:
-        """Return an empty hash if no endpoint of the task serves the header. No event depends on it."""
-        for endpoint_index in list(self._client.limits) or range(len(self._client.chain.endpoints)):
-            client = self._client.select_endpoint(endpoint_index, block_number)
-            with contextlib.suppress(RpcError):
-                if header := (await client.get_headers([block_number]))[0]:
-                    return header.hash
-        return b""
 
     async def _upload_record(self, builder: RecordBuilder) -> ManifestEntry:
         return await builder.save(

@@ -39,7 +39,6 @@ class SinkTarget:
     upload_record: Callable[[RecordBuilder], Awaitable[ManifestEntry]]
     """Repeated after an `ObjectStoreError`."""
     request_commit: Callable[[ManifestEntry], Awaitable[None]]
-    fetch_block_hash: Callable[[int], Awaitable[bytes]]
     is_single_record: bool = False
     max_inline_bytes: int = MAX_INLINE_BYTES
     has_block_counts: bool = False
@@ -97,8 +96,7 @@ class SinkPool:
             self._has_capacity.set()
 
     async def save_record(self, builder: RecordBuilder, target: SinkTarget) -> None:
-        if builder.last_block_hash is None:
-            builder.last_block_hash = await target.fetch_block_hash(builder.last_block)
+        builder.last_block_hash = builder.last_block_hash or b""  # The leader adds a missing one.
         await target.request_commit(await self._upload_record(builder, target))
 
     async def _upload_record(self, builder: RecordBuilder, target: SinkTarget) -> ManifestEntry:
