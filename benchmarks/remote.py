@@ -3,11 +3,13 @@
     python benchmarks/remote.py watch  --api URL... --simulator URL [--start-time UNIX] [--csv FILE]
     python benchmarks/remote.py verify --api URL... --simulator URL... --to-block N [--shard 2/8]
     python benchmarks/remote.py lookups --api URL... --simulator URL [--count 200] [--threads 4]
+    python benchmarks/remote.py repair --api URL --simulator URL
 
 `watch` samples the watermark until an indexed query is answered at the head. `verify` compares digests
 of block ranges with the ground truth; processes with the same --to-block and --ranges and the shards
 0/N to N-1/N cover each block once. `lookups` times pools, wallets and transaction hashes when they are first
-asked for (cold) and again (warm), and checks a sample. All print their results last, as lines of JSON.
+asked for (cold) and again (warm), and checks a sample. `repair` follows the segments that lack a copy
+until there are none. All print their results last, as lines of JSON.
 An API key is read from CHAINFILL_API_KEY.
 """
 
@@ -24,9 +26,11 @@ from remote_lookups import measure_lookups
 
 from chainfill.runtime.errors import ChainfillError
 from chainfill.testbed.api_client import ApiClient
+from chainfill.testbed.http import request_json
 from chainfill.testbed.simulator import SimulatorClient, list_simulated_chains
 from chainfill.testbed.timeline import ChainTimeline, follow_backfill
 from chainfill.testbed.verification import split_blocks, verify_ranges
+from chainfill.testbed.waiting import wait_until
 
 PRINT_INTERVAL_SECONDS = 10
 CSV_FIELDS = ("seconds", "watermark", "event_count", "discovery_frontier")
@@ -42,11 +46,11 @@ def parse_shard(text):
 def parse_options():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     add = parser.add_argument
-    add("command", choices=["watch", "verify", "lookups"])
+    add("command", choices=["watch", "verify", "lookups", "repair"])
     add("--api", nargs="+", required=True, metavar="URL")
     add("--simulator", nargs="+", required=True, metavar="URL", help="instances of one chain")
     add("--chain", nargs="+", help="default: all")
-    add("--start-time", type=float, default=time.time(), help="watch: when the indexer was launched")
+    add("--start-time", type=float, default=time.time(), help="watch, repair: the origin of the times")
     add("--interval", type=float, default=0.5, help="watch: seconds between samples")
     add("--timeout", type=float, default=86_400, help="watch, lookups: seconds to reach the head")
     add("--csv", type=Path, help="watch: write the samples to this file")
@@ -63,6 +67,15 @@ def parse_options():
 
 def get_clients(options, chain):
     return [ApiClient(url, chain, os.environ.get("CHAINFILL_API_KEY")) for url in options.api]
+
+
+def compute_steady_rate(timeline):
+    """Between the first samples with 25% and with 85% of the events. None if they are the same."""
+    first, last = (
+        next(sample for sample in timeline.samples if sample.event_count >= share * timeline.event_count)
+        for share in (0.25, 0.85)
+    )
+    return None if first is last else (last.event_count - first.event_count) / (last.seconds - first.seconds)
 
 
 def watch_backfill(options, chains):
@@ -94,11 +107,25 @@ def watch_backfill(options, chains):
             "wall_seconds": timeline.finish_seconds,
             "event_count": timeline.event_count,
             "events_per_second": timeline.event_count / timeline.finish_seconds,
+            "steady_events_per_second": compute_steady_rate(timeline),
             "first_commit_seconds": timeline.get_first_commit_seconds(),
             "tail_seconds": timeline.get_tail_seconds(),
             "watermark": timeline.status["watermark"],
         }
         print(json.dumps(figures))
+
+
+def watch_repair(options, _chains):
+    def is_repaired():
+        cluster = request_json(f"{options.api[0]}/v1/cluster", headers=get_clients(options, "")[0].headers)
+        if (count := cluster["under_replicated_segment_count"]) not in counts[-1:]:
+            counts.append(count)
+            seconds = round(time.time() - options.start_time, 1)
+            print(json.dumps({"seconds": seconds, "under_replicated_segment_count": count}), flush=True)
+        return any(counts) and not count
+
+    counts = []
+    wait_until(is_repaired, "full replication after a loss", options.timeout, options.interval)
 
 
 def verify_chains(options, chains):
@@ -134,7 +161,12 @@ def main():
     options = parse_options()
     chains = options.chain or [client.chain for client in list_simulated_chains(options.simulator[0])]
     try:
-        commands = {"watch": watch_backfill, "verify": verify_chains, "lookups": time_lookups}
+        commands = {
+            "watch": watch_backfill,
+            "verify": verify_chains,
+            "lookups": time_lookups,
+            "repair": watch_repair,
+        }
         commands[options.command](options, chains)
     except ChainfillError as error:
         sys.exit(f"error: {error}")
