@@ -28,7 +28,8 @@ from exports import measure_file_exports, measure_http_exports
 from serving_lookups import check_samples, collect_keys, format_latencies, generate_lookups, print_lookups
 from serving_requests import measure_requests
 from serving_streams import run_subscribers
-from sql import measure_queries, repeat_top_pools_query
+from sql import repeat_top_pools_query
+from sql_queries import measure_queries
 
 from chainfill.runtime.errors import ChainfillError
 from chainfill.storage.cache.disk import measure_directory
@@ -264,7 +265,7 @@ def run_benchmark(options, stack):
         benchmark.measure_streams()
     url = (options.api_url or indexer.api_urls)[0]
     if "sql" in options.parts:
-        measure_queries(url, REPEAT_COUNT)
+        measure_queries(url, chain, REPEAT_COUNT)
     if {"sql", "lookups"} <= set(options.parts):
         with repeat_top_pools_query(url):
             benchmark.measure_lookups("Beside SQL", options.rate[0], options.seconds)

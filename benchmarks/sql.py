@@ -5,31 +5,24 @@ python benchmarks/sql.py --scale 0.1
 
 import argparse
 import contextlib
-import json
 import secrets
 import tempfile
 import threading
 import time
-from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from exports import measure_file_exports, measure_http_exports, time_command
+from sql_queries import TOP_POOLS, measure_queries
 
-from chainfill.testbed.http import open_response, request_json
+from chainfill.testbed.http import request_json
 from chainfill.testbed.indexer import Indexer
 from chainfill.testbed.simulator import Simulator
 
 SETTLING_SECONDS = 10
 """After the backfill, the node merges its last indexes and starts its bulk service."""
 FIRST_ROWS = "FROM V3Pool_Swap LIMIT 10"
-VOLUMES = """
-    SELECT address, abs(amount0) AS volume FROM V3Pool_Swap
-    UNION ALL SELECT address, amount0In + amount0Out FROM V2Pair_Swap"""
-TOP_POOLS = f"SELECT address, sum(volume), count(*) FROM ({VOLUMES}) GROUP BY 1 ORDER BY 3 DESC LIMIT 10"
-DAILY_VOLUME = """
-    SELECT block_timestamp::DATE, sum(abs(amount0)), count(*) FROM V3Pool_Swap
-    WHERE address = '{address}' GROUP BY 1 ORDER BY 1"""
+EXPORTED_ROWS = "SELECT block_timestamp, address, amount0, amount1 FROM V3Pool_Swap LIMIT 2000000"
 
 
 def parse_options():
@@ -45,50 +38,14 @@ def parse_options():
     return parser.parse_args()
 
 
-def measure_query(url, label, query, to_block, repeat_count):
-    seconds = []
-    for _ in range(repeat_count):
-        start_time = time.perf_counter()
-        rows = request_json(f"{url}/v1/sql", body={"query": query, "to_block": to_block})["rows"]
-        seconds.append(f"{time.perf_counter() - start_time:.3f}")
-    print(f"  {label}: {', '.join(seconds)} s", flush=True)
-    return rows
-
-
-def check_volume(url, address, to_block, rows):
-    """Compare with Python's integers over the events API."""
-    parameters = {"address": address, "event": "Swap", "to_block": to_block, "format": "ndjson"}
-    volumes = Counter()
-    with open_response(f"{url}/v1/chains/sim/events", parameters) as response:
-        for event in map(json.loads, response):
-            day = time.strftime("%Y-%m-%d", time.gmtime(event["block_timestamp"]))
-            volumes[day] += abs(int(event["args"]["amount0"]))
-    assert {day: int(volume) for day, volume, _ in rows} == volumes
-
-
-def measure_queries(url, repeat_count):
-    to_block = request_json(f"{url}/v1/chains/sim")["finalized_block"]
-
-    def measure(label, query, repeat_count=repeat_count):
-        return measure_query(url, label, query, to_block, repeat_count)
-
-    print("\nSQL")
-    measure("10 rows, from the node's first query on", FIRST_ROWS)
-    times = [f"{time_command(url, 'sql', FIRST_ROWS):.3f}" for _ in range(repeat_count)]
-    print(f"  the same by chainfill sql: {', '.join(times)} s")
-    ((swap_count,),) = measure("count of all swaps", f"SELECT count(*) FROM ({VOLUMES})", 1)
-    measure(f"top 10 pools over {swap_count:,} swaps", TOP_POOLS)
-    pools = measure(
-        "swaps per pool", "SELECT address, count(*) FROM V3Pool_Swap GROUP BY 1 ORDER BY 2 DESC", 1
-    )
-    for rank in (0, 9, len(pools) // 2):
-        address, count = pools[rank]
-        rows = measure(
-            f"daily volume of pool {rank + 1}, {count:,} swaps", DAILY_VOLUME.format(address=address)
-        )
-        assert sum(row[2] for row in rows) == count
-        if rank:
-            check_volume(url, address, to_block, rows)
+def measure_commands(url, directory, repeat_count):
+    commands = {"chainfill sql, 10 rows": ["sql", FIRST_ROWS]}
+    for suffix in ("parquet", "csv", "ndjson"):
+        arguments = ["export", str(directory / f"swaps.{suffix}"), "--overwrite", "--sql", EXPORTED_ROWS]
+        commands[f"chainfill export --sql, 2,000,000 rows of {suffix}"] = arguments
+    for label, arguments in commands.items():
+        times = [f"{time_command(url, *arguments):.3f}" for _ in range(repeat_count)]
+        print(f"  {label}: {', '.join(times)} s", flush=True)
 
 
 @contextlib.contextmanager
@@ -97,7 +54,9 @@ def repeat_top_pools_query(url):
 
     def repeat_query():
         while not has_ended.is_set():
-            measure_query(url, "top 10 pools beside lookups", TOP_POOLS, "finalized", 1)
+            start_time = time.perf_counter()
+            request_json(f"{url}/v1/sql", body={"query": TOP_POOLS, "to_block": "finalized"})
+            print(f"  the top ten pools beside lookups: {time.perf_counter() - start_time:.3f} s", flush=True)
 
     has_ended = threading.Event()
     with ThreadPoolExecutor(1) as executor:
@@ -123,7 +82,8 @@ def main():
                 print(f"{event_count:,} events, seed {options.seed}, sql_threads {thread_count}")
                 time.sleep(SETTLING_SECONDS)
                 url = indexer.api_urls[0]
-                measure_queries(url, options.repeats)
+                measure_queries(url, simulator.chain, options.repeats)
+                measure_commands(url, directory, options.repeats)
                 measure_http_exports(url, simulator.chain, options.export_events, options.repeats)
                 measure_file_exports(url, directory, options.file_events, options.repeats)
 

@@ -148,7 +148,7 @@ async def test_reorg_after_the_first_rows_gives_the_result_of_the_new_branch(ser
 
     query = """
         SELECT (SELECT sum(amount) FROM Pool_Swap) AS net FROM range(2000000) AS r(i)
-        WHERE i <> 1990000 OR sleep_ms(1500) IS NULL"""
+        WHERE sleep_ms(if(i = 1990000, 1500, 0)) IS NULL"""
     command = asyncio.create_task(run_command(server.url, "export", tmp_path / "net.csv", "--sql", query))
     await wait_until_async(has_received_rows, timeout=120)
     await leader.reorganize(102, length=9)

@@ -24,6 +24,7 @@ from chainfill.simulator.profiles import convert_settings
 from chainfill.simulator.runtime import ChainRuntime
 from chainfill.simulator.settings import Action, Count, ProviderSettings, SimulatorError
 from chainfill.simulator.shared_state import COUNTER_INDEXES, METHODS, TOTALS
+from chainfill.simulator.swap_totals import list_swap_totals
 from chainfill.simulator.timeline import Reorg
 from chainfill.simulator.truth import Scope
 
@@ -42,6 +43,7 @@ class Query(msgspec.Struct, forbid_unknown_fields=True):
     indexes: bool = True
     raw: bool = False
     hash: str = ""
+    address: str = ""
 
 
 def _encode_response(value: object, status: int = 200) -> web.Response:
@@ -155,6 +157,9 @@ class ChainControl:
         return {
             "events": await asyncio.to_thread(truth.list_events, self._get_event_scope(), self._query.raw)
         }
+
+    async def get_swaps(self) -> Any:
+        return {"totals": await asyncio.to_thread(list_swap_totals, self._get_scope(), self._query.address)}
 
     async def get_children(self) -> Any:
         return {"children": await asyncio.to_thread(truth.list_children, self._get_scope())}
@@ -280,6 +285,7 @@ _CHAIN_ROUTES = (
     ("GET", "", ChainControl.get_status),
     ("GET", "/truth", ChainControl.get_truth),
     ("GET", "/events", ChainControl.get_events),
+    ("GET", "/swaps", ChainControl.get_swaps),
     ("GET", "/children", ChainControl.get_children),
     ("GET", "/blocks", ChainControl.get_blocks),
     ("GET", "/locate", ChainControl.locate_hash),

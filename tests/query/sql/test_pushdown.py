@@ -26,7 +26,7 @@ class RecordingDataset(pyarrow.dataset.Dataset):
         self.lookup = None
 
     def scanner(self, columns, filter):
-        self.lookup = plan_lookup(TABLE, DEFINITION, 1000, find_conditions(str(filter)))
+        self.lookup = plan_lookup(TABLE, DEFINITION, 1000, find_conditions(self.schema, filter))
         return pyarrow.dataset.Scanner.from_batches(self.schema.empty_table().select(columns).to_reader())
 
 

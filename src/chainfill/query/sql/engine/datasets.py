@@ -24,7 +24,7 @@ class TableDataset(BatchDataset):
 
     def plan_scan(self, columns: list[str], predicate: pc.Expression | None) -> Scan:
         names = columns if predicate is None else list_needed_columns(self.schema, columns, predicate)
-        return Scan(self.table.chain, self.table.name, names, find_conditions(str(predicate)))
+        return Scan(self.table.chain, self.table.name, names, find_conditions(self.schema, predicate))
 
     def _read_table(self, columns: list[str], predicate: pc.Expression | None) -> Iterable[pa.RecordBatch]:
         scan = self.plan_scan(columns, predicate)

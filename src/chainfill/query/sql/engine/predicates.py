@@ -8,8 +8,13 @@ import re
 from contextlib import suppress
 from datetime import UTC, datetime
 
+import pyarrow as pa
+import pyarrow.compute as pc
+
 from chainfill.query.sql.identifiers import quote_identifier, quote_string
 from chainfill.query.sql.messages import Conditions
+
+BLOCK_ORDERED_TYPES = {"block_number": pa.int64(), "block_timestamp": pa.timestamp("us")}
 
 _TOKEN = re.compile(r'"(?:[^"\\]|\\.)*"|[()]| and | or ', re.DOTALL)
 _COMPARISON = re.compile(r"\(([\w$]+) (==|>=|<=|>|<) ([\w\" :.-]+)\)")
@@ -20,13 +25,15 @@ _MEMBERSHIP = re.compile(
 _WORD_LITERAL = re.compile(r'"(\w+)"')
 
 
-def find_conditions(predicate: str) -> Conditions:
+def find_conditions(schema: pa.Schema, predicate: pc.Expression | None) -> Conditions:
+    types = dict(zip(schema.names, schema.types, strict=True))
     conditions = Conditions()
     lower_bounds, upper_bounds = conditions.lower_bounds, conditions.upper_bounds
-    for conjunct in _split_operands(predicate, " and "):
+    for conjunct in _split_operands(str(predicate), " and "):
         if alternatives := _parse_alternatives(conjunct):
-            conditions.values[alternatives[0]] = alternatives[1]
-        elif (match := _COMPARISON.fullmatch(conjunct)) and (bound := _parse_bound(match)) is not None:
+            if types.get(alternatives[0]) in (pa.string(), pa.large_string()):
+                conditions.values[alternatives[0]] = alternatives[1]
+        elif (match := _COMPARISON.fullmatch(conjunct)) and (bound := _parse_bound(match, types)) is not None:
             # A strict bound is treated as inclusive.
             if match[2] in ("==", ">=", ">"):
                 lower_bounds[match[1]] = max(bound, lower_bounds.get(match[1], bound))
@@ -79,10 +86,10 @@ def _parse_alternatives(expression: str) -> tuple[str, list[str]] | None:
     return (columns.pop(), values) if len(columns) == 1 else None
 
 
-def _parse_bound(comparison: re.Match[str]) -> int | None:
-    with suppress(ValueError):
-        if comparison[1] == "block_number":
-            return int(comparison[3])
-        if comparison[1] == "block_timestamp" and ":" in comparison[3]:
-            return int(datetime.fromisoformat(comparison[3]).replace(tzinfo=UTC).timestamp())
+def _parse_bound(comparison: re.Match[str], types: dict[str, pa.DataType]) -> int | None:
+    column, _, text = comparison.groups()
+    if column in BLOCK_ORDERED_TYPES and types.get(column) == BLOCK_ORDERED_TYPES[column]:
+        with suppress(ValueError):
+            is_time = column == "block_timestamp"
+            return int(datetime.fromisoformat(text).replace(tzinfo=UTC).timestamp() if is_time else text)
     return None

@@ -15,12 +15,11 @@ from chainfill.query.sql.engine.batches import BatchDataset, filter_batches, lis
 from chainfill.query.sql.engine.distribution.sources import Source
 from chainfill.query.sql.engine.distribution.splits import Split
 from chainfill.query.sql.engine.fragments import QueryFragment
-from chainfill.query.sql.engine.predicates import find_conditions, format_conditions
+from chainfill.query.sql.engine.predicates import BLOCK_ORDERED_TYPES, find_conditions, format_conditions
 from chainfill.query.sql.identifiers import quote_identifier
 from chainfill.query.sql.messages import Scan, ScanOrder
 
 SOURCE_NAME = "_chainfill_source"
-_BLOCK_ORDERED_TYPES = {"block_number": pa.int64(), "block_timestamp": pa.timestamp("us")}
 
 
 class ScanPlanner:
@@ -65,12 +64,12 @@ class FragmentReader:
     def read_rows(self, columns: list[str], predicate: pc.Expression | None) -> Iterable[pa.RecordBatch]:
         """DuckDB pushes a predicate here only if it could filter the source by it, so the fragment does."""
         names = list_needed_columns(self.schema, columns, predicate)
-        batches = self._read_inputs(names, format_conditions(find_conditions(str(predicate))))
+        batches = self._read_inputs(names, format_conditions(find_conditions(self.schema, predicate)))
         return filter_batches(batches, columns, predicate)
 
     def _read_inputs(self, columns: Sequence[str], condition: str) -> Iterator[pa.RecordBatch]:
         split, key = self._split, self._split.sort_column
-        if key is None or self.schema.field(key).type != _BLOCK_ORDERED_TYPES.get(key):
+        if key is None or self.schema.field(key).type != BLOCK_ORDERED_TYPES.get(key):
             for scan in self._plan_scans(columns, condition, split.order).values():
                 yield from self._read_scan(scan, columns, None if split.order == "any" else split.limit)
             return

@@ -10,13 +10,9 @@ from chainfill.query.sql.engine.catalog import Catalog
 from chainfill.query.sql.engine.database import Database
 from chainfill.query.sql.engine.distribution.fragment_scans import SOURCE_NAME, FragmentReader, ScanPlanner
 from chainfill.query.sql.engine.distribution.row_functions import is_row_expression, load_row_functions
-from chainfill.query.sql.engine.distribution.sources import Source, find_source, is_row_query
+from chainfill.query.sql.engine.distribution.sources import find_source, is_row_query
 from chainfill.query.sql.engine.distribution.splits import Split, Splitter
 from chainfill.query.sql.engine.syntax import Node, Scope, create_table, get_root, walk_scopes
-from chainfill.query.sql.identifiers import quote_identifier
-
-_FILTERED_TYPES = frozenset({"VARCHAR", "BIGINT", "TIMESTAMP"})
-"""pyarrow compares these as DuckDB does."""
 
 
 def distribute_query(database: Database, catalog: Catalog, api: ApiClient, tree: Node) -> bool:
@@ -42,9 +38,7 @@ def distribute_query(database: Database, catalog: Catalog, api: ApiClient, tree:
             if reader := _open_fragment(database, api, planner, split):
                 names.append(f"_chainfill_fragment_{len(names)}")
                 database.connection.register(names[-1], BatchDataset(reader.schema, reader.read_rows))
-                select |= split.remainder | {
-                    "from_table": _create_result_table(database, source, reader, names[-1])
-                }
+                select |= split.remainder | {"from_table": create_table(names[-1], source.alias)}
                 return
 
     load_row_functions(database.connection)
@@ -73,13 +67,3 @@ def _open_fragment(
 
 def _is_preserved(sent_type: DuckDBPyType, received_type: DuckDBPyType) -> bool:
     return str(sent_type) in (str(received_type), "AGGREGATE_STATE")
-
-
-def _create_result_table(database: Database, source: Source, reader: FragmentReader, name: str) -> Node:
-    """An expression keeps DuckDB from leaving the predicates on a column to pyarrow."""
-    columns = [
-        column if str(type_) in _FILTERED_TYPES or "_chainfill_" in column else f"[{column}][1] AS {column}"
-        for column, type_ in zip(map(quote_identifier, reader.schema.names), reader.types, strict=True)
-    ]
-    query = f"FROM (SELECT {', '.join(columns)} FROM {name}) AS {quote_identifier(source.alias)}"
-    return dict(database.parser.parse_select(query)["from_table"])
