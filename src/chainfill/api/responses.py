@@ -2,9 +2,12 @@
 
 import asyncio
 import contextlib
+import fcntl
 import math
 import socket
 import struct
+import sys
+import termios
 from collections.abc import AsyncIterator, Callable, Sequence
 
 import msgspec
@@ -98,12 +101,16 @@ def write_chunk(request: web.Request, data: bytes | memoryview) -> None:
 
 
 def _count_unsent_bytes(request: web.Request) -> int:
-    return 0 if request.transport is None else request.transport.get_write_buffer_size()
+    """Include the kernel's buffer, which takes more only after the client has read a large part of it."""
+    if (transport := request.transport) is None or transport.is_closing():
+        return 0
+    reply = fcntl.ioctl(transport.get_extra_info("socket").fileno(), termios.TIOCOUTQ, bytes(4))
+    return transport.get_write_buffer_size() + int.from_bytes(reply, sys.byteorder)
 
 
 @contextlib.asynccontextmanager
 async def time_out_if_stalled(request: web.Request) -> AsyncIterator[None]:
-    """Raise `TimeoutError` once the write buffer has kept its size for `WRITE_TIMEOUT_SECONDS`."""
+    """Raise `TimeoutError` once the client has taken nothing for `WRITE_TIMEOUT_SECONDS`."""
     timer: asyncio.TimerHandle
 
     def check_progress(previous_count: int) -> None:
@@ -123,7 +130,7 @@ async def time_out_if_stalled(request: web.Request) -> AsyncIterator[None]:
 
 
 async def drain_connection(request: web.Request) -> None:
-    if _count_unsent_bytes(request):
+    if request.transport is not None and request.transport.get_write_buffer_size():
         async with time_out_if_stalled(request):
             await request.writer.drain()
 

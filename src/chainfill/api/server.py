@@ -40,7 +40,7 @@ ACCEPTS_PER_ITERATION = 32
 """libuv accepts one connection per descriptor and loop iteration. With one descriptor, new clients of an
 overloaded server would wait for seconds in the kernel's backlog, ahead of the scheduler."""
 MAX_UNSENT_KERNEL_BYTES = 512 << 10
-"""Per connection. By default a client must read over a megabyte before this process sees its progress."""
+"""Per connection. By default the kernel holds 4 MiB for a slow client, and sends them after a reorg too."""
 
 
 def create_application(context: Context) -> web.Application:
