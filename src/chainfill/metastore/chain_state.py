@@ -512,5 +512,9 @@ class ChainState:
         return state
 
 
+def count_blob_bytes(record: ManifestEntry) -> int:
+    return count_inline_bytes(record) + sum(blob.size for blob in record.object_blobs)
+
+
 def count_inline_bytes(record: ManifestEntry) -> int:
     return sum(len(blob.data) for blob in record.blobs if isinstance(blob, InlineBlob))

@@ -31,7 +31,7 @@ from chainfill.coordinator.head.poll_schedule import MAX_LIVE_POLL_SECONDS, Poll
 from chainfill.coordinator.head.prefetcher import HeadPrefetcher
 from chainfill.coordinator.head.record_verifier import RecordVerifier
 from chainfill.coordinator.record_prefixes import add_reorg_prefixes
-from chainfill.metastore.chain_state import ChainState, count_inline_bytes
+from chainfill.metastore.chain_state import ChainState, count_blob_bytes
 from chainfill.metastore.manifest import DiscardFetches, ManifestEntry, RecordKind, ReportHead
 from chainfill.metastore.operations import Reorg
 from chainfill.metastore.preconditions.branch import WRONG_NETWORK_ADVICE
@@ -479,7 +479,7 @@ class HeadDriver:
             await builder.save(self._blobs, state.objects.namespace, state.object_generation)
             for builder in builders
         ]
-        self._inline_budget.record_bytes(sum(map(count_inline_bytes, records)), time.monotonic())
+        self._inline_budget.record_bytes(sum(map(count_blob_bytes, records)), time.monotonic())
         return records
 
     async def _load_children(self) -> None:

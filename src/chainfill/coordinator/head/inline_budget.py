@@ -11,7 +11,7 @@ MIN_BLOB_BYTES = 8 << 10
 
 
 class InlineBudget:
-    """A leaky bucket."""
+    """A leaky bucket. Objects fill it too, so a chain that stays above the rate keeps writing objects."""
 
     def __init__(self) -> None:
         self._empty_time = float("-inf")

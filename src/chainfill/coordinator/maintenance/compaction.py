@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Iterator
 
-from chainfill.metastore.chain_state import ChainState, count_inline_bytes
+from chainfill.metastore.chain_state import ChainState, count_blob_bytes, count_inline_bytes
 from chainfill.metastore.manifest import ManifestEntry, ObjectBlob
 
 MERGED_ROW_COUNT = 256 * 1024
@@ -20,7 +20,7 @@ UNFINALIZED_RECORD_COUNT = 2048
 def plan_merge(
     state: ChainState, is_busy: Callable[[ManifestEntry], bool], is_backfilling: bool
 ) -> list[ManifestEntry] | None:
-    """During a backfill only inline records are merged: rewriting objects would slow it down."""
+    """During a backfill only inline and head records are merged: rewriting objects would slow it down."""
     if state.backfill_end_block is None:
         return None
     unfinalized = [
@@ -42,13 +42,13 @@ def plan_merge(
             return None
         if record.last_block > state.backfill_end_block:
             return "unfinalized" if merges_unfinalized and not _has_object(record) else None
-        if _has_object(record):
-            return None if is_backfilling else "objects"
-        return "inline"
+        if _is_inline_or_from_head(record):
+            return "inline"
+        return None if is_backfilling else "objects"
 
     for partition in state.partitions.values():
         for run in _split_runs(partition, get_group):
-            if _has_object(run[0]):
+            if not _is_inline_or_from_head(run[0]):
                 run = _drop_dominant_records(run)
                 if len(run) >= MIN_OBJECT_COUNT:
                     return run
@@ -68,8 +68,15 @@ def _has_object(record: ManifestEntry) -> bool:
     return any(isinstance(blob, ObjectBlob) for blob in record.blobs)
 
 
+def _is_inline_or_from_head(record: ManifestEntry) -> bool:
+    """The head writes inline blobs and objects in any order, so they are merged together."""
+    return record.has_block_counts or not _has_object(record)
+
+
 def _is_large_inline_run(run: list[ManifestEntry]) -> bool:
-    return len(run) > 1 and sum(map(count_inline_bytes, run)) >= MIN_INLINE_BYTES
+    byte_count = sum(map(count_blob_bytes, run))
+    entry_count = sum(len(record.row_counts) for record in run)
+    return len(run) > 1 and (byte_count >= MIN_INLINE_BYTES or 2 * entry_count >= MAX_MERGED_COUNTS)
 
 
 def _split_runs(
