@@ -1,9 +1,13 @@
 import asyncio
+import random
+import socket
 import time
+from contextlib import closing
 
 import pytest
 
-from chainfill.runtime.fairness import accounts, cpu_scheduler
+from chainfill.query.bulk.task_connection import TaskConnection
+from chainfill.runtime.fairness import accounts, cpu_scheduler, transfer_pacer
 from chainfill.runtime.fairness.accounts import Account, Ticket
 from chainfill.runtime.fairness.backlog import (
     BURST_SECONDS,
@@ -181,3 +185,28 @@ async def test_cancellation_at_any_point_frees_the_slot(iteration_count):
         task.cancel()
     await asyncio.wait(tasks)
     assert (queue.running_count, queue.waiting_count) == (0, 0)
+
+
+async def test_transfer_waits_only_for_the_lookups_of_a_lighter_client(monkeypatch):
+    monkeypatch.setattr(transfer_pacer, "MAX_CHUNK_DELAY_SECONDS", 60)
+    monkeypatch.setattr(transfer_pacer, "CONTENTION_SECONDS", 60)
+    monkeypatch.setattr(transfer_pacer, "MAX_TURN_SECONDS", 0.01)
+    transfer_pacer.current_pacer.set(pacer := transfer_pacer.TransferPacer())
+    loop, message = asyncio.get_running_loop(), random.Random(1).randbytes(3 << 20)
+
+    async def transfer_message(ticket):
+        accounts.current_account.set(Account.from_ticket(ticket))
+        sender, receiver = [
+            (await loop.create_unix_connection(TaskConnection, sock=end))[1] for end in socket.socketpair()
+        ]
+        with closing(sender.transport), closing(receiver.transport):
+            sender.send_message(message)
+            return await receiver.receive_message()
+
+    with pacer.track_lookup(Ticket("medium", 0.1)):
+        heavy_transfers = asyncio.gather(transfer_message(HEAVY), transfer_message(HEAVY))
+        assert await transfer_message(LIGHT) == message
+        assert await transfer_message(Ticket("medium", 1.0)) == message
+        await asyncio.sleep(0.1)
+        assert not heavy_transfers.done()
+    assert await heavy_transfers == [message, message]

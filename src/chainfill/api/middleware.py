@@ -23,6 +23,7 @@ from chainfill.query.errors import InvalidRequestError, QueryError, UnavailableE
 from chainfill.query.filters import InvalidFilterError
 from chainfill.runtime.fairness.accounts import charge_bytes
 from chainfill.runtime.fairness.errors import OverloadedError
+from chainfill.runtime.fairness.transfer_pacer import current_pacer
 
 logger = logging.getLogger(__name__)
 
@@ -76,6 +77,7 @@ async def _admit_request(request: web.Request, handler: Handler, route: str) -> 
         if route in QUERY_ROUTES and admission.is_overloaded(client):
             raise OverloadedError
         with access.open_request(client):
+            current_pacer.set(admission.transfer_pacer)
             account = LedgerAccount(admission.ledger, client)
             return await admission.scheduler.run(
                 account, _call_handler(request, handler), route in QUERY_ROUTES

@@ -15,6 +15,7 @@ from chainfill.runtime.fairness.backlog import LEVEL_COUNT, get_level
 from chainfill.runtime.fairness.cpu_scheduler import CpuScheduler
 from chainfill.runtime.fairness.errors import OverloadedError
 from chainfill.runtime.fairness.fair_queue import FairQueue
+from chainfill.runtime.fairness.transfer_pacer import TransferPacer
 
 LOOKUP_TIMEOUT_SECONDS = 30.0
 MIN_LOOKUP_SLOTS = 64
@@ -35,6 +36,7 @@ class AdmissionControl:
         """`directory` is shared by the node's `process_count` API processes."""
         self.ledger = Ledger(directory)
         self.scheduler = CpuScheduler()
+        self.transfer_pacer = TransferPacer()
         self.open_exports = FairQueue(MAX_OPEN_EXPORTS, MAX_EXPORT_DELAY_SECONDS)
         """Each may have one partition in a temporary file."""
         self.export_reads = FairQueue(EXPORT_READ_SLOTS, max_delay=None)
@@ -64,7 +66,8 @@ class AdmissionControl:
             async with self._lookups.acquire(get_ticket()), asyncio.timeout(LOOKUP_TIMEOUT_SECONDS):
                 self._resize_lookup_queue(ended_count=0)
                 try:
-                    yield
+                    with self.transfer_pacer.track_lookup(get_ticket()):
+                        yield
                 except OverloadedError:
                     self._record_holder_rejection(get_ticket().load)
                     raise

@@ -7,6 +7,7 @@ from chainfill.query.bulk.partitions import PartitionPlanner
 from chainfill.query.bulk.reader_client import ReaderClient
 from chainfill.query.bulk.tasks import HolderTask, Partition, ScanTask
 from chainfill.query.positions import ScanRange
+from chainfill.runtime.fairness.transfer_pacer import CHUNK_BYTES, find_contended_pacer
 
 MAX_WINDOW = 32
 """Partitions in flight or waiting to be consumed, over all scans of a client. This bounds its memory."""
@@ -72,6 +73,8 @@ class ParallelScan:
         self._planner.record_result(scan_range, partition)
         if partition.remainder is not None:
             self._pending_ranges.insert(0, partition.remainder)
-        if self._pending_ranges:
+        if sum(map(len, partition.buffers)) > CHUNK_BYTES and find_contended_pacer() is not None:
+            self._window = MIN_WINDOW  # Further readers would only wait for their turn to send.
+        elif self._pending_ranges:
             self._resize_window()
         return partition

@@ -6,6 +6,7 @@ Both ends are processes of the cluster: the socket is in a private directory, or
 import asyncio
 import io
 import pickle
+import socket
 import struct
 from collections.abc import Mapping, Sequence
 from itertools import accumulate, pairwise
@@ -14,7 +15,8 @@ from typing import Any, NamedTuple
 from chainfill.metastore.storage_nodes import StorageNode
 from chainfill.query.bulk.tasks import HolderTask
 from chainfill.query.holders.framing import FrameProtocol
-from chainfill.runtime.fairness.accounts import Ticket
+from chainfill.runtime.fairness.accounts import Ticket, get_ticket
+from chainfill.runtime.fairness.transfer_pacer import CHUNK_BYTES, find_contended_pacer
 
 _ALIGNMENT = 16
 
@@ -50,6 +52,9 @@ class TaskConnection(FrameProtocol):
         loop = asyncio.get_running_loop()
         self._received_frame: asyncio.Future[memoryview | None] = loop.create_future()
         self.closed: asyncio.Future[None] = loop.create_future()
+        self._chunk_received = asyncio.Event()
+        self._missing_chunk_size: int | None = None
+        """None unless the transfer is paced."""
 
     def send_message(self, message: object) -> None:
         buffers: list[pickle.PickleBuffer] = []
@@ -61,6 +66,13 @@ class TaskConnection(FrameProtocol):
 
     async def receive_message(self) -> Any:
         """Raises `EOFError` if the peer has closed the connection."""
+        if (pacer := find_contended_pacer()) is not None and not self._received_frame.done():
+            # The receive window bounds the bytes that can queue up in the network.
+            self.transport.get_extra_info("socket").setsockopt(
+                socket.SOL_SOCKET, socket.SO_RCVBUF, CHUNK_BYTES
+            )
+            if not await self._receive_chunk():
+                await pacer.run_transfer(get_ticket(), self._receive_chunk)
         if (frame := await self._received_frame) is None:
             raise EOFError
         (count,) = struct.unpack_from("<Q", frame)
@@ -71,7 +83,25 @@ class TaskConnection(FrameProtocol):
         )
         return pickle.loads(content, buffers=buffers)
 
+    async def _receive_chunk(self) -> bool:
+        """Return whether the frame or the connection has ended."""
+        if not self._received_frame.done():
+            self._missing_chunk_size = CHUNK_BYTES
+            self._chunk_received.clear()
+            self.transport.resume_reading()
+            await self._chunk_received.wait()
+        return self._received_frame.done()
+
+    def buffer_updated(self, nbytes: int) -> None:
+        super().buffer_updated(nbytes)
+        if self._missing_chunk_size is not None:
+            self._missing_chunk_size -= nbytes
+            if self._missing_chunk_size <= 0:
+                self.transport.pause_reading()
+                self._chunk_received.set()
+
     def handle_frame(self, frame: memoryview | None) -> None:
+        self._chunk_received.set()
         if not self._received_frame.done():
             self._received_frame.set_result(frame)
 
