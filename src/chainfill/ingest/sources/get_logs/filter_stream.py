@@ -283,11 +283,14 @@ class FilterStream:
                 cursor.record_refusal(query, result.failure)
         if report.outcome in (*_FILTER_REFUSALS, Outcome.UNKNOWN_ERROR):
             report.query = None  # Another call drew the error, so no cap may be inferred.
-        has_fault = not all(check.has_passed for check in checks)
+        # Where only some backends are faulty, a batch of many checks has failed ones, but still progresses.
+        passed_kinds = {check.check for check in checks if check.has_passed}
+        has_fault = any(check.check not in passed_kinds for check in checks)
         responses = takewhile(lambda result: result.failure is None and self._cursor is cursor, results)
         try:
             for query, result in zip(batch.queries, responses, strict=False):
-                has_fault |= await self._record_response(context, batch, query, result, is_fallback)
+                omits_logs = await self._record_response(context, batch, query, result, is_fallback)
+                has_fault |= omits_logs and not passed_kinds
         except InvalidResponseError as error:
             self._restart()  # Either response may be the wrong one.
             context.record_failure(failure := Failure(Outcome.UNAVAILABLE, str(error)))
