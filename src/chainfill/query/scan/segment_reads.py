@@ -30,7 +30,9 @@ MAX_PREFETCHED_ROW_GROUPS = 64
 MAX_PREFETCHED_INDEXES = 64
 TIME_SLICE = 0.001
 """Seconds of decoding after which a read yields to the event loop."""
-ROW_GROUPS_PER_CALL = 64
+ROW_GROUPS_PER_CALL = 32
+ROWS_PER_CALL = 4096
+"""Either takes the decoder about half a time slice."""
 
 
 class SegmentRead(Struct, frozen=True, array_like=True, gc=False):
@@ -108,6 +110,8 @@ class _SegmentScan:
         position = await self._decode_rows()
         logs = decoder.take_batch()
         if self._query.row_filter is not None and len(logs):
+            if len(logs) > ROWS_PER_CALL:
+                await asyncio.sleep(0)
             event_filter, sources = _decode_row_filter(self._query.row_filter)
             translated = sources.translate(replace(logs, source_mask=logs.source_mask.copy()))
             is_match = match_logs(translated, event_filter) != 0
@@ -119,6 +123,13 @@ class _SegmentScan:
     @property
     def _remaining_read_count(self) -> int:
         return self._query.max_read_count - self._decoder.total_group_count - self._probe_count
+
+    def _count_groups_per_call(self) -> int:
+        decoder = self._decoder
+        if decoder.max_row_count <= ROWS_PER_CALL:
+            return ROW_GROUPS_PER_CALL
+        rows_per_group = (decoder.total_row_count + ROW_GROUP_ROWS) / (decoder.total_group_count + 1)
+        return min(ROW_GROUPS_PER_CALL, round(ROWS_PER_CALL / rows_per_group))
 
     async def _decode_rows(self) -> RowPosition | None:
         reader, decoder = self._reader, self._decoder
@@ -132,7 +143,7 @@ class _SegmentScan:
                 bitmap = self._bitmaps[index] = await self._probe_index(index)
             if 1 in bitmap:
                 segment = reader.open_local_segment(read.blob) or await self._fetch_segment(index)
-                group_count = max(1, min(self._remaining_read_count, ROW_GROUPS_PER_CALL))
+                group_count = max(1, min(self._remaining_read_count, self._count_groups_per_call()))
                 blocks, fetch = (read.first_block, read.last_block), partial(self._fetch_row_group, index)
                 is_finished = await read_rows(reader, decoder, segment, bitmap, blocks, group_count, fetch)
             index += is_finished
