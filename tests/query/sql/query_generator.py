@@ -48,6 +48,10 @@ PREDICATES = [
     "chain = 'test'",
     "chain <> 'test'",
     "tick IN (SELECT max(tick) FROM Pool_Mint)",
+    "tick NOT IN (SELECT tick FROM Pool_Mint WHERE block_number < 2)",
+    "sender IN (SELECT sender FROM recent WHERE log_index = 500)",
+    "block_number > (SELECT max(block_number) - 20 FROM Pool_Mint WHERE tick = 0)",
+    "block_timestamp::DATE BETWEEN '2023-11-15' AND (SELECT min(block_timestamp) FROM recent)",
 ]
 KEYS = [
     *["address", "sender", "chain", "tick", "finalized", "block_timestamp::DATE", "block_number // 50"],

@@ -145,6 +145,24 @@ def test_latest_rows_are_read_from_the_end_of_the_chain(run_both_plans):
     assert (len(actual.rows), actual.task_count) == (10, 2)
 
 
+@pytest.mark.parametrize(
+    ("predicate", "expected_column"),
+    [
+        ("block_timestamp > now() - INTERVAL 50 YEAR", "block_timestamp"),
+        ("block_timestamp >= '2023-11-16 00:00:00+02'::TIMESTAMPTZ", "block_timestamp"),
+        ("block_timestamp::DATE > '2023-11-15'", "block_timestamp"),
+        ("block_timestamp::DATE BETWEEN '2023-11-15' AND current_date", "block_timestamp"),
+        ("block_number > (SELECT max(block_number) - 9 FROM Pool_Mint)", "block_number"),
+        ("address IN (SELECT address FROM Pool_Mint WHERE block_number < 2)", "address"),
+    ],
+)
+def test_clock_and_subqueries_reach_the_fragments_and_the_index(run_both_plans, predicate, expected_column):
+    actual, _ = run_both_plans(f"SELECT count(*) FROM test.Pool_Swap WHERE {predicate}")
+    *subquery_scans, scan = actual.scans
+    assert [*scan.conditions.values, *scan.conditions.lower_bounds] == [expected_column]
+    assert scan.order == "any" and all(item.order != "any" for item in subquery_scans)
+
+
 def test_predicate_on_a_group_key_reaches_the_index(run_both_plans):
     groups = "SELECT address AS pool, sum(amount) AS net FROM test.Pool_Swap GROUP BY 1"
     actual, _ = run_both_plans(f"FROM ({groups}) WHERE pool = '{POOLS[0]}'")
@@ -179,6 +197,12 @@ def test_predicate_on_a_group_key_reaches_the_index(run_both_plans):
         "SELECT tick + 1 AS next, count(*) FROM Pool_Swap WHERE next > 2 GROUP BY next",
         "SELECT detail.note, sum(detail.fee) FROM Pool_Mint GROUP BY ALL",
         "SELECT chain, tick, grouping(chain, tick), count(*) FROM Pool_Swap GROUP BY ROLLUP (chain, tick)",
+        "SELECT n FROM range(9) AS r(n) WHERE 140 < (SELECT count(*) FROM Pool_Swap WHERE tick = n)",
+        "SELECT count(*) FROM Pool_Swap WHERE tick IN (SELECT NULL::INT) OR tick IN (SELECT 1 WHERE false)",
+        "SELECT count(*) FROM Pool_Swap WHERE (tick, 1) IN (SELECT 1, 1)",
+        "SELECT count(*) FROM Pool_Mint WHERE detail.note = 'a' AND tick = 1",
+        "WITH Pool_Mint AS (SELECT 2 AS tick) FROM Pool_Swap WHERE tick = (SELECT max(tick) FROM Pool_Mint)",
+        "SELECT (SELECT min(block_timestamp) FROM events), (SELECT max(block_timestamp) FROM events)",
         "SELECT 1 FROM Pool_Swap HAVING true",
         "SELECT 1 FROM Pool_Swap GROUP BY ()",
         "SELECT DISTINCT 1 FROM Pool_Swap WHERE tick > 100",

@@ -17,6 +17,7 @@ chains.test.addresses = "*"
 """)
 (TABLE,) = list_tables(DEFINITION)
 A, B = "0x" + "aa" * 20, "0x" + "bb" * 20
+MANY = [f"0x{index:040x}" for index in range(50)]
 
 
 class RecordingDataset(pyarrow.dataset.Dataset):
@@ -47,7 +48,7 @@ def plan_predicate(predicate):
         (f"address = '{A}' OR log_index = 1", None),
         (f"address NOT IN ('{A}', '{B}')", None),
         (f"""note = 'x") and (address == "{A}") and (note == "y'""", None),
-        (f"address IN {tuple(f'0x{index:040x}' for index in range(50))}", None),
+        (f"address IN {tuple(MANY)}", MANY),
     ],
 )
 def test_address_lookup_is_used_only_when_the_predicate_implies_it(predicate, expected):

@@ -1,12 +1,10 @@
 """Finds what an index can use of the predicate that DuckDB pushes into a scan.
 
-pyarrow shows the structure of an expression only as text. Whatever is not recognized in it is left
-out, which widens the lookup, and the scan applies the whole predicate to the rows in any case.
+Whatever is not recognized is left out, which widens the lookup. The scan applies the whole predicate.
 """
 
 import re
-from contextlib import suppress
-from datetime import UTC, datetime
+from typing import Any, NamedTuple
 
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -16,29 +14,38 @@ from chainfill.query.sql.messages import Conditions
 
 BLOCK_ORDERED_TYPES = {"block_number": pa.int64(), "block_timestamp": pa.timestamp("us")}
 
-_TOKEN = re.compile(r'"(?:[^"\\]|\\.)*"|[()]| and | or ', re.DOTALL)
-_COMPARISON = re.compile(r"\(([\w$]+) (==|>=|<=|>|<) ([\w\" :.-]+)\)")
-_MEMBERSHIP = re.compile(
-    r"if_else\(is_valid\(([\w$]+)\), is_in\(\1, \{value_set=\w+:\[((?:\s*\"\w+\",?)+)\s*\], "
-    r"null_matching_behavior=MATCH\}\), null\[bool\]\)"
-)
-_WORD_LITERAL = re.compile(r'"(\w+)"')
+_STRING_TYPES = (pa.string(), pa.large_string())
+_MAX_FORMATTED_BOUND = 2**43
+"""More seconds overflow a TIMESTAMP."""
+_METADATA_ENTRY = re.compile(r"^(\w+): '(.*)'$", re.MULTILINE)
+
+
+class _Call(NamedTuple):
+    name: str
+    operands: list[Any]
+    """A `_Call`, the name of a column, or a `pa.Scalar`."""
 
 
 def find_conditions(schema: pa.Schema, predicate: pc.Expression | None) -> Conditions:
     types = dict(zip(schema.names, schema.types, strict=True))
     conditions = Conditions()
     lower_bounds, upper_bounds = conditions.lower_bounds, conditions.upper_bounds
-    for conjunct in _split_operands(str(predicate), " and "):
-        if alternatives := _parse_alternatives(conjunct):
-            if types.get(alternatives[0]) in (pa.string(), pa.large_string()):
+    pending = [] if predicate is None else [_parse_expression(predicate)]
+    while pending:
+        match conjunct := pending.pop():
+            case _Call("and_kleene", operands):
+                pending += operands
+            case _Call(name, [str(column), pa.Scalar(is_valid=True) as value]) if (
+                types[column] == value.type == BLOCK_ORDERED_TYPES.get(column)
+            ):
+                bound = value.as_py() if column == "block_number" else value.value // 1_000_000
+                # A strict bound is treated as inclusive.
+                if name in ("equal", "greater_equal", "greater"):
+                    lower_bounds[column] = max(bound, lower_bounds.get(column, bound))
+                if name in ("equal", "less_equal", "less"):
+                    upper_bounds[column] = min(bound, upper_bounds.get(column, bound))
+            case _ if alternatives := _parse_alternatives(conjunct):
                 conditions.values[alternatives[0]] = alternatives[1]
-        elif (match := _COMPARISON.fullmatch(conjunct)) and (bound := _parse_bound(match, types)) is not None:
-            # A strict bound is treated as inclusive.
-            if match[2] in ("==", ">=", ">"):
-                lower_bounds[match[1]] = max(bound, lower_bounds.get(match[1], bound))
-            if match[2] in ("==", "<=", "<"):
-                upper_bounds[match[1]] = min(bound, upper_bounds.get(match[1], bound))
     return conditions
 
 
@@ -52,44 +59,47 @@ def format_conditions(conditions: Conditions) -> str:
         for column, inclusive_bound in bounds.items():
             bound = inclusive_bound + (operator == "<")
             value = f"make_timestamp_ms({1000 * bound})" if column == "block_timestamp" else bound
-            conjuncts.append(f"{column} {operator} {value}")
+            if abs(bound) < _MAX_FORMATTED_BOUND:
+                conjuncts.append(f"{column} {operator} {value}")
     return " AND ".join(conjuncts) or "true"
 
 
-def _split_operands(expression: str, operator: str) -> list[str]:
-    """Flatten nested `(left operator right)`."""
-    operands, pending = [], [expression]
-    while pending:
-        text = pending.pop()
-        depth = 0
-        for token in _TOKEN.finditer(text if text.startswith("(") else ""):
-            depth += (token[0] == "(") - (token[0] == ")")
-            if depth == 1 and token[0] == operator:
-                pending += [text[token.end() : -1], text[1 : token.start()]]
-                break
+def _parse_expression(expression: pc.Expression) -> object:
+    """pyarrow shows the tree only in its pickled form: the literals as a row, and the rest as metadata."""
+    literals = pa.ipc.open_file(expression.__reduce__()[1][0]).get_batch(0)
+    text = literals.schema.to_string(truncate_metadata=False).partition("-- schema metadata --")[2]
+    calls = [_Call("", [])]
+    entries = iter(_METADATA_ENTRY.findall(text))
+    for key, value in entries:
+        if key == "call":
+            calls[-1].operands.append(call := _Call(value, []))
+            calls.append(call)
+        elif key == "end":
+            calls.pop()
+        elif key == "nested_field_ref":
+            calls[-1].operands.append(_Call(key, [next(entries) for _ in range(int(value))]))
         else:
-            operands.append(text)
-    return operands
+            calls[-1].operands.append(value if key == "field_ref" else literals.column(int(value))[0])
+    return calls[0].operands[0]
 
 
-def _parse_alternatives(expression: str) -> tuple[str, list[str]] | None:
-    """Recognize that one column equals one of some hex strings or names."""
-    if match := _MEMBERSHIP.fullmatch(expression):
-        return match[1], _WORD_LITERAL.findall(match[2])
-    columns, values = set(), []
-    for operand in _split_operands(expression, " or "):
-        match = _COMPARISON.fullmatch(operand)
-        if not (match and match[2] == "==" and (literal := _WORD_LITERAL.fullmatch(match[3]))):
-            return None
-        columns.add(match[1])
-        values.append(literal[1])
-    return (columns.pop(), values) if len(columns) == 1 else None
-
-
-def _parse_bound(comparison: re.Match[str], types: dict[str, pa.DataType]) -> int | None:
-    column, _, text = comparison.groups()
-    if column in BLOCK_ORDERED_TYPES and types.get(column) == BLOCK_ORDERED_TYPES[column]:
-        with suppress(ValueError):
-            is_time = column == "block_timestamp"
-            return int(datetime.fromisoformat(text).replace(tzinfo=UTC).timestamp() if is_time else text)
-    return None
+def _parse_alternatives(expression: object) -> tuple[str, list[str]] | None:
+    """Recognize that one column equals one of some strings."""
+    columns, values, pending = set(), [], [expression]
+    while pending:
+        match pending.pop():
+            case _Call("or_kleene", operands):
+                pending += operands[::-1]
+            case _Call("if_else", [_, membership, pa.Scalar(is_valid=False)]):
+                pending.append(membership)
+            case _Call("equal", [str(column), pa.StringScalar() as value]):
+                columns.add(column)
+                values.append(value.as_py())
+            case _Call("is_in", [str(column), options]) if (
+                options["value_set"].type.value_type in _STRING_TYPES
+            ):
+                columns.add(column)
+                values += options["value_set"].as_py()
+            case _:
+                return None
+    return (columns.pop(), values) if len(columns) == 1 and values and None not in values else None

@@ -11,7 +11,7 @@ resolve aliases, ordinals and GROUP BY ALL as the original does, and DuckDB prun
 """
 
 from collections.abc import Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from chainfill.query.sql.engine.distribution.aggregates import (
     get_partial_name,
@@ -20,6 +20,7 @@ from chainfill.query.sql.engine.distribution.aggregates import (
 )
 from chainfill.query.sql.engine.distribution.row_functions import is_row_expression, is_row_node
 from chainfill.query.sql.engine.distribution.sources import has_grouping
+from chainfill.query.sql.engine.predicates import BLOCK_ORDERED_TYPES
 from chainfill.query.sql.engine.syntax import (
     Node,
     Parser,
@@ -28,6 +29,7 @@ from chainfill.query.sql.engine.syntax import (
     find_nodes,
     list_arguments,
     replace_node,
+    walk_nodes,
 )
 from chainfill.query.sql.messages import ScanOrder
 
@@ -60,9 +62,31 @@ class Splitter:
         """Yield the candidates, best first. One may still fail to bind."""
         if self._select["sample"] or not is_row_expression(self._select["where_clause"], self._columns):
             return
-        for create_split in (self._split_groups, self._split_limit, self._split_filter):
+        for create_split in (self._split_extreme, self._split_groups, self._split_limit, self._split_filter):
             if split := create_split():
                 yield split
+
+    def _split_extreme(self) -> Split | None:
+        """If the only aggregate is the first or the last block, one row determines it."""
+        select = self._select
+        clauses = [select["select_list"], select["modifiers"], select["qualify"]]
+        calls = [node for node in walk_nodes(clauses) if not is_row_node(node, self._columns)]
+        if (
+            len(calls) != 1
+            or (name := calls[0].get("function_name")) not in ("min", "max")
+            or has_grouping(select)
+        ):
+            return None
+        arguments = list_arguments(calls[0])
+        column = self._find_column(arguments[0]) if len(arguments) == 1 else None
+        if column not in BLOCK_ORDERED_TYPES or calls[0]["filter"] or calls[0]["schema"]:
+            return None
+        first_row = self._parser.parse_select(
+            f"SELECT 1 ORDER BY {column} {'DESC' * (name == 'max')} LIMIT 1"
+        )
+        first_row["where_clause"] = select["where_clause"]
+        split = Splitter(self._parser, first_row, self._alias, list(self._columns.values()))._split_limit()
+        return split and replace(split, remainder=select | {"where_clause": None})
 
     def _split_groups(self) -> Split | None:
         select, parser = self._select, self._parser
@@ -191,7 +215,10 @@ class Splitter:
             if len(matches) + bool(stars and matches) > 1:
                 return None
             key = matches[0] if matches else key
-        *qualifiers, name = [part.lower() for part in key.get("column_names", [""])]
+        return self._find_column(key)
+
+    def _find_column(self, expression: Node) -> str | None:
+        *qualifiers, name = [part.lower() for part in expression.get("column_names", [""])]
         return self._columns.get(name) if qualifiers in ([], [self._alias.lower()]) else None
 
 
