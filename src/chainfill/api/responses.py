@@ -62,7 +62,7 @@ def create_query_error_response(error: QueryError) -> web.Response:
     return response
 
 
-def join_json_array(items: bytes) -> msgspec.Raw:
+def join_json_array(items: bytes | memoryview) -> msgspec.Raw:
     """Turn JSON values that are each followed by a comma into an array."""
     return msgspec.Raw(b"".join((b"[", memoryview(items)[:-1], b"]")))
 

@@ -1,6 +1,5 @@
 """Pages of events and of children."""
 
-import asyncio
 from functools import partial
 
 import msgspec
@@ -17,6 +16,7 @@ from chainfill.query.cursors import encode_cursor
 from chainfill.query.errors import InvalidRequestError
 from chainfill.query.positions import Position, get_block_end
 from chainfill.query.snapshots import PinnedRange
+from chainfill.runtime.fairness.accounts import run_in_thread
 
 MAX_INLINE_ROWS = 1000
 """Larger pages are rendered in a thread, by kernels that release the GIL."""
@@ -27,7 +27,9 @@ routes = web.RouteTableDef()
 
 async def _render_events(renderer: EventRenderer, logs: LogBatch, finalized_block: int) -> msgspec.Raw:
     if len(logs) > MAX_INLINE_ROWS:
-        return join_json_array(await asyncio.to_thread(renderer.render_json, logs, finalized_block, b","))
+        return await run_in_thread(
+            lambda: join_json_array(renderer.render_json_view(logs, finalized_block, b","))
+        )
     return join_json_array(renderer.render_json(logs, finalized_block, b",") if len(logs) else b"")
 
 

@@ -59,13 +59,17 @@ class ReaderClient:
 
     async def run_task(self, task: HolderTask[Result]) -> Result:
         """Return the task's result or raise its `ChainfillError`. The task may run more than once."""
+        connections: list[TaskConnection] = []
         scatter = Scatter(
             [self._rank_holders(task)],
-            lambda holder, _: asyncio.create_task(self._run_on_holder(holder, task)),
+            lambda holder, _: asyncio.create_task(self._run_on_holder(holder, task, connections)),
             lambda _: self._run_locally(task),
         )
         unit_count = 1 + sum(blob.size for blob in task.list_blobs()) / WORK_UNIT_BYTES
-        return (await scatter.gather_results(self._hedge_delays[type(task)], unit_count))[0]
+        results = await scatter.gather_results(
+            self._hedge_delays[type(task)], unit_count, lambda: any(item.is_receiving for item in connections)
+        )
+        return results[0]
 
     async def split_by_holder(self, task: ScanTask, max_rows: float) -> list[list[ScanTask]]:
         """Divide the range into groups of about `max_rows` stored rows, each with the same holders.
@@ -100,12 +104,15 @@ class ReaderClient:
                 sizes[holder] += blob.size
         return [holder for holder, size in sizes.most_common() if 2 * size >= total_size]
 
-    async def _run_on_holder(self, holder: Holder, task: HolderTask[Result]) -> Result:
+    async def _run_on_holder(
+        self, holder: Holder, task: HolderTask[Result], connections: list[TaskConnection]
+    ) -> Result:
         assert self._directory is not None
         try:
             _, connection = await asyncio.get_running_loop().create_connection(
                 TaskConnection, holder.host, holder.node.task_port, ssl=self._directory.tls_context
             )
+            connections.append(connection)
             return await self._request_result(connection, task)
         except (EOFError, OSError, ObjectStoreError, UnavailableError) as error:
             raise HolderError(f"{holder.node.name} did not run a task: {error!r}") from None

@@ -8,6 +8,7 @@ import io
 import pickle
 import socket
 import struct
+import time
 from collections.abc import Mapping, Sequence
 from itertools import accumulate, pairwise
 from typing import Any, NamedTuple
@@ -19,6 +20,7 @@ from chainfill.runtime.fairness.accounts import Ticket, get_ticket
 from chainfill.runtime.fairness.transfer_pacer import CHUNK_BYTES, find_contended_pacer
 
 _ALIGNMENT = 16
+MAX_SILENCE_SECONDS = 0.5
 
 
 class TaskRequest(NamedTuple):
@@ -55,6 +57,13 @@ class TaskConnection(FrameProtocol):
         self._chunk_received = asyncio.Event()
         self._missing_chunk_size: int | None = None
         """None unless the transfer is paced."""
+        self._receive_time = float("-inf")
+
+    @property
+    def is_receiving(self) -> bool:
+        """A message is arriving, or waits for this process to read on."""
+        is_paused = self._chunk_received.is_set() and not self._received_frame.done()
+        return is_paused or time.monotonic() - self._receive_time < MAX_SILENCE_SECONDS
 
     def send_message(self, message: object) -> None:
         buffers: list[pickle.PickleBuffer] = []
@@ -67,9 +76,9 @@ class TaskConnection(FrameProtocol):
     async def receive_message(self) -> Any:
         """Raises `EOFError` if the peer has closed the connection."""
         if (pacer := find_contended_pacer()) is not None and not self._received_frame.done():
-            # The receive window bounds the bytes that can queue up in the network.
+            # The receive window bounds the bytes that can queue up in the network. Linux doubles the size.
             self.transport.get_extra_info("socket").setsockopt(
-                socket.SOL_SOCKET, socket.SO_RCVBUF, CHUNK_BYTES
+                socket.SOL_SOCKET, socket.SO_RCVBUF, CHUNK_BYTES // 2
             )
             if not await self._receive_chunk():
                 await pacer.run_transfer(get_ticket(), self._receive_chunk)
@@ -94,6 +103,7 @@ class TaskConnection(FrameProtocol):
 
     def buffer_updated(self, nbytes: int) -> None:
         super().buffer_updated(nbytes)
+        self._receive_time = time.monotonic()
         if self._missing_chunk_size is not None:
             self._missing_chunk_size -= nbytes
             if self._missing_chunk_size <= 0:

@@ -58,8 +58,13 @@ class Scatter(Generic[Result]):
         self._requests: dict[asyncio.Future[Result], tuple[Holder, list[int]]] = {}
         self._results: list[Result] = []
 
-    async def gather_results(self, delay: HedgeDelay, unit_count: float) -> list[Result]:
-        """Return results that cover every part. After a hedge, two may cover the same one."""
+    async def gather_results(
+        self, delay: HedgeDelay, unit_count: float, is_receiving: Callable[[], bool] = lambda: False
+    ) -> list[Result]:
+        """Return results that cover every part. After a hedge, two may cover the same one.
+
+        While `is_receiving` tells that a result is arriving, a hedge would only compete with it.
+        """
         start_time, interval = time.monotonic(), delay.get_seconds(unit_count)
         hedge_time = start_time + interval
         overdue: set[asyncio.Future[Result]] = set()
@@ -72,7 +77,9 @@ class Scatter(Generic[Result]):
                     return_when=asyncio.FIRST_COMPLETED if overdue else asyncio.FIRST_EXCEPTION,
                 )
                 retried_parts = {part for request in finished for part in self._collect_result(request)}
-                if not finished:
+                if not finished and is_receiving():
+                    hedge_time = time.monotonic() + interval
+                elif not finished:
                     interval *= HEDGE_BACKOFF_FACTOR
                     hedge_time, overdue, retried_parts = (
                         time.monotonic() + interval,

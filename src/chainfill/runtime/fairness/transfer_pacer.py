@@ -15,9 +15,9 @@ from contextvars import ContextVar
 from chainfill.runtime.fairness.accounts import Ticket, get_ticket
 from chainfill.runtime.fairness.backlog import get_level
 
-CHUNK_BYTES = 256 << 10
-MAX_CHUNK_DELAY_SECONDS = 0.01
-"""Without any gap, the transfers of a process get 25 MB/s together."""
+CHUNK_BYTES = 128 << 10
+MAX_CHUNK_DELAY_SECONDS = 0.02
+"""Without any gap, the transfers of a process get 6 MB/s together."""
 MAX_TURN_SECONDS = 0.1
 """Then the next transfer goes on, so that a paused sender stops no other."""
 CONTENTION_SECONDS = 1.0

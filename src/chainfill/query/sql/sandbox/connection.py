@@ -61,6 +61,8 @@ class SandboxConnection:
         for thread in self._process.threads():
             with suppress(ProcessLookupError):
                 os.setpriority(os.PRIO_PROCESS, thread.id, MAX_NICENESS)
+                # A niceness alone lets the thread finish its time slice when another process wakes.
+                os.sched_setscheduler(thread.id, os.SCHED_IDLE, os.sched_param(0))
 
 
 @asynccontextmanager
