@@ -326,7 +326,7 @@ async def test_processes_that_run_sql_are_confined_and_hold_no_secret(server, de
     monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", secret := "secret-of-the-bucket")
     assert await fetch_rows(server, "SELECT count(*) > 0 FROM Pool_Swap WHERE log_index > 0") == [[True]]
     # Whatever has the node's settings has the paths in them.
-    secrets = secret.encode(), bytes(deployment.objects.path.parent.name, "ascii")
+    secrets = secret.encode(), deployment.metadata.path.name.encode()
     assert all(search_memory(find_bulk_service(), content) for content in secrets)
     processes = list_confined_processes()
     assert len(processes) >= 2

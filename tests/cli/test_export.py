@@ -18,6 +18,7 @@ from chainfill.runtime.errors import ChainfillError
 from tests.api.conftest import deployment, leader, server  # noqa: F401
 from tests.api.scripted_leader import build_config
 from tests.harness.waiting import wait_until_async
+from tests.query.sql.local_engine import has_landlock
 
 # ruff: noqa: F811
 
@@ -129,6 +130,20 @@ async def test_query_result_may_exceed_the_limits_on_rows_and_memory(deployment,
     await run_command(server.url, "export", tmp_path / "large.parquet", "--sql", query)
     rows = pyarrow.parquet.read_table(tmp_path / "large.parquet")
     assert (len(rows), rows.nbytes > 96 << 20) == (5000 * len(leader.list_events(sources=["Pool"])), True)
+
+
+@pytest.mark.skipif(not has_landlock(), reason="the kernel has no Landlock")
+async def test_sort_that_exceeds_the_memory_limit_spills_and_leaves_no_file(deployment, tmp_path):
+    async def has_no_spill_file():
+        return not any(deployment.directory.glob("cache/api/*/spill/*/*"))
+
+    server = await deployment.start_server(build_config("[api]\nsql_memory_mib = 64\nsql_threads = 1"))
+    query = "SELECT i, repeat('x', 100) || i AS text FROM range(1000000) AS r(i) ORDER BY i DESC"
+    await run_command(server.url, "export", tmp_path / "sorted.parquet", "--sql", query)
+    assert pyarrow.parquet.read_table(tmp_path / "sorted.parquet")["i"].to_pylist() == [*range(10**6)][::-1]
+    async with server.request("/v1/sql", "POST", body={"query": query, "format": "csv"}) as response:
+        assert await response.content.readline() == b"i,text\n" and not await has_no_spill_file()
+    await wait_until_async(has_no_spill_file, timeout=60)
 
 
 @pytest.mark.parametrize("suffix", ["parquet", "csv", "ndjson"])

@@ -61,7 +61,7 @@ class SqlSession:
         self, request: messages.QueryRequest, send_output: OutputFunction | None = None
     ) -> messages.Result:
         """Cancelling this ends the query's processes. An export needs `send_output`."""
-        connect = partial(self._context.bulk_launcher.connect, Role.ENGINE)
+        connect = partial(self._context.bulk_launcher.connect, Role.EXPORT if send_output else Role.ENGINE)
         try:
             async with connect_sandbox(connect, self._limits, PRIORITY_CPU_SECONDS) as connection:
                 await connection.send_frame(msgspec.msgpack.encode(request))

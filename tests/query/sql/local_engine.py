@@ -1,8 +1,10 @@
 """An engine, its API process and its fragment process, all within the test's process."""
 
 import asyncio
+import contextlib
 import threading
 
+import landlock
 import msgspec
 
 from chainfill.query.sql import messages
@@ -15,6 +17,12 @@ from chainfill.query.sql.tables import create_chain_table, list_tables
 from chainfill.query.sql.tasks import FragmentClient, SchemaTask
 
 LIMITS = messages.Limits(thread_count=2, memory_mib=1024, max_rows=100_000, timeout_seconds=60)
+
+
+def has_landlock():
+    with contextlib.suppress(landlock.LandlockError, OSError):
+        return landlock.landlock_abi_version() > 0
+    return False
 
 
 def use_local_fragments(monkeypatch):

@@ -5,9 +5,11 @@ import socket
 import subprocess
 import sys
 
+from tests.query.sql.local_engine import has_landlock
+
 SCRIPT = """
 import json, os, resource, socket, sys, threading
-from chainfill.query.sql.sandbox.confinement import prepare_confinement
+from chainfill.query.sql.sandbox.confinement import confine_process, confine_to_directory
 
 port, pid = map(int, sys.argv[1:3])
 
@@ -20,6 +22,8 @@ operations = {
     "allocate memory": lambda: bytearray(1 << 24),
     "read a file": lambda: open("secret", "rb").read(),
     "create a file": lambda: open("output", "wb"),
+    "spill": lambda: open("spill/output", "wb"),
+    "delete a file": lambda: os.unlink(sys.argv[3]),
     "change a mode": lambda: os.chmod("secret", 0o600),
     "list a directory": os.listdir,
     "read an environment": lambda: open(f"/proc/{pid}/environ", "rb").read(),
@@ -42,9 +46,11 @@ def list_allowed_operations():
     print(json.dumps(allowed), flush=True)
 
 is_confined = threading.Event()
+if sys.argv[3] == "directory":
+    assert confine_to_directory("spill")
 threading.Thread(target=list_allowed_operations).start()
 if sys.argv[3] == "confined":
-    prepare_confinement()()
+    confine_process()
 is_confined.set()
 """
 
@@ -55,11 +61,15 @@ def test_every_thread_of_a_confined_process_can_only_compute(tmp_path, monkeypat
         return json.loads(subprocess.run(command, stdout=subprocess.PIPE, check=True).stdout)
 
     monkeypatch.chdir(tmp_path)
-    (tmp_path / "secret").write_text("secret")
+    (tmp_path / "spill").mkdir()
+    for name in ("secret", "unconfined", "confined", "directory"):
+        (tmp_path / name).write_text("secret")
     with (
         socket.create_server(("127.0.0.1", 0)) as listener,
         socket.create_server("socket", family=socket.AF_UNIX),
         subprocess.Popen(["cat"], stdin=subprocess.PIPE) as process,
     ):
-        assert len(list_allowed_operations("unconfined")) == 12
+        assert len(list_allowed_operations("unconfined")) == 14
         assert list_allowed_operations("confined") == ["start a thread", "allocate memory"]
+        if has_landlock():
+            assert list_allowed_operations("directory") == ["start a thread", "allocate memory", "spill"]

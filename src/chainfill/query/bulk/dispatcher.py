@@ -37,6 +37,10 @@ class WorkerChannel:
     def __init__(self, channel: socket.socket) -> None:
         self._channel = channel
 
+    def exit_with_dispatcher(self) -> None:
+        """Every worker calls this. It starts a thread, so it follows whatever applies to one thread only."""
+        exit_on_hangup(self._channel)
+
     def receive_connection(self) -> socket.socket:
         if not (descriptors := socket.recv_fds(self._channel, 1, 1)[1]):
             os._exit(0)
@@ -103,7 +107,6 @@ class Dispatcher:
             for pool in self._pools:
                 for inherited in (pool.listener, *pool.busy_channels, *pool.idle_times):
                     inherited.close()
-            exit_on_hangup(channel)
             serve(WorkerChannel(channel))
         except BaseException:
             traceback.print_exc()

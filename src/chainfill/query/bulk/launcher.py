@@ -11,7 +11,13 @@ from dataclasses import replace
 
 from chainfill.metastore.snapshot import Snapshot
 from chainfill.model.config.model import ApiConfig
-from chainfill.query.bulk.sockets import Role, create_listener, open_connection, open_socket_directory
+from chainfill.query.bulk.sockets import (
+    Role,
+    create_listener,
+    get_spill_directory,
+    open_connection,
+    open_socket_directory,
+)
 from chainfill.query.sql.messages import MAX_CONCURRENT_EXPORTS, MAX_CONCURRENT_QUERIES, Limits
 from chainfill.query.sql.sandbox.launcher import Pool, SandboxOptions
 from chainfill.settings import ProcessSettings, count_usable_cores
@@ -77,7 +83,7 @@ class BulkLauncher:
         with ExitStack() as stack:
             listeners = {
                 role: stack.enter_context(create_listener(directory, role)).fileno()
-                for role in (Role.READER, Role.ENGINE, Role.FRAGMENT)
+                for role in (Role.READER, Role.ENGINE, Role.EXPORT, Role.FRAGMENT)
             }
             # -P keeps the working directory off the module path.
             command = [sys.executable, "-P", "-m", "chainfill.query.bulk"]
@@ -85,10 +91,12 @@ class BulkLauncher:
                 command, stdin=subprocess.PIPE, pass_fds=list(listeners.values())
             )
         assert self._process.stdin is not None
-        engine_count = (MAX_CONCURRENT_QUERIES + MAX_CONCURRENT_EXPORTS) * self._settings.api_process_count
+        process_count = self._settings.api_process_count
         sandbox_options = SandboxOptions(
             get_sql_limits(self._config),
-            engines=Pool(listeners[Role.ENGINE], engine_count),
+            engines=Pool(listeners[Role.ENGINE], MAX_CONCURRENT_QUERIES * process_count),
+            exports=Pool(listeners[Role.EXPORT], MAX_CONCURRENT_EXPORTS * process_count),
+            spill_directory=str(get_spill_directory(self._settings)),
             fragments=Pool(listeners[Role.FRAGMENT], count_readers(self._config)),
         )
         pickle.dump(sandbox_options, self._process.stdin)

@@ -80,4 +80,5 @@ async def _answer_requests(
 def serve_partitions(
     settings: ProcessSettings, channel: WorkerChannel, tls: ssl.SSLContext | None = None
 ) -> None:
+    channel.exit_with_dispatcher()
     uvloop.run(_answer_requests(settings, channel, tls))

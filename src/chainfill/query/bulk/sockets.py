@@ -5,6 +5,7 @@ import socket
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from enum import StrEnum
+from pathlib import Path
 
 from chainfill.settings import ProcessSettings
 
@@ -12,9 +13,16 @@ from chainfill.settings import ProcessSettings
 class Role(StrEnum):
     READER = "reader"
     ENGINE = "engine"
+    EXPORT = "export"
+    """An engine that may spill to disk."""
     FRAGMENT = "fragment"
     HOLDER_FRAGMENT = "holder-fragment"
     """Of the task process of a storage node."""
+
+
+def get_spill_directory(settings: ProcessSettings) -> Path:
+    """It has a directory for each export engine, named by its pid."""
+    return settings.cache_directory / "api" / settings.node / "spill"
 
 
 @contextmanager

@@ -1,23 +1,32 @@
 """A locked-down DuckDB database."""
 
+import shutil
+from pathlib import Path
+
 from chainfill.query.sql.engine.connections import open_connection
 from chainfill.query.sql.engine.exact_functions import define_exact_functions
 from chainfill.query.sql.engine.exactness import MARKER_MACROS
 from chainfill.query.sql.engine.syntax import Parser
-from chainfill.query.sql.identifiers import quote_identifier
+from chainfill.query.sql.identifiers import quote_identifier, quote_string
 from chainfill.query.sql.messages import Limits
 
+MAX_SPILL_SHARE = 0.1
+"""Of the free space of the disk, which may also hold segments."""
 CATALOG = "memory"
 UNION_SCHEMA = "all chains"
 """Unqualified table names resolve here. No chain can have this name."""
 
 
 class Database:
-    def __init__(self, limits: Limits, thread_count: int) -> None:
+    def __init__(self, limits: Limits, thread_count: int, spill_directory: Path | None = None) -> None:
         self.limits = limits
         self.connection = open_connection(thread_count)
         self.parser = Parser(self.connection)
         define_exact_functions(self.connection)
+        if spill_directory is not None:
+            max_spill_bytes = int(shutil.disk_usage(spill_directory).free * MAX_SPILL_SHARE)
+            self.connection.execute(f"SET temp_directory = {quote_string(str(spill_directory))}")
+            self.connection.execute(f"SET max_temp_directory_size = '{max_spill_bytes}B'")
         for statement in (
             *(f"CREATE MACRO {name}(value) AS {body}" for name, body in MARKER_MACROS.items()),
             f"CREATE SCHEMA {quote_identifier(UNION_SCHEMA)}",

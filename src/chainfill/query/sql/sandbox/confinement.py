@@ -8,7 +8,10 @@ import fcntl
 import logging
 import os
 import termios
-from collections.abc import Callable
+from contextlib import suppress
+from pathlib import Path
+
+import landlock
 
 logger = logging.getLogger(__name__)
 
@@ -20,20 +23,43 @@ _ALLOWED_CALLS = """
     clock_gettime clock_getres gettimeofday nanosleep clock_nanosleep getrandom getrusage getpriority sysinfo
     read write writev sendto recvfrom recvmsg poll ppoll getsockname getsockopt fstat close
 """
+_CGROUP_PATHS = ("/proc/self/cgroup", "/sys/fs/cgroup")
+"""DuckDB does not open if it can see these files but not read them."""
+_FILE_CALLS = """
+    openat newfstatat stat access faccessat getdents64 statfs lseek pread64 pwrite64 ftruncate unlink unlinkat
+"""
 
 
-def prepare_confinement() -> Callable[[], None]:
-    """Return a function that confines all threads of the process that calls it, irreversibly."""
+def import_seccomp() -> None:
+    """The import runs `ldconfig`, so a parent does it for its children."""
+    with suppress(RuntimeError):
+        import pyseccomp  # noqa: F401
+
+
+def confine_to_directory(directory: Path) -> bool:
+    """`confine_process`, but let this thread and its new ones use `directory`. Return whether they can."""
+    import_seccomp()
+    try:
+        ruleset = landlock.Ruleset()
+        ruleset.allow(directory)
+        ruleset.allow(*filter(os.path.exists, _CGROUP_PATHS), rules=landlock.FSAccess.READ_FILE)
+        ruleset.apply()
+    except (landlock.LandlockError, OSError) as error:
+        logger.warning("SQL exports cannot spill to disk without Landlock: %s", error)
+        confine_process()
+        return False
+    confine_process(_FILE_CALLS)
+    return True
+
+
+def confine_process(extra_calls: str = "") -> None:
+    """Confine all threads, irreversibly."""
     try:
         import pyseccomp as seccomp
-    except RuntimeError as error:
-        logger.warning("SQL runs without a system call filter. Install libseccomp: %s", error)
-        return lambda: None
 
-    def confine_process() -> None:
         rules = seccomp.SyscallFilter(seccomp.ERRNO(errno.EPERM))
         rules.set_attr(seccomp.Attr.CTL_TSYNC, 1)
-        for name in _ALLOWED_CALLS.split():
+        for name in f"{_ALLOWED_CALLS} {extra_calls}".split():
             rules.add_rule(seccomp.ALLOW, name)
         # The flags of `clone3` are in memory, which a filter cannot read. After ENOSYS, libc uses `clone`.
         rules.add_rule(seccomp.ERRNO(errno.ENOSYS), "clone3")
@@ -44,9 +70,6 @@ def prepare_confinement() -> Callable[[], None]:
             ("fcntl", seccomp.Arg(1, seccomp.EQ, fcntl.F_DUPFD_CLOEXEC)),
         ):
             rules.add_rule(seccomp.ALLOW, name, argument)
-        try:
-            rules.load()
-        except OSError as error:
-            logger.warning("SQL runs without a system call filter, which the kernel rejected: %s", error)
-
-    return confine_process
+        rules.load()
+    except (RuntimeError, OSError) as error:
+        logger.warning("SQL runs without a system call filter, which needs libseccomp: %s", error)

@@ -1,14 +1,18 @@
 """Starts the parent of the confined processes as a new program, which inherits no memory."""
 
 import os
+import shutil
 import subprocess
 import sys
 import threading
+import time
+from pathlib import Path
 
 import msgspec
 
 from chainfill.query.sql.messages import Limits
 
+CLEANUP_INTERVAL_SECONDS = 2.0
 SANDBOX_MODULE = "chainfill.query.sql.sandbox"
 _INHERITED_VARIABLES = (
     *("PYTHONPATH", "PYTHONHOME", "PYTHONUSERBASE", "PYTHONPYCACHEPREFIX", "PYTHONDONTWRITEBYTECODE"),
@@ -26,10 +30,12 @@ class SandboxOptions(msgspec.Struct):
     limits: Limits
     fragments: Pool
     engines: Pool | None = None
+    exports: Pool | None = None
+    spill_directory: str = ""
 
     @property
     def listeners(self) -> list[int]:
-        return [pool.listener for pool in (self.fragments, self.engines) if pool]
+        return [pool.listener for pool in (self.fragments, self.engines, self.exports) if pool]
 
 
 def start_sandbox(options: SandboxOptions) -> None:
@@ -56,3 +62,16 @@ def start_sandbox(options: SandboxOptions) -> None:
             os._exit(1)
 
     threading.Thread(target=relay_output, daemon=True).start()
+    if options.exports is not None:
+        threading.Thread(
+            target=_delete_spill_files, args=[Path(options.spill_directory)], daemon=True
+        ).start()
+
+
+def _delete_spill_files(spill_directory: Path) -> None:
+    """An engine that is ended during its query leaves its files."""
+    while True:
+        for directory in spill_directory.glob("*"):
+            if not Path("/proc", directory.name).exists():
+                shutil.rmtree(directory, ignore_errors=True)
+        time.sleep(CLEANUP_INTERVAL_SECONDS)

@@ -8,6 +8,7 @@ import sys
 from collections.abc import Callable, Iterator
 from contextlib import closing, contextmanager, suppress
 from functools import partial
+from pathlib import Path
 from threading import Event, Lock
 from typing import TypeVar, get_args
 
@@ -25,11 +26,11 @@ from chainfill.query.sql.engine.database import Database
 from chainfill.query.sql.engine.distribution.row_functions import load_row_functions
 from chainfill.query.sql.engine.fragments import FilterFragment, run_fragment
 from chainfill.query.sql.engine.queries import run_query
-from chainfill.query.sql.sandbox.confinement import prepare_confinement
+from chainfill.query.sql.sandbox.confinement import confine_process, confine_to_directory, import_seccomp
 from chainfill.query.sql.sandbox.launcher import SandboxOptions
 
-ENGINE_NICENESS = 10
-FRAGMENT_NICENESS = 19
+QUERY_NICENESS = 10
+BULK_NICENESS = 19
 """Lookups and indexing get the CPU first, then short queries."""
 TIMEOUT_MARGIN_SECONDS = 10
 """The client enforces the time limit. If it is paused, the process ends itself this much later."""
@@ -39,24 +40,17 @@ Value = TypeVar("Value")
 
 def run_sandbox(options: SandboxOptions) -> None:
     """Serve until standard input closes, which happens when the parent ends."""
-
-    def serve_confined(
-        serve: Callable[[messages.Limits, WorkerChannel], None], niceness: int, channel: WorkerChannel
-    ) -> None:
-        os.nice(niceness)
-        confine_process()
-        serve(options.limits, channel)
-
-    confine_process = prepare_confinement()
+    import_seccomp()
     _load_code(options.limits)
     gc.freeze()
     dispatcher = Dispatcher()
     for pool, serve in (
-        (options.engines, partial(serve_confined, _serve_queries, ENGINE_NICENESS)),
-        (options.fragments, partial(serve_confined, _serve_fragments, FRAGMENT_NICENESS)),
+        (options.engines, _serve_queries),
+        (options.exports, _serve_exports),
+        (options.fragments, _serve_fragments),
     ):
         if pool is not None:
-            dispatcher.add_pool(socket.socket(fileno=pool.listener), serve, pool.size)
+            dispatcher.add_pool(socket.socket(fileno=pool.listener), partial(serve, options), pool.size)
     dispatcher.run_until_readable(sys.stdin.fileno())
 
 
@@ -71,17 +65,37 @@ def _load_code(limits: messages.Limits) -> None:
         list(FilterFragment(rows.schema, ["value"], pc.field("value") > 0).apply(database, rows.to_batches()))
 
 
-def _serve_queries(limits: messages.Limits, channel: WorkerChannel) -> None:
+def _serve_queries(options: SandboxOptions, channel: WorkerChannel) -> None:
+    os.nice(QUERY_NICENESS)
+    confine_process()
+    _answer_queries(options.limits, None, channel)
+
+
+def _serve_exports(options: SandboxOptions, channel: WorkerChannel) -> None:
+    os.nice(BULK_NICENESS)
+    (directory := Path(options.spill_directory, str(os.getpid()))).mkdir(0o700, parents=True, exist_ok=True)
+    _answer_queries(options.limits, directory if confine_to_directory(directory) else None, channel)
+
+
+def _answer_queries(limits: messages.Limits, spill_directory: Path | None, channel: WorkerChannel) -> None:
+    channel.exit_with_dispatcher()
     while True:
         # Opening a database takes longer than a small query does, so that precedes the query.
-        with closing(Database(limits, limits.thread_count)) as database, _accept_client(channel) as client:
+        with (
+            closing(Database(limits, limits.thread_count, spill_directory)) as database,
+            _accept_client(channel) as client,
+        ):
             request = msgspec.msgpack.decode(receive_frame(client.connection), type=messages.QueryRequest)
             _set_alarm(limits)
             api = ApiClient(partial(client.call, limits))
             client.send_outcome(_catch_failure(partial(run_query, database, request, api)))
 
 
-def _serve_fragments(limits: messages.Limits, channel: WorkerChannel) -> None:
+def _serve_fragments(options: SandboxOptions, channel: WorkerChannel) -> None:
+    os.nice(BULK_NICENESS)
+    confine_process()
+    channel.exit_with_dispatcher()
+    limits = options.limits
     database = Database(limits, thread_count=1)
     while True:
         with _accept_client(channel) as client:
