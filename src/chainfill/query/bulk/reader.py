@@ -34,9 +34,11 @@ class TaskRunner:
     async def answer_connection(self, client: socket.socket) -> None:
         """The client closes the connection when it has the reply, or earlier to cancel the task."""
         with suppress(EOFError, ConnectionError, ssl.SSLError, TimeoutError):
+            connection = TaskConnection()
             async with asyncio.timeout(TRANSFER_TIMEOUT_SECONDS):
-                transport, connection = await asyncio.get_running_loop().connect_accepted_socket(
-                    TaskConnection, client, ssl=self._tls
+                # With TLS, uvloop returns its own protocol here instead of `connection`.
+                await asyncio.get_running_loop().connect_accepted_socket(
+                    lambda: connection, client, ssl=self._tls
                 )
             task = asyncio.create_task(self._run_task(connection))
             try:
@@ -45,7 +47,7 @@ class TaskRunner:
                     task.result()
                     await asyncio.wait([connection.closed], timeout=TRANSFER_TIMEOUT_SECONDS)
             finally:
-                transport.abort()
+                connection.transport.abort()
                 task.cancel()
                 await asyncio.wait([task])
 
