@@ -137,7 +137,7 @@ def test_other_endpoint_takes_over(deployment, network):
 def test_backfill_saves_nothing_of_a_network_that_is_served_between_two_checks(testbed):
     chains, rerouted_calls = {}, {}
     # Other logs, the same logs with other hashes, and no logs.
-    for log_interval, call_count in itertools.product((5, LOG_INTERVAL, 10_000), (1, 3, 12)):
+    for log_interval, call_count in itertools.product((5, LOG_INTERVAL, 10_000), (1, 3, 12, 40)):
         other, name = IrregularChain(log_interval=log_interval), f"logs_{log_interval}_calls_{call_count}"
         testbed.call_on_exit(other.close)
         other.replace_branch(-1, 3_000)

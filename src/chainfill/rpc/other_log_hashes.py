@@ -4,27 +4,31 @@ from chainfill.model.logs import LogBatch
 from chainfill.rpc.block_query import has_hash
 from chainfill.rpc.calls import Call
 from chainfill.rpc.endpoint_client import EndpointClient, is_conclusive
+from chainfill.rpc.endpoints.audit_findings import ReferenceLog
 from chainfill.rpc.headers import BlockHeader, build_header_call
 from chainfill.rpc.reference_logs import build_reference_filter, has_reference_log
 
 
 async def detect_other_log_hashes(client: EndpointClient) -> bool:
-    """Tell whether a request by an old block's hash returns logs with another one. Raises `RpcError`.
-
-    Neither a reorg nor a backend on another branch explains that in a single response.
-    """
+    """Test the block of a known log. Raises `RpcError`."""
     log = client.limits.highest_reference_log or client.limits.lowest_reference_log
-    if client.has_other_log_hashes or log is None:
-        return client.has_other_log_hashes
-    [header] = await client.get_headers([log.block_number])
-    if header is not None and header.hash != log.block_hash:
-        for call in (
-            build_reference_filter(log).build_block_call(header.hash),
-            Call("eth_getBlockReceipts", (f"0x{header.hash.hex()}",)),
-        ):
-            [result] = await client.call([call], is_conclusive)
-            client.has_other_log_hashes |= result.logs is not None and has_reference_log(result.logs, log)
+    if log is not None and not client.has_other_log_hashes:
+        [header] = await client.get_headers([log.block_number])
+        if header and header.hash != log.block_hash and await is_log_of_block(client, log, header.hash):
+            client.has_other_log_hashes = True
     return client.has_other_log_hashes
+
+
+async def is_log_of_block(client: EndpointClient, log: ReferenceLog, header_hash: bytes) -> bool:
+    """Tell whether a request by `header_hash` returns `log`, which no other branch or network could do."""
+    for call in (
+        build_reference_filter(log).build_block_call(header_hash),
+        Call("eth_getBlockReceipts", (f"0x{header_hash.hex()}",)),
+    ):
+        [result] = await client.call([call], is_conclusive)
+        if result.logs is not None and has_reference_log(result.logs, log):
+            return True
+    return False
 
 
 async def check_branch_by_transactions(client: EndpointClient, header: BlockHeader, logs: LogBatch) -> None:

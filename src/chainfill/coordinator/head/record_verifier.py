@@ -20,12 +20,12 @@ from chainfill.rpc.client import ChainClient
 from chainfill.rpc.endpoint_client import EndpointClient
 from chainfill.rpc.endpoints.audit_findings import ReferenceLog
 from chainfill.rpc.errors import RpcError
+from chainfill.rpc.other_log_hashes import is_log_of_block
 from chainfill.rpc.reference_logs import build_reference_filter, has_reference_log
 
 logger = logging.getLogger(__name__)
 
 MAX_ATTEMPTS = 8
-LOG_QUERY_COUNT = 4
 MAX_VERIFIED_HASHES = 65_536
 
 
@@ -136,17 +136,16 @@ async def _fetch_hashes(client: EndpointClient, numbers: set[int]) -> dict[int, 
 async def _verify_block(
     client: EndpointClient, block: ReferenceLog, header_hash: bytes | None
 ) -> bool | None:
+    """Return whether the endpoint has `block`, or None if it shows no hash at that height."""
     if header_hash == block.block_hash:
         return True
-    if block.address:
-        # Some nodes serve no old headers, and on some chains no log has its header's hash.
-        log_filter = build_reference_filter(block).apply_workaround(client.limits.audit.workaround)
-        call = log_filter.build_range_call(block.block_number, block.block_number)
-        match_count = 0
-        for _ in range(LOG_QUERY_COUNT):
-            [result] = await client.call([call])
-            match_count += result.logs is not None and has_reference_log(result.logs, block)
-            if match_count == (1 if header_hash is None else LOG_QUERY_COUNT):
-                client.has_other_log_hashes |= header_hash is not None
-                return True
-    return None if header_hash is None else False
+    if not block.address:
+        return None if header_hash is None else False
+    if header_hash is not None:
+        is_same_block = await is_log_of_block(client, block, header_hash)
+        client.has_other_log_hashes |= is_same_block
+        return is_same_block
+    # Some nodes serve old logs but not their headers.
+    log_filter = build_reference_filter(block).apply_workaround(client.limits.audit.workaround)
+    [result] = await client.call([log_filter.build_range_call(block.block_number, block.block_number)])
+    return (result.logs is not None and has_reference_log(result.logs, block)) or None

@@ -7,21 +7,26 @@ from chainfill.model.logs import LogBatch
 from chainfill.rpc.block_logs import fetch_whole_block
 from chainfill.rpc.block_query import fetch_receipt_logs
 from chainfill.rpc.endpoint_client import EndpointClient
+from chainfill.rpc.errors import InvalidResponseError
 from chainfill.rpc.headers import BlockHeader
 from chainfill.rpc.log_filter import LogFilter
+from chainfill.rpc.other_log_hashes import detect_other_log_hashes
+from chainfill.rpc.range_evidence import has_other_branch
 from chainfill.rpc.validation import MIN_HIDDEN_CAP
 
 
 async def read_whole_blocks(
-    client: EndpointClient, numbers: range, log_filter: LogFilter, numbering: Numbering
+    client: EndpointClient, numbers: range, log_filter: LogFilter, numbering: Numbering, known_logs: LogBatch
 ) -> tuple[list[BlockHeader], LogBatch]:
-    """Raises `RpcError`."""
+    """Raises `RpcError`, and `InvalidResponseError` if the blocks' `known_logs` are of another network."""
     # An endpoint that omits logs may send any part of a block, so its response needs a second route.
     min_partial_count = 1 if client.limits.has_omitted_logs else MIN_HIDDEN_CAP
     suspect_count = 0 if client.limits.audit.workaround.reads_blocks else min_partial_count
     headers = list(filter(None, await client.get_headers(numbers)))
     if len(headers) < len(numbers):
         raise client.build_error(f"it does not have block {numbers[-1]}")
+    if has_other_branch(known_logs, headers) and not await detect_other_log_hashes(client):
+        raise InvalidResponseError(f"earlier responses had other hashes for the blocks from {numbers[0]}")
     reads = (fetch_whole_block(client, header, log_filter, suspect_count) for header in headers)
     logs = LogBatch.concatenate(await asyncio.gather(*reads))
     for header in headers if numbering.is_shared and len(logs) >= suspect_count else ():

@@ -54,7 +54,7 @@ class CheckTargets:
         if isinstance(target, int):
             await self.find_skipped_blocks([target])
             return target in self._skipped_blocks
-        if target == self._context.limits.highest_reference_log:
+        if target in (self._context.limits.lowest_reference_log, self._context.limits.highest_reference_log):
             with contextlib.suppress(RpcError):
                 [header] = await self._client.get_headers([target.block_number])
                 if header is not None and header.hash != target.block_hash:

@@ -426,7 +426,13 @@ class FilterStream:
         block_count = CONCURRENT_BLOCK_COUNT if self._needs_receipts(context.limits) else 1
         numbers = range(cursor.proof.next_block, self._bounds.get_last_block() + 1)[:block_count]
         try:
-            headers, logs = await read_whole_blocks(client, numbers, self._query_filter, self._numbering)
+            headers, logs = await read_whole_blocks(
+                client,
+                numbers,
+                self._query_filter,
+                self._numbering,
+                cursor.buffer.get_logs(numbers[0], numbers[-1]),
+            )
             if cursor is not self._cursor or cursor.proof.next_block not in numbers[:1]:
                 return
             if len(logs) < cursor.buffer.count_logs(numbers[0], numbers[-1]):
