@@ -6,6 +6,7 @@ from pathlib import Path
 import pytest
 
 from chainfill.coordinator.scheduling.scheduler import UNMEASURED_TASK_LIMIT, ProviderLimits, Scheduler
+from chainfill.coordinator.scheduling.task_sizer import BackfillLoad, TaskSizer
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.manifest import (
     AddRecord,
@@ -156,3 +157,41 @@ def test_a_data_task_stops_at_a_moving_frontier_only_while_the_rate_is_spare():
 
     assert scheduler.lease_task(ProviderLimits(has_spare_rate=False), 1 << 30) is None
     assert scheduler.lease_task(ProviderLimits(has_spare_rate=True), 1 << 30).last_block == 2
+
+
+@pytest.mark.parametrize(
+    ("has_rate_limit", "task_count", "call_count", "is_rate_limited"),
+    [
+        (False, 1, 2_000, True),
+        (False, 900, 200_000, False),
+        (False, 900, 20_000, True),
+        (True, 1, 200_000, True),
+    ],
+)
+def test_slow_start_counts_as_a_rate_limit_unless_the_tasks_are_a_small_share_of_the_backfill(
+    has_rate_limit, task_count, call_count, is_rate_limited
+):
+    sizer = TaskSizer()
+    sizer.data.add(TaskStatus("task", 1, 2, calls_per_block=0.01))
+    sizer.observe_load(BackfillLoad(has_rate_limit, True, 16, task_count, 100 * call_count), 0)
+    assert sizer.is_rate_limited == is_rate_limited
+
+
+@pytest.mark.parametrize(
+    ("has_rate_limit", "worker_count", "expected_count"), [(False, 16, 2), (False, 160, 10), (True, 160, 2)]
+)
+def test_discovery_is_divided_where_many_workers_wait_for_it(has_rate_limit, worker_count, expected_count):
+    _, scheduler = create_scheduler()
+    scheduler.sizer.observe_load(BackfillLoad(has_rate_limit, False, worker_count, 0, 1000), 0)
+    first = scheduler.lease_task(ProviderLimits(), 1 << 30)
+    assert scheduler.lease_task(ProviderLimits(), 1 << 30) is None
+    scheduler.release_task(first.id, is_finished=True)
+    assert len(list(iter(lambda: scheduler.lease_task(ProviderLimits(), 1 << 30), None))) == expected_count
+
+
+def test_gap_below_all_leases_is_reported_until_it_is_leased():
+    _, scheduler = create_scheduler()
+    assert scheduler.adopt_task(Task("high", "test", DEFINITION.version, 0, 500, 1000, 0b111, 0b110))
+    assert scheduler.has_gap_below_leases()
+    scheduler.lease_task(ProviderLimits(range_cap=4), 1 << 30)
+    assert not scheduler.has_gap_below_leases()

@@ -89,6 +89,17 @@ class Scheduler:
         timelines = self._list_timelines(definition, *RecordKind)
         return find_lowest_unclaimed(timelines) <= self._get_last_block(definition)
 
+    def count_remaining_blocks(self) -> int:
+        definition, coverage = self._state.definitions[-1], self._state.coverage
+        ends = (coverage.get_prefix_end(RecordKind.EVENTS, source) for source in definition.sources)
+        return max(0, self._get_last_block(definition) - min(ends, default=MAX_BLOCK))
+
+    def has_gap_below_leases(self) -> bool:
+        """Whether the watermark waits for blocks that no task has, while tasks fetch higher ones."""
+        starts = self._lease_starts[RecordKind.EVENTS]
+        timelines = self._list_timelines(self._state.definitions[-1], RecordKind.EVENTS)
+        return bool(starts) and find_lowest_unclaimed(timelines) < starts[0][0]
+
     def has_work(self) -> bool:
         """Whether anything but a merge waits for the workers."""
         return (
@@ -356,7 +367,8 @@ class Scheduler:
         if measurements.finished_count >= 8:
             return True
         running_count = sum(1 for task in tasks if task.child_mask and not task.event_mask)
-        return running_count < 1 << measurements.finished_count
+        min_count = self.sizer.discovery_task_count if measurements.finished_count else 1
+        return running_count < max(min_count, 1 << measurements.finished_count)
 
     def _choose_end(self, measurements: Measurements, definition: ChainDefinition, first_block: int) -> int:
         return self.sizer.choose_end(measurements, definition, first_block, self._get_last_block(definition))

@@ -7,6 +7,7 @@ from collections.abc import Collection
 from chainfill.coordinator.chain_leader import ChainLeader
 from chainfill.coordinator.scheduling.scheduler import Lease
 from chainfill.coordinator.scheduling.sessions import IdleQueue, WorkerSession
+from chainfill.coordinator.scheduling.task_sizer import BackfillLoad
 from chainfill.metastore.manifest import RecordKind
 from chainfill.protocol import AssignTask, CancelTask, ShedTasks, SplitTask, Task, TaskStatus
 from chainfill.rpc.endpoints.local_permits import LocalPermitSource
@@ -121,10 +122,15 @@ class TaskAssigner:
             or self._has_unleased_blocks()
         ):
             return False
-        # Pacing counts too, since the first refusal can take many seconds to come.
-        is_paced = self._permits.is_backfill_paced(chain.name)
-        self._is_paced = is_paced or self._permits.has_rate_limit(chain.name)
-        scheduler.sizer.observe_rate_limit(self._is_paced, now)
+        load = BackfillLoad(
+            self._permits.has_rate_limit(chain.name),
+            self._permits.is_backfill_paced(chain.name),
+            len(self._sessions),
+            len(scheduler.leases),
+            scheduler.count_remaining_blocks(),
+        )
+        scheduler.sizer.observe_load(load, now)
+        self._is_paced = load.has_rate_limit or (load.is_paced and not scheduler.sizer.ignores_slow_start)
         for task_id in scheduler.find_costly_discovery(self._permits.get_range_cap(chain.name)):
             self.cancel_task(task_id)
         if considers_merges and (session := self.idle_sessions.peek()) and (task := chain.lease_merge()):
@@ -149,16 +155,20 @@ class TaskAssigner:
         """Return whether only the pace of assignments held a task back."""
         scheduler, task_count = self._scheduler, len(self._scheduler.leases)
         finished_count, self._finished_count = self._finished_count, 0
-        waiting_count = self._permits.get_waiting_count(self.chain.name)
-        if task_count and waiting_count >= max(MAX_WAITING_PERMITS, task_count // 50):
-            return True
+        # The slow start is fastest while requests wait for it.
+        waiting_count = (
+            0 if scheduler.sizer.ignores_slow_start else self._permits.get_waiting_count(self.chain.name)
+        )
         # Growth by a quarter per tick finds the concurrency that fills the rate without far exceeding it.
         growth = max(2, task_count // 4) if waiting_count == 0 else 1 + task_count // 50
         is_growth_due = waiting_count == 0 and now - self._growth_time >= GROWTH_INTERVAL_SECONDS
         if self._is_paced and task_count and not is_growth_due:
             growth = 0
+        new_count = min(finished_count + growth, MAX_TASKS_PER_TICK)
+        if task_count and waiting_count >= max(MAX_WAITING_PERMITS, task_count // 50):
+            new_count = int(scheduler.has_gap_below_leases())
         child_record_count = 0
-        for _ in range(min(finished_count + growth, MAX_TASKS_PER_TICK)):
+        for _ in range(new_count):
             if (session := self.idle_sessions.peek()) is None:
                 return False
             task = self.chain.lease_task(WAITING_BYTES_PER_WORKER * len(self._sessions))

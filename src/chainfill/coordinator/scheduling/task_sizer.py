@@ -1,6 +1,7 @@
 """Sizes tasks from the call density that earlier ones have measured nearby. No I/O and no clock."""
 
 from bisect import bisect_left, insort
+from typing import NamedTuple
 
 from chainfill.model.config.model import ChainDefinition
 from chainfill.protocol import Task, TaskStatus
@@ -21,6 +22,21 @@ MIN_SPLIT_CALLS = 4
 MIN_BACKLOG_BLOCKS = 10_000
 """This many blocks may need far more calls than their task has estimated so far."""
 HINT_BUCKET_BITS = 10
+MIN_LARGE_BACKFILL_CALLS = 5000
+CALLS_PER_SPECULATIVE_TASK = 100
+"""A larger backfill may run one task for this many further calls while its rate limit is unknown.
+If a limit then shows, the ends of those short tasks have cost a few percent of all calls."""
+WORKERS_PER_DISCOVERY_TASK = 16
+"""All workers wait for discovery, so many of them justify the extra calls of dividing it."""
+
+
+class BackfillLoad(NamedTuple):
+    has_rate_limit: bool
+    is_paced: bool
+    worker_count: int
+    task_count: int
+    block_count: int
+    """From the watermark to the end of the backfill."""
 
 
 class Measurements:
@@ -29,14 +45,21 @@ class Measurements:
     def __init__(self) -> None:
         self.longest_span = 0
         self.finished_count = 0
+        self._density_sum = 0.0
         self._buckets: list[int] = []
         self._statuses: dict[int, TaskStatus] = {}
 
     def add(self, status: TaskStatus) -> None:
         bucket = status.next_block >> HINT_BUCKET_BITS
-        if bucket not in self._statuses:
+        if bucket in self._statuses:
+            self._density_sum -= self._statuses[bucket].calls_per_block
+        else:
             insort(self._buckets, bucket)
         self._statuses[bucket] = status
+        self._density_sum += status.calls_per_block
+
+    def estimate_calls(self, block_count: int) -> float:
+        return block_count * self._density_sum / max(1, len(self._statuses))
 
     def find_nearest(self, block_number: int) -> TaskStatus | None:
         bucket = block_number >> HINT_BUCKET_BITS
@@ -50,12 +73,26 @@ class TaskSizer:
         self.discovery = Measurements()
         self.data = Measurements()
         self.is_rate_limited = False
-        self._rate_limit_time = float("-inf")
+        self.discovery_task_count = 1
+        """Discovery is divided among at least this many tasks."""
+        self.ignores_slow_start = False
+        """The rate is growing towards an unknown limit, and further tasks are cheap enough to risk."""
+        self._limit_time = self._pacing_time = float("-inf")
 
-    def observe_rate_limit(self, is_limited: bool, now: float) -> None:
-        if is_limited:
-            self._rate_limit_time = now
-        self.is_rate_limited = now - self._rate_limit_time <= RATE_LIMIT_MEMORY_SECONDS
+    def observe_load(self, load: BackfillLoad, now: float) -> None:
+        self._limit_time = now if load.has_rate_limit else self._limit_time
+        self._pacing_time = now if load.is_paced else self._pacing_time
+        has_limit = now - self._limit_time <= RATE_LIMIT_MEMORY_SECONDS
+        self.discovery_task_count = (
+            1 if has_limit else max(1, load.worker_count // WORKERS_PER_DISCOVERY_TASK)
+        )
+        excess_calls = self.data.estimate_calls(load.block_count) - MIN_LARGE_BACKFILL_CALLS
+        # Each additional discovery task opens a range for a data task.
+        max_task_count = max(2 * (self.discovery_task_count - 1), excess_calls / CALLS_PER_SPECULATIVE_TASK)
+        self.ignores_slow_start = not has_limit and load.task_count < max_task_count
+        # Otherwise pacing counts as a limit, since the first rejected call can take many seconds to come.
+        is_paced = now - self._pacing_time <= RATE_LIMIT_MEMORY_SECONDS
+        self.is_rate_limited = has_limit or (is_paced and not self.ignores_slow_start)
 
     def get_measurements(self, event_mask: int) -> Measurements:
         return self.data if event_mask else self.discovery
@@ -68,6 +105,9 @@ class TaskSizer:
         nearest = measurements.find_nearest(first_block)
         if nearest is not None and nearest.calls_per_block > 0:
             span = min(span, max(1, int(self._get_task_calls(nearest) / nearest.calls_per_block)))
+        if measurements is self.discovery and self.discovery_task_count > 1:
+            block_count = last_block - min(source.start_block for source in definition.sources)
+            span = min(span, max(definition.chunk_size, block_count // self.discovery_task_count))
         # A short remainder would cost a task of its own.
         return last_block if last_block - first_block < span * 1.25 else first_block + span - 1
 
