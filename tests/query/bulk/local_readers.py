@@ -18,6 +18,6 @@ class LocalReaders(ReaderClient):
         self._thread = ThreadPoolExecutor(1)
         self.task_count = 0
 
-    async def run_task(self, task):
+    async def run_task(self, task, get_hedge_seconds=None):
         self.task_count += 1
         return await asyncio.wrap_future(self._thread.submit(lambda: asyncio.run(task.run(self._scanner))))

@@ -12,7 +12,7 @@ import pytest
 from msgspec.structs import replace as replace_struct
 
 from chainfill.query.bulk import partitions
-from chainfill.query.sql import scans
+from chainfill.query.sql import group_scan
 from chainfill.query.sql.engine import queries
 from tests.model.abi.generators import encode_log, generate_integer
 from tests.query.bulk.local_readers import LocalReaders
@@ -103,7 +103,7 @@ def run_both_plans(chains, monkeypatch):
     readers = LocalReaders(chains[0].directory)
     use_local_fragments(monkeypatch)
     monkeypatch.setattr(partitions, "MIN_PARTITION_ROWS", 100)
-    monkeypatch.setattr(scans, "MIN_GROUP_ROWS", 1)
+    monkeypatch.setattr(group_scan, "MIN_GROUP_ROWS", 1)
     return run
 
 

@@ -2,7 +2,9 @@
 
 import asyncio
 import logging
+import math
 import socket
+import time
 from collections import Counter, defaultdict
 from collections.abc import Callable
 from itertools import chain, zip_longest
@@ -16,6 +18,7 @@ from chainfill.query.errors import UnavailableError
 from chainfill.query.holders.directory import Holder, HolderDirectory
 from chainfill.query.holders.scatter import HedgeDelay, HolderError, Scatter
 from chainfill.runtime.fairness.accounts import charge_cpu, get_ticket
+from chainfill.runtime.fairness.fair_queue import decrement_count
 from chainfill.storage import ObjectStoreError
 
 logger = logging.getLogger(__name__)
@@ -23,6 +26,7 @@ logger = logging.getLogger(__name__)
 TASKS_PER_READER = 2
 """In flight, so that a reader finds its next task waiting."""
 MIN_HEDGE_SECONDS = 0.5
+HEDGE_POLL_SECONDS = 0.25
 WORK_UNIT_BYTES = 16 << 20
 """Of segments. A task is expected to take `WORK_UNIT_SECONDS` for each, until some have been timed."""
 WORK_UNIT_SECONDS = 0.1
@@ -30,6 +34,10 @@ REPLY_TIMEOUT_SECONDS = 300
 RANGES_PER_TIME_SLICE = 32
 
 Result = TypeVar("Result")
+
+
+def count_work_units(task: HolderTask[Result]) -> float:
+    return 1 + sum(blob.size for blob in task.list_blobs()) / WORK_UNIT_BYTES
 
 
 class ReaderClient:
@@ -44,6 +52,7 @@ class ReaderClient:
         self.scan_count = 0
         self._connect = connect
         self._directory = directory
+        self._task_counts: Counter[str] = Counter()
         self._hedge_delays: dict[type, HedgeDelay] = defaultdict(
             lambda: HedgeDelay(MIN_HEDGE_SECONDS, WORK_UNIT_SECONDS)
         )
@@ -57,19 +66,37 @@ class ReaderClient:
         """The number of tasks in flight that keeps every reader of the cluster busy."""
         return TASKS_PER_READER * (self.reader_count + self.remote_reader_count)
 
-    async def run_task(self, task: HolderTask[Result]) -> Result:
-        """Return the task's result or raise its `ChainfillError`. The task may run more than once."""
+    async def run_task(
+        self, task: HolderTask[Result], get_hedge_seconds: Callable[[], float] | None = None
+    ) -> Result:
+        """Return the task's result or raise its `ChainfillError`. The task may run more than once.
+
+        Without `get_hedge_seconds`, it is expected to take as long as the earlier ones of its type.
+        """
+
+        def start_attempt(holder: Holder, _: object) -> asyncio.Task[Result]:
+            start_times.append(time.monotonic())
+            self._task_counts[holder.node.name] += 1
+            attempt = asyncio.create_task(self._run_on_holder(holder, task, connections))
+            attempt.add_done_callback(lambda _: decrement_count(self._task_counts, holder.node.name))
+            return attempt
+
+        def should_wait() -> bool:
+            is_early = get_hedge_seconds and time.monotonic() - start_times[-1] < get_hedge_seconds()
+            return is_early or any(item.is_receiving for item in connections)
+
         connections: list[TaskConnection] = []
-        scatter = Scatter(
-            [self._rank_holders(task)],
-            lambda holder, _: asyncio.create_task(self._run_on_holder(holder, task, connections)),
-            lambda _: self._run_locally(task),
-        )
-        unit_count = 1 + sum(blob.size for blob in task.list_blobs()) / WORK_UNIT_BYTES
-        results = await scatter.gather_results(
-            self._hedge_delays[type(task)], unit_count, lambda: any(item.is_receiving for item in connections)
-        )
-        return results[0]
+        start_times: list[float] = []
+        holders = sorted(self._rank_holders(task), key=self._count_waiting_tasks)
+        scatter = Scatter([holders], start_attempt, lambda _: self._run_locally(task))
+        delay = HedgeDelay(HEDGE_POLL_SECONDS, 0) if get_hedge_seconds else self._hedge_delays[type(task)]
+        return (await scatter.gather_results(delay, count_work_units(task), should_wait))[0]
+
+    def _count_waiting_tasks(self, holder: Holder) -> float:
+        """A further task of this process would be one of them, unless the holder has a free reader."""
+        if holder.failover_deadline > time.monotonic():
+            return math.inf
+        return max(0, self._task_counts[holder.node.name] + 1 - holder.node.core_count)
 
     async def split_by_holder(self, task: ScanTask, max_rows: float) -> list[list[ScanTask]]:
         """Divide the range into groups of about `max_rows` stored rows, each with the same holders.

@@ -4,6 +4,8 @@ from contextlib import suppress
 from dataclasses import replace
 from typing import NamedTuple
 
+from chainfill.metastore.manifest import RecordKind
+from chainfill.metastore.snapshot import Snapshot
 from chainfill.model.config.model import ChainDefinition
 from chainfill.query.filters import EventFilter, InvalidFilterError, build_clause, build_event_filter
 from chainfill.query.positions import ScanRange
@@ -48,4 +50,22 @@ def plan_lookup(table: Table, definition: ChainDefinition, last_block: int, cond
     # The table's decoder selects the event, so the scan need not decode every row a second time.
     return Lookup(
         replace(event_filter, event_tests=None, clauses=clauses), ScanRange(first_block, last_block)
+    )
+
+
+def narrow_by_record_times(snapshot: Snapshot, event_filter: EventFilter, scan_range: ScanRange) -> ScanRange:
+    """Leave out the records at both ends that are outside the time bounds, so that they get no task."""
+    if not event_filter.has_time_bounds:
+        return scan_range
+    from_time, to_time = event_filter.from_time or 0, event_filter.to_time
+    first_block, last_block = scan_range.first_block, scan_range.last_block
+    records = [
+        record
+        for record in snapshot.get_records(RecordKind.EVENTS, first_block, last_block)
+        if record.lacks_timestamps
+        or (record.last_timestamp >= from_time and (to_time is None or record.first_timestamp <= to_time))
+    ]
+    return ScanRange(
+        max(first_block, min((record.first_block for record in records), default=last_block)),
+        min(last_block, max((record.last_block for record in records), default=last_block)),
     )

@@ -1,7 +1,5 @@
 """Runs the scans that an engine asks for."""
 
-import asyncio
-from collections import deque
 from collections.abc import AsyncGenerator, Sequence
 from contextlib import aclosing
 from dataclasses import replace
@@ -12,13 +10,11 @@ from chainfill.query.bulk.frames import Buffer
 from chainfill.query.bulk.parallel_scan import ParallelScan
 from chainfill.query.bulk.reader_client import ReaderClient
 from chainfill.query.bulk.tasks import ScanTask
-from chainfill.query.sql.lookups import plan_lookup
+from chainfill.query.sql.group_scan import GroupScan
+from chainfill.query.sql.lookups import narrow_by_record_times, plan_lookup
 from chainfill.query.sql.messages import Scan
 from chainfill.query.sql.tables import Table
-from chainfill.query.sql.tasks import GroupTask, PartitionTask, TableEncoder
-
-MIN_GROUP_ROWS = 100_000
-MAX_GROUP_ROWS = 2_000_000
+from chainfill.query.sql.tasks import PartitionTask, TableEncoder
 
 PartitionStream = AsyncGenerator[Sequence[Buffer]]
 
@@ -29,10 +25,11 @@ def stream_scan(
     """Yield the bytes of each partition that has any."""
     event_filter, scan_range = plan_lookup(table, snapshot.definition, last_block, request.conditions)
     event_filter = replace(event_filter, needs_timestamps="block_timestamp" in request.columns)
+    scan_range = narrow_by_record_times(snapshot, event_filter, scan_range)
     scan_range = scan_range._replace(descending=request.order == "descending")
     task = ScanTask(snapshot, event_filter, scan_range, TableEncoder(table, request.columns))
     if request.order == "any" and request.fragment is not None:
-        return _stream_groups(readers, task, request.fragment)
+        return GroupScan(readers, task, request.fragment).stream_results()
     return _stream_partitions(readers, task, request.fragment)
 
 
@@ -44,21 +41,3 @@ async def _stream_partitions(
         async for partition in partitions:
             if any(partition.buffers):
                 yield partition.buffers
-
-
-async def _stream_groups(readers: ReaderClient, task: ScanTask, fragment: bytes) -> PartitionStream:
-    row_count = task.snapshot.saved_event_count / (readers.max_window * 2)
-    groups = deque(await readers.split_by_holder(task, min(max(row_count, MIN_GROUP_ROWS), MAX_GROUP_ROWS)))
-    running: set[asyncio.Task[Buffer]] = set()
-    try:
-        while groups or running:
-            while groups and len(running) < readers.max_window:
-                running.add(asyncio.create_task(readers.run_task(GroupTask(fragment, groups.popleft()))))
-            finished = (await asyncio.wait(running, return_when=asyncio.FIRST_COMPLETED))[0].pop()
-            running.remove(finished)
-            if content := finished.result():
-                yield [content]
-    finally:
-        for future in running:
-            future.cancel()
-        await asyncio.gather(*running, return_exceptions=True)

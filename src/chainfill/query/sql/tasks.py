@@ -20,6 +20,9 @@ from chainfill.query.sql.messages import Failure, FragmentResult, Limits, TableS
 from chainfill.query.sql.sandbox.connection import connect_sandbox
 from chainfill.query.sql.tables import Decoder, Table
 
+MIN_BATCH_ROWS = 4096
+MAX_JOINED_BATCHES = 8
+
 _outcome_decoder = msgspec.msgpack.Decoder(FragmentResult | Failure)
 
 
@@ -116,8 +119,16 @@ class GroupTask(NamedTuple):
             return await FragmentClient.run_fragment(self.fragment, batches)
 
     async def _read_batches(self, scanner: Scanner) -> AsyncGenerator[Buffer]:
+        encoder, finalized_block = self.scans[0].encoder, self.scans[0].finalized_block
+        pending: list[LogBatch] = []
         for scan in self.scans:
             async with aclosing(scanner.scan(scan.snapshot, scan.event_filter, scan.scan_range)) as batches:
                 async for logs in batches:
-                    for buffer in scan.encoder.encode_logs(logs, scan.finalized_block):
-                        yield buffer
+                    pending.append(logs)
+                    # A batch of few rows holds the buffers of a full one.
+                    if sum(map(len, pending)) >= MIN_BATCH_ROWS or len(pending) == MAX_JOINED_BATCHES:
+                        for buffer in encoder.encode_logs(LogBatch.concatenate(pending), finalized_block):
+                            yield buffer
+                        pending = []
+        for buffer in encoder.encode_logs(LogBatch.concatenate(pending), finalized_block):
+            yield buffer

@@ -65,4 +65,5 @@ def filter_batches(
 def read_batches(frames: Iterable[Buffer], schema: pa.Schema) -> Iterator[pa.RecordBatch]:
     for frame in frames:
         for message in pa.ipc.MessageReader.open_stream(pa.py_buffer(frame)):
-            yield pa.ipc.read_record_batch(message, schema)
+            if message.type != "schema":
+                yield pa.ipc.read_record_batch(message, schema)

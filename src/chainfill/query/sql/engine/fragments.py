@@ -18,6 +18,7 @@ RESULT_BATCH_ROWS = 16_384
 
 class Fragment(Protocol):
     input_schema: pa.Schema
+    compresses_result: bool
 
     def apply(self, database: Database, batches: Iterable[pa.RecordBatch]) -> Iterable[pa.RecordBatch]: ...
 
@@ -29,6 +30,7 @@ class FilterFragment:
     input_schema: pa.Schema
     columns: list[str]
     predicate: pc.Expression
+    compresses_result: bool = False
 
     def apply(self, database: Database, batches: Iterable[pa.RecordBatch]) -> Iterable[pa.RecordBatch]:
         return filter_batches(batches, self.columns, self.predicate)
@@ -42,6 +44,7 @@ class QueryFragment:
     query: str
     input_name: str
     table_schemas: dict[str, pa.Schema]
+    compresses_result: bool
 
     def apply(self, database: Database, batches: Iterable[pa.RecordBatch]) -> Iterator[pa.RecordBatch]:
         def read_rows(
@@ -65,4 +68,12 @@ def run_fragment(database: Database, pickled_fragment: Buffer, frames: Iterable[
     """The pickle comes from an engine, which is as confined as this process."""
     fragment: Fragment = pickle.loads(pickled_fragment)
     batches = fragment.apply(database, read_batches(frames, fragment.input_schema))
-    return [view_buffer(batch.serialize()) for batch in batches if len(batch)]
+    if not (batches := list(filter(len, batches))):
+        return []
+    sink = pa.BufferOutputStream()
+    codec = pa.Codec("zstd", 1) if fragment.compresses_result else None
+    options = pa.ipc.IpcWriteOptions(compression=codec, use_threads=False)
+    with pa.ipc.new_stream(sink, batches[0].schema, options=options) as writer:
+        for batch in batches:
+            writer.write_batch(batch)
+    return [view_buffer(sink.getvalue())]

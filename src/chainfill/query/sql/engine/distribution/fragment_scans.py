@@ -100,7 +100,8 @@ class FragmentReader:
         scans = self._planner.plan_scans(query)
         for name, scan in scans.items():
             input_schema = pa.schema(map(schemas[name].field, scan.columns))
-            scan.fragment, scan.order = pickle.dumps(QueryFragment(input_schema, query, name, schemas)), order
+            fragment = QueryFragment(input_schema, query, name, schemas, compresses_result=order == "any")
+            scan.fragment, scan.order = pickle.dumps(fragment), order
         return {name: scan for name, scan in scans.items() if not inputs[name].is_excluded}
 
     def _read_scan(
