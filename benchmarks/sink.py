@@ -54,7 +54,12 @@ def measure_run(options, directory):
     seed = secrets.randbelow(2**31)
     with (
         Simulator(
-            directory, options.profile, {"chain.block_time": 0}, seed=seed, scale=options.scale
+            directory,
+            options.profile,
+            {"chain.block_time": 0},
+            seed=seed,
+            scale=options.scale,
+            arguments=[f"--set={item}" for item in options.set],
         ) as simulator,
         Indexer(simulator.config_path, directory, options.mode, 2) as indexer,
         PostgresServer(directory, BULK_LOAD_SETTINGS) as server,
@@ -83,6 +88,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--profile", default="dense")
     parser.add_argument("--scale", type=float, default=1)
+    parser.add_argument("--set", action="append", default=[], help="as for chainfill simulate")
     parser.add_argument("--mode", choices=["run", "cluster"], default="run")
     parser.add_argument("--runs", type=int, default=3)
     options = parser.parse_args()
