@@ -57,7 +57,7 @@ class ManifestEntry(Struct, frozen=True, array_like=True, gc=False):
     first_block: int
     last_block: int
     last_block_hash: bytes
-    """Empty if no endpoint has served that header."""
+    """May be empty if the record has a successor or only children, or if its header is not served."""
     sources: tuple[str, ...]
     """The fingerprint for each bit of a row's source mask, or "" where the bit is not covered."""
     logs: Blob | None = None

@@ -27,7 +27,11 @@ from chainfill.coordinator.head.follower import MAX_LIVE_BLOCKS_PER_STEP, HeadFo
 from chainfill.coordinator.head.indexer import build_head_records
 from chainfill.coordinator.head.inline_budget import InlineBudget
 from chainfill.coordinator.head.network_guard import NetworkGuard
-from chainfill.coordinator.head.poll_schedule import MAX_LIVE_POLL_SECONDS, PollSchedule
+from chainfill.coordinator.head.poll_schedule import (
+    MAX_LIVE_POLL_SECONDS,
+    PollSchedule,
+    get_backfill_interval,
+)
 from chainfill.coordinator.head.prefetcher import HeadPrefetcher
 from chainfill.coordinator.head.record_verifier import RecordVerifier
 from chainfill.coordinator.record_prefixes import add_reorg_prefixes
@@ -48,7 +52,6 @@ from chainfill.storage.child_index import ChildIndex
 logger = logging.getLogger(__name__)
 
 IDLE_POLL_SECONDS = 2.0
-BACKFILL_POLL_SECONDS = 10.0
 MIN_FAILED_STEP_COUNT = 2
 FAILING_POLL_SECONDS = 60.0
 """For an endpoint that shows the head but can't serve its blocks, while another one can take over.
@@ -195,7 +198,7 @@ class HeadDriver:
         is_urgent = schedule.failure_count or has_conflict or not self._has_backlog()
         has_confirmed = any(other.has_confirmed for other in self._schedules)
         is_urgent = is_urgent or not has_confirmed or self._needs_confirmation()
-        return IDLE_POLL_SECONDS if is_urgent else BACKFILL_POLL_SECONDS
+        return IDLE_POLL_SECONDS if is_urgent else get_backfill_interval(self._get_rate(endpoint_index))
 
     def _get_rate(self, endpoint_index: int) -> float:
         endpoints = self._permits.describe_endpoints(self._chain.definition.name)

@@ -16,8 +16,9 @@ from dataclasses import dataclass
 CALLS_PER_CHECK = 1_000
 """Bounds the calls that are wasted on another network while no commit asks for a check."""
 MIN_INTERVAL_SECONDS = 0.25
-MAX_COMMIT_DELAY_SECONDS = 4.0
-"""While calls are scarce, commits share a check. Their delay doubles from `MIN_INTERVAL_SECONDS` to this."""
+CALLS_PER_COMMIT = 250
+MAX_COMMIT_DELAY_SECONDS = 20.0
+"""While calls are scarce, commits share a check until one of these is reached. The delay starts lower."""
 RETRY_SECONDS = 1.0
 RESPONSE_TIMEOUT_SECONDS = 3.0
 PASSES_AFTER_MISMATCH = 16
@@ -64,7 +65,8 @@ class NetworkState:
             return True
         if state.exclusion_reason or state.failure:
             return seconds >= RETRY_SECONDS
-        if state.verified_time < self.awaited_time and (has_spare_rate or seconds >= state.commit_delay):
+        is_overdue = seconds >= state.commit_delay or call_count - state.call_count >= CALLS_PER_COMMIT
+        if state.verified_time < self.awaited_time and (has_spare_rate or is_overdue):
             return True
         if state.is_requested:
             return seconds >= RETRY_SECONDS
@@ -85,7 +87,7 @@ class NetworkState:
         state.is_running, state.is_suspended, state.failure = False, False, None
         state.verified_time = state.start_time
         state.pass_count += 1
-        state.commit_delay = min(2 * state.commit_delay, MAX_COMMIT_DELAY_SECONDS)
+        state.commit_delay = min(3 * state.commit_delay, MAX_COMMIT_DELAY_SECONDS)
         if state.pass_count >= PASSES_AFTER_MISMATCH:
             state.mismatch = None
 

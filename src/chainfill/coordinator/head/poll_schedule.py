@@ -12,7 +12,11 @@ CONFIRMATION_POLL_SECONDS = 2.9
 MAX_LIVE_POLL_SECONDS = 0.9
 """With several endpoints each is polled less often, but one alone must still keep the head fresh."""
 FINALITY_INTERVAL_SECONDS = 3.0
-BACKFILL_FINALITY_INTERVAL_SECONDS = 30.0
+MAX_FINALITY_INTERVAL_SECONDS = 30.0
+CALLS_PER_BACKFILL_POLL = 600
+MIN_BACKFILL_POLL_SECONDS = 10.0
+MAX_BACKFILL_POLL_SECONDS = 60.0
+BACKFILL_POLLS_PER_FINALITY_CHECK = 3
 CALLS_PER_FINALITY_CHECK = 30
 SLOW_LATENCY_SECONDS = 0.25
 """From this latency on, polls overlap. In series, confirmations would expire before the next one arrives."""
@@ -21,6 +25,12 @@ ROUND_TRIPS_PER_POLL = 4
 MAX_PENDING_POLLS = 24
 MAX_RATE_SHARE = 0.3
 """Polls must leave most of a rate limit to the headers and logs."""
+
+
+def get_backfill_interval(calls_per_second: float) -> float:
+    """Return the seconds between polls while nobody can read the head."""
+    seconds = CALLS_PER_BACKFILL_POLL / calls_per_second
+    return min(max(seconds, MIN_BACKFILL_POLL_SECONDS), MAX_BACKFILL_POLL_SECONDS)
 
 
 @dataclass
@@ -71,9 +81,12 @@ class PollSchedule:
         return self.start_time + max(interval, paced_interval)
 
     def is_finality_due(self, is_following: bool, calls_per_second: float) -> bool:
-        interval = BACKFILL_FINALITY_INTERVAL_SECONDS
+        interval = BACKFILL_POLLS_PER_FINALITY_CHECK * get_backfill_interval(calls_per_second)
         if is_following:
-            interval = min(interval, max(FINALITY_INTERVAL_SECONDS, 2 * self.block_timer.idle_seconds))
+            interval = min(
+                MAX_FINALITY_INTERVAL_SECONDS,
+                max(FINALITY_INTERVAL_SECONDS, 2 * self.block_timer.idle_seconds),
+            )
         return self.start_time - self.finality_time >= max(
             interval, CALLS_PER_FINALITY_CHECK / calls_per_second
         )

@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from chainfill.coordinator.head.network_guard import NetworkGuard
 from chainfill.coordinator.head.network_state import RETRY_SECONDS
 from chainfill.metastore.chain_state import ChainState
+from chainfill.metastore.manifest import ManifestEntry, RecordKind
 from chainfill.protocol import CommitRequest
 from chainfill.rpc.client import ChainClient
 from chainfill.rpc.endpoint_client import EndpointClient
@@ -58,10 +59,20 @@ class RecordVerifier:
                 records_by_task: dict[str, list[_PendingRecord]] = {}
                 for record in records:
                     records_by_task.setdefault(record.request.task_id, []).append(record)
+                end_blocks = self._find_end_blocks([record.request.record for record in records])
                 for task_records in records_by_task.values():
-                    group.create_task(self._verify_records(task_records))
+                    group.create_task(self._verify_records(task_records, end_blocks))
 
-    async def _verify_records(self, records: list[_PendingRecord]) -> None:
+    def _find_end_blocks(self, records: list[ManifestEntry]) -> set[int]:
+        """Return the last blocks of `records` at which the watermark may rest, and so need a hash."""
+        records = [record for record in records if record.kind is RecordKind.EVENTS]
+        starts = {(record.sources, record.first_block) for record in records}
+        for number in {record.last_block + 1 for record in records}:
+            stored = self._state.get_records(RecordKind.EVENTS, number, number)
+            starts.update((record.sources, number) for record in stored)
+        return {item.last_block for item in records if (item.sources, item.last_block + 1) not in starts}
+
+    async def _verify_records(self, records: list[_PendingRecord], end_blocks: set[int]) -> None:
         """The blocks of a task's highest record stand for those of its other `records`."""
         requests = [record.request for record in records]
         highest = max(requests, key=lambda request: request.record.last_block)
@@ -69,6 +80,7 @@ class RecordVerifier:
             request.record.last_block: self._state.get_block_hash(request.record.last_block)
             for request in requests
             if not request.record.last_block_hash
+            and (request.replaces or request.record.last_block in end_blocks)
         }
         is_discarded = highest.context.fetch_epoch not in (None, self._state.fetch_epoch)
         reason = None if is_discarded else await self._find_mismatch(highest.unverified_blocks, hashes)
