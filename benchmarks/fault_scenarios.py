@@ -37,6 +37,10 @@ class Scenario:
     def may_stall(self):
         return len(set(self.blocked_endpoints)) == self.endpoint_count
 
+    @property
+    def is_honest(self):
+        return not (self.changes or self.initial_changes)
+
 
 def draw_silent_fault(generator):
     share = generator.choice(SHARES)
@@ -88,6 +92,12 @@ def draw_sudden_faults(seed):
         changes.append(Change(call_count, generator.randrange(endpoint_count), faults))
     profile = f"{generator.choice(modifiers)},{generator.choice(list(DIALECT_PROFILES))}"
     return Scenario(profile, settings, endpoint_count, changes)
+
+
+def draw_honest_scenario(seed):
+    """The chains of the runs with sudden faults and of those with omissions, in turn."""
+    scenario = draw_scenario(seed, ["selective_pruning"] if seed % 2 else [])
+    return Scenario(scenario.profile, scenario.settings, scenario.endpoint_count, [])
 
 
 def add_fault(scenario, kind, fault, endpoint_indexes):

@@ -8,6 +8,7 @@ start during the backfill and at the head. A sudden fault of all backends ends a
                      and so was the whole chain once the faults were removed
     wrongly_stalled  any other run that did not reach the head
     wrong_digest     served events that differ from the truth, or labeled an unfinalized block as finalized
+    over_budget      with `--honest`, the audit took more than 50 calls and 3% of an endpoint's calls
     failed           a process exited, or the API refused a range below the watermark
 
     python benchmarks/provider_faults.py --runs 500 --jobs 20
@@ -18,6 +19,7 @@ import argparse
 import json
 import secrets
 import shutil
+import statistics
 import sys
 import tempfile
 import time
@@ -29,7 +31,7 @@ from http.client import HTTPException
 from pathlib import Path
 
 from fault_kinds import FAULT_KINDS
-from fault_scenarios import draw_scenario
+from fault_scenarios import draw_honest_scenario, draw_scenario
 
 from chainfill.runtime.errors import ChainfillError
 from chainfill.testbed.http import request_json
@@ -64,6 +66,7 @@ class Result:
     call_count: int
     fault_count: int
     seconds: float
+    audit_call_count: int
 
 
 class CampaignRun:
@@ -71,7 +74,7 @@ class CampaignRun:
         self._scenario, self._indexer, self._chain, self._timeout = scenario, indexer, chain, timeout
         self._api = indexer.api
         self._status = {}
-        self.event_count = 0
+        self.event_count = self.audit_call_count = 0
 
     def _change_provider(self, endpoint_index, settings):
         return request_json(f"{self._chain.url}/control/sim/provider", {"endpoint": endpoint_index}, settings)
@@ -173,6 +176,10 @@ class CampaignRun:
             self._verify_at_head(self._scenario.may_stall)
         except StallError as stall:
             return self._classify_stall(stall, healthy_settings)
+        for endpoint in self._api.get("activity")["endpoints"]:
+            self.audit_call_count = max(self.audit_call_count, count := endpoint["audit_call_count"])
+            if self._scenario.is_honest and count > 50 + 0.03 * endpoint["call_count"]:
+                return "over_budget", f"the audit took {count} of {endpoint['call_count']} calls"
         return "right", ""
 
 
@@ -201,7 +208,9 @@ def run_scenario(seed, scenario, options):
             ignore = shutil.ignore_patterns("data")
             shutil.copytree(name, options.output_directory / str(seed), dirs_exist_ok=True, ignore=ignore)
     counts = (run.event_count, counters["calls"], counters["faults_injected"])
-    result = Result(seed, scenario.kinds, outcome, detail, *counts, time.monotonic() - start_time)
+    result = Result(
+        seed, scenario.kinds, outcome, detail, *counts, time.monotonic() - start_time, run.audit_call_count
+    )
     if outcome not in ACCEPTED_OUTCOMES or options.runs == 1:
         heading = f"seed {seed} {outcome} ({'+'.join(scenario.kinds)}, {result.call_count} calls)"
         print(f"{heading}: {detail}\n  {json.dumps(asdict(scenario))}", flush=True)
@@ -221,6 +230,7 @@ def print_summary(results):
     print(
         f"{sum(item.event_count for item in results)} events, "
         f"{sum(item.fault_count for item in results)} injected faults, "
+        f"a median of {statistics.median(item.audit_call_count for item in results):.0f} audit calls, "
         f"{sum(item.seconds for item in results) / len(results):.0f} s a run"
     )
 
@@ -241,6 +251,7 @@ def parse_options():
         metavar="KIND",
         help=f"persistent faults; without a value, only sudden ones. Default: {', '.join(FAULT_KINDS)}",
     )
+    add("--honest", action="store_true", help="inject no faults, and check the cost of the audit")
     add("--sudden-share", type=float, default=0.5, help="share of the runs that also have sudden faults")
     add("--timeout", type=float, default=40, help="seconds without progress that count as a stall")
     add("--executable", type=Path, help="the `chainfill` command to test; default: that of this checkout")
@@ -253,6 +264,8 @@ def main():
     seeds = range(options.seed, options.seed + options.runs)
     print(f"seeds {seeds[0]} to {seeds[-1]}", flush=True)
     scenarios = [draw_scenario(seed, options.kinds, options.sudden_share) for seed in seeds]
+    if options.honest:
+        scenarios = list(map(draw_honest_scenario, seeds))
     compile_kernels("run", options.executable)
     with ProcessPoolExecutor(options.jobs) as executor:
         results = list(executor.map(partial(run_scenario, options=options), seeds, scenarios))

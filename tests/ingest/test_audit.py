@@ -166,7 +166,7 @@ async def test_logs_that_only_another_endpoint_has_are_not_lost():
     lossy.edit_header = lambda header: header | {"logsBloom": "0x" + "ff" * 256}
     async with open_nodes(lossy, complete) as (client, permits):
         for state in permits.list_trust_states("test"):
-            state.audit.credit = 400  # As after a long backfill.
+            state.audit.credit, state.audit.extra_sample_count = 400, 100  # As in a long backfill.
         assert list_batch_keys(await run_backfill(client, permits)) == complete.list_keys(0, HEAD_BLOCK)
 
 

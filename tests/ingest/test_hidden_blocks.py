@@ -129,3 +129,24 @@ async def test_state_change_between_the_windows_is_explained_by_a_served_log(see
     omission, call_count = await run_audit(node)
     assert omission is None
     assert call_count <= 40
+
+
+async def test_history_is_audited_again_once_a_task_finds_the_first_log():
+    random.seed(1)
+    node = FaultyNode(1_000)
+    node.has_state_roots, node.max_range, node.blocks = False, 500, [17_004, 20_006]
+    node.omits = lambda log, _: get_block(log) < 18_000
+    assert (await run_audit(node))[0] is None
+    async with open_nodes(node) as (client, permits):
+        with pytest.raises(StalledError, match="the bloom of block 17004"):
+            await run_backfill(client, permits)
+        assert permits.list_trust_states("test")[0].list_suspect_ranges()[0][0] == 0
+
+
+async def test_contract_that_is_pruned_only_within_the_oldest_window_stalls(seed):
+    node = FaultyNode(1_000, head_block=3_000)
+    node.blocks, node.other_blocks = list(range(4, 3_000, 4)), list(range(3, 3_000, 3))
+    node.omits = lambda log, _: log["address"] == OWN_ADDRESS and get_block(log) < 300
+    async with open_nodes(node) as (client, permits):
+        with pytest.raises(StalledError, match="the bloom of block"):
+            await run_backfill(client, permits, 3_000)

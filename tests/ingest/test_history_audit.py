@@ -1,5 +1,6 @@
 """Faults that the audit of an endpoint's history must find and report."""
 
+import asyncio
 import random
 from collections import Counter
 
@@ -8,6 +9,7 @@ from msgspec.structs import replace
 
 from chainfill.ingest.audit.diagnosis import bisect_boundary
 from chainfill.ingest.audit.verdicts import Verdict, find_pruned_block
+from chainfill.rpc.endpoints.audit_findings import Workaround
 from chainfill.rpc.log_filter import build_head_filter
 from tests.ingest.faulty_node import (
     FaultyNode,
@@ -16,6 +18,7 @@ from tests.ingest.faulty_node import (
     get_index,
     get_range,
     open_nodes,
+    refuse,
     run_backfill,
 )
 from tests.ingest.test_wrong_answers import wait_for_stall_reason
@@ -123,3 +126,48 @@ async def test_fault_of_wide_ranges_is_found_although_each_narrow_window_is_empt
     node.edit_header = lambda header: header | {"logsBloom": "0x" + "00" * 256}
     async with open_nodes(node) as (client, permits):
         assert list_batch_keys(await run_backfill(client, permits, 6_000)) == node.list_keys(0, 6_000)
+
+
+def build_node_with_system_logs(system_blocks):
+    """Only `blockHash` filters return the logs of `system_blocks`, which have no transactions."""
+    node = FaultyNode(1_000, head_block=400)
+    node.blocks = sorted({*range(5, 400, 3), *system_blocks})
+    node.omits = lambda log, query: get_block(log) in system_blocks and "blockHash" not in (query or {})
+    empty = {"logsBloom": "0x" + "00" * 256, "transactions": []}
+    node.edit_header = lambda header: header | (empty if int(header["number"], 16) in system_blocks else {})
+    return node
+
+
+@pytest.mark.parametrize("epoch_length", [16, 64])
+async def test_system_logs_of_each_epoch_that_only_a_block_hash_returns_are_stored(epoch_length):
+    node = build_node_with_system_logs(range(epoch_length, 400, epoch_length))
+    async with open_nodes(node) as (client, permits):
+        assert list_batch_keys(await run_backfill(client, permits, 400)) == node.list_keys(0, 400)
+
+
+async def test_system_log_at_the_head_that_only_a_block_hash_returns_has_the_history_read_again():
+    node = build_node_with_system_logs([103, 373])
+    async with open_nodes(node) as (client, permits), asyncio.timeout(30):
+        await run_backfill(client, permits, 369)
+        for number in range(370, 380):
+            await client.get_block_logs(await client.get_headers([number], 0), build_head_filter([SOURCE]), 0)
+        while not permits.list_trust_states("test")[0].audit.suspect_blocks:
+            await client.get_header("latest", 0)
+        assert list_batch_keys(await run_backfill(client, permits, 400)) == node.list_keys(0, 400)
+
+
+async def test_logs_are_read_from_an_endpoint_that_refuses_only_old_headers():
+    node = FaultyNode(7, 3)
+    node.edit_header = lambda header: (
+        refuse("pruned history unavailable") if 0 < int(header["number"], 16) < 12_000 else header
+    )
+    async with open_nodes(node) as (client, permits):
+        assert list_batch_keys(await run_backfill(client, permits)) == node.list_keys(0, 30_000)
+
+
+async def test_range_across_a_migration_that_is_empty_is_split_and_not_narrowed():
+    node = FaultyNode(35, 15)
+    node.max_range, node.omits = 2_000, lambda log, query: 17_000 in get_range(query)[1:]
+    async with open_nodes(node) as (client, permits):
+        assert list_batch_keys(await run_backfill(client, permits)) == node.list_keys(0, 30_000)
+        assert client.limits[0].audit.workaround == Workaround(boundaries=(17_000,))

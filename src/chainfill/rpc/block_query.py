@@ -54,7 +54,8 @@ async def query_block(client: EndpointClient, header: BlockHeader, log_filter: L
     """Return logs for `validate_block_logs`, or a rejection of the filter. Raises `RpcError`."""
     if header.is_skipped:
         return CallResult(logs=LogBatch.empty())
-    if client.has_system_logs and (result := await _query_system_logs(client, header, log_filter)):
+    may_have_system_logs = client.has_system_logs or client.limits.audit.workaround.reads_blocks
+    if may_have_system_logs and (result := await _query_system_logs(client, header, log_filter)):
         return result
     if header.logs_bloom is None and not header.has_transactions:
         # Some chains add logs outside of transactions, which neither the bloom nor receipts show.

@@ -3,6 +3,7 @@
 That shows a fault of `blockHash` filters, and logs that the node indexed only after it had served the block.
 """
 
+import contextlib
 from collections import Counter
 from collections.abc import Callable, Sequence
 from typing import NamedTuple
@@ -12,12 +13,14 @@ from msgspec.structs import replace
 
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.endpoint_client import MAX_ATTEMPTS, EndpointClient, is_conclusive
-from chainfill.rpc.endpoints.audit_findings import Workaround
+from chainfill.rpc.endpoints.audit_findings import AuditReport, Omission, Workaround
 from chainfill.rpc.endpoints.permits import EndpointLimits
 from chainfill.rpc.endpoints.unconfirmed_ranges import BlockRange
-from chainfill.rpc.errors import InvalidResponseError
-from chainfill.rpc.headers import BlockHeader
+from chainfill.rpc.errors import InvalidResponseError, RpcError
+from chainfill.rpc.headers import BLOOM_BYTES, BlockHeader
+from chainfill.rpc.log_comparison import subtract_logs
 from chainfill.rpc.log_filter import LogFilter
+from chainfill.rpc.reference_logs import build_reference_filter, build_reference_log
 from chainfill.rpc.validation import MIN_HIDDEN_CAP, drop_unrequested_logs, sort_logs
 
 MIN_INTERVAL_BLOCKS = 8
@@ -87,6 +90,37 @@ async def audit_head_blocks(
         shorter = blocks[1:] if logs.block_number[-1] < blocks[-1] else blocks[:-1]
         if shorter and len(await _read_range(client, shorter, log_filter)) == len(logs):
             report_truncation(len(logs))
+    elif logs and not client.limits.audit.workaround.reads_blocks:
+        counts = Counter(logs.block_number.tolist())
+        inner = range(logs.block_number[0] + 1, logs.block_number[-1])
+        for number in [
+            number for number in inner if number in served and counts[number] < served[number].log_count
+        ][:1]:
+            await _check_system_logs(client, number, log_filter)
+
+
+async def _check_system_logs(client: EndpointClient, number: int, log_filter: LogFilter) -> None:
+    """Report a log of block `number` that is outside of its bloom, and that only its hash ever returns."""
+    [log_filter, *_] = log_filter.partition(client.limits)
+    calls = [log_filter.build_range_call(number - 1, number + 1)] * MAX_ATTEMPTS
+    with contextlib.suppress(RpcError):
+        [header] = await client.get_headers([number])
+        if header is None:
+            return
+        by_hash, *by_range = await client.call(
+            [log_filter.build_block_call(header.hash), *calls], is_conclusive
+        )
+        missing = drop_unrequested_logs(by_hash.logs or LogBatch.empty(), log_filter, number, number)
+        for result in by_range:
+            missing = LogBatch.empty() if result.logs is None else subtract_logs(missing, result.logs)
+        for log in (build_reference_log(missing, row) for row in range(len(missing))):
+            bloom = header.logs_bloom if header.has_transactions else bytes(BLOOM_BYTES)
+            if bloom is not None and not build_reference_filter(log).may_match_bloom(bloom):
+                reason = f"eth_getLogs returns a system log of block {number} only for that block's hash"
+                client.report(
+                    audit=AuditReport(omission=Omission(number, reason, log, Workaround(reads_blocks=True)))
+                )
+                return
 
 
 def _is_cut(served: dict[int, ServedBlock], blocks: range, logs: LogBatch) -> bool:

@@ -1,30 +1,29 @@
 """One sample: logs from the second routes, and their comparison with a query."""
 
+import math
 import random
-from collections import Counter
 from dataclasses import dataclass
 
 from chainfill.ingest.audit.diagnosis import TRIAL_ATTEMPT_COUNT, diagnose_omission
 from chainfill.ingest.audit.reader import AuditReader, SampledHeader, Window, unite_logs
 from chainfill.ingest.audit.sampling import (
+    EPOCH_MULTIPLE,
     SURPRISING_GAP_SPACINGS,
     Query,
     build_filter_for_logs,
     choose_reference_logs,
     draw_window,
-    find_gapped_blocks,
     find_widest_gap,
     list_suspect_blocks,
 )
 from chainfill.ingest.audit.verdicts import BlockReading, find_missing_logs
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.endpoints.audit_findings import FilterShape, Omission
-from chainfill.rpc.log_filter import UNFILTERED, LogFilter, build_head_filter, match_topics, pack_addresses
+from chainfill.rpc.log_filter import UNFILTERED, LogFilter, match_topics
 from chainfill.rpc.validation import drop_unrequested_logs
 
 NARROW_WINDOW_LOG_COUNT = 3
 REFERENCE_EVENT_COUNT = 8
-LISTED_ADDRESS_COUNT = 5
 
 
 @dataclass
@@ -39,34 +38,32 @@ class Sample:
         self.readings.append((sampled, reading))
         self.logs = unite_logs(self.logs, reading.logs)
 
-    async def add_random_block(self, reader: AuditReader, empty_block_count: int = 2) -> None:
-        """Prefer a block that seems to lack a log. On a sparse chain it has a bloom and no logs."""
-        suspect_blocks, log_blocks = list_suspect_blocks(self.logs), set(self.logs.block_number.tolist())
-        is_gap_unusual = 0 < 2 * len(suspect_blocks) < len(log_blocks) or (
-            reader.has_consecutive_indexes and find_gapped_blocks(self.logs, self.logs.log_index)
-        )
-        if not is_gap_unusual and 0 < 2 * len(log_blocks) < len(self.blocks):
-            drawn = random.sample(self.blocks, min(len(self.blocks), 4 * empty_block_count))
-            headers = await reader.read_headers(
-                [block for block in drawn if block not in log_blocks][:empty_block_count]
-            )
-            for sampled in [sampled for sampled in headers if sampled.header.logs_bloom][:1]:
-                await self.add_block(reader, sampled)
-            if reader.has_exact_blooms or reader.has_read_log_block:
-                return
-        reader.has_read_log_block |= bool(log_blocks)
-        number = random.choice(suspect_blocks or sorted(log_blocks) or self.blocks)
+    async def add_random_block(self, reader: AuditReader) -> None:
+        """Read the header and the receipts of a block, and prefer one that seems to lack a log."""
+        suspects, log_blocks = list_suspect_blocks(self.logs), set(self.logs.block_number.tolist())
+        number = random.choice(suspects or sorted(log_blocks) or self.blocks)
         # A block that lacks no log shows whether the chain's blooms are exact.
         controls = (
-            []
-            if reader.has_exact_blooms or not suspect_blocks
-            else sorted(log_blocks.difference(suspect_blocks))[:1]
+            sorted(log_blocks.difference(suspects))[:1] if suspects and not reader.has_exact_blooms else []
         )
         headers = await reader.read_headers([number, *controls])
         reader.select_unexplained(headers, self.logs)
         for sampled in headers:
             if sampled.header.number == number and sampled.header.has_transactions:
                 await self.add_block(reader, sampled)
+
+    async def add_logs_by_hash(self, reader: AuditReader) -> None:
+        """Read a block with logs by its hash, and prefer one that may start an epoch."""
+        if hashes := dict(
+            zip(self.logs.block_number.tolist(), map(bytes, self.logs.block_hash), strict=True)
+        ):
+            number = max(hashes, key=lambda number: math.gcd(number, EPOCH_MULTIPLE))
+            logs = await reader.read_by_hash(number, hashes[number])
+            self.logs = unite_logs(self.logs, logs)
+
+    @property
+    def is_sparse(self) -> bool:
+        return 2 * len(set(self.logs.block_number.tolist())) < len(self.blocks)
 
 
 async def read_checked_window(
@@ -76,7 +73,7 @@ async def read_checked_window(
     blocks, logs = await reader.read_window(log_filter, blocks)
     query = Query(log_filter, blocks)
     if logs is not None and not logs and known_logs and query.select_logs(known_logs):
-        logs, _ = await _fetch_nonempty_logs(reader, query)
+        logs, _ = await fetch_nonempty_logs(reader, query)
     return Window(blocks, logs)
 
 
@@ -138,7 +135,7 @@ async def check_query_shape(
     log_filter = build_filter_for_logs(query.log_filter, logs, shape.address_count, shape.topic_count)
     query = Query(log_filter, query.blocks)
     reference = query.select_logs(reference)
-    served, empty_count = await _fetch_nonempty_logs(reader, query)
+    served, empty_count = await fetch_nonempty_logs(reader, query)
     if served is None:
         return False
     if not (missing := find_missing_logs(reference, served)):
@@ -152,7 +149,7 @@ async def check_query_shape(
     return await diagnose_omission(reader, query, reference, missing, is_proven=False) or False
 
 
-async def _fetch_nonempty_logs(reader: AuditReader, query: Query) -> tuple[LogBatch | None, int]:
+async def fetch_nonempty_logs(reader: AuditReader, query: Query) -> tuple[LogBatch | None, int]:
     """Return the logs of a `query` that is known to have some, and the count of empty responses.
 
     A response that is empty by chance does not show which logs a persistent fault omits.
@@ -161,32 +158,3 @@ async def _fetch_nonempty_logs(reader: AuditReader, query: Query) -> tuple[LogBa
         if (logs := (await reader.send_query(query)).logs) is None or logs:
             return logs, empty_count
     return logs, TRIAL_ATTEMPT_COUNT
-
-
-async def check_head_scan(reader: AuditReader, sample: Sample) -> Omission | None:
-    """Test a head filter without addresses on the logs that the unfiltered `sample` lacks.
-
-    The backfill may list the addresses in all of its queries, so no other audit covers that filter.
-    """
-    limits, head_filter = reader.client.limits, build_head_filter(reader.client.definition.sources)
-    is_scan_avoided = limits.requires_address or reader.workaround.reads_blocks
-    if head_filter.addresses is not None or is_scan_avoided or not sample.logs:
-        return None
-    address_count = min(LISTED_ADDRESS_COUNT, limits.max_addresses)
-    addresses = dict(Counter(map(bytes, sample.logs.address)).most_common(address_count))
-    query = Query(LogFilter(None, pack_addresses(addresses)), sample.blocks)
-    listed, _ = await _fetch_nonempty_logs(reader, query)
-    if not listed or not (missing := find_missing_logs(listed, sample.logs)):
-        return None
-    # A hidden cap may have cut the sample. The rarest event in few blocks is least likely to reach that cap.
-    topics = list(map(bytes, missing.topics[:, 0]))
-    topic, _ = Counter(topics).most_common()[-1]
-    block = int(missing.block_number[topics.index(topic)])
-    reference = Query(LogFilter((topic,), None), sample.blocks).select_logs(listed)
-    log_filter = head_filter.apply_workaround(reader.workaround).partition(limits)[0]
-    for margin in (1, 0):
-        blocks = range(max(sample.blocks.start, block - margin), min(sample.blocks.stop, block + margin + 1))
-        query = Query(log_filter, blocks)
-        if result := await check_query_shape(reader, query, query.shape, reference, prefers_own=True):
-            break
-    return result if isinstance(result, Omission) and result.workaround else None

@@ -8,7 +8,7 @@ from chainfill.ingest.audit.sampling import Query, build_filter_for_logs
 from chainfill.ingest.audit.verdicts import find_missing_logs
 from chainfill.model.config.model import MAX_BLOCK
 from chainfill.model.logs import LogBatch
-from chainfill.rpc.endpoints.audit_findings import Omission, Workaround
+from chainfill.rpc.endpoints.audit_findings import Omission, ReferenceLog, Workaround
 from chainfill.rpc.log_filter import LogFilter
 from chainfill.rpc.reference_logs import build_reference_filter, build_reference_log
 
@@ -199,6 +199,8 @@ class _Diagnosis:
             last_block = await bisect_boundary(block, blocks[-1], accepts_end)
             # A node that searches only the last blocks of a range fails wherever the range starts.
             counts_from_start = await self._is_served(Query(log_filter, range(block, last_block + 2)))
+            if not counts_from_start and await self._serves_earlier_logs(last_block):
+                return Workaround(boundaries=(last_block + 1,))
             return Workaround(max_range=last_block + 1 - (blocks.start if counts_from_start else block))
         first_block = await bisect_boundary(block, blocks.start, accepts_start)
         block_count = block + 1 - first_block
@@ -213,11 +215,29 @@ class _Diagnosis:
             )
         return Workaround(max_range=block_count)
 
+    async def _serves_earlier_logs(self, last_block: int) -> bool:
+        """Tell a boundary after `last_block` from a limit on a log's distance from the end of a range."""
+        earlier = range(1, last_block + 1)[-2 * len(self._query.blocks) :]
+        logs = (await self._reader.read_window(self._query.log_filter, earlier, keeps_end=True)).logs
+        if logs and logs.block_number[0] < self._block:
+            return True
+        known = self._reader.client.limits.lowest_reference_log
+        return (
+            known is not None
+            and known.block_number < self._block
+            and await self._has_log(
+                known, range(known.block_number, known.block_number + last_block + 2 - self._block)
+            )
+        )
+
     async def _serves_wider_range(self, first_block: int, block_count: int) -> bool:
         """Tell a limit on the start of a range from one on its width, with a log of a later block."""
         known = self._reader.client.limits.highest_reference_log
         if known is None or known.block_number - block_count < first_block:
             return False
         blocks = range(known.block_number - block_count, known.block_number + 1)
+        return await self._has_log(known, blocks)
+
+    async def _has_log(self, known: ReferenceLog, blocks: range) -> bool:
         logs = await self._fetch_logs(Query(build_reference_filter(known), blocks))
         return logs is not None and known.block_number in logs.block_number

@@ -1,14 +1,14 @@
 """Searches the blocks in which an endpoint shows no logs for one whose header has some.
 
 Headers alone tell an idle run of blocks from a pruned one only after several times the spacing of the logs.
-So the search has a fixed budget, and exceeds it only if a state root or a nonce proves that there are
-transactions which no served log accounts for.
+So the search has a fixed budget. It exceeds that only below an abrupt onset of logs, and only if neither the
+state roots, nor the sender's nonce, nor the contract's code or creation explain that onset.
 """
 
 import asyncio
 import contextlib
 import math
-from collections.abc import AsyncGenerator, Sequence
+from collections.abc import AsyncGenerator, Iterator, Sequence
 from itertools import islice
 
 import numpy as np
@@ -55,7 +55,7 @@ class HiddenBlockSearch:
         self._window_width = max(map(len, self._windows))
         self.logs = LogBatch.concatenate([sample.logs for sample in samples])
         self._headers: dict[int, SampledHeader] = {}
-        self._has_idle_roots = len(reader.state_roots) > 1
+        self._has_idle_roots = reader.has_state_roots
         """As far as is known, the state root changes with each transaction, and only then."""
 
     async def find_suspects(self, lost_blocks: Sequence[int]) -> AsyncGenerator[list[SampledHeader], None]:
@@ -91,27 +91,19 @@ class HiddenBlockSearch:
         if len(onset.prefix) <= self._credit or not await self._count_earlier_transactions(onset):
             return await self._search_within_budget(onset)
         onset = await self._locate_onset(None)
-        return await self._search_below(onset)
+        return await self._search_below(onset, 2 * SURPRISING_GAP_SPACINGS)
 
     async def _search_late_contracts(self) -> list[SampledHeader]:
         """Search below the first log of a contract that the oldest windows lack."""
         if not self._reader.has_exact_blooms:
             return []
         read_count, log_block_count = sum(map(len, self._windows)), len(np.unique(self.logs.block_number))
-        if log_block_count < min(MIN_LOG_BLOCK_COUNT, read_count / 2):
+        if log_block_count < min(MIN_LOG_BLOCK_COUNT, read_count / 2) and not next(
+            self._find_late_onsets(), None
+        ):
             await self._add_windows(self._credit - 1)
         sources = self._reader.client.sources
-        late_contracts = list_late_contracts(
-            self.logs, sorted(self._windows, key=lambda window: window.start)
-        )
-        onsets = (
-            onset
-            for onset in map(self._get_onset, late_contracts)
-            if onset.empty_runs
-            and onset.spacing <= MAX_LATE_CONTRACT_SPACING
-            and not onset.may_be_creation(self.logs, sources)
-        )
-        for onset in islice(onsets, LATE_CONTRACT_COUNT):
+        for onset in islice(self._find_late_onsets(), LATE_CONTRACT_COUNT):
             gaps = list_gaps(self.logs.block_number, onset.empty_runs[-1])
             if 2 * sum(map(len, gaps)) < len(onset.empty_runs[-1]):
                 continue  # Omitted logs would share blocks with served ones, which the samples check.
@@ -126,8 +118,18 @@ class HiddenBlockSearch:
             onset = await self._locate_onset(bytes(onset.log.address[0]))
             is_abrupt = len(onset.gap) >= SURPRISING_GAP_SPACINGS * onset.spacing
             if is_abrupt and not onset.may_be_creation(self.logs, sources):
-                return await self._search_below(onset)
+                return await self._search_below(onset, SURPRISING_GAP_SPACINGS)
         return []
+
+    def _find_late_onsets(self) -> Iterator[Onset]:
+        for address in list_late_contracts(self.logs, sorted(self._windows, key=lambda window: window.start)):
+            onset = self._get_onset(address)
+            if (
+                onset.empty_runs
+                and onset.spacing <= MAX_LATE_CONTRACT_SPACING
+                and not onset.may_be_creation(self.logs, self._reader.client.sources)
+            ):
+                yield onset
 
     async def _search_hole(self) -> list[SampledHeader]:
         """Search the widest gap above the lowest log, as a damaged or stopped log index leaves one."""
@@ -136,10 +138,13 @@ class HiddenBlockSearch:
         lowest_block = log_blocks.min(initial=self._blocks.stop)
         gap = max((gap for gap in gaps if gap.start > lowest_block), key=len, default=range(0))
         spacing = (sum(map(len, windows)) - len(gap)) / max(1, len(log_blocks))
+        is_surprising = len(gap) > (SURPRISING_GAP_SPACINGS + math.log1p(len(log_blocks))) * spacing
+        return await self.search_gap(gap, spacing if is_surprising else math.inf)
+
+    async def search_gap(self, gap: range, spacing: float) -> list[SampledHeader]:
+        """Search blocks without any served log, in which one was expected every `spacing` blocks."""
         if gap and (suspects := await self._search_state([gap])) is not None:
             return suspects
-        if len(gap) <= (SURPRISING_GAP_SPACINGS + math.log1p(len(log_blocks))) * spacing:
-            return []
         return await self._search_headers(gap[: self._count_affordable_headers(spacing)])
 
     def _get_onset(self, address: bytes | None) -> Onset:
@@ -149,7 +154,7 @@ class HiddenBlockSearch:
         return min(len(onset.prefix), SURPRISING_GAP_SPACINGS * onset.spacing) <= self._credit
 
     def _count_affordable_headers(self, spacing: float) -> int:
-        count = min(math.ceil(SURPRISING_GAP_SPACINGS * spacing), self._credit)
+        count = math.ceil(min(SURPRISING_GAP_SPACINGS * spacing, self._credit))
         return count if EDGE_SPACINGS * count >= spacing else 0
 
     async def _search_within_budget(self, onset: Onset) -> list[SampledHeader]:
@@ -184,7 +189,7 @@ class HiddenBlockSearch:
             self.logs = unite_logs(self.logs, logs)
         return logs is not None
 
-    async def _search_below(self, onset: Onset) -> list[SampledHeader]:
+    async def _search_below(self, onset: Onset, spacing_count: int) -> list[SampledHeader]:
         """Read as many headers as the spacing requires, unless something explains the onset."""
         if onset.unread_count or self._is_affordable(onset):
             return await self._search_within_budget(onset)
@@ -192,7 +197,8 @@ class HiddenBlockSearch:
             return await self._search_within_budget(onset)
         if await self._has_log_below_start(onset) or await self._is_newly_deployed(onset):
             return []
-        count = min(math.ceil(SURPRISING_GAP_SPACINGS * onset.spacing), MAX_HEADER_COUNT)
+        spacing_count = EDGE_SPACINGS if transaction_count == math.inf else spacing_count
+        count = min(math.ceil(spacing_count * onset.spacing), MAX_HEADER_COUNT)
         return await self._search_headers(
             onset.gap[::-1][:count],
             transaction_count,
@@ -263,11 +269,14 @@ class HiddenBlockSearch:
         for sampled in await self._reader.read_headers(sorted(set(numbers) - self._headers.keys())):
             self._headers[sampled.header.number] = sampled
 
-    async def _count_earlier_transactions(self, onset: Onset) -> int:
-        """Return the nonce of the transaction that emitted the onset's log, or 0 if it is unknown."""
+    async def _count_earlier_transactions(self, onset: Onset) -> float:
+        """Return the nonce of the transaction that emitted the onset's log.
+
+        If the endpoint does not tell it, return infinity where a search is cheap, and 0 elsewhere.
+        """
         with contextlib.suppress(KeyError, TypeError, ValueError):
             return parse_quantity((await self._reader.read_transaction(onset.log))["nonce"])
-        return 0
+        return math.inf if onset.spacing <= MAX_LATE_CONTRACT_SPACING else 0
 
     async def _has_log_below_start(self, onset: Onset) -> bool:
         """Pruning removes the oldest logs first."""

@@ -6,21 +6,25 @@ import logging
 from collections.abc import Sequence
 
 import numpy as np
-from msgspec.structs import replace
 
 from chainfill.ingest.audit.comparison import (
     Sample,
-    check_head_scan,
-    check_query_shape,
-    read_checked_window,
     read_sample,
 )
-from chainfill.ingest.audit.diagnosis import bisect_boundary, diagnose_omission
+from chainfill.ingest.audit.first_header import FirstHeader, find_first_header
 from chainfill.ingest.audit.hidden_blocks import HiddenBlockSearch
 from chainfill.ingest.audit.pruning import find_history_start, find_pruning
+from chainfill.ingest.audit.query_checks import QueryChecks
 from chainfill.ingest.audit.reader import CONFIRMATION_COUNT, AuditReader
-from chainfill.ingest.audit.sampling import EDGE_SPACINGS, Query, choose_history_windows, draw_window
+from chainfill.ingest.audit.sampling import (
+    EDGE_SPACINGS,
+    Query,
+    choose_epoch_block,
+    choose_history_windows,
+    find_gapped_blocks,
+)
 from chainfill.ingest.audit.verdicts import (
+    BlockReading,
     Verdict,
     find_missing_logs,
 )
@@ -32,21 +36,15 @@ from chainfill.rpc.endpoints.audit_findings import (
     HistoryReport,
     Omission,
     ReferenceLog,
-    Workaround,
 )
 from chainfill.rpc.endpoints.permits import Outcome
-from chainfill.rpc.errors import RpcError
-from chainfill.rpc.headers import ZERO_HASH
 from chainfill.rpc.log_filter import UNFILTERED, LogFilter, pack_addresses
 from chainfill.rpc.reference_logs import build_reference_filter, build_reference_log, has_reference_log
-from chainfill.rpc.validation import MIN_HIDDEN_CAP
 
 logger = logging.getLogger(__name__)
 
 RECENT_WINDOW_WIDTHS = (8, 256, 8_192)
 MIN_RECENT_LOG_COUNT = 4
-EMPTY_BLOCK_COUNT = 4
-NARROW_WINDOW_WIDTH = 64
 HISTORY_CALL_COUNT = 36
 
 
@@ -85,22 +83,17 @@ class _HistoryAudit:
         self._log_filter = log_filter.apply_workaround(client.limits.audit.workaround).partition(
             client.limits
         )[0]
+        self._checks = QueryChecks(self.reader, self._log_filter)
         self._log_density = 0.0
+        self._is_window_refused = False
+        self._first_header = FirstHeader(blocks.start)
         self._lost_blocks: list[int] = []
 
     async def run(self) -> None:
-        previous, history, start_block = self._previous, self._history, self._blocks.start
-        recent = await self._read_recent_logs()
-        if (omission := previous.audit.omission) is not None:
-            history.is_cured = await self._is_cured(omission)
-        if not history.is_cured:
-            history.history_start = previous.history_start
-        first_block = max(start_block, history.history_start, previous.audit.workaround.first_block)
-        self._blocks = range(first_block, self._blocks.stop)
-        if self._blocks and (history.is_cured or not await self._is_audited(start_block)):
-            omission = self.report.omission = await self._check_first_header() or await self._check_samples(
-                recent
-            )
+        history, start_block = self._history, self._blocks.start
+        recent, is_due = await asyncio.gather(self._read_recent_logs(self._blocks), self._choose_blocks())
+        if is_due:
+            omission = self.report.omission = await self._check_samples(recent)
             if omission is not None and omission.workaround is None:
                 if history.history_start <= omission.block_number:
                     blocks = range(omission.block_number, self._blocks.stop)
@@ -111,21 +104,47 @@ class _HistoryAudit:
                     history.history_start,
                     omission.reason,
                 )
-        history.audited_from = start_block
+        history.audited_from, history.has_state_roots = start_block, self.reader.has_state_roots
 
-    async def _read_recent_logs(self) -> Sample:
-        """Measure the density, and find a log for the checks above a gap."""
+    async def _choose_blocks(self) -> bool:
+        """Skip the blocks that the endpoint or the chain lacks. Return whether the rest needs an audit."""
+        previous, history, start_block = self._previous, self._history, self._blocks.start
+        if (omission := previous.audit.omission) is not None:
+            history.is_cured = await self._is_cured(omission)
+        if not history.is_cured:
+            history.history_start = previous.history_start
+        first_block = max(start_block, history.history_start, previous.audit.workaround.first_block)
+        self._blocks = range(first_block, self._blocks.stop)
+        if not self._blocks or (not history.is_cured and await self._is_audited(start_block)):
+            return False
+        self._first_header = await find_first_header(self.reader, self._blocks)
+        if self._first_header.starts_chain:
+            history.first_block = self._first_header.number
+            self._blocks = range(history.first_block, self._blocks.stop)
+        return True
+
+    async def _read_recent_window(self, blocks: range) -> Sample:
+        """Measure the density."""
         for width in RECENT_WINDOW_WIDTHS:
-            window = await self.reader.read_window(UNFILTERED, self._blocks[-width:], keeps_end=True)
+            window = await self.reader.read_window(UNFILTERED, blocks[-width:], keeps_end=True)
             if window.logs or width == RECENT_WINDOW_WIDTHS[0]:
                 sample = Sample(window.blocks, window.logs or LogBatch.empty(), [])
             if window.logs is None or len(window.logs) >= MIN_RECENT_LOG_COUNT or len(window.blocks) < width:
                 break
         self._log_density = (len(sample.logs) or 0.5) / len(sample.blocks if sample.logs else window.blocks)
         self.report.log_density = self._log_density
-        headers = await self.reader.read_headers(
-            self._blocks[-1:] if window.logs is not None else sample.blocks
+        self._is_window_refused = window.logs is None and not sample.logs
+        return sample
+
+    async def _read_recent_logs(self, blocks: range) -> Sample:
+        """Find a log for the checks above a gap."""
+        sample, headers = await asyncio.gather(
+            self._read_recent_window(blocks), self.reader.read_headers(blocks[-1:])
         )
+        if self._is_window_refused:
+            headers = await self.reader.read_headers(sample.blocks)
+        elif sample.logs:
+            headers = self.reader.select_unexplained(headers, sample.logs)
         for sampled in [sampled for sampled in headers if sampled.header.has_transactions][-1:]:
             await sample.add_block(self.reader, sampled)
             if self.reader.judge_block(sample.readings.pop()[1]) is Verdict.PRUNED:
@@ -206,55 +225,65 @@ class _HistoryAudit:
             omission_count += logs is not None
         return False
 
-    async def _check_first_header(self) -> Omission | None:
-        """Skip the numbers below the chain's first block, and report blocks that only the endpoint lacks."""
-        first_block = max(1, self._blocks.start)
-        numbers = [sampled.header.number for sampled in await self.reader.read_headers(self._blocks[:1])]
-        if numbers and (self._blocks.start or first_block not in self._blocks):
+    async def _check_first_header(self, width: int) -> Omission | None:
+        """Without headers, only logs that are as dense at the start as after it show that none is pruned."""
+        if (number := self._first_header.number) <= self._blocks.start:
             return None
-        header = None
-        with contextlib.suppress(RpcError):
-            [header] = await self._client.get_headers([first_block])
-        if header is None or header.hash == ZERO_HASH:
-
-            async def has_header(number: int) -> bool:
-                [found] = await self._client.get_headers([number], raises_if_pruned=False)
-                return found is not None and found.hash != ZERO_HASH
-
-            if not await has_header(self._blocks[-1]):
-                raise self._client.build_error(f"it does not serve the header of block {self._blocks[-1]}")
-            first_block = await bisect_boundary(self._blocks[-1], first_block, has_header)
-            if header is None:
-                self._history.history_start = first_block
-                return Omission(first_block - 1, f"it has no header for block {first_block - 1}")
-        elif numbers or self._blocks.start:
+        blocks = range(self._blocks.start, number)
+        sample = await read_sample(
+            self.reader, self._window_filter, blocks[:width], self._log_density, blocks
+        )
+        log_blocks = np.unique(sample.logs.block_number)
+        if (
+            len(log_blocks) > EDGE_SPACINGS
+            and log_blocks[0] - blocks.start <= EDGE_SPACINGS * np.diff(log_blocks).mean()
+        ):
             return None
-        self._history.first_block = first_block
-        self._blocks = range(first_block, self._blocks.stop)
-        return None
+        self._history.history_start = number
+        return Omission(number - 1, f"it has no header for block {number - 1}")
 
     async def _check_samples(self, recent: Sample) -> Omission | None:
-        reader, blocks = self.reader, self._blocks
+        reader, blocks, checks = self.reader, self._blocks, self._checks
         width = max(1, int(min(reader.get_window_width(self._log_density), len(blocks))))
+        if omission := await self._check_first_header(width):
+            return omission
         windows = choose_history_windows(blocks, width)
-        samples = await asyncio.gather(*(self._read_sample(*entry) for entry in windows))
+        if (
+            self._previous.audit.lacks_logs
+            and (known := self._previous.lowest_reference_log)
+            and known.block_number in blocks
+        ):
+            windows.insert(-1, (range(known.block_number, blocks.stop)[:width], range(0)))
+        epoch, *samples = await asyncio.gather(
+            self._read_epoch_block(),
+            *(
+                read_sample(reader, self._window_filter, window, self._log_density, stratum)
+                for window, stratum in windows
+            ),
+        )
         largest = max((*samples, recent), key=lambda sample: len(sample.logs))
         if reader.refused_blocks and (omission := await self._check_refusal(max(reader.refused_blocks))):
             return omission
-        if omission := await self._check_scan_cap(largest):
+        if omission := await checks.check_scan_cap(largest, (*samples, recent)):
             return omission
+        # Each block of a dense chain would show a pruned contract. Of a sparse one, only those with a gap do.
+        first_with_logs = next((sample for sample in samples if sample.logs), None)
+        omissions = await asyncio.gather(
+            *(
+                self._check_sample(sample, sample is first_with_logs or self._is_informative(sample))
+                for sample in samples
+            ),
+            *map(checks.check_width, samples[::-1], (0, EDGE_SPACINGS)),
+            checks.check_filter(epoch),
+            checks.check_head_scan(largest),
+        )
         logs = LogBatch.concatenate([sample.logs for sample in (*samples, recent)])
         prefix = range(blocks.start, int(logs.block_number.min(initial=blocks.stop)))
-        omissions = await asyncio.gather(
-            *map(self._check_filter, samples),
-            *map(self._check_width, samples[::-1], (0, EDGE_SPACINGS)),
-        )
         pruned = (entry for entry in omissions[::-1] if entry is not None and not entry.workaround)
         if omission := (
             next(pruned, None)
-            or await find_pruning(reader, (*samples, recent), blocks, prefix)
+            or await find_pruning(reader, samples, blocks, prefix)
             or next(filter(None, omissions), None)
-            or await check_head_scan(reader, largest)
         ):
             return omission
         search = HiddenBlockSearch(reader, self._window_filter, blocks, samples, HISTORY_CALL_COUNT)
@@ -266,12 +295,13 @@ class _HistoryAudit:
                     await sample.add_block(reader, sampled)
                 if omission := await find_pruning(
                     reader, [sample], blocks, prefix
-                ) or await self._check_filter(sample):
+                ) or await checks.check_filter(sample):
                     return omission
                 logs = LogBatch.concatenate([logs, sample.logs])
         if logs := LogBatch.concatenate([logs, search.logs]):
             lowest = build_reference_log(logs, int(logs.block_number.argmin()))
             reader.client.report(lowest_reference_log=lowest, lowest_log_block=lowest.block_number)
+        self._history.lacks_logs = not logs and self._previous.lowest_reference_log is None
         return None
 
     @property
@@ -280,59 +310,38 @@ class _HistoryAudit:
             return LogFilter(None, pack_addresses(self._addresses[: self._client.limits.max_addresses]))
         return UNFILTERED
 
-    async def _read_sample(self, blocks: range, bounds: range) -> Sample:
-        sample = await read_sample(self.reader, self._window_filter, blocks, self._log_density, bounds)
-        if blocks.stop < self._blocks.stop or blocks.start == self._blocks.start:
-            # Pruning removes the oldest blocks first.
-            await sample.add_random_block(
-                self.reader, EMPTY_BLOCK_COUNT * (blocks.start == self._blocks.start)
-            )
-        return sample
+    async def _read_epoch_block(self) -> Sample:
+        """Read the block that is most likely to have system logs. Return its logs if it may have some."""
+        number, logs = choose_epoch_block(self._blocks), LogBatch.empty()
+        for sampled in await self.reader.read_headers([number]):
+            logs = await self.reader.read_by_hash(number, sampled.header.hash)
+            if BlockReading(sampled.header, logs, is_whole=True).has_exact_bloom:
+                logs = LogBatch.empty()  # System logs are in no bloom.
+        return Sample(self._blocks[max(0, number - 1 - self._blocks.start) :][:3], logs, [])
 
-    async def _check_filter(self, sample: Sample) -> Omission | None:
-        workaround = self._previous.audit.workaround
-        is_scan_refused = workaround.requires_address and self._log_filter.addresses is None
-        if not sample.logs or workaround.reads_blocks or is_scan_refused:
-            return None
-        query = Query(self._log_filter, sample.blocks)
-        result = await check_query_shape(self.reader, query, query.shape, sample.logs, prefers_own=True)
-        if not isinstance(result, Omission):
-            return None
-        is_futile = result.workaround is not None and workaround.combine(result.workaround) == workaround
-        return replace(result, workaround=Workaround(reads_blocks=True)) if is_futile else result
-
-    async def _check_width(self, sample: Sample, min_log_count: int) -> Omission | None:
-        """Read a few blocks between the logs of a wide window, where no hidden cap would cut it."""
-        blocks = sample.logs.block_number
-        # A widened sample also has the logs of its first window, which may lie outside of `sample.blocks`.
-        blocks = blocks[(blocks > sample.blocks.start) & (blocks < sample.blocks.stop)]
-        inner = range(blocks.min() + 1, blocks.max()) if len(blocks) else range(0)
-        if len(inner) <= NARROW_WINDOW_WIDTH or self._previous.audit.workaround.reads_blocks:
-            return None
-        window = draw_window(inner, max(NARROW_WINDOW_WIDTH, min_log_count * len(inner) / len(blocks) / 2))
-        logs = (await read_checked_window(self.reader, UNFILTERED, window, sample.logs)).logs
-        if not logs or not (missing := find_missing_logs(logs, sample.logs)):
-            return None
-        omission = await diagnose_omission(
-            self.reader, Query(UNFILTERED, sample.blocks), logs, missing, is_proven=True
+    def _is_informative(self, sample: Sample) -> bool:
+        has_gap = self.reader.has_consecutive_indexes and find_gapped_blocks(
+            sample.logs, sample.logs.log_index
         )
-        return omission if omission and omission.workaround else None
+        return (
+            bool(has_gap)
+            or not sample.logs
+            or not (sample.is_sparse or sample.blocks.stop == self._blocks.stop)
+        )
 
-    async def _check_scan_cap(self, largest: Sample) -> Omission | None:
-        """Find a cap on queries without an address that is so low that no response looks truncated."""
-        if not 0 < len(largest.logs) < MIN_HIDDEN_CAP or self._client.limits.requires_address:
-            return None
-        log = build_reference_log(largest.logs, 0)
-        listed = (
-            await self.reader.send_query(
-                Query(LogFilter(None, np.unique(largest.logs.address, axis=0)), largest.blocks)
+    async def _check_sample(self, sample: Sample, reads_block: bool) -> Omission | None:
+        """Test the task's filter on `sample`, and again if one of its blocks has further logs."""
+        window = Sample(sample.blocks, sample.logs, [])
+        reads = [sample.add_random_block(self.reader)] if reads_block else []
+        if sample.blocks.stop == self._blocks.stop:
+            reads.append(sample.add_logs_by_hash(self.reader))
+        omission, _ = await asyncio.gather(self._checks.check_filter(window), asyncio.gather(*reads))
+        if omission is None and (missing := find_missing_logs(sample.logs, window.logs)):
+            return await self._checks.check_filter(
+                Sample(
+                    sample.blocks,
+                    sample.logs.take(np.isin(sample.logs.block_number, missing.block_number)),
+                    [],
+                )
             )
-        ).logs
-        if listed is None or len(listed) <= len(largest.logs):
-            return None
-        for _ in range(CONFIRMATION_COUNT):
-            scanned = (await self.reader.send_query(Query(UNFILTERED, largest.blocks))).logs
-            if not scanned or len(scanned) > len(largest.logs):
-                return None
-        reason = f"eth_getLogs without an address returns at most {len(largest.logs)} logs"
-        return Omission(log.block_number, reason, workaround=Workaround(requires_address=True))
+        return omission

@@ -7,6 +7,7 @@ other evidence is worth its calls.
 import math
 from collections import Counter
 from collections.abc import Iterable, Sequence
+from itertools import pairwise
 
 import numpy as np
 
@@ -34,7 +35,7 @@ class Onset:
         self.block = int(logs.block_number[row])
         self.prefix = range(first_block, self.block)
         # A contract is the most surprising of many.
-        self._spacing_count = SURPRISING_GAP_SPACINGS * (1 if address is None else 3)
+        self._spacing_count = SURPRISING_GAP_SPACINGS * (2 if address is None else 3)
         self._window_width = max(map(len, windows))
         windows = merge_ranges([*windows, range(self.block, self.block + 1)])
         self.empty_runs = [run for window in windows if (run := intersect_ranges(window, self.prefix))]
@@ -42,7 +43,9 @@ class Onset:
         following = np.unique(logs.block_number)[: SPACING_SAMPLE_COUNT + 1]
         stop = int(following[-1]) if len(following) > SPACING_SAMPLE_COUNT else windows[-1].stop
         read_count = sum(len(intersect_ranges(window, range(self.block, stop))) for window in windows)
-        self.spacing = read_count / min(len(following), SPACING_SAMPLE_COUNT)
+        count = min(len(following), SPACING_SAMPLE_COUNT)
+        # A few logs may lie close together by chance.
+        self.spacing = max(read_count / count, sum(map(len, windows)) / 2**count)
         """The mean distance between the first blocks with such logs."""
 
     @property
@@ -96,6 +99,9 @@ def list_late_contracts(logs: LogBatch, windows: Sequence[range]) -> list[bytes]
 
     The most surprising comes first. The older contracts show how the chain's activity has changed.
     """
+    oldest = windows[0]  # Pruned history may end within it.
+    cuts = [0, *(len(oldest) >> shift for shift in (3, 2, 1, 0))]
+    windows = [*(oldest[start:stop] for start, stop in pairwise(cuts)), *windows[1:]]
     keys = sorted(set(zip(logs.block_number.tolist(), map(bytes, logs.address), strict=True)))
     block_counts = Counter(address for _, address in keys)
     read_count = sum(map(len, windows))

@@ -110,7 +110,7 @@ async def find_history_start(reader: AuditReader, blocks: range, log_density: fl
             sample = await read_sample(reader, UNFILTERED, range(start, history_start)[:width], log_density)
             if sample.logs:
                 break
-        await sample.add_random_block(reader, empty_block_count=0)
+        await sample.add_random_block(reader)
         verdicts = {reader.judge_block(reading) for _, reading in sample.readings}
         if sample.logs and verdicts <= {Verdict.COMPLETE}:
             upper, history_start = middle, int(sample.logs.block_number.min())

@@ -4,15 +4,17 @@ import asyncio
 import math
 import random
 from collections.abc import Sequence
+from functools import reduce
 from typing import NamedTuple
 
 import numpy as np
 
-from chainfill.ingest.audit.comparison import Sample, check_query_shape, read_sample
+from chainfill.ingest.audit.comparison import Sample, check_query_shape, read_checked_window, read_sample
 from chainfill.ingest.audit.diagnosis import diagnose_omission
+from chainfill.ingest.audit.hidden_blocks import HiddenBlockSearch
+from chainfill.ingest.audit.onsets import intersect_ranges
 from chainfill.ingest.audit.reader import WINDOW_LOG_COUNT, AuditReader, unite_logs
 from chainfill.ingest.audit.sampling import (
-    EDGE_SPACINGS,
     SURPRISING_GAP_SPACINGS,
     GapTracker,
     Query,
@@ -28,19 +30,18 @@ from chainfill.model.logs import LogBatch
 from chainfill.rpc.client import ChainClient
 from chainfill.rpc.endpoint_client import EndpointClient
 from chainfill.rpc.endpoints.audit_findings import AuditReport, FilterShape, Omission, ReferenceLog
-from chainfill.rpc.endpoints.audit_ledger import RESERVED_CALL_COUNT
+from chainfill.rpc.endpoints.audit_ledger import SAMPLE_CALL_COUNT
 from chainfill.rpc.log_filter import UNFILTERED, LogFilter, pack_addresses
-from chainfill.rpc.reference_logs import build_reference_filter
+from chainfill.rpc.reference_logs import build_reference_filter, build_reference_log
 
 MAX_GAP_COUNT = 50
-"""A surprising gap is audited even without credit, if at most this many of its length fit the history."""
-EMPTY_GAP_HEADER_COUNT = 128
+"""A surprising gap is audited if at most this many of its length fit the history."""
+MAX_EDGE_HEADER_COUNT = 32
 SAMPLE_ADDRESS_COUNT = 100
-END_WINDOW_LOG_COUNT = 32
 NARROW_WINDOW_LOG_COUNT = 12
 TRUSTED_WIDTH = 64
 """Ranges of this many blocks are the reference for wider ones, until a wider shape has passed its audit."""
-MAX_TRUSTED_WINDOW_COUNT = 6
+MAX_TRUSTED_WINDOW_COUNT = 4
 TRUSTED_LOG_BLOCK_COUNT = 12
 
 
@@ -64,6 +65,11 @@ async def audit_range(client: ChainClient, served: ServedRange) -> bool:
     """Audit `served` if that is due. Return False if it lacks logs, after telling the pool why."""
     if not served.queries:
         return True
+    index = served.queries[-1].endpoint_index
+    if served.logs and client.limits[index].audit.lacks_logs:
+        log = build_reference_log(served.logs, 0)
+        client.report(index, lowest_reference_log=log, audit=AuditReport(has_first_log=True))
+        return False
     sample_count = sum(entry.is_sampled for entry in served.queries)
     new_shapes = [
         entry
@@ -72,13 +78,14 @@ async def audit_range(client: ChainClient, served: ServedRange) -> bool:
     ]
     target = max(new_shapes or served.queries, key=lambda entry: (entry.is_sampled, len(entry.query.blocks)))
     edge_blocks, credit = range(0), client.limits[target.endpoint_index].audit_credit
-    credit = max(credit, RESERVED_CALL_COUNT) if new_shapes else credit
+    header_count = max(0, min(credit - SAMPLE_CALL_COUNT, MAX_EDGE_HEADER_COUNT))
     if sample_count or new_shapes or not served.gaps.has_logs:
-        edge_blocks = choose_edge_blocks(served.logs.block_number, served.blocks.start, credit)
+        edge_blocks = choose_edge_blocks(served.logs.block_number, served.blocks.start, header_count)
     history_length = client.limits[target.endpoint_index].lowest_head
     gap = served.gaps.find_gap(served.logs.block_number, served.blocks, history_length // MAX_GAP_COUNT)
+    gap = gap if credit else range(0)
     # All range queries may share the hole, so that only the blooms show it.
-    edge_blocks = edge_blocks or gap[: count_edge_headers(served.gaps.spacing, credit)]
+    edge_blocks = edge_blocks or gap[: count_edge_headers(served.gaps.spacing, header_count)]
     if not (sample_count or new_shapes or edge_blocks or gap):
         return True
 
@@ -125,6 +132,11 @@ async def audit_failed_check(client: EndpointClient, log: ReferenceLog, blocks: 
     return bool(known) and await audit_contradiction(client, query, known)
 
 
+class _Enlargement(NamedTuple):
+    shape: FilterShape
+    blocks: range
+
+
 class _RangeAudit:
     def __init__(self, client: ChainClient, served: ServedRange, target: ServedQuery) -> None:
         self._served = served
@@ -142,7 +154,7 @@ class _RangeAudit:
             index for index, limits in client.limits.items() if limits.history_start <= self._blocks.start
         ]
         readers = {
-            index: AuditReader(client.select_endpoint(index, self._blocks.start), served.log_filter)
+            index: AuditReader(client.select_endpoint(index, priority=0), served.log_filter)
             for index in {target.endpoint_index, *indexes}
         }
         self.reader = readers[target.endpoint_index]
@@ -153,31 +165,24 @@ class _RangeAudit:
     ) -> Omission | None:
         served, reader = self._served, self.reader
         sample = Sample(self._blocks, LogBatch.empty(), [])
-        if is_sampled or is_new_shape or gap:
-            sample = await self._read_window(is_new_shape, gap)
-        if is_sampled:
-            await sample.add_random_block(reader)
-        # If the logs of all contracts stop at once, any bloom is evidence.
-        expected_count = len(sample.blocks) * reader.client.limits.audit.log_density
-        is_empty_gap = (
-            bool(gap)
-            and expected_count > SURPRISING_GAP_SPACINGS * (len(sample.logs) + 1)
-            and not reader.client.limits.requires_address
-        )
-        if is_empty_gap:
-            # The density at the head may be far higher than the one before the gap.
-            edge_blocks = gap[: min(math.ceil(EDGE_SPACINGS * served.gaps.spacing), EMPTY_GAP_HEADER_COUNT)]
-        headers = [sampled for sampled in await reader.read_headers(edge_blocks) if sampled.header.logs_bloom]
-        matching_headers = [
+        if is_new_shape:
+            sample = await self._read_shape_windows()
+        if is_sampled or gap:
+            known_logs, sample = sample.logs, await self._read_window(gap)
+            if is_sampled:
+                await asyncio.gather(sample.add_random_block(reader), sample.add_logs_by_hash(reader))
+            expected_count = len(sample.blocks) * reader.client.limits.audit.log_density
+            if gap and not sample.logs and expected_count > SURPRISING_GAP_SPACINGS:
+                await self._search_empty_gap(sample)
+                edge_blocks = range(0)
+            sample.logs = unite_logs(sample.logs, known_logs)
+        headers = await reader.read_headers(edge_blocks)
+        for sampled in [
             sampled
             for sampled in headers
-            if served.log_filter.may_match_bloom(sampled.header.logs_bloom or b"")
-        ]
-        for sampled in (headers if is_empty_gap and not matching_headers else matching_headers)[-1:]:
+            if (bloom := sampled.header.logs_bloom) and served.log_filter.may_match_bloom(bloom)
+        ][-1:]:
             await sample.add_block(reader, sampled)
-
-        trusted_logs = await self._read_trusted_windows(sample) if is_new_shape else LogBatch.empty()
-        sample.logs = unite_logs(sample.logs, trusted_logs)
 
         reference = Query(served.log_filter, served.blocks).select_logs(sample.logs)
         if reference:
@@ -194,33 +199,85 @@ class _RangeAudit:
         for sampled, reading in sample.readings:
             if reader.judge_block(reading) in (Verdict.INCOMPLETE, Verdict.PRUNED):
                 return await reader.search_region(sampled.header.number, served.blocks)
-        result = await check_query_shape(reader, self._query, self._query.shape, trusted_logs)
-        if is_new_shape and not isinstance(result, Omission):
-            result = await self._check_new_shape(sample.logs)
+        result = await self._check_new_shape(sample.logs) if is_new_shape else True
         if is_sampled and not (is_new_shape or reference):
             result = await check_query_shape(reader, self._query, self._query.shape, sample.logs)
         return result if isinstance(result, Omission) else None
 
-    async def _read_trusted_windows(self, sample: Sample) -> LogBatch:
-        """Return logs from ranges of an audited width, if `sample` may share a fault of the query's width."""
-        reader, sent = self.reference_reader, self._query.log_filter
+    async def _search_empty_gap(self, sample: Sample) -> None:
+        """If the logs of all contracts stop at once, any bloom or change of state is evidence."""
+        limits = self.reader.client.limits
+        budget = min(max(limits.audit_credit, 2 * SAMPLE_CALL_COUNT), MAX_EDGE_HEADER_COUNT)
+        search = HiddenBlockSearch(self.reader, UNFILTERED, sample.blocks, [sample], budget)
+        for sampled in (await search.search_gap(sample.blocks, 1 / limits.audit.log_density))[:1]:
+            await sample.add_block(self.reader, sampled)
+
+    async def _read_shape_windows(self) -> Sample:
+        """Read windows of an audited width, since wider ones may share a fault of the query's width."""
+        reader, sent, served = self.reference_reader, self._query.log_filter, self._served
         limits = reader.client.limits
-        max_width = max([TRUSTED_WIDTH, *(shape.block_count for shape in limits.audit.shapes)])
-        logs, density = LogBatch.empty(), limits.audit.log_density
-        if (
-            len(self._query.blocks) <= max_width
-            or (sample.logs and len(sample.blocks) <= max_width)
-            or MAX_TRUSTED_WINDOW_COUNT * max_width * density < 1
-        ):
-            return logs
         log_filter = LogFilter(None, sent.addresses) if limits.requires_address else UNFILTERED
-        width = min(max_width, reader.get_window_width(density))
-        for part in divide_blocks(self._query.blocks, MAX_TRUSTED_WINDOW_COUNT)[::-1]:
-            window = await reader.read_window(log_filter, draw_window(part, width))
-            logs = unite_logs(logs, window.logs or LogBatch.empty())
-            if len(np.unique(logs.block_number)) >= TRUSTED_LOG_BLOCK_COUNT:
-                break
-        return logs
+        max_width = max([TRUSTED_WIDTH, *(shape.block_count for shape in limits.audit.shapes)])
+        own_blocks = served.logs.slice_blocks(self._blocks[0], self._blocks[-1]).block_number.tolist()
+        own_density = (len(own_blocks) + 1) / len(self._blocks)
+        width = min(max_width, reader.get_window_width(max(limits.audit.log_density, own_density)))
+        blocks = self._enlarge_query().blocks
+        near = self._blocks
+        if own_blocks:
+            block = random.choice(own_blocks)
+            near = intersect_ranges(near, range(block + 1 - math.ceil(width), block + math.ceil(width)))
+        queries = [
+            Query(log_filter, draw_window(near, width)),
+            Query(log_filter, blocks[-max(1, int(width)) :]),
+        ]
+        if own_blocks and (listed := self._list_served_addresses()) is not None:
+            queries.append(Query(listed, draw_window(self._blocks, reader.get_window_width(own_density))))
+        logs = await self._read_queries(queries)
+        if (block_count := len(np.unique(logs.block_number))) < TRUSTED_LOG_BLOCK_COUNT and len(
+            logs
+        ) < WINDOW_LOG_COUNT / 4:
+            density = (block_count + 1) / (2 * width)
+            needed_width = (TRUSTED_LOG_BLOCK_COUNT - block_count) / density
+            width = min(
+                max_width,
+                max(needed_width, reader.get_window_width((len(logs) + 1) / width) / 4),
+                len(blocks),
+            )
+            count = min(math.ceil(min(needed_width, len(blocks)) / width), MAX_TRUSTED_WINDOW_COUNT)
+            queries = [Query(log_filter, draw_window(part, width)) for part in divide_blocks(blocks, count)]
+            if (
+                count * width * min(density, max(own_density, limits.audit.log_density))
+                < NARROW_WINDOW_LOG_COUNT / 4
+            ):
+                # No audited width shows enough logs of this chain, so the narrowest that does has to serve.
+                width = NARROW_WINDOW_LOG_COUNT / 4 / max(own_density, limits.audit.log_density)
+                queries = [
+                    Query(log_filter, draw_window(part, width)) for part in divide_blocks(self._blocks, count)
+                ]
+            logs = unite_logs(logs, await self._read_queries(queries))
+        return Sample(blocks, logs, [])
+
+    async def _read_queries(self, queries: Sequence[Query]) -> LogBatch:
+        reads = (read_checked_window(self.reference_reader, *query, self._served.logs) for query in queries)
+        return reduce(
+            unite_logs, [window.logs or LogBatch.empty() for window in await asyncio.gather(*reads)]
+        )
+
+    def _list_served_addresses(self) -> LogFilter | None:
+        """Return a second route for a scan. The others have no address condition either."""
+        if (sent := self._query.log_filter).addresses is not None:
+            return None
+        addresses = pack_addresses(set(map(bytes, self._served.logs.address[:SAMPLE_ADDRESS_COUNT])))
+        return LogFilter(sent.topics, addresses).partition(self.reference_reader.client.limits)[0]
+
+    def _enlarge_query(self) -> _Enlargement:
+        query, limits = self._query, self.reader.client.limits
+        shape = enlarge_shape(query.shape, len(self._served.logs), limits)
+        stop = max(query.blocks.stop, min(query.blocks.start + shape.block_count, limits.lowest_head + 1))
+        start = min(
+            query.blocks.start, max(stop - shape.block_count, self._start_block, limits.history_start)
+        )
+        return _Enlargement(shape, limits.audit.workaround.clip_range(range(start, stop), query.blocks.start))
 
     def _find_query(self, block_number: int) -> Query:
         """Return a query for the block. An earlier audit may have taken the one that was sent."""
@@ -230,19 +287,7 @@ class _RangeAudit:
 
     async def _check_new_shape(self, reference: LogBatch) -> Omission | bool:
         query, limits = self._query, self.reader.client.limits
-        shape = enlarge_shape(query.shape, len(self._served.logs), limits)
-        stop = max(query.blocks.stop, min(query.blocks.start + shape.block_count, limits.lowest_head + 1))
-        start = min(
-            query.blocks.start, max(stop - shape.block_count, self._start_block, limits.history_start)
-        )
-        blocks = limits.audit.workaround.clip_range(range(start, stop), query.blocks.start)
-        upper_half = blocks[len(blocks) // 2 :]
-        if not (reference.block_number >= upper_half.start).any():
-            density = limits.audit.log_density or 1.0
-            window = upper_half[-math.ceil(END_WINDOW_LOG_COUNT / density) :]
-            reference = unite_logs(
-                reference, (await read_sample(self.reader, UNFILTERED, window, density)).logs
-            )
+        shape, blocks = self._enlarge_query()
         if result := await check_query_shape(self.reader, Query(query.log_filter, blocks), shape, reference):
             # A dense filter gets no wider range than its result cap allows, so none can be tested.
             self.audited_shape = enlarge_shape(query.shape, 0, limits)
@@ -264,7 +309,7 @@ class _RangeAudit:
         self.audited_shape = query.shape if known_logs or not limits.audit_credit else None
         return result
 
-    async def _read_window(self, is_new_shape: bool, hole: range) -> Sample:
+    async def _read_window(self, hole: range) -> Sample:
         """Drop both conditions of the filter or, to cover more blocks with one response, one of them."""
         reader, blocks, sent = self.reference_reader, self._blocks, self._query.log_filter
         log_blocks = self._served.logs.slice_blocks(blocks[0], blocks[-1]).block_number
@@ -275,15 +320,13 @@ class _RangeAudit:
         if sent.topics is not None and sent.addresses is not None:
             if not routes:
                 routes.append((LogFilter(None, sent.addresses), own_density))
-            elif (hole or not is_new_shape) and reader.get_window_width(routes[0][1]) < len(blocks):
+            elif reader.get_window_width(routes[0][1]) < len(blocks):
                 routes += [
                     (LogFilter(None, sent.addresses), own_density),
                     (LogFilter(sent.topics, None), own_density),
                 ]
-        if sent.addresses is None and len(log_blocks):
-            # The other routes have no address condition either, so they would share a fault of scans.
-            addresses = pack_addresses(set(map(bytes, self._served.logs.address[:SAMPLE_ADDRESS_COUNT])))
-            routes.append((LogFilter(sent.topics, addresses).partition(reader.client.limits)[0], own_density))
+        if len(log_blocks) and (listed := self._list_served_addresses()) is not None:
+            routes.append((listed, own_density))
         if len(log_blocks) >= 4 * NARROW_WINDOW_LOG_COUNT and not hole:
             # All other windows may be so wide that they share a fault of wide ranges.
             routes.append((sent, own_density * WINDOW_LOG_COUNT / NARROW_WINDOW_LOG_COUNT))
@@ -291,7 +334,7 @@ class _RangeAudit:
             return Sample(blocks, LogBatch.empty(), [])
         gap = hole or find_widest_gap(log_blocks, blocks)
         self._blocks = hole or blocks
-        chosen = routes if is_new_shape or hole else [random.choice(routes)]
+        chosen = routes if hole else [random.choice(routes)]
         samples = await asyncio.gather(*(self._read_route(*route, gap) for route in chosen))
         for other in samples[1:]:
             samples[0].logs = unite_logs(samples[0].logs, other.logs)

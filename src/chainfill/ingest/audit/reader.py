@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import random
 from collections.abc import Callable, Sequence
 from dataclasses import replace
 from itertools import compress
@@ -31,7 +30,6 @@ from chainfill.rpc.request_context import Call, CallResult
 from chainfill.rpc.validation import drop_unrequested_logs, is_possibly_truncated, is_sequential, sort_logs
 
 WINDOW_LOG_COUNT = 500
-HASH_ROUTE_SHARE = 0.5
 WINDOW_SHRINKAGE = 16
 MAX_WINDOW_CALLS = 3
 MAX_TRANSACTION_RECEIPTS = 4
@@ -73,8 +71,9 @@ class AuditReader:
         """The endpoint numbers the logs of a block without gaps."""
         self.refused_blocks: list[int] = []
         """The starts of the windows that the endpoint has reported as pruned."""
-        self.state_roots: set[str] = set()
-        """Of the headers read so far. Some nodes send one value for all blocks."""
+        self.has_state_roots = client.limits.audit.has_state_roots
+        """Some nodes send one value for all blocks."""
+        self._state_roots: set[str] = set()
         self._transactions: dict[bytes, dict[str, Any]] = {}
         self._batch_size = REGION_BATCH_SIZE
         self._max_log_count = 0
@@ -149,7 +148,8 @@ class AuditReader:
                     hashes = result.value.get("transactions")
                     hashes = [str(value).lower() for value in hashes] if isinstance(hashes, list) else []
                     headers.append(SampledHeader(header, hashes))
-                    self.state_roots.add(header.state_root)
+                    self._state_roots.add(header.state_root)
+        self.has_state_roots |= len(self._state_roots) > 1
         return headers
 
     async def _call_in_batches(self, calls: Sequence[Call]) -> list[CallResult]:
@@ -199,18 +199,20 @@ class AuditReader:
         reading = BlockReading(header, _select_block(known_logs, header), is_whole=False)
         if self.client.limits.supports_receipts:
             reading = await self._add_block_receipts(reading)
-        # Only the hash route shows system logs that both receipts and ranges lack.
-        if (
-            not reading.is_whole
-            or self._has_unexplained_bloom(reading)
-            or reads_all
-            or random.random() < HASH_ROUTE_SHARE
-        ):
+        if not reading.is_whole or self._has_unexplained_bloom(reading) or reads_all:
             reading = await self._add_unfiltered_logs(reading)
         if not reading.is_whole or self._has_unexplained_bloom(reading):
             reading = await self._add_transaction_receipts(reading, sample.transaction_hashes)
         self.has_exact_blooms |= reading.has_exact_bloom
         return reading
+
+    async def read_by_hash(self, number: int, block_hash: bytes) -> LogBatch:
+        """Return a block's logs by the only route that shows the system logs of some nodes."""
+        if self.client.limits.requires_address:
+            return LogBatch.empty()
+        [result] = await self.client.call([UNFILTERED.build_block_call(block_hash)], _is_final)
+        logs = drop_unrequested_logs(result.logs or LogBatch.empty(), UNFILTERED, number, number)
+        return _merge_copies(logs) or LogBatch.empty()
 
     def judge_block(self, reading: BlockReading) -> Verdict:
         return judge_block(reading, self._log_filter, self.has_exact_blooms)

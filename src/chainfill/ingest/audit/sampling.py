@@ -1,10 +1,11 @@
 """Chooses the blocks and the queries of an audit so that they are informative. No I/O and no clock."""
 
 import math
+import operator
 import random
 from collections import Counter
 from collections.abc import Iterable
-from itertools import compress, pairwise
+from itertools import accumulate, compress, pairwise
 from typing import NamedTuple
 
 import numpy as np
@@ -18,6 +19,10 @@ from chainfill.rpc.validation import drop_unrequested_logs
 
 STRATUM_COUNT = 4
 SHAPE_GROWTH = 4
+LIST_GROWTH = 32
+EPOCH_FACTORS = (2, 2, 2, 2, 2, 2, 5, 5, 2, 2, 3, 5, 3, 3, 2, 2)
+EPOCH_MULTIPLE = math.prod(EPOCH_FACTORS)
+"""System logs are emitted at the start of a sprint or an epoch, whose length is a round number."""
 UNDERFLOW_INDEX = 2**31
 REFERENCE_LOG_COUNT = 10
 SPACING_SAMPLE_COUNT = 16
@@ -67,6 +72,12 @@ def choose_history_windows(blocks: range, width: int) -> list[tuple[range, range
         windows.append((oldest[:width], oldest))
     windows += [(draw_window(stratum, width), stratum) for stratum in strata if stratum]
     return [*windows, (newest[-width:], newest)]
+
+
+def choose_epoch_block(blocks: range) -> int:
+    """Return the highest of `blocks` whose number has the most of `EPOCH_FACTORS`."""
+    multiples = (blocks[-1] // divisor * divisor for divisor in accumulate(EPOCH_FACTORS, operator.mul))
+    return min((number for number in multiples if number > blocks.start), default=blocks[-1])
 
 
 def list_gaps(log_blocks: NDArray[np.int64], blocks: range) -> list[range]:
@@ -212,12 +223,14 @@ def build_filter_for_logs(
 def enlarge_shape(shape: FilterShape, log_count: int, limits: EndpointLimits) -> FilterShape:
     """Return a larger shape that the endpoint accepts, so that one audit vouches for a growing filter."""
 
-    def enlarge_count(count: int, limit: int | None) -> int:
-        return count if count <= 1 else max(count, min(SHAPE_GROWTH * count, limit or SHAPE_GROWTH * count))
+    def enlarge_count(count: int, growth: int, limit: int | None) -> int:
+        return count if count <= 1 else max(count, min(growth * count, limit or growth * count))
 
     is_sparse = 2 * SHAPE_GROWTH * log_count < limits.max_results
     return FilterShape(
-        enlarge_count(shape.address_count, limits.max_addresses),
-        enlarge_count(shape.topic_count, limits.max_topics),
-        enlarge_count(shape.block_count, limits.max_range) if is_sparse else shape.block_count,
+        enlarge_count(shape.address_count, LIST_GROWTH, limits.max_addresses),
+        enlarge_count(
+            shape.topic_count, LIST_GROWTH, min(limits.max_topics, max(LIST_GROWTH, 2 * shape.topic_count))
+        ),
+        enlarge_count(shape.block_count, SHAPE_GROWTH if is_sparse else 1, limits.max_range),
     )

@@ -22,10 +22,10 @@ class FilterShape(Struct, frozen=True, array_like=True):
     topic_count: int
     block_count: int
 
-    def covers(self, other: "FilterShape") -> bool:
+    def covers(self, other: "FilterShape", min_list_length: int = 2) -> bool:
         """Nodes have separate code paths for no value, one value and a list."""
         sizes = zip(msgspec.structs.astuple(self), msgspec.structs.astuple(other), strict=True)
-        return all(size == own or 1 < size < own for own, size in sizes)
+        return all(size == own or min_list_length <= size < own for own, size in sizes)
 
 
 class Workaround(Struct, frozen=True, omit_defaults=True, repr_omit_defaults=True):
@@ -85,6 +85,8 @@ class HistoryReport(Struct, omit_defaults=True):
     is_cured: bool = False
     """`AuditFindings.omission` no longer repeats."""
     highest_reference_log: ReferenceLog | None = None
+    has_state_roots: bool = False
+    lacks_logs: bool = False
 
 
 class AuditReport(Struct, omit_defaults=True):
@@ -98,6 +100,8 @@ class AuditReport(Struct, omit_defaults=True):
     log_density: float | None = None
     has_exact_blooms: bool = False
     history: HistoryReport | None = None
+    has_first_log: bool = False
+    """A task has found a log although `AuditFindings.lacks_logs`."""
 
 
 class AuditFindings(Struct, frozen=True, omit_defaults=True):
@@ -110,10 +114,17 @@ class AuditFindings(Struct, frozen=True, omit_defaults=True):
     log_density: float = 0.0
     """Logs of all contracts per block, near the head."""
     has_exact_blooms: bool = False
+    has_state_roots: bool = False
+    lacks_logs: bool = False
+    """The history audit has seen no log, so it is repeated with the first that a task finds."""
 
     def covers(self, shape: FilterShape) -> bool:
         shape = msgspec.structs.replace(shape, block_count=max(2, shape.block_count))
-        return any(audited.covers(shape) for audited in self.shapes)
+        # The code path for one value needs its own audit, but not at every width.
+        narrow = msgspec.structs.replace(shape, block_count=2)
+        return any(audited.covers(narrow) for audited in self.shapes) and any(
+            audited.covers(shape, min_list_length=1) for audited in self.shapes
+        )
 
 
 def get_lowest_limit(*limits: int | None) -> int | None:

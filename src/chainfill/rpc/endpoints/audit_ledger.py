@@ -12,12 +12,13 @@ from chainfill.rpc.endpoints.audit_findings import (
 )
 from chainfill.rpc.endpoints.unconfirmed_ranges import BlockRange
 
-FIXED_CALL_COUNT = 40
-CALL_SHARE = 0.015
+FIXED_CALL_COUNT = 44
+CALL_SHARE = 0.025
 """Both lie below the documented 50 calls and 3%, since a new filter shape is audited even without credit."""
 SAMPLE_CALL_COUNT = 4
+PERMITS_PER_SAMPLE = 400
 RESERVED_CALL_COUNT = 14
-"""Random samples leave this much credit for the headers below a filter's first log."""
+"""Random samples leave this much credit for the gaps in a filter's logs."""
 CALL_COUNT_AFTER_OMISSION = 400
 """A workaround may be partial, so it is audited far more often."""
 
@@ -29,6 +30,9 @@ class AuditLedger(Struct, omit_defaults=True):
     history_start: int = 0
     credit: float = FIXED_CALL_COUNT
     call_count: int = 0
+    permit_count: int = 0
+    """Since the last sample."""
+    extra_sample_count: int = 0
     served_blocks: BlockRange | None = None
     """From the lowest to the highest block that the endpoint has served since its last omission."""
     suspect_blocks: BlockRange | None = None
@@ -42,7 +46,10 @@ class AuditLedger(Struct, omit_defaults=True):
 
     def grant_sample(self) -> bool:
         """Return whether the response to the next permit is audited, and charge that in advance."""
-        is_sampled = self.credit >= RESERVED_CALL_COUNT + SAMPLE_CALL_COUNT
+        self.permit_count += 1
+        is_due = self.permit_count >= PERMITS_PER_SAMPLE or self.extra_sample_count > 0
+        if is_sampled := is_due and self.credit >= RESERVED_CALL_COUNT + SAMPLE_CALL_COUNT:
+            self.permit_count, self.extra_sample_count = 0, max(0, self.extra_sample_count - 1)
         self.credit -= SAMPLE_CALL_COUNT * is_sampled
         return is_sampled
 
@@ -71,10 +78,12 @@ class AuditLedger(Struct, omit_defaults=True):
         )
         if report.read_blocks is not None:
             self.served_blocks = _extend_range(self.served_blocks, report.read_blocks)
+        if report.has_first_log and findings.lacks_logs:
+            self.findings = replace(self.findings, audited_from=None)
         if report.history is not None:
             self._record_history(report.history)
         if report.omission is not None:
-            self._record_omission(report.omission, was_served=report.history is None)
+            self._record_omission(report.omission, was_served=report.history is None or findings.lacks_logs)
 
     def _record_history(self, history: HistoryReport) -> None:
         findings = self.findings
@@ -85,12 +94,19 @@ class AuditLedger(Struct, omit_defaults=True):
                 findings, omission=None, workaround=replace(findings.workaround, reads_blocks=False)
             )
         workaround = findings.workaround.combine(Workaround(first_block=history.first_block))
-        self.findings = replace(findings, workaround=workaround, audited_from=history.audited_from)
+        self.findings = replace(
+            findings,
+            workaround=workaround,
+            audited_from=history.audited_from,
+            has_state_roots=history.has_state_roots,
+            lacks_logs=history.lacks_logs,
+        )
         self.history_start = history.history_start
 
     def _record_omission(self, omission: Omission, was_served: bool) -> None:
         findings = replace(self.findings, shapes=(), audited_from=None)
         self.credit = CALL_COUNT_AFTER_OMISSION
+        self.extra_sample_count = CALL_COUNT_AFTER_OMISSION // SAMPLE_CALL_COUNT
         if omission.workaround is None:
             self.history_start = max(self.history_start, omission.block_number + 1)
         else:

@@ -146,6 +146,8 @@ class EndpointState:
         if (audit := report.audit) is not None:
             if audit.omission is not None:
                 self.is_audited, self._omission_time, self.last_error = False, now, audit.omission.reason
+            elif audit.has_first_log:
+                self.is_audited &= not self.trust.audit.findings.lacks_logs
             elif audit.history is not None:
                 self.is_audited, self.needs_history_probe = True, False
         if report.is_truncation_disruptive:
