@@ -7,7 +7,7 @@ from typing import NoReturn
 
 from chainfill.model.config.model import ApiConfig, Config
 from chainfill.query.bulk.dispatcher import Dispatcher
-from chainfill.query.bulk.launcher import get_sql_limits
+from chainfill.query.bulk.launcher import count_reader_processes, get_sql_limits
 from chainfill.query.bulk.reader import serve_partitions
 from chainfill.query.bulk.sockets import Role, create_listener, open_connection, open_socket_directory
 from chainfill.query.sql.sandbox.launcher import Pool, SandboxOptions, start_sandbox
@@ -22,7 +22,9 @@ def _start_fragment_processes(settings: ProcessSettings, config: ApiConfig) -> N
     limits = get_sql_limits(config)
     with open_socket_directory(settings) as directory:
         listener = create_listener(directory, Role.HOLDER_FRAGMENT)
-    start_sandbox(SandboxOptions(limits, Pool(listener.detach(), settings.core_count)))
+    start_sandbox(
+        SandboxOptions(limits, Pool(listener.detach(), count_reader_processes(settings.core_count)))
+    )
     FragmentClient.configure(partial(open_connection, settings, Role.HOLDER_FRAGMENT), limits)
 
 
@@ -33,6 +35,6 @@ def run_task_service(settings: ProcessSettings, config: Config | None = None) ->
     listener = socket.create_server((settings.bind_host, settings.task_port), backlog=socket.SOMAXCONN)
     serve = partial(serve_partitions, settings, tls=settings.tls.create_server_context())
     dispatcher = Dispatcher()
-    dispatcher.add_pool(listener, serve, settings.core_count)
+    dispatcher.add_pool(listener, serve, count_reader_processes(settings.core_count))
     while True:
         dispatcher.run_until_readable(os.pipe()[0])

@@ -196,8 +196,10 @@ async def test_overloaded_holders_refuse_the_lookup_without_a_download(cluster, 
 @pytest.mark.usefixtures("no_hedges")
 async def test_groups_cover_the_range_once_and_each_is_read_from_one_disk(cluster, chain, entries):
     groups = await cluster.readers.split_by_holder(create_task(chain, ScanRange(33, 570)), 3000)
-    assert max(map(len, groups)) > 1
-    tasks = sorted((task for group in groups for task in group), key=lambda task: task.scan_range[:2])
+    assert max(len(group.ranges) for group in groups) > 1
+    tasks = sorted(
+        (task for group in groups for task in group.list_tasks()), key=lambda task: task.scan_range[:2]
+    )
     partitions = await asyncio.gather(*map(cluster.readers.run_task, tasks))
     assert list_log_indexes(partitions) == [log.log_index for log in select_logs(entries, 33, 570)]
     assert sum(server.task_count for server in cluster.servers.values()) == len(tasks)

@@ -140,6 +140,17 @@ def test_fragments_send_a_small_part_of_the_bytes(run_both_plans, query):
     assert actual.rows and actual.byte_count < expected.byte_count / 4
 
 
+def test_many_groups_are_sent_in_parts_of_bounded_size(run_both_plans, monkeypatch):
+    query = "SELECT log_index // 2, sum(amount) FROM test.Pool_Swap GROUP BY 1 ORDER BY 1"
+    whole, _ = run_both_plans(query)
+    monkeypatch.setattr(group_scan, "MAX_PENDING_BYTES", 100)
+    monkeypatch.setattr("chainfill.query.scan.scanner.BATCH_ROWS", 10)
+    monkeypatch.setattr("chainfill.query.sql.tasks.MIN_BATCH_ROWS", 1)
+    monkeypatch.setattr("chainfill.query.sql.engine.fragments.MAX_MEMORY_MIB", 0)
+    divided, _ = run_both_plans(query)
+    assert divided.task_count > whole.task_count and divided.byte_count > whole.byte_count
+
+
 def test_latest_rows_are_read_from_the_end_of_the_chain(run_both_plans):
     actual, _ = run_both_plans("FROM test.Pool_Swap ORDER BY block_number DESC, log_index DESC LIMIT 10")
     assert (len(actual.rows), actual.task_count) == (10, 2)

@@ -35,6 +35,11 @@ def count_readers(config: ApiConfig) -> int:
     return config.sql_threads or min(count_usable_cores(), MAX_DEFAULT_READERS)
 
 
+def count_reader_processes(reader_count: int) -> int:
+    """A long query leaves some free, so that those of a short one share a core and do not wait."""
+    return reader_count * 3 // 2 + 2
+
+
 def get_sql_limits(config: ApiConfig) -> Limits:
     return Limits(
         count_readers(config), config.sql_memory_mib, config.sql_max_rows, config.sql_timeout_seconds
@@ -97,7 +102,7 @@ class BulkLauncher:
             engines=Pool(listeners[Role.ENGINE], MAX_CONCURRENT_QUERIES * process_count),
             exports=Pool(listeners[Role.EXPORT], MAX_CONCURRENT_EXPORTS * process_count),
             spill_directory=str(get_spill_directory(self._settings)),
-            fragments=Pool(listeners[Role.FRAGMENT], count_readers(self._config)),
+            fragments=Pool(listeners[Role.FRAGMENT], count_reader_processes(count_readers(self._config))),
         )
         pickle.dump(sandbox_options, self._process.stdin)
         pickle.dump((self._settings, self._config, listeners), self._process.stdin)

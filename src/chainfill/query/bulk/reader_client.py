@@ -13,10 +13,11 @@ from typing import TypeVar, cast
 from chainfill.query.bulk.partitions import PartitionPlanner
 from chainfill.query.bulk.sockets import Role
 from chainfill.query.bulk.task_connection import TaskConnection, TaskReply, TaskRequest
-from chainfill.query.bulk.tasks import HolderTask, ScanTask
+from chainfill.query.bulk.tasks import HolderTask, ScanGroup, ScanTask
 from chainfill.query.errors import UnavailableError
 from chainfill.query.holders.directory import Holder, HolderDirectory
 from chainfill.query.holders.scatter import HedgeDelay, HolderError, Scatter
+from chainfill.query.positions import ScanRange
 from chainfill.runtime.fairness.accounts import charge_cpu, get_ticket
 from chainfill.runtime.fairness.fair_queue import decrement_count
 from chainfill.storage import ObjectStoreError
@@ -40,6 +41,16 @@ def count_work_units(task: HolderTask[Result]) -> float:
     return 1 + sum(blob.size for blob in task.list_blobs()) / WORK_UNIT_BYTES
 
 
+def _divide_evenly(sized_ranges: list[tuple[ScanRange, float]], max_rows: float) -> list[list[ScanRange]]:
+    total_rows = sum(row_count for _, row_count in sized_ranges) + 1
+    part_rows, rows_before = total_rows / math.ceil(total_rows / max_rows), 0.0
+    parts: dict[int, list[ScanRange]] = defaultdict(list)
+    for scan_range, row_count in sized_ranges:
+        parts[int((rows_before + row_count / 2) / part_rows)].append(scan_range)
+        rows_before += row_count
+    return list(parts.values())
+
+
 class ReaderClient:
     def __init__(
         self,
@@ -50,6 +61,8 @@ class ReaderClient:
         """`connect` and `reader_count` are those of the local readers, which run what no holder does."""
         self.reader_count = reader_count
         self.scan_count = 0
+        self.group_counts: dict[object, int] = {}
+        """The running tasks of each unordered scan."""
         self._connect = connect
         self._directory = directory
         self._task_counts: Counter[str] = Counter()
@@ -98,27 +111,23 @@ class ReaderClient:
             return math.inf
         return max(0, self._task_counts[holder.node.name] + 1 - holder.node.core_count)
 
-    async def split_by_holder(self, task: ScanTask, max_rows: float) -> list[list[ScanTask]]:
-        """Divide the range into groups of about `max_rows` stored rows, each with the same holders.
+    async def split_by_holder(self, task: ScanTask, max_rows: float) -> list[ScanGroup]:
+        """Divide the range into groups of at most about `max_rows` stored rows, each with the same holders.
 
         Successive groups go to different holders.
         """
         task = task.narrow_range(task.scan_range.narrow_blocks())
-        groups: dict[Holder | None, list[list[ScanTask]]] = defaultdict(list)
-        open_groups: dict[object, tuple[list[ScanTask], float]] = {}
         ranges = PartitionPlanner(task, self.reader_count).split_at_records(task.scan_range)
+        ranges_by_holders: dict[tuple[Holder, ...], list[tuple[ScanRange, float]]] = defaultdict(list)
         for count, (scan_range, row_count) in enumerate(ranges, 1):
-            part = task.narrow_range(scan_range)
-            holders = self._rank_holders(part)
-            key = holders[0] if holders else None, frozenset(holders)
-            group, group_row_count = open_groups.pop(key, ([], 0.0))
-            if not group:
-                groups[key[0]].append(group)
-            group.append(part)
-            if group_row_count + row_count < max_rows:
-                open_groups[key] = group, group_row_count + row_count
+            holders = self._rank_holders(task._replace(scan_range=scan_range))
+            ranges_by_holders[*holders[:1], *sorted(holders[1:], key=id)].append((scan_range, row_count))
             if count % RANGES_PER_TIME_SLICE == 0:
                 await asyncio.sleep(0)
+        groups: dict[tuple[Holder, ...], list[ScanGroup]] = defaultdict(list)
+        for key, sized_ranges in ranges_by_holders.items():
+            groups[key[:1]] += (task.select_ranges(part) for part in _divide_evenly(sized_ranges, max_rows))
+            await asyncio.sleep(0)
         return [group for group in chain(*zip_longest(*groups.values())) if group]
 
     def _rank_holders(self, task: HolderTask[Result]) -> list[Holder]:

@@ -9,7 +9,7 @@ from functools import partial
 import pyarrow.parquet  # noqa: F401 (for the readers)
 
 from chainfill.query.bulk.dispatcher import Dispatcher
-from chainfill.query.bulk.launcher import count_readers, get_sql_limits
+from chainfill.query.bulk.launcher import count_reader_processes, count_readers, get_sql_limits
 from chainfill.query.bulk.reader import serve_partitions
 from chainfill.query.bulk.sockets import Role, open_connection
 from chainfill.query.sql.tables import warm_up_tables
@@ -36,6 +36,6 @@ def run_service() -> None:
     dispatcher.add_pool(
         socket.socket(fileno=listeners[Role.READER]),
         partial(serve_partitions, settings),
-        count_readers(config),
+        count_reader_processes(count_readers(config)),
     )
     dispatcher.run_until_readable(sys.stdin.fileno())

@@ -76,6 +76,15 @@ class ScanTask(NamedTuple):
         event_filter = replace(self.event_filter, definition=snapshot.definition)
         return ScanTask(snapshot, event_filter, scan_range, self.encoder)
 
+    def select_ranges(self, ranges: list[ScanRange]) -> "ScanGroup":
+        """`ranges` ascend."""
+        task = self.narrow_range(ranges[0]._replace(last_block=ranges[-1].last_block))
+        partitions = {}
+        for key, records in task.snapshot.partitions.items():
+            if indexes := {index for part in ranges for index in find_overlap(records, *part[:2])}:
+                partitions[key] = tuple(records[index] for index in sorted(indexes))
+        return ScanGroup(task._replace(snapshot=replace(task.snapshot, partitions=partitions)), ranges)
+
     def list_blobs(self) -> list[ObjectBlob]:
         records = self.snapshot.get_records(RecordKind.EVENTS, *self.scan_range.narrow_blocks()[:2])
         return [record.logs for record in records if is_segment(record.logs)]
@@ -104,6 +113,17 @@ class ScanTask(NamedTuple):
         if positions is not None and not is_complete:
             remainder = self.scan_range._replace(after=positions[1]).narrow_blocks()
         return Partition(encoder.serialize_batches(batches), positions, byte_count, remainder)
+
+
+class ScanGroup(NamedTuple):
+    """Some ranges of a scan, in a form that is small to send."""
+
+    task: ScanTask
+    """Its snapshot has only the records of `ranges`, so it must not run by itself."""
+    ranges: list[ScanRange]
+
+    def list_tasks(self) -> list[ScanTask]:
+        return list(map(self.task.narrow_range, self.ranges))
 
 
 class Partition(NamedTuple):

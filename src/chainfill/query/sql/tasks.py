@@ -13,7 +13,7 @@ import pyarrow as pa
 from chainfill.metastore.manifest import ObjectBlob
 from chainfill.model.logs import LogBatch
 from chainfill.query.bulk.frames import Buffer, view_buffer
-from chainfill.query.bulk.tasks import Encoder, Partition, ScanTask
+from chainfill.query.bulk.tasks import Encoder, Partition, ScanGroup, ScanTask
 from chainfill.query.errors import InvalidRequestError
 from chainfill.query.scan.scanner import Scanner
 from chainfill.query.sql.messages import Failure, FragmentResult, Limits, TableSchema
@@ -109,19 +109,22 @@ class GroupTask(NamedTuple):
     """Applies a fragment once to all rows of some block ranges."""
 
     fragment: bytes
-    scans: list[ScanTask]
+    group: ScanGroup
+    max_result_bytes: int
 
     def list_blobs(self) -> list[ObjectBlob]:
-        return [blob for scan in self.scans for blob in scan.list_blobs()]
+        return self.group.task.list_blobs()
 
-    async def run(self, scanner: Scanner) -> Buffer:
+    async def run(self, scanner: Scanner) -> Buffer | int:
+        """Return the result, or only its size if that exceeds `max_result_bytes`."""
         async with aclosing(self._read_batches(scanner)) as batches:
-            return await FragmentClient.run_fragment(self.fragment, batches)
+            result = await FragmentClient.run_fragment(self.fragment, batches)
+        return result if len(result) <= self.max_result_bytes else len(result)
 
     async def _read_batches(self, scanner: Scanner) -> AsyncGenerator[Buffer]:
-        encoder, finalized_block = self.scans[0].encoder, self.scans[0].finalized_block
+        encoder, finalized_block = self.group.task.encoder, self.group.task.finalized_block
         pending: list[LogBatch] = []
-        for scan in self.scans:
+        for scan in self.group.list_tasks():
             async with aclosing(scanner.scan(scan.snapshot, scan.event_filter, scan.scan_range)) as batches:
                 async for logs in batches:
                     pending.append(logs)

@@ -2,7 +2,7 @@
 
 import itertools
 from collections import deque
-from collections.abc import Callable, Generator
+from collections.abc import Callable, Generator, Iterable
 from threading import Lock
 
 import msgspec
@@ -30,6 +30,18 @@ class ApiClient:
 
     def send_output(self, content: bytes) -> None:
         self._call(messages.Output(content))
+
+    def read_scans(self, scans: Iterable[messages.Scan]) -> Generator[Buffer]:
+        """Yield the partitions of two scans in turn, so that the readers are not idle between them."""
+        waiting = map(self.read_scan, scans)
+        active = deque(itertools.islice(waiting, 2))
+        while active:
+            if frame := next(active[0], None):
+                active.rotate()
+                yield frame
+            else:
+                active.popleft()
+                active.extend(itertools.islice(waiting, 1))
 
     def read_scan(self, scan: messages.Scan) -> Generator[Buffer]:
         """Yield each non-empty partition."""

@@ -1,7 +1,10 @@
 """A locked-down DuckDB database."""
 
 import shutil
+from functools import cached_property
 from pathlib import Path
+
+import duckdb
 
 from chainfill.query.sql.engine.connections import open_connection
 from chainfill.query.sql.engine.exact_functions import define_exact_functions
@@ -39,6 +42,16 @@ class Database:
             "SET lock_configuration = true",
         ):
             self.connection.execute(statement)
+
+    @cached_property
+    def _monitor(self) -> duckdb.DuckDBPyConnection:
+        return self.connection.cursor()
+
+    def measure_memory(self) -> int:
+        """Return the bytes that DuckDB uses. A query may be running."""
+        return int(
+            self._monitor.execute("SELECT sum(memory_usage_bytes) FROM duckdb_memory()").fetchall()[0][0]
+        )
 
     def close(self) -> None:
         self.connection.close()

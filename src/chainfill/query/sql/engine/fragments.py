@@ -4,6 +4,7 @@ import pickle
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from functools import partial
+from itertools import chain
 from typing import Protocol
 
 import pyarrow as pa
@@ -14,6 +15,8 @@ from chainfill.query.sql.engine.batches import BatchDataset, filter_batches, rea
 from chainfill.query.sql.engine.database import Database
 
 RESULT_BATCH_ROWS = 16_384
+MAX_MEMORY_MIB = 128
+BATCHES_PER_MEMORY_CHECK = 8
 
 
 class Fragment(Protocol):
@@ -38,7 +41,10 @@ class FilterFragment:
 
 @dataclass
 class QueryFragment:
-    """Runs `query` with the rows as the table `input_name`. Its other tables are empty."""
+    """Runs `query` with the rows as the table `input_name`. Its other tables are empty.
+
+    When DuckDB's memory is high, the table ends, and the query runs again with the remaining rows.
+    """
 
     input_schema: pa.Schema
     query: str
@@ -53,12 +59,24 @@ class QueryFragment:
             # A second scan of the stream would miss rows, so `pop` makes it an error.
             return filter_batches(unread.pop(), columns, predicate) if name == self.input_name else ()
 
-        connection, unread = database.connection, [batches]
+        def take_batches() -> Iterator[pa.RecordBatch]:
+            for count, batch in enumerate(remaining, 1):
+                yield batch
+                if count % BATCHES_PER_MEMORY_CHECK == 0 and database.measure_memory() > max_bytes:
+                    unread.append(take_batches())
+                    return
+
+        connection, remaining, unread = database.connection, iter(batches), [take_batches()]
+        max_bytes = min(MAX_MEMORY_MIB, database.limits.memory_mib // 4) << 20
         try:
             for name, schema in self.table_schemas.items():
                 connection.register(name, BatchDataset(schema, partial(read_rows, name)))
-            rows: pa.Table = connection.sql(self.query).to_arrow_table(RESULT_BATCH_ROWS)
-            yield from rows.to_batches()
+            while unread:
+                stream = unread[-1]
+                rows: pa.Table = connection.sql(self.query).to_arrow_table(RESULT_BATCH_ROWS)
+                if stream in unread:
+                    return  # The plan has no scan of the table.
+                yield from rows.to_batches()
         finally:
             for name in self.table_schemas:
                 connection.unregister(name)
@@ -68,12 +86,13 @@ def run_fragment(database: Database, pickled_fragment: Buffer, frames: Iterable[
     """The pickle comes from an engine, which is as confined as this process."""
     fragment: Fragment = pickle.loads(pickled_fragment)
     batches = fragment.apply(database, read_batches(frames, fragment.input_schema))
-    if not (batches := list(filter(len, batches))):
+    batches = filter(len, batches)
+    if (first_batch := next(batches, None)) is None:
         return []
     sink = pa.BufferOutputStream()
     codec = pa.Codec("zstd", 1) if fragment.compresses_result else None
     options = pa.ipc.IpcWriteOptions(compression=codec, use_threads=False)
-    with pa.ipc.new_stream(sink, batches[0].schema, options=options) as writer:
-        for batch in batches:
+    with pa.ipc.new_stream(sink, first_batch.schema, options=options) as writer:
+        for batch in chain([first_batch], batches):
             writer.write_batch(batch)
     return [view_buffer(sink.getvalue())]

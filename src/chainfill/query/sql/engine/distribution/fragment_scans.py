@@ -70,8 +70,12 @@ class FragmentReader:
     def _read_inputs(self, columns: Sequence[str], condition: str) -> Iterator[pa.RecordBatch]:
         split, key = self._split, self._split.sort_column
         if key is None or self.schema.field(key).type != BLOCK_ORDERED_TYPES.get(key):
-            for scan in self._plan_scans(columns, condition, split.order).values():
-                yield from self._read_scan(scan, columns, None if split.order == "any" else split.limit)
+            scans = self._plan_scans(columns, condition, split.order).values()
+            if split.order == "any":
+                yield from read_batches(self._api.read_scans(scans), self._select_schema(columns))
+            else:
+                for scan in scans:
+                    yield from self._read_scan(scan, columns, split.limit)
             return
         # Any `limit` rows bound the key of the first ones, and those at one end of the chain do so closely.
         order: ScanOrder = "descending" if split.is_descending else "ascending"
@@ -80,6 +84,9 @@ class FragmentReader:
                 bound = self._format_bound(key, pa.concat_arrays(keys))
                 if bounded_scan := self._plan_scans(columns, f"{condition} AND {bound}", order).get(name):
                     yield from self._read_scan(bounded_scan, columns, None)
+
+    def _select_schema(self, columns: Sequence[str]) -> pa.Schema:
+        return pa.schema(map(self.schema.field, columns))
 
     def _format_bound(self, key: str, values: pa.Array) -> str:
         if values.null_count:
@@ -110,7 +117,7 @@ class FragmentReader:
         """Stop after `min_rows`, if that is given."""
         row_count = 0
         with closing(self._api.read_scan(scan)) as frames:
-            for batch in read_batches(frames, pa.schema(map(self.schema.field, columns))):
+            for batch in read_batches(frames, self._select_schema(columns)):
                 yield batch
                 row_count += len(batch)
                 if min_rows is not None and row_count >= min_rows:
