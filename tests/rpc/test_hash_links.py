@@ -3,7 +3,7 @@
 import numpy as np
 
 from chainfill.model.logs import LogBatch
-from chainfill.model.logs.batch import ROW_COLUMNS
+from chainfill.model.logs.columns import ROW_COLUMNS
 from chainfill.rpc.hash_links import HashLinks
 
 

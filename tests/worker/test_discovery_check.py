@@ -51,11 +51,12 @@ def test_a_child_that_is_announced_before_its_known_block_is_reported(
     runner = TaskRunner(task, view, chain.endpoints, resources)
     logs = build_batch([Log(10, address=FACTORY, topics=(CREATED.topic0, CHILD.rjust(32, b"\0")))])
     logs = logs.select(matcher.match(logs, task.event_mask))
+    runner._discovery_check.add_rows(logs)
 
     if is_late:
         with pytest.raises(TaskError, match=f"missed child 0x{CHILD.hex()} of block 10"):
-            runner._check_discovery(logs, bits["Child"])
+            runner._discovery_check.check_rows()
     else:
-        runner._check_discovery(logs, bits["Child"])
+        runner._discovery_check.check_rows()
     change = ChildSetChange(definition.sources[1].fingerprint, 10, f"discovery missed child 0x{CHILD.hex()}")
     assert messages == [LateChild("chain", 0, change)] * is_late

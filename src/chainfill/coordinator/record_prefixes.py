@@ -18,8 +18,9 @@ from chainfill.metastore.operations import (
 )
 from chainfill.metastore.source_dependencies import find_dependent_fingerprints
 from chainfill.storage import BlobStore, CorruptObjectError, MissingObjectError, ObjectStoreError
-from chainfill.storage.record_builder import RowCounter, create_id
+from chainfill.storage.record_builder import create_id
 from chainfill.storage.record_content import read_record_rows
+from chainfill.storage.row_summary import RowCounter
 
 
 async def prepare_invalidation(

@@ -10,7 +10,7 @@ import numpy as np
 from chainfill.model import abi
 from chainfill.model.config.model import ChainDefinition, FactoryRule, Source
 from chainfill.model.logs import LogBatch
-from chainfill.model.logs.batch import ROW_COLUMNS
+from chainfill.model.logs.columns import ROW_COLUMNS
 from chainfill.model.matching import ChildSet, Matcher
 from chainfill.query.planning.index_runs import Run, RunLocation, RunProber, write_merged_run, write_run
 from chainfill.storage.format.layout import FOOTER_HEADER, SEGMENT_FORMAT_VERSION
@@ -50,7 +50,8 @@ def _warm_up_indexes() -> None:
 
 
 def warm_up_merging() -> None:
-    LogBatch.from_bytes(LogBatch.concatenate([build_zero_log()] * 2).sort_unique().to_bytes())
+    logs = LogBatch.concatenate([build_zero_log()] * 2).sort_unique()
+    assert LogBatch.from_bytes(logs.to_bytes()) == logs.take([0])
 
 
 def warm_up_matching() -> None:
@@ -62,6 +63,7 @@ def warm_up_matching() -> None:
     child_set.add(logs.address, logs.block_number)
     matcher = Matcher(ChainDefinition("warm-up", 1, "", (factory, child)), {child.fingerprint: child_set})
     matcher.match(logs, 0b11)
+    child_set.get_creation_blocks(logs.address)
     child_set.truncate(0)
     matcher.find_children(logs, 0b10)
 

@@ -1,6 +1,7 @@
 """The address and topic conditions of `eth_getLogs`."""
 
 import math
+import struct
 import zlib
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
@@ -13,10 +14,10 @@ from eth_hash.auto import keccak
 from numpy.typing import NDArray
 
 from chainfill.model.abi.model import Event
-from chainfill.model.config.model import Source
+from chainfill.model.config.model import MAX_BLOCK, Source
 from chainfill.model.logs import LogBatch
 from chainfill.model.matching import ChildSet
-from chainfill.model.matching.event_table import match_topic_prefixes
+from chainfill.model.matching.kernels import WORK_LENGTH, match_filter
 from chainfill.rpc.calls import Call
 from chainfill.rpc.endpoints.audit_findings import Workaround
 from chainfill.rpc.endpoints.permits import EndpointLimits
@@ -50,10 +51,18 @@ class LogFilter:
 
     def match(self, logs: LogBatch) -> NDArray[np.bool_]:
         """Return which rows satisfy the filter. Providers also send logs that don't."""
-        is_match = np.ones(len(logs), np.bool_) if self.topics is None else match_topics(logs, self.topics)
-        if self.addresses is not None:
-            is_match &= self._address_set.get_creation_blocks(logs.address) >= 0
-        return is_match
+        return self.match_range(logs, 0, MAX_BLOCK + 1)[0]
+
+    def match_range(self, logs: LogBatch, first_block: int, last_block: int) -> tuple[NDArray[np.bool_], int]:
+        """Like `match`, for a range of blocks. Also returns the number of those rows.
+
+        The first 8 bytes of a topic tell hashes apart. The matcher decides what is stored.
+        """
+        is_match, work = np.empty(len(logs), np.bool_), np.empty(WORK_LENGTH, np.int64)
+        addresses = b"" if self.addresses is None else self._address_set.descriptor
+        return is_match, match_filter(
+            logs.descriptor, first_block, last_block, self._topic_prefixes, addresses, work, is_match
+        )
 
     def may_match_bloom(self, bloom: bytes) -> bool:
         if self.topics is not None and not any(_is_in_bloom(topic, bloom) for topic in self.topics):
@@ -103,6 +112,11 @@ class LogFilter:
         return conditions
 
     @cached_property
+    def _topic_prefixes(self) -> bytes:
+        prefixes = sorted(int.from_bytes(topic[:8], "little", signed=True) for topic in self.topics or ())
+        return struct.pack(f"{len(prefixes)}q", *prefixes)
+
+    @cached_property
     def _address_set(self) -> ChildSet:
         address_set = ChildSet()
         if self.addresses is not None:
@@ -139,12 +153,7 @@ def pack_addresses(addresses: Iterable[bytes]) -> NDArray[np.uint8]:
 
 
 def match_topics(logs: LogBatch, topics: Sequence[bytes]) -> NDArray[np.bool_]:
-    """Compare the first 8 bytes, which tell hashes apart. The matcher has the last word on what is stored."""
-    is_match = np.zeros(len(logs), np.bool_)
-    if len(logs) and topics:
-        prefixes = np.array(sorted(int.from_bytes(topic[:8], "little") for topic in topics), np.uint64)
-        match_topic_prefixes(prefixes, logs.topics.reshape(len(logs), 128).view(np.uint64), is_match)
-    return is_match
+    return LogFilter(tuple(topics), None).match(logs) if topics else np.zeros(len(logs), np.bool_)
 
 
 def compute_bloom_bits(value: bytes) -> int:

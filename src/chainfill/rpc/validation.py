@@ -22,10 +22,8 @@ def drop_unrequested_logs(
     logs: LogBatch, log_filter: LogFilter, first_block: int, last_block: int
 ) -> LogBatch:
     """Drop the logs that the request did not ask for, which must not serve as witnesses."""
-    is_requested = (
-        log_filter.match(logs) & (logs.block_number >= first_block) & (logs.block_number <= last_block)
-    )
-    return logs if is_requested.all() else logs.take(is_requested)
+    is_requested, count = log_filter.match_range(logs, first_block, last_block)
+    return logs if count == len(is_requested) else logs.take(is_requested)
 
 
 def sort_logs(*batches: LogBatch, drops_unmatched: bool = False) -> LogBatch:

@@ -2,7 +2,7 @@
 
 Nothing here checks bounds. The caller keeps the arrays alive by receiving them as arguments. An address
 is passed in one register, where an array takes seven and a reference count. The log parser, which
-follows offsets in untrusted text, has checked counterparts in `rpc.log_parser_vectors`.
+follows offsets in untrusted text, has checked counterparts in `rpc.parser.vectors`.
 """
 
 from collections.abc import Callable
@@ -99,22 +99,26 @@ def _type_get_address(_: Any, array: Any) -> Any:
     return (types.int64(array), generate) if array.layout == "C" else None
 
 
+def _type_view_array(_: Any, address: Any, length: Any, dtype: Any) -> Any:
+    array_type = types.Array(dtype.dtype, 1, "C")
+
+    def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        array, size = context.make_array(array_type)(context, builder), _INT64(dtype.dtype.bitwidth // 8)
+        data = builder.inttoptr(arguments[0], array.data.type)
+        context.populate_array(
+            array, data=data, shape=[arguments[1]], strides=[size], itemsize=size, meminfo=None
+        )
+        return array._getvalue()
+
+    return array_type(types.int64, types.int64, dtype), generate
+
+
 def emit_prefetch(builder: Any, address: Any) -> Any:
     function_type = ir.FunctionType(ir.VoidType(), [cgutils.voidptr_t, *[cgutils.int32_t] * 3])
     function = cgutils.get_or_insert_function(builder.module, function_type, "llvm.prefetch.p0")
     options = map(cgutils.int32_t, (0, 3, 1))  # For reading, into all cache levels, as data.
     builder.call(function, [builder.inttoptr(address, cgutils.voidptr_t), *options])
     return address
-
-
-def _type_prefetch_row(_: Any, array: Any, row: Any) -> Any:
-    def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
-        fields = context.make_array(array)(context, builder, arguments[0])
-        offset = builder.mul(arguments[1], builder.extract_value(fields.strides, 0))
-        emit_prefetch(builder, builder.add(builder.ptrtoint(fields.data, offset.type), offset))
-        return context.get_dummy_value()
-
-    return types.none(array, types.int64), generate
 
 
 load8, load16, load32, load64 = map(_define_load, (8, 16, 32, 64))
@@ -126,8 +130,6 @@ copy_bytes = _define_intrinsic(3, _generate_copy)
 fill_bytes = _define_intrinsic(3, _generate_fill)
 """(target, byte, size) -> target + size."""
 prefetch = _define_intrinsic(1, emit_prefetch)
-prefetch_row: Callable[[Any, int], None] = intrinsic(_type_prefetch_row)
-"""(array, row): start loading the beginning of `array[row]` into the cache. Safe for any `row`."""
 find_nonzero_bytes = _define_byte_search(0)
 """(address) -> a mask in which bit i is set if byte i of the 32-byte word is not 0x00."""
 find_non_ff_bytes = _define_byte_search(-1)
@@ -140,6 +142,8 @@ compare_words = _define_intrinsic(
 """(address, address) -> 0 if the two 32-byte words are equal."""
 get_address: Callable[[Any], Address] = intrinsic(_type_get_address)
 """(contiguous array) -> the address of its first element."""
+view_array: Callable[[Address, int, Any], Any] = intrinsic(_type_view_array)
+"""(address, length, dtype) -> a one-dimensional array over that memory."""
 encode_16_bytes = _define_intrinsic(2, _generate_hex)
 """(target, source) -> the address after the 32 hex digits that it writes."""
 load_big_endian = _define_intrinsic(

@@ -1,18 +1,14 @@
 """Collects consecutive block ranges into one record and saves its blobs."""
 
 import secrets
-from collections import Counter, defaultdict
 
-import numpy as np
-import xxhash
-
-from chainfill.metastore.manifest import Blob, BlockId, InlineBlob, ManifestEntry, RecordKind, RowCount
+from chainfill.metastore.manifest import Blob, BlockId, InlineBlob, ManifestEntry, RecordKind
 from chainfill.metastore.object_keys import build_object_key
 from chainfill.model.config.model import ChainDefinition
 from chainfill.model.logs import LogBatch
-from chainfill.model.logs.batch import ROW_COLUMNS
 from chainfill.model.matching import Children, Matcher
 from chainfill.storage import BlobStore, EncodedSegment, SegmentWriter
+from chainfill.storage.row_summary import ContentDigest, RowCounter, find_timestamp_bounds
 
 MAX_INLINE_BYTES = 8 << 10
 """For the blobs of finalized records."""
@@ -38,42 +34,6 @@ def select_rows(
         return logs.select(matcher.match(logs, source_mask)), None
     row_masks, children = matcher.find_children(logs, source_mask)
     return logs.select(row_masks), children
-
-
-class RowCounter:
-    def __init__(self, has_block_counts: bool) -> None:
-        self._has_block_counts = has_block_counts
-        self._counts: Counter[tuple[int, int]] = Counter()
-
-    def add_rows(self, logs: LogBatch) -> None:
-        if self._has_block_counts:
-            self._counts.update(zip(logs.block_number.tolist(), logs.source_mask.tolist(), strict=True))
-        else:
-            masks, counts = np.unique(logs.source_mask, return_counts=True)
-            for mask, count in zip(masks.tolist(), counts.tolist(), strict=True):
-                self._counts[0, mask] += count
-
-    def list_counts(self, last_block: int) -> tuple[RowCount, ...]:
-        return tuple(
-            RowCount(block if self._has_block_counts else last_block, mask, count)
-            for (block, mask), count in self._counts.items()
-        )
-
-
-class ContentDigest:
-    """Hashes each column as its own stream, so the digest does not depend on where batches end."""
-
-    def __init__(self) -> None:
-        self._hashes: defaultdict[int, xxhash.xxh3_64] = defaultdict(xxhash.xxh3_64)
-
-    def add_rows(self, logs: LogBatch) -> None:
-        columns = [getattr(logs, name) for name in ROW_COLUMNS]
-        columns += [np.diff(logs.data_offsets), logs.data[: logs.data_offsets[-1]]]
-        for index, column in enumerate(columns):
-            self._hashes[index].update(np.ascontiguousarray(column).data)
-
-    def compute_digest(self) -> int:
-        return xxhash.xxh3_64_intdigest(b"".join(item.digest() for item in self._hashes.values()))
 
 
 class RecordBuilder:
@@ -124,9 +84,9 @@ class RecordBuilder:
             self._children.append(children)
         if not len(logs):
             return
-        lowest = int(logs.block_timestamp.min())
+        lowest, highest = find_timestamp_bounds(logs.descriptor)
         first_timestamp = min(lowest, self._timestamps[0]) if self.row_count else lowest
-        self._timestamps = (first_timestamp, max(self._timestamps[1], int(logs.block_timestamp.max())))
+        self._timestamps = (first_timestamp, max(self._timestamps[1], highest))
         self.row_count += len(logs)
         self._counter.add_rows(logs)
         self._digest.add_rows(logs)

@@ -1,6 +1,7 @@
 """Loads the kernels of the backfill path, which would otherwise delay the first response."""
 
 from chainfill.ingest.sources.get_logs.density_forecast import DensityForecast, ForecastErrors
+from chainfill.metastore.manifest import RecordKind
 from chainfill.query.warm_up import Steps, build_zero_log, warm_up_matching, warm_up_merging
 from chainfill.rpc.log_filter import match_topics
 from chainfill.rpc.parser.responses import parse_response
@@ -8,6 +9,7 @@ from chainfill.rpc.validation import sort_logs
 from chainfill.storage import SegmentWriter
 from chainfill.storage.format.dictionary import DictionaryBuilder
 from chainfill.storage.format.encoder import encode_row_group
+from chainfill.storage.record_builder import MAX_INLINE_BYTES, RecordBuilder
 
 
 def _warm_up_parsing() -> None:
@@ -16,7 +18,7 @@ def _warm_up_parsing() -> None:
 
 def _warm_up_encoding() -> None:
     # The writer would first wait for the kernels of `warm_up_merging`.
-    encode_row_group(build_zero_log(), 0, 1, DictionaryBuilder())
+    encode_row_group(build_zero_log(), 0, DictionaryBuilder(), 0)
     writer = SegmentWriter()
     writer.append(build_zero_log())
     writer.finish()
@@ -24,6 +26,10 @@ def _warm_up_encoding() -> None:
 
 def _warm_up_validation() -> None:
     match_topics(sort_logs(build_zero_log()), [bytes(32)])
+
+
+def _warm_up_summaries() -> None:
+    RecordBuilder(RecordKind.EVENTS, (), 0, MAX_INLINE_BYTES).append(build_zero_log(), 0, None)
 
 
 def _warm_up_forecast() -> None:
@@ -41,4 +47,5 @@ WARM_UP_STEPS: Steps = (
     warm_up_matching,
     _warm_up_forecast,
     _warm_up_validation,
+    _warm_up_summaries,
 )

@@ -1,6 +1,6 @@
-"""Kernels that order rows and copy them between batches.
+"""Kernels that order, compare and copy rows. `sources` is the descriptors of several batches, joined.
 
-They reach the columns through a table of addresses, so one call serves any number of batches.
+A location is a batch's index in the high half of an int64, and a row in the low half.
 """
 
 from typing import Any
@@ -8,167 +8,258 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from chainfill.model.logs.batch import ROW_COLUMNS, ROW_SIZES
+from chainfill.model.logs.columns import (
+    BLOCK_HASH,
+    BLOCK_NUMBER,
+    BLOCK_TIMESTAMP,
+    DATA,
+    DATA_OFFSETS,
+    DESCRIPTOR_SIZE,
+    FIRST_ROW,
+    LOG_INDEX,
+    ROW_COUNT,
+    ROW_SIZES,
+    SOURCE_MASK,
+    STRIDES,
+    TRANSACTION_INDEX,
+)
 from chainfill.runtime.jit import inline_subroutine, kernel, subroutine
 from chainfill.runtime.memory import copy_bytes, get_address, load8, load32, load64, prefetch, store64
 
-TABLE_WIDTH = len(ROW_SIZES) + 3
-"""The addresses of the row columns, of `data_offsets` and of `data`, then the row count."""
-_DATA_OFFSETS, _DATA, _ROW_COUNT = range(len(ROW_SIZES), TABLE_WIDTH)
-_BLOCK_NUMBER, _TIMESTAMP, _TRANSACTION_INDEX, _LOG_INDEX, _FIRST_CONTENT_COLUMN, _SOURCE_MASK = map(
-    list(ROW_COLUMNS).index,
-    ("block_number", "block_timestamp", "transaction_index", "log_index", "block_hash", "source_mask"),
-)
+_STRIDES = np.array(STRIDES)
 _PREFETCH_BYTES = 1024
 _ENTRY_SIZE = 24
+"""A block number, a position in the block and a location."""
+_ROW_MASK = 0xFFFFFFFF
+
+
+@inline_subroutine
+def get_column_address(descriptor: int, column: int) -> int:
+    """Return the address of the batch's first row, or for `DATA` the address that its offsets refer to."""
+    return load64(descriptor + 8 * column) + int(_STRIDES[column]) * load64(descriptor + 8 * FIRST_ROW)
+
+
+@inline_subroutine
+def get_row_count(descriptor: int) -> int:
+    return load64(descriptor + 8 * ROW_COUNT)
+
+
+@inline_subroutine
+def _locate_value(sources: int, location: int, column: int) -> int:
+    descriptor = sources + DESCRIPTOR_SIZE * (location >> 32)
+    return get_column_address(descriptor, column) + int(_STRIDES[column]) * (location & _ROW_MASK)
+
+
+@inline_subroutine
+def _locate_data(sources: int, location: int) -> tuple[int, int]:
+    """Return the address and the size of a row's data."""
+    offsets = _locate_value(sources, location, DATA_OFFSETS)
+    return _locate_value(sources, location, DATA) + load64(offsets), load64(offsets + 8) - load64(offsets)
 
 
 @kernel
-def describe_columns(table: NDArray[np.int64], index: int, columns: tuple[Any, ...]) -> bool:
-    """Fill `table[index]` from the contiguous `columns`. Returns whether their sizes agree."""
-    row_count = len(columns[0])
-    table[index, _ROW_COUNT] = row_count
+def describe_arrays(addresses: NDArray[np.int64], arrays: tuple[Any, ...]) -> bool:
+    """Fill `addresses` from the contiguous `arrays`. Returns whether their sizes agree."""
+    row_count = len(arrays[0])
+    addresses[DATA] = get_address(arrays[DATA])
     return (
-        _describe_column(table, index, 0, columns[0], row_count * ROW_SIZES[0])
-        & _describe_column(table, index, 1, columns[1], row_count * ROW_SIZES[1])
-        & _describe_column(table, index, 2, columns[2], row_count * ROW_SIZES[2])
-        & _describe_column(table, index, 3, columns[3], row_count * ROW_SIZES[3])
-        & _describe_column(table, index, 4, columns[4], row_count * ROW_SIZES[4])
-        & _describe_column(table, index, 5, columns[5], row_count * ROW_SIZES[5])
-        & _describe_column(table, index, 6, columns[6], row_count * ROW_SIZES[6])
-        & _describe_column(table, index, 7, columns[7], row_count * ROW_SIZES[7])
-        & _describe_column(table, index, 8, columns[8], row_count * ROW_SIZES[8])
-        & _describe_column(table, index, 9, columns[9], row_count * ROW_SIZES[9])
-        & _describe_column(table, index, _DATA_OFFSETS, columns[_DATA_OFFSETS], 8 * (row_count + 1))
-        & _describe_column(table, index, _DATA, columns[_DATA], columns[_DATA_OFFSETS][-1])
-    )
+        _describe_array(addresses, 0, arrays[0], row_count)
+        & _describe_array(addresses, 1, arrays[1], row_count)
+        & _describe_array(addresses, 2, arrays[2], row_count)
+        & _describe_array(addresses, 3, arrays[3], row_count)
+        & _describe_array(addresses, 4, arrays[4], row_count)
+        & _describe_array(addresses, 5, arrays[5], row_count)
+        & _describe_array(addresses, 6, arrays[6], row_count)
+        & _describe_array(addresses, 7, arrays[7], row_count)
+        & _describe_array(addresses, 8, arrays[8], row_count)
+        & _describe_array(addresses, 9, arrays[9], row_count)
+        & _describe_array(addresses, DATA_OFFSETS, arrays[DATA_OFFSETS], row_count + 1)
+    ) and bool(arrays[DATA].nbytes >= arrays[DATA_OFFSETS][-1])
 
 
 @inline_subroutine
-def _describe_column(table: NDArray[np.int64], index: int, column: int, array: Any, size: int) -> bool:
-    table[index, column] = get_address(array)
-    return bool(array.nbytes == size)
+def _describe_array(addresses: NDArray[np.int64], column: int, array: Any, length: int) -> bool:
+    addresses[column] = get_address(array)
+    return bool(array.nbytes == length * _STRIDES[column])
 
 
 @kernel
-def locate_rows(
-    table: NDArray[np.int64],
-    starts: NDArray[np.int64],
-    indexes: NDArray[np.int64],
-    locations: NDArray[np.int32],
-    data_offsets: NDArray[np.int64],
-) -> bool:
-    """Resolve `indexes` into (batch, row), and compute their `data_offsets`. False if one is out of range.
+def concatenate_rows(sources: bytes, target: bytes) -> None:
+    """`target` is the addresses of a `ColumnBuffer`."""
+    output, row = get_address(target), 0
+    for descriptor in range(get_address(sources), get_address(sources) + len(sources), DESCRIPTOR_SIZE):
+        count = get_row_count(descriptor)
+        for column in range(DATA_OFFSETS):
+            size = _STRIDES[column]
+            source = get_column_address(descriptor, column)
+            copy_bytes(load64(output + 8 * column) + size * row, source, size * count)
+        offsets = get_column_address(descriptor, DATA_OFFSETS)
+        target_offsets = load64(output + 8 * DATA_OFFSETS) + 8 * row
+        start, target_start = load64(offsets), load64(target_offsets)
+        for offset in range(8, 8 * count + 8, 8):
+            store64(target_offsets + offset, load64(offsets + offset) - start + target_start)
+        source, size = get_column_address(descriptor, DATA) + start, load64(offsets + 8 * count) - start
+        copy_bytes(load64(output + 8 * DATA) + target_start, source, size)
+        row += count
 
-    Batch i has the indexes from `starts[i]` to `starts[i + 1]`.
-    """
-    batch_count = len(starts) - 1
-    data_offsets[0] = data_size = 0
-    for position in range(len(indexes)):
-        index = indexes[position]
-        if index < 0:
-            index += starts[batch_count]
-        if not 0 <= index < starts[batch_count]:
+
+@kernel
+def are_rows_equal(sources: bytes) -> bool:
+    """`sources` has two batches of the same length."""
+    left, right = get_address(sources), get_address(sources) + DESCRIPTOR_SIZE
+    for column in range(DATA_OFFSETS):
+        size = _STRIDES[column] * get_row_count(left)
+        if _is_different(get_column_address(left, column), get_column_address(right, column), size):
             return False
-        batch = _find_batch(starts, index)
-        row = index - starts[batch]
-        locations[position, 0], locations[position, 1] = batch, row
-        offsets = table[batch, _DATA_OFFSETS] + 8 * row
-        data_size += load64(offsets + 8) - load64(offsets)
-        data_offsets[position + 1] = data_size
-    return True
+    is_equal = True
+    for row in range(get_row_count(left)):
+        is_equal &= not _has_other_data(left, row, right, row)
+    return is_equal
 
 
 @kernel
-def copy_rows(table: NDArray[np.int64], locations: NDArray[np.int32]) -> None:
-    """Copy the rows at `locations` into the last batch of `table`, whose `data_offsets` are set."""
+def locate_rows(source: bytes, indexes: NDArray[np.int64]) -> int:
+    """Make negative `indexes` positive. Returns the size of the rows' data, or -1 if one is out of range."""
+    row_count, data_size = get_row_count(get_address(source)), 0
+    for position in range(len(indexes)):
+        row = indexes[position] + row_count * (indexes[position] < 0)
+        if not 0 <= row < row_count:
+            return -1
+        indexes[position] = row
+        data_size += _locate_data(get_address(source), row)[1]
+    return data_size
+
+
+@kernel
+def copy_rows(sources: bytes, locations: NDArray[np.int64], count: int, target: bytes) -> None:
+    """Copy the rows at the first `count` of `locations`. `target` is the addresses of a `ColumnBuffer`."""
+    table, rows, output = get_address(sources), get_address(locations), get_address(target)
     # A constant size turns each copy into a few moves.
-    _copy_column(table, locations, 0, ROW_SIZES[0])
-    _copy_column(table, locations, 1, ROW_SIZES[1])
-    _copy_column(table, locations, 2, ROW_SIZES[2])
-    _copy_column(table, locations, 3, ROW_SIZES[3])
-    _copy_column(table, locations, 4, ROW_SIZES[4])
-    _copy_column(table, locations, 5, ROW_SIZES[5])
-    _copy_column(table, locations, 6, ROW_SIZES[6])
-    _copy_column(table, locations, 7, ROW_SIZES[7])
-    _copy_column(table, locations, 8, ROW_SIZES[8])
-    _copy_column(table, locations, 9, ROW_SIZES[9])
-    target = table[-1, _DATA]
-    for position in range(len(locations)):
-        batch = locations[position, 0]
-        offsets = table[batch, _DATA_OFFSETS] + 8 * locations[position, 1]
-        source = table[batch, _DATA] + load64(offsets)
+    _copy_column(table, rows, count, output, 0, ROW_SIZES[0])
+    _copy_column(table, rows, count, output, 1, ROW_SIZES[1])
+    _copy_column(table, rows, count, output, 2, ROW_SIZES[2])
+    _copy_column(table, rows, count, output, 3, ROW_SIZES[3])
+    _copy_column(table, rows, count, output, 4, ROW_SIZES[4])
+    _copy_column(table, rows, count, output, 5, ROW_SIZES[5])
+    _copy_column(table, rows, count, output, 6, ROW_SIZES[6])
+    _copy_column(table, rows, count, output, 7, ROW_SIZES[7])
+    _copy_column(table, rows, count, output, 8, ROW_SIZES[8])
+    _copy_column(table, rows, count, output, 9, ROW_SIZES[9])
+    data, offsets, offset = load64(output + 8 * DATA), load64(output + 8 * DATA_OFFSETS) + 8, 0
+    for position in range(count):
+        source, size = _locate_data(table, load64(rows + 8 * position))
         prefetch(source + _PREFETCH_BYTES)
-        target = copy_bytes(target, source, load64(offsets + 8) - load64(offsets))
+        prefetch(data + offset + _PREFETCH_BYTES)
+        offset = copy_bytes(data + offset, source, size) - data
+        offsets = store64(offsets, offset)
 
 
 @inline_subroutine
-def _copy_column(table: NDArray[np.int64], locations: NDArray[np.int32], column: int, size: int) -> None:
-    target = table[-1, column]
-    for position in range(len(locations)):
-        source = table[np.uint32(locations[position, 0]), column] + size * locations[position, 1]
-        if size > 8:
-            prefetch(source + _PREFETCH_BYTES)
+def _copy_column(sources: int, locations: int, count: int, output: int, column: int, size: int) -> None:
+    target = load64(output + 8 * column)
+    for position in range(count):
+        source = _locate_value(sources, load64(locations + 8 * position), column)
+        for offset in range(_PREFETCH_BYTES, _PREFETCH_BYTES + size - 8, 64):
+            prefetch(source + offset)
+            prefetch(target + offset)
         target = copy_bytes(target, source, size)
 
 
+@inline_subroutine
+def _get_position(transaction_indexes: int, log_indexes: int, row: int) -> int:
+    """The offset keeps the order of the unsigned indexes within an int64."""
+    return load32(transaction_indexes + 4 * row) - (1 << 31) << 32 | load32(log_indexes + 4 * row)
+
+
 @kernel
-def is_strictly_sorted(
-    block_number: NDArray[np.int64], transaction_index: NDArray[np.uint32], log_index: NDArray[np.uint32]
-) -> bool:
+def is_strictly_sorted(source: bytes, requires_mask: bool) -> bool:
+    """With `requires_mask`, no row may have a `source_mask` of 0 either."""
+    descriptor = get_address(source)
+    blocks, masks = get_column_address(descriptor, BLOCK_NUMBER), get_column_address(descriptor, SOURCE_MASK)
+    transaction_indexes = get_column_address(descriptor, TRANSACTION_INDEX)
+    log_indexes = get_column_address(descriptor, LOG_INDEX)
+    for row in range(get_row_count(descriptor) * requires_mask):
+        if not load64(masks + 8 * row):
+            return False
     is_sorted = True
-    for row in range(len(block_number) - 1):
-        is_sorted &= (block_number[row] < block_number[row + 1]) | (
-            (block_number[row] == block_number[row + 1])
-            & (
-                (transaction_index[row] < transaction_index[row + 1])
-                | (transaction_index[row] == transaction_index[row + 1])
-                & (log_index[row] < log_index[row + 1])
-            )
-        )
+    for row in range(get_row_count(descriptor) - 1):
+        block, next_block = load64(blocks + 8 * row), load64(blocks + 8 * row + 8)
+        position = _get_position(transaction_indexes, log_indexes, row)
+        is_before = position < _get_position(transaction_indexes, log_indexes, row + 1)
+        is_sorted &= (block < next_block) | (block == next_block) & is_before
     return is_sorted
 
 
 @kernel
-def sort_rows(
-    table: NDArray[np.int64], entries: NDArray[np.int64], runs: NDArray[np.int64], drops_unmatched: bool
-) -> tuple[int, int]:
-    """Sort the rows of all batches stably, by merging the runs that are in order already.
+def sort_rows(sources: bytes, drops_unmatched: bool, work: NDArray[np.int64]) -> tuple[int, int, int]:
+    """Sort the rows stably. `work` has 8 elements for each row and for one more.
 
-    `entries` has the shape (2, rows, 3), and `runs` the length rows + 2. Returns the half of `entries` that
-    holds the sorted (block number, position in the block, index), and their count.
+    Returns the number of distinct keys, that of the other rows and the data size of the former. `work` then
+    starts with the location of the first row of each key. From its second eighth on it has, for each other
+    row, its location and the index of its key.
     """
-    count = run_count = first_index = 0
-    for batch in range(len(table)):
-        for row in range(table[batch, _ROW_COUNT]):
-            entries[0, count, 0] = load64(table[batch, _BLOCK_NUMBER] + 8 * row)
-            # The offset keeps the position within an int64.
-            transaction_index = load32(table[batch, _TRANSACTION_INDEX] + 4 * row) - (1 << 31)
-            entries[0, count, 1] = transaction_index << 32 | load32(table[batch, _LOG_INDEX] + 4 * row)
-            entries[0, count, 2] = first_index + row
-            entry = get_address(entries) + _ENTRY_SIZE * count
-            is_kept = (not drops_unmatched) | (load64(table[batch, _SOURCE_MASK] + 8 * row) != 0)
+    table, locations = get_address(sources), get_address(work)
+    copies = runs = locations + len(work)
+    entries = runs + len(work)
+    count, run_count = _list_entries(table, len(sources) // DESCRIPTOR_SIZE, drops_unmatched, entries, runs)
+    entries = _merge_runs(entries, entries + 3 * len(work), count, runs, run_count)
+    key_count = data_size = block = position = 0
+    for entry in range(entries, entries + _ENTRY_SIZE * count, _ENTRY_SIZE):
+        is_copy = (key_count > 0) & (load64(entry) == block) & (load64(entry + 8) == position)
+        block, position, location = load64(entry), load64(entry + 8), load64(entry + 16)
+        if is_copy:
+            copies = store64(store64(copies, location), key_count - 1)  # It stays below the next entry.
+        else:
+            store64(locations + 8 * key_count, location)
+            key_count += 1
+            data_size += _locate_data(table, location)[1]
+    return key_count, count - key_count, data_size
+
+
+@subroutine
+def _list_entries(
+    sources: int, batch_count: int, drops_unmatched: bool, entries: int, runs: int
+) -> tuple[int, int]:
+    """Return the number of entries, and that of the ascending runs whose starts are written to `runs`."""
+    count = run_count = 0
+    for batch in range(batch_count):
+        descriptor = sources + DESCRIPTOR_SIZE * batch
+        blocks = get_column_address(descriptor, BLOCK_NUMBER)
+        transaction_indexes = get_column_address(descriptor, TRANSACTION_INDEX)
+        log_indexes = get_column_address(descriptor, LOG_INDEX)
+        masks = get_column_address(descriptor, SOURCE_MASK)
+        for row in range(get_row_count(descriptor)):
+            entry = entries + _ENTRY_SIZE * count
+            store64(entry, load64(blocks + 8 * row))
+            store64(entry + 8, _get_position(transaction_indexes, log_indexes, row))
+            store64(entry + 16, batch << 32 | row)
+            is_kept = (not drops_unmatched) | (load64(masks + 8 * row) != 0)
             if is_kept & (count == 0 or _is_before(entry, entry - _ENTRY_SIZE)):
-                runs[run_count] = count
+                store64(runs + 8 * run_count, count)
                 run_count += 1
             count += is_kept
-        first_index += table[batch, _ROW_COUNT]
-    half = 0
+    return count, run_count
+
+
+@subroutine
+def _merge_runs(source: int, other: int, count: int, runs: int, run_count: int) -> int:
+    """Merge pairs of runs between `source` and `other`, and return the one that has the result."""
     while run_count > 1:
-        runs[run_count] = runs[run_count + 1] = count
-        source, target = get_address(entries[half]), get_address(entries[1 - half])
+        store64(runs + 8 * run_count, count)
+        target = other
         for run in range(0, run_count, 2):
-            left, right = source + _ENTRY_SIZE * runs[run], source + _ENTRY_SIZE * runs[run + 1]
-            left_end, right_end = right, source + _ENTRY_SIZE * runs[run + 2]
+            left = source + _ENTRY_SIZE * load64(runs + 8 * run)
+            right = left_end = source + _ENTRY_SIZE * load64(runs + 8 * run + 8)
+            right_end = source + _ENTRY_SIZE * load64(runs + 8 * min(run + 2, run_count))
             while left < left_end and right < right_end:
                 is_right = _is_before(right, left)
                 target = copy_bytes(target, left + is_right * (right - left), _ENTRY_SIZE)
                 left += _ENTRY_SIZE * (1 - is_right)
                 right += _ENTRY_SIZE * is_right
             target = copy_bytes(copy_bytes(target, left, left_end - left), right, right_end - right)
-            runs[run >> 1] = runs[run]
-        run_count, half = run_count + 1 >> 1, 1 - half
-    return half, count
+            store64(runs + 4 * run, load64(runs + 8 * run))
+        run_count, source, other = run_count + 1 >> 1, other, source
+    return source
 
 
 @inline_subroutine
@@ -178,47 +269,32 @@ def _is_before(entry: int, other: int) -> bool:
 
 
 @kernel
-def drop_copies(entries: NDArray[np.int64], order: NDArray[np.int64], copies: NDArray[np.int64]) -> int:
-    """Write the index of the first of `entries` with each key to `order`, and return how many there are.
+def merge_copies(sources: bytes, work: NDArray[np.int64], count: int, merged: bytes) -> tuple[int, int]:
+    """Add the masks and timestamps of the `count` other rows of `sort_rows` to the batch `merged`.
 
-    Each other entry gets a row of `copies`: its index, and the position in `order` of the first.
+    Returns the first (row of `merged`, column) in which a copy differs, or (-1, -1).
     """
-    count = 0
-    for row in range(len(entries)):
-        if row and (entries[row, 1] == entries[row - 1, 1]) & (entries[row, 0] == entries[row - 1, 0]):
-            copies[row - count, 0], copies[row - count, 1] = entries[row, 2], count - 1
-        else:
-            order[count] = entries[row, 2]
-            count += 1
-    return count
-
-
-@kernel
-def merge_copies(
-    table: NDArray[np.int64], starts: NDArray[np.int64], copies: NDArray[np.int64]
-) -> tuple[int, int]:
-    """Add the masks and timestamps of `copies` to the last batch of `table`.
-
-    Returns the first (row of that batch, column) in which a copy differs, or (-1, -1).
-    """
-    for position in range(len(copies)):
-        batch = _find_batch(starts, copies[position, 0])
-        row, target_row = copies[position, 0] - starts[batch], copies[position, 1]
-        for column in range(_FIRST_CONTENT_COLUMN, _SOURCE_MASK):
-            size = ROW_SIZES[column]
-            if _is_different(table[batch, column] + size * row, table[-1, column] + size * target_row, size):
-                return target_row, column
-        offsets, target = table[batch, _DATA_OFFSETS] + 8 * row, table[-1, _DATA_OFFSETS] + 8 * target_row
-        size = load64(offsets + 8) - load64(offsets)
-        if size != load64(target + 8) - load64(target) or _is_different(
-            table[batch, _DATA] + load64(offsets), table[-1, _DATA] + load64(target), size
-        ):
-            return target_row, _DATA
-        target = table[-1, _TIMESTAMP] + 8 * target_row
-        store64(target, max(load64(target), load64(table[batch, _TIMESTAMP] + 8 * row)))
-        target = table[-1, _SOURCE_MASK] + 8 * target_row
-        store64(target, load64(target) | load64(table[batch, _SOURCE_MASK] + 8 * row))
+    table, descriptor, copies = get_address(sources), get_address(merged), get_address(work) + len(work)
+    for copy in range(copies, copies + 16 * count, 16):
+        location, row = load64(copy), load64(copy + 8)
+        for column in range(BLOCK_HASH, SOURCE_MASK):
+            value = _locate_value(table, location, column)
+            if _is_different(value, _locate_value(descriptor, row, column), _STRIDES[column]):
+                return row, column
+        if _has_other_data(table, location, descriptor, row):
+            return row, DATA
+        target = _locate_value(descriptor, row, BLOCK_TIMESTAMP)
+        store64(target, max(load64(target), load64(_locate_value(table, location, BLOCK_TIMESTAMP))))
+        target = _locate_value(descriptor, row, SOURCE_MASK)
+        store64(target, load64(target) | load64(_locate_value(table, location, SOURCE_MASK)))
     return -1, -1
+
+
+@subroutine
+def _has_other_data(sources: int, location: int, other_sources: int, other_location: int) -> bool:
+    data, size = _locate_data(sources, location)
+    other_data, other_size = _locate_data(other_sources, other_location)
+    return size != other_size or _is_different(data, other_data, size)
 
 
 @subroutine
@@ -227,13 +303,3 @@ def _is_different(left: int, right: int, size: int) -> bool:
     for offset in range(size):
         difference |= load8(left + offset) ^ load8(right + offset)
     return difference != 0
-
-
-@inline_subroutine
-def _find_batch(starts: NDArray[np.int64], index: int) -> int:
-    batch, width = 0, len(starts) - 1
-    while width > 1:
-        half = width >> 1
-        batch += half * (starts[batch + half] <= index)
-        width -= half
-    return batch

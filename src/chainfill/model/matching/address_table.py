@@ -9,19 +9,37 @@ and is keyed with random numbers. No result depends on the key.
 """
 
 import secrets
-from typing import NamedTuple
+import struct
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from chainfill.runtime.jit import inline_subroutine, kernel
-from chainfill.runtime.memory import prefetch_row
+from chainfill.model.logs.columns import get_buffer_address
+from chainfill.runtime.jit import inline_subroutine, kernel, subroutine
+from chainfill.runtime.memory import (
+    get_address,
+    load32,
+    load64,
+    multiply_wrapping,
+    prefetch,
+    shift_right,
+    store64,
+)
 
 ABSENT = -1
 _WORD_COUNT = 5
 _MIN_CAPACITY = 16
 _CHUNK_SIZE = 128
 _HUGE_PAGE_SIZE = 2 << 20
+_MAX_SPARSE_SLOT_COUNT = 1 << 17
+"""A small table has more slots per entry, since each collision is a mispredicted branch."""
+_MULTIPLIER = 0x9E3779B97F4A7C15 - (1 << 64)
+_DESCRIPTOR = struct.Struct("5q")
+TABLE_DESCRIPTOR_SIZE = _DESCRIPTOR.size
+
+TableView = tuple[int, int, int, int, int]
+"""The addresses of the arrays of an `AddressTable`, and its slot count minus 1."""
 
 AddressWords = NDArray[np.uint32]
 """Addresses as rows of five 32-bit words."""
@@ -37,15 +55,23 @@ class AddressTable(NamedTuple):
 def create_table(min_capacity: int) -> AddressTable:
     capacity = 1 << (max(min_capacity, _MIN_CAPACITY) - 1).bit_length()
     # One aligned allocation lets a large table use huge pages, which saves a TLB miss per probe.
-    alignment = _HUGE_PAGE_SIZE if 36 * capacity > _HUGE_PAGE_SIZE else 8
-    memory = np.zeros(36 * capacity + alignment, np.uint8)
-    memory = memory[-memory.ctypes.data % alignment :]
+    slot_count = max(2 * capacity, min(16 * capacity, _MAX_SPARSE_SLOT_COUNT))
+    size = 28 * capacity + 4 * slot_count
+    alignment = _HUGE_PAGE_SIZE if size > _HUGE_PAGE_SIZE else 8
+    memory = np.zeros(size + alignment, np.uint8)
+    memory = memory[-get_buffer_address(memory) % alignment :]
     return AddressTable(
-        hash_key=np.array([secrets.randbits(64) | 1 for _ in range(_WORD_COUNT)], np.uint64),
-        slots=memory[: 8 * capacity].view(np.uint32),
-        addresses=memory[16 * capacity : 36 * capacity].view(np.uint32).reshape(capacity, _WORD_COUNT),
-        values=memory[8 * capacity : 16 * capacity].view(np.int64),
+        hash_key=np.frombuffer(secrets.token_bytes(8 * _WORD_COUNT), np.uint64) | np.uint64(1),
+        slots=memory[28 * capacity : size].view(np.uint32),
+        addresses=memory[8 * capacity : 28 * capacity].view(np.uint32).reshape(capacity, _WORD_COUNT),
+        values=memory[: 8 * capacity].view(np.int64),
     )
+
+
+def describe_table(table: AddressTable) -> bytes:
+    """Return the `TableView` as an argument of a kernel. It is valid while `table` lives."""
+    arrays: list[NDArray[Any]] = [table.hash_key, table.slots, table.addresses, table.values]
+    return _DESCRIPTOR.pack(*map(get_buffer_address, arrays), len(table.slots) - 1)
 
 
 def view_words(address: NDArray[np.uint8]) -> AddressWords:
@@ -55,31 +81,57 @@ def view_words(address: NDArray[np.uint8]) -> AddressWords:
 
 
 @inline_subroutine
-def hash_address(table: AddressTable, addresses: AddressWords, row: int) -> int:
+def read_table(descriptor: int) -> TableView:
+    return (
+        load64(descriptor),
+        load64(descriptor + 8),
+        load64(descriptor + 16),
+        load64(descriptor + 24),
+        load64(descriptor + 32),
+    )
+
+
+@inline_subroutine
+def _view_table(table: AddressTable) -> TableView:
+    key, slots = get_address(table.hash_key), get_address(table.slots)
+    return key, slots, get_address(table.addresses), get_address(table.values), len(table.slots) - 1
+
+
+@inline_subroutine
+def _hash_address(table: TableView, address: int) -> int:
     """Return 63 bits: the low ones select the slot, and bits 31 and up fill the slot's high bits."""
-    total = np.uint64(0)
+    total = 0
     for word in range(_WORD_COUNT):
-        total += table.hash_key[word] * np.uint64(addresses[row, word])
+        total += multiply_wrapping(load64(table[0] + 8 * word), load32(address + 4 * word)) >> 3
     # The sum is linear in the address, which would put consecutive addresses in regular patterns.
-    total = (total ^ total >> np.uint64(32)) * np.uint64(0x9E3779B97F4A7C15)
-    return np.int64((total ^ total >> np.uint64(32)) >> np.uint64(1))  # type: ignore[return-value]
+    total = multiply_wrapping(total ^ shift_right(total, 32), _MULTIPLIER)
+    return shift_right(total ^ shift_right(total, 32), 1)
+
+
+@inline_subroutine
+def _probe_slots(table: TableView, address: int, address_hash: int) -> int:
+    """Return the index of the slot with the bytes at `address`, or of the empty one where they belong."""
+    _, slots, addresses, _, mask = table
+    index = address_hash & mask
+    while load32(slots + 4 * index) != 0:
+        content = load32(slots + 4 * index)
+        if content ^ address_hash >> 31 <= mask:
+            entry = addresses + 20 * ((content & mask) - 1)
+            difference = load64(entry) ^ load64(address) | load64(entry + 8) ^ load64(address + 8)
+            if not difference | load32(entry + 16) ^ load32(address + 16):
+                break
+        index = index + 1 & mask
+    return index
+
+
+@inline_subroutine
+def _hash_row(table: AddressTable, addresses: AddressWords, row: int) -> int:
+    return _hash_address(_view_table(table), get_address(addresses) + 20 * row)
 
 
 @inline_subroutine
 def _find_slot(table: AddressTable, addresses: AddressWords, row: int, address_hash: int) -> int:
-    """Return the index of the slot that holds `addresses[row]`, or of the empty one where it belongs."""
-    mask = len(table.slots) - 1
-    index = address_hash & mask
-    while table.slots[index]:
-        if table.slots[index] ^ address_hash >> 31 <= mask:
-            entry = (table.slots[index] & mask) - 1
-            difference = 0
-            for word in range(_WORD_COUNT):
-                difference |= table.addresses[entry, word] ^ addresses[row, word]
-            if not difference:
-                break
-        index = index + 1 & mask
-    return index
+    return _probe_slots(_view_table(table), get_address(addresses) + 20 * row, address_hash)
 
 
 @inline_subroutine
@@ -92,29 +144,36 @@ def _set_entry(table: AddressTable, slot_index: int, address_hash: int, entry: i
     table.slots[slot_index] = address_hash >> 31 & -len(table.slots) | entry + 1
 
 
+@subroutine
+def find_row_values(
+    table: TableView, addresses: int, rows: int, count: int, default: int, output: int
+) -> None:
+    """Store the value of the address in each of the `count` listed rows, or `default`."""
+    _, slots, entries, values, mask = table
+    # Each pass over a chunk prefetches what the next reads, so that the cache misses overlap.
+    for start in range(0, count, _CHUNK_SIZE):
+        stop = min(start + _CHUNK_SIZE, count)
+        for index in range(start, stop):
+            address_hash = _hash_address(table, addresses + 20 * load64(rows + 8 * index))
+            store64(output + 8 * index, address_hash)
+            prefetch(slots + 4 * (address_hash & mask))
+        for index in range(start, stop):
+            entry = (load32(slots + 4 * (load64(output + 8 * index) & mask)) & mask) - 1
+            prefetch(entries + 20 * entry)
+            prefetch(values + 8 * entry)
+        for index in range(start, stop):
+            slot = _probe_slots(table, addresses + 20 * load64(rows + 8 * index), load64(output + 8 * index))
+            entry = (load32(slots + 4 * slot) & mask) - 1
+            store64(output + 8 * index, default if entry == ABSENT else load64(values + 8 * entry))
+
+
 @kernel
 def find_values(
-    table: AddressTable,
-    addresses: AddressWords,
-    rows: NDArray[np.int64],
-    default: int,
-    values: NDArray[np.int64],
+    table: bytes, addresses: AddressWords, rows: NDArray[np.int64], values: NDArray[np.int64]
 ) -> None:
-    """Set `values[i]` to the value of `addresses[rows[i]]`, or to `default`."""
-    mask = len(table.slots) - 1
-    # Each pass over a chunk prefetches what the next reads, so that the cache misses overlap.
-    for start in range(0, len(rows), _CHUNK_SIZE):
-        chunk = range(start, min(start + _CHUNK_SIZE, len(rows)))
-        for index in chunk:
-            values[index] = hash_address(table, addresses, rows[index])
-            prefetch_row(table.slots, values[index] & mask)
-        for index in chunk:
-            entry = _get_entry(table, values[index] & mask)
-            prefetch_row(table.addresses, entry)
-            prefetch_row(table.values, entry)
-        for index in chunk:
-            entry = _get_entry(table, _find_slot(table, addresses, rows[index], values[index]))
-            values[index] = default if entry == ABSENT else table.values[entry]
+    """Set `values[i]` to the value of `addresses[rows[i]]`, or to `ABSENT`. No row is negative."""
+    view = read_table(get_address(table))
+    find_row_values(view, get_address(addresses), get_address(rows), len(rows), ABSENT, get_address(values))
 
 
 @kernel
@@ -123,7 +182,7 @@ def insert_minimum(
 ) -> int:
     """Insert each address or lower its value, and return the entry count. All must fit in the table."""
     for row in range(len(addresses)):
-        address_hash = hash_address(table, addresses, row)
+        address_hash = _hash_row(table, addresses, row)
         slot_index = _find_slot(table, addresses, row, address_hash)
         entry = _get_entry(table, slot_index)
         if entry == ABSENT:
@@ -145,10 +204,10 @@ def remove_above(table: AddressTable, entry_count: int, max_value: int) -> int:
         if table.values[entry] <= max_value:
             continue
         # Move later slots of the probe sequence back, so that no empty slot hides them.
-        empty_index = _find_slot(table, table.addresses, entry, hash_address(table, table.addresses, entry))
+        empty_index = _find_slot(table, table.addresses, entry, _hash_row(table, table.addresses, entry))
         index = empty_index + 1 & mask
         while table.slots[index]:
-            first_index = hash_address(table, table.addresses, _get_entry(table, index)) & mask
+            first_index = _hash_row(table, table.addresses, _get_entry(table, index)) & mask
             if index - first_index & mask >= index - empty_index & mask:
                 table.slots[empty_index] = table.slots[index]
                 empty_index = index
@@ -158,7 +217,7 @@ def remove_above(table: AddressTable, entry_count: int, max_value: int) -> int:
         # The last entry takes the index of the removed one.
         entry_count -= 1
         if entry < entry_count:
-            address_hash = hash_address(table, table.addresses, entry_count)
+            address_hash = _hash_row(table, table.addresses, entry_count)
             _set_entry(
                 table, _find_slot(table, table.addresses, entry_count, address_hash), address_hash, entry
             )

@@ -8,8 +8,8 @@ from numpy.typing import NDArray
 
 from chainfill.model.logs.serialization import ColumnType, deserialize_columns, serialize_columns
 from chainfill.model.matching.address_table import (
-    ABSENT,
     create_table,
+    describe_table,
     find_values,
     insert_minimum,
     remove_above,
@@ -69,6 +69,8 @@ class ChildSet:
 
     def __init__(self) -> None:
         self._table = create_table(0)
+        self.descriptor = describe_table(self._table)
+        """For kernels. It is valid until the next `add`."""
         self._count = 0
         self._block_limit = -1
         """No creation block is higher."""
@@ -85,7 +87,7 @@ class ChildSet:
         if self._count + len(address) > len(self._table.values):
             table = create_table(self._count + len(address))
             insert_minimum(table, 0, self._table.addresses[: self._count], self._get_blocks())
-            self._table = table
+            self._table, self.descriptor = table, describe_table(table)
         blocks = np.require(block_number, np.int64, ["C", "W"])
         self._count = insert_minimum(self._table, self._count, view_words(address), blocks)
         self._block_limit = max(self._block_limit, int(blocks.max()))
@@ -100,9 +102,9 @@ class ChildSet:
         self, address: NDArray[np.uint8], rows: NDArray[np.int64] | None = None
     ) -> NDArray[np.int64]:
         """Return the creation block of each address, or of those at `rows`; -1 for one that is no child."""
-        rows = np.arange(len(address)) if rows is None else rows
+        rows = np.arange(len(address)) if rows is None else np.ascontiguousarray(rows, np.int64)
         blocks = np.empty(len(rows), np.int64)
-        find_values(self._table, view_words(address), rows, ABSENT, blocks)
+        find_values(self.descriptor, view_words(address), rows, blocks)
         return blocks
 
     def get_addresses(self, last_block: int) -> NDArray[np.uint8]:

@@ -8,6 +8,7 @@ comes from a declared address, or from a child at or after the block of the chil
 - An anonymous event is identified by its topic count.
 """
 
+import struct
 from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
 
@@ -16,19 +17,20 @@ from numpy.typing import NDArray
 
 from chainfill.model import abi
 from chainfill.model.abi.model import Event
-from chainfill.model.config.model import MAX_BLOCK, ChainDefinition, Source
-from chainfill.model.logs import MAX_TOPIC_COUNT, LogBatch
+from chainfill.model.config.model import ChainDefinition, Source
+from chainfill.model.logs import LogBatch
 from chainfill.model.matching.address_table import (
-    ABSENT,
     AddressTable,
     create_table,
-    find_values,
+    describe_table,
     insert_minimum,
     view_words,
 )
 from chainfill.model.matching.children import Children, ChildSet
-from chainfill.model.matching.event_table import build_event_table, match_events
-from chainfill.runtime.jit import kernel
+from chainfill.model.matching.event_table import build_event_table
+from chainfill.model.matching.kernels import WORK_LENGTH, match_sources
+
+_pack_mask = struct.Struct("Q").pack
 
 
 class Matcher:
@@ -43,42 +45,30 @@ class Matcher:
         sources = definition.sources
         self._events = build_event_table(sources)
         self._declared_addresses = _build_address_table(sources)
-        self._declared_mask = sum(1 << index for index, source in enumerate(sources) if source.addresses)
+        declared_mask = sum(1 << index for index, source in enumerate(sources) if source.addresses)
+        self._declared_lookup = _pack_mask(declared_mask) + describe_table(self._declared_addresses)
+        self._child_sources = [
+            (1 << index, source.fingerprint) for index, source in enumerate(sources) if source.factories
+        ]
+        self._block_ranges = b"".join(
+            struct.pack("Qqq", 1 << index, source.start_block, source.end_block)
+            for index, source in enumerate(sources)
+        )
         self._any_address_mask = sum(
             1 << index for index, source in enumerate(sources) if source.matches_any_address
         )
 
     def match(self, logs: LogBatch, source_mask: int) -> NDArray[np.uint64]:
         """Return, for each row, the sources in `source_mask` that it matches."""
-        candidates = self.match_events(logs, source_mask)
-        matches = candidates & np.uint64(self._any_address_mask)
-
-        rows = _find_rows(candidates, self._declared_mask)
-        if len(rows):
-            address_masks = np.empty(len(rows), np.int64)
-            find_values(self._declared_addresses, view_words(logs.address), rows, 0, address_masks)
-            _add_declared_matches(rows, candidates, address_masks.view(np.uint64), matches)
-
-        for index, source in self._iterate_sources(source_mask):
-            if source.factories and len(rows := _find_rows(candidates, 1 << index)):
-                creation_blocks = self.child_sets[source.fingerprint].get_creation_blocks(logs.address, rows)
-                _add_child_matches(rows, logs.block_number, creation_blocks, index, matches)
-        return matches
+        lookups = self._declared_lookup
+        for bit, fingerprint in self._child_sources:
+            if source_mask & bit:
+                lookups += _pack_mask(bit) + self.child_sets[fingerprint].descriptor
+        return self._match_rows(logs, lookups, source_mask, self._any_address_mask)
 
     def match_events(self, logs: LogBatch, source_mask: int) -> NDArray[np.uint64]:
         """Like `match`, but regardless of addresses: a superset of its result for any children."""
-        masks = np.empty(len(logs), np.uint64)
-        if len(logs):
-            topic_words = logs.topics.reshape(len(logs), MAX_TOPIC_COUNT * 32).view(np.uint64)
-            match_events(self._events, topic_words, logs.topic_count, masks)
-            masks &= np.uint64(source_mask)
-            first_block = logs.block_number.min()
-            for index, source in self._iterate_sources(source_mask):
-                if source.start_block > first_block:
-                    masks[logs.block_number < source.start_block] &= ~np.uint64(1 << index)
-                if source.end_block < MAX_BLOCK:
-                    masks[logs.block_number > source.end_block] &= ~np.uint64(1 << index)
-        return masks
+        return self._match_rows(logs, b"", source_mask, source_mask)
 
     def find_children(self, logs: LogBatch, source_mask: int) -> tuple[NDArray[np.uint64], Children]:
         """Return per row the sources in `source_mask` that it is a creation event of, and the children.
@@ -103,6 +93,14 @@ class Matcher:
                 parts.append(announced.take(np.flatnonzero(addresses.any(axis=1))))
         return creation_masks, Children.concatenate(parts)
 
+    def _match_rows(
+        self, logs: LogBatch, lookups: bytes, source_mask: int, any_address_mask: int
+    ) -> NDArray[np.uint64]:
+        output, work = np.empty(len(logs), np.uint64), np.empty(WORK_LENGTH, np.int64)
+        masks = _convert_to_signed(source_mask), _convert_to_signed(any_address_mask)
+        match_sources(logs.descriptor, self._events, self._block_ranges, lookups, *masks, work, output)
+        return output
+
     def _iterate_sources(self, source_mask: int) -> Iterator[tuple[int, Source]]:
         return (item for item in enumerate(self.definition.sources) if source_mask >> item[0] & 1)
 
@@ -120,42 +118,12 @@ def _build_address_table(sources: Sequence[Source]) -> AddressTable:
     return table
 
 
-@kernel
-def _add_declared_matches(
-    rows: NDArray[np.int64],
-    candidates: NDArray[np.uint64],
-    address_masks: NDArray[np.uint64],
-    matches: NDArray[np.uint64],
-) -> None:
-    for index in range(len(rows)):
-        matches[rows[index]] |= candidates[rows[index]] & address_masks[index]
-
-
-@kernel
-def _add_child_matches(
-    rows: NDArray[np.int64],
-    block_number: NDArray[np.int64],
-    creation_blocks: NDArray[np.int64],
-    source_index: int,
-    matches: NDArray[np.uint64],
-) -> None:
-    for index in range(len(rows)):
-        is_child = (creation_blocks[index] != ABSENT) & (creation_blocks[index] <= block_number[rows[index]])
-        matches[rows[index]] |= np.uint64(is_child) << np.uint64(source_index)
-
-
 def _find_rows(masks: NDArray[np.uint64], source_mask: int) -> NDArray[np.int64]:
-    rows = np.empty(len(masks), np.int64)
-    return rows[: _list_rows(masks, np.uint64(source_mask), rows)]
+    return (masks & np.uint64(source_mask)).astype(bool).nonzero()[0]
 
 
-@kernel
-def _list_rows(masks: NDArray[np.uint64], source_mask: np.uint64, rows: NDArray[np.int64]) -> int:
-    count = 0
-    for row in range(len(masks)):
-        rows[count] = row
-        count += masks[row] & source_mask != 0
-    return count
+def _convert_to_signed(mask: int) -> int:
+    return (int(mask) + (1 << 63)) % (1 << 64) - (1 << 63)
 
 
 def _filter_event_rows(

@@ -15,7 +15,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from chainfill.model.logs import MAX_TOPIC_COUNT, LogBatch
-from chainfill.model.logs.batch import ROW_COLUMNS
+from chainfill.model.logs.columns import ROW_COLUMNS
 from chainfill.rpc.parser.values import MAX_LOG_TIMESTAMP, parse_bytes, parse_integer, parse_quantity
 
 _INDEX_RANGE = 1 << 32

@@ -5,7 +5,6 @@ A log needs `address`, `topics`, `data`, `blockHash`, `blockNumber` and `logInde
 any other form take the slow path of `irregular`.
 """
 
-import math
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -13,19 +12,11 @@ import msgspec
 import numpy as np
 
 from chainfill.model.logs import LogBatch
-from chainfill.model.logs.batch import ROW_COLUMNS, ROW_SIZES
+from chainfill.model.logs.columns import ROW_BYTES, ColumnBuffer, pack_row_range
+from chainfill.model.logs.gather import concatenate_rows
 from chainfill.rpc.parser import json_syntax as json
 from chainfill.rpc.parser.irregular import InvalidLog, insert_irregular_logs
-from chainfill.rpc.parser.scanner import (
-    CUT_END,
-    CUT_ROW_COUNT,
-    IRREGULAR_COUNT,
-    PREDICTION_COUNT,
-    REPLY_COUNT,
-    ROW_COUNT,
-    Output,
-    scan_response,
-)
+from chainfill.rpc.parser.scanner import PREDICTION_COUNT, REPLY_COUNT, STATE_LENGTH, scan_response
 from chainfill.runtime.errors import ChainfillError
 
 MAX_DEPTH = json.MAX_DEPTH
@@ -46,16 +37,12 @@ _TYPICAL_LOG_SIZE = 560
 _TYPICAL_DATA_SIZE = 128
 RESCAN_GROWTH = 4
 """Text that a scan could not cut is scanned again only once it has grown by this factor."""
-_SIZE_MARGIN = 1.05
-_MAX_UNUSED_SHARE = 0.25
-_ROW_SIZE = sum(ROW_SIZES)
-_ROW_WIDTHS = {name: math.prod(shape) for name, (_, shape) in ROW_COLUMNS.items() if name in Output._fields}
-_NO_COLUMNS: dict[str, Any] = {
-    **{name: np.empty(0, ROW_COLUMNS[name][0]) for name in _ROW_WIDTHS},
-    "data_offsets": np.zeros(1, np.int64),
-    "data": np.empty(0, np.uint8),
-    "irregular": np.empty((0, 3), np.int64),
-}
+_ROW_MARGIN = 1.04
+_DATA_MARGIN = 1.12
+_MAX_UNUSED_SHARE = 0.35
+"""Columns with more unused capacity are copied when the response is complete."""
+_NO_COLUMNS = ColumnBuffer(0, 0)
+_NO_IRREGULAR_ELEMENTS = np.empty((0, 3), np.int64)
 
 
 class MalformedResponseError(ChainfillError):
@@ -96,8 +83,15 @@ class ResponseParser:
         self._parts: list[bytes] = []
         self._cut_size = 0
         self._scan_size = MIN_SCAN_BYTES
-        self._column_bytes = expected_size * (_ROW_SIZE + _TYPICAL_DATA_SIZE) // _TYPICAL_LOG_SIZE
-        self._output = _create_output()
+        self._expected_bytes = expected_size * (ROW_BYTES + _TYPICAL_DATA_SIZE) // _TYPICAL_LOG_SIZE
+        """Of the columns, until they are allocated for the whole body."""
+        self._columns = _NO_COLUMNS
+        self._cut_start = self._cut_row_count = 0
+        self._state = np.empty(STATE_LENGTH, np.int64)
+        self._predictions = np.empty((PREDICTION_COUNT, 3), np.int64)
+        self._results = np.empty((1, 4), np.int64)
+        """Until `finish`, a scan ends after the first reply, since it could cut no logs of the others."""
+        self._irregular_bounds = _NO_IRREGULAR_ELEMENTS
         self._irregular: list[tuple[int, bytes]] = []
         """The row that follows each irregular element, and its text."""
         self._irregular_size = 0
@@ -105,7 +99,12 @@ class ResponseParser:
     @property
     def nbytes(self) -> int:
         """The memory held, or about to be allocated for `expected_size`."""
-        return self._column_bytes + self.size - self._cut_size + self._irregular_size
+        return (
+            max(self._columns.nbytes, self._expected_bytes)
+            + self.size
+            - self._cut_size
+            + self._irregular_size
+        )
 
     def add_chunk(self, chunk: bytes) -> None:
         """Raises `MalformedResponseError`."""
@@ -126,10 +125,9 @@ class ResponseParser:
         self._cut_logs(text.toreadonly())
 
     def _cut_logs(self, text: memoryview) -> None:
-        self._scan_text(text)  # A failure recurs in `finish`, unless its cause is that `text` is incomplete.
-        checkpoint = self._output.checkpoint
-        start, end, _, irregular_count = checkpoint.tolist()
-        checkpoint[CUT_END] = start
+        # A failure recurs in `finish`, unless its cause is that `text` is incomplete.
+        _, _, start, end, self._cut_row_count, irregular_count = self._scan_text(text)
+        self._cut_start = start
         if irregular_count:
             self._collect_irregular(text, irregular_count)
         self._parts = [b"".join((text[:start], text[end:]))]
@@ -140,19 +138,24 @@ class ResponseParser:
         """Raises `MalformedResponseError`."""
         self._expected_size = self.size
         text = b"".join(self._parts)
-        if (position := self._scan_text(text)) < 0:
+        self._results = np.empty((min(MAX_REPLY_COUNT, len(text) // 2 + 1), 4), np.int64)
+        position, irregular_count, *_ = self._scan_text(memoryview(text))
+        if position < 0:
             raise MalformedResponseError(_describe_failure(position + self._cut_size, self.size))
-        self._shrink_columns()
-        results = self._output.results[: self._output.counts[REPLY_COUNT]].tolist()
+        results = self._results[: self._state.item(REPLY_COUNT)].tolist()
+        all_logs = LogBatch.view_rows(self._columns, 0, results[-1][2] if results else 0)
+        if all_logs.nbytes < (1 - _MAX_UNUSED_SHARE) * self._columns.nbytes:
+            all_logs = all_logs.copy() if all_logs else LogBatch.empty()
         cut_count = len(self._irregular)
-        self._collect_irregular(text, self._output.counts.item(IRREGULAR_COUNT))
+        if irregular_count:
+            self._collect_irregular(text, irregular_count)
         replies = []
         first_row = first_element = 0
         for envelope, (start, end, end_row, irregular_count) in zip(
             _decode_envelopes(text, results), results, strict=True
         ):
             elements = self._irregular[first_element : cut_count + irregular_count]
-            logs = self._get_rows(first_row, end_row) if end else None
+            logs = all_logs.slice(first_row, end_row) if end else None
             replies.append(
                 Reply(envelope, logs, is_empty_array=True)
                 if 0 < end - start <= len("[ ]") and not (logs or elements)
@@ -162,88 +165,64 @@ class ResponseParser:
         return replies
 
     def _collect_irregular(self, text: bytes | memoryview, count: int) -> None:
-        for start, end, row in self._output.irregular[:count].tolist():
+        for start, end, row in self._irregular_bounds[:count].tolist():
             self._irregular.append((row, bytes(text[start:end])))
             self._irregular_size += end - start
 
-    def _scan_text(self, text: bytes | memoryview) -> int:
-        """A log that overflows the columns counts as irregular, so their capacity is checked only then."""
-        output = self._output
-        if not len(output.block_number) and len(text) >= _MIN_LOG_SIZE:
-            capacity = self._extrapolate_count(0, 1) + 1
-            self._grow_rows(0, capacity)
-            self._grow_columns(data=(0, capacity * _TYPICAL_DATA_SIZE))
-        checkpoint = output.checkpoint.tolist()
-        position = scan_response(np.frombuffer(text, np.uint8), self._output)
-        irregular_count = output.counts.item(IRREGULAR_COUNT)
-        if irregular_count and self._ensure_capacity(checkpoint[CUT_ROW_COUNT], len(text), irregular_count):
-            output.checkpoint[:] = checkpoint
-            return self._scan_text(text)
-        return position
+    def _scan_text(self, text: memoryview) -> tuple[int, int, int, int, int, int]:
+        """The first scan measures the size of a log, from which the second sizes the columns for the body.
 
-    def _ensure_capacity(self, row_count: int, text_size: int, irregular_count: int) -> bool:
+        A log that overflows the columns counts as irregular, so only then is the worst case allocated.
+        """
+        columns, row_count = self._columns, self._cut_row_count
+        if columns is _NO_COLUMNS and len(text) >= _MIN_LOG_SIZE:
+            capacity = len(text) // _TYPICAL_LOG_SIZE + 1
+            columns = self._columns = ColumnBuffer(capacity, capacity * _TYPICAL_DATA_SIZE)
+        elif row_count * self.size > columns.row_capacity * self._cut_size:
+            columns = self._grow_columns(0, 0)
+        scan = scan_response(
+            text,
+            columns.addresses,
+            columns.row_capacity,
+            columns.data_capacity,
+            self._cut_start,
+            row_count,
+            self._state,
+            self._predictions,
+            self._results,
+            self._irregular_bounds,
+        )
+        return self._scan_text(text) if scan[1] and self._ensure_capacity(len(text), scan[1]) else scan
+
+    def _ensure_capacity(self, text_size: int, irregular_count: int) -> bool:
         """Make room for all that `text_size` bytes can hold. Return whether an array had to grow."""
-        output = self._output
-        data_size = output.data_offsets.item(row_count)
-        if row_count + text_size // _MIN_LOG_SIZE >= len(output.block_number):
-            self._grow_rows(row_count, self._extrapolate_count(row_count, 1) + text_size // _MIN_LOG_SIZE + 1)
-        if data_size + text_size // 2 > len(output.data):
-            self._grow_columns(
-                data=(data_size, self._extrapolate_count(data_size, _TYPICAL_DATA_SIZE) + text_size // 2)
-            )
-        if self._output is not output:
+        columns, max_row_count = self._columns, text_size // _MIN_LOG_SIZE + 1
+        if (
+            self._cut_row_count + max_row_count > columns.row_capacity
+            or columns.data_offsets[self._cut_row_count] + text_size // 2 > columns.data_capacity
+        ):
+            self._grow_columns(max_row_count, text_size // 2)
             return True
         if len(self._irregular) + irregular_count > MAX_IRREGULAR_COUNT:
             raise MalformedResponseError(f"response has more than {MAX_IRREGULAR_COUNT} irregular logs")
-        if irregular_count > len(output.irregular):
-            self._output = output._replace(irregular=np.empty((2 * irregular_count, 3), np.int64))
-        return self._output is not output
+        if irregular_count <= len(self._irregular_bounds):
+            return False
+        self._irregular_bounds = np.empty((2 * irregular_count, 3), np.int64)
+        return True
 
-    def _grow_rows(self, row_count: int, capacity: int) -> None:
-        lengths = {name: (row_count * width, capacity * width) for name, width in _ROW_WIDTHS.items()}
-        self._grow_columns(**lengths, data_offsets=(row_count + 1, capacity + 1))
-
-    def _extrapolate_count(self, count: int, typical_count: int) -> int:
-        """Scale `count` in the text cut so far to the whole body. `typical_count` is that of one log."""
-        body_size = self._expected_size if self._expected_size >= self.size else 2 * self.size
-        density = (
-            _SIZE_MARGIN * count / self._cut_size if self._cut_size else typical_count / _TYPICAL_LOG_SIZE
+    def _grow_columns(self, extra_row_count: int, extra_data_size: int) -> ColumnBuffer:
+        """Scale the rows of the text cut so far to the whole body, and add the extra capacity."""
+        previous, row_count = self._columns, self._cut_row_count
+        body_size = self._expected_size if self._expected_size >= self.size else 1.5 * self.size
+        scale = body_size / max(1, self._cut_size)
+        self._columns = ColumnBuffer(
+            int(_ROW_MARGIN * scale * row_count) + extra_row_count + 1,
+            int(_DATA_MARGIN * scale * previous.data_offsets[row_count]) + extra_data_size,
         )
-        return int(density * body_size)
-
-    def _grow_columns(self, **lengths: tuple[int, int]) -> None:
-        """`lengths` has the length in use and the new length of each column to replace."""
-        columns = {}
-        for name, (used_length, length) in lengths.items():
-            column = getattr(self._output, name)
-            columns[name] = np.empty(length, column.dtype)
-            if used_length:
-                columns[name][:used_length] = column[:used_length]
-        output = self._output = self._output._replace(**columns)
-        self._column_bytes = _ROW_SIZE * len(output.block_number) + len(output.data)
-
-    def _shrink_columns(self) -> None:
-        """Free unused capacity in place, if there is much. No view of a column exists yet."""
-        output = self._output
-        row_count = output.counts.item(ROW_COUNT)
-        if row_count < (1 - _MAX_UNUSED_SHARE) * len(output.block_number):
-            for name, width in _ROW_WIDTHS.items():
-                getattr(output, name).resize(row_count * width, refcheck=False)
-        if (data_size := output.data_offsets.item(row_count)) < (1 - _MAX_UNUSED_SHARE) * len(output.data):
-            output.data.resize(data_size, refcheck=False)
-
-    def _get_rows(self, start: int, stop: int) -> LogBatch:
-        output = self._output
-        columns = {
-            name: getattr(output, name).reshape(-1, *ROW_COLUMNS[name][1])[start:stop] for name in _ROW_WIDTHS
-        }
-        offsets = output.data_offsets[start : stop + 1]
-        return LogBatch(
-            **columns,
-            data_offsets=offsets - offsets[0],
-            data=output.data[offsets[0] : offsets[-1]],
-            source_mask=np.zeros(stop - start, np.uint64),
-        )
+        if row_count:
+            self._expected_bytes = 0
+            concatenate_rows(previous.addresses + pack_row_range(0, row_count), self._columns.addresses)
+        return self._columns
 
 
 def parse_response(body: bytes | bytearray | memoryview) -> list[Reply]:
@@ -261,16 +240,6 @@ def _build_reply(envelope: dict[str, Any], logs: LogBatch | None, elements: list
     except ValueError as error:  # A number has more digits than Python converts.
         raise MalformedResponseError(f"response is not valid JSON: {error}") from None
     return Reply(envelope, logs, tuple(invalid_logs))
-
-
-def _create_output() -> Output:
-    return Output(
-        **_NO_COLUMNS,
-        counts=np.zeros(3, np.int64),
-        checkpoint=np.zeros(4, np.int64),
-        results=np.empty((MAX_REPLY_COUNT, 4), np.int64),
-        predictions=np.empty((PREDICTION_COUNT, 3), np.int64),
-    )
 
 
 def _decode_envelopes(body: bytes, results: list[list[int]]) -> list[dict[str, Any]]:

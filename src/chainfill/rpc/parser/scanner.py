@@ -11,7 +11,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from chainfill.model.logs import MAX_TOPIC_COUNT
+from chainfill.model.logs import MAX_TOPIC_COUNT, columns
 from chainfill.rpc.parser import json_syntax as json
 from chainfill.rpc.parser.json_syntax import (
     encode_failure,
@@ -31,6 +31,7 @@ from chainfill.rpc.parser.vectors import (
     prefetch_byte,
 )
 from chainfill.runtime.jit import inline_subroutine, kernel, kernel_part, prevent_inlining, subroutine
+from chainfill.runtime.memory import get_address, load64, view_array
 
 REQUIRED_KEYS = json.ADDRESS | json.TOPICS | json.DATA | json.BLOCK_HASH | json.BLOCK_NUMBER | json.LOG_INDEX
 _TRANSACTION_KEYS = json.TRANSACTION_HASH | json.TRANSACTION_INDEX
@@ -44,6 +45,7 @@ _MAX_INDEX = 0xFFFFFFFF
 _PREFETCH_BYTES = 1024
 
 PREDICTION_COUNT = 32
+STATE_LENGTH = 7
 _OFFSET, _LENGTH, _KEY = range(3)
 ROW_COUNT, IRREGULAR_COUNT, REPLY_COUNT = range(3)
 CUT_START, CUT_END, CUT_ROW_COUNT, CUT_IRREGULAR_COUNT = range(4)
@@ -62,6 +64,7 @@ class Output(NamedTuple):
     address: NDArray[np.uint8]
     topic_count: NDArray[np.uint8]
     topics: NDArray[np.uint8]
+    source_mask: NDArray[np.uint64]
     data_offsets: NDArray[np.int64]
     data: NDArray[np.uint8]
     counts: NDArray[np.int64]
@@ -137,6 +140,7 @@ def _read_log(text: Span, position: int, depth: int, required_keys: int, output:
     output.block_timestamp[row] = 0
     output.transaction_index[row] = 0
     output.topic_count[row] = 0
+    output.source_mask[row] = 0
     data_offset = output.data_offsets[row]
     _prefetch_columns(output, row, data_offset)
     clear_32_bytes(get_span(output.transaction_hash), 32 * row)
@@ -292,13 +296,51 @@ def _read_result(text: Span, position: int, depth: int, is_receipts: bool, outpu
     return position
 
 
+@inline_subroutine
+def _get_column(addresses: bytes, column: int) -> int:
+    return load64(get_address(addresses) + 8 * column)
+
+
 @kernel
-def scan_response(body: NDArray[np.uint8], output: Output) -> int:
-    """Fill `output` from one reply or a batch of them. Return a failure, or the length of `body`."""
+def scan_response(
+    body: memoryview,
+    addresses: bytes,
+    capacity: int,
+    data_capacity: int,
+    cut_start: int,
+    cut_row_count: int,
+    state: NDArray[np.int64],
+    predictions: NDArray[np.int64],
+    results: NDArray[np.int64],
+    irregular: NDArray[np.int64],
+) -> tuple[int, int, int, int, int, int]:
+    """Append the logs of one reply or a batch to the `cut_row_count` rows of a `ColumnBuffer`.
+
+    Returns a failure or the length of `body`, the number of irregular elements, and the new checkpoint.
+    """
+    output = Output(
+        view_array(_get_column(addresses, columns.BLOCK_NUMBER), capacity, np.int64),
+        view_array(_get_column(addresses, columns.BLOCK_TIMESTAMP), capacity, np.int64),
+        view_array(_get_column(addresses, columns.TRANSACTION_INDEX), capacity, np.uint32),
+        view_array(_get_column(addresses, columns.LOG_INDEX), capacity, np.uint32),
+        view_array(_get_column(addresses, columns.BLOCK_HASH), 32 * capacity, np.uint8),
+        view_array(_get_column(addresses, columns.TRANSACTION_HASH), 32 * capacity, np.uint8),
+        view_array(_get_column(addresses, columns.ADDRESS), 20 * capacity, np.uint8),
+        view_array(_get_column(addresses, columns.TOPIC_COUNT), capacity, np.uint8),
+        view_array(_get_column(addresses, columns.TOPICS), 32 * MAX_TOPIC_COUNT * capacity, np.uint8),
+        view_array(_get_column(addresses, columns.SOURCE_MASK), capacity, np.uint64),
+        view_array(_get_column(addresses, columns.DATA_OFFSETS), capacity + 1, np.int64),
+        view_array(_get_column(addresses, columns.DATA), data_capacity, np.uint8),
+        state[:3],
+        state[3:7],
+        results,
+        irregular,
+        predictions,
+    )
     text = get_span(body)
-    output.counts[ROW_COUNT] = output.checkpoint[CUT_ROW_COUNT]
-    output.counts[IRREGULAR_COUNT] = output.checkpoint[CUT_IRREGULAR_COUNT] = 0
-    output.counts[REPLY_COUNT] = output.data_offsets[0] = 0
+    output.checkpoint[CUT_START] = output.checkpoint[CUT_END] = cut_start
+    output.counts[ROW_COUNT] = output.checkpoint[CUT_ROW_COUNT] = cut_row_count
+    output.counts[IRREGULAR_COUNT] = output.checkpoint[CUT_IRREGULAR_COUNT] = output.counts[REPLY_COUNT] = 0
     for index in range(PREDICTION_COUNT):
         output.predictions[index, _LENGTH] = VECTOR_SIZE
 
@@ -311,7 +353,8 @@ def scan_response(body: NDArray[np.uint8], output: Output) -> int:
     while has_reply:
         reply_index = output.counts[REPLY_COUNT]
         if reply_index == len(output.results):
-            return encode_failure(position, json.TOO_MANY_REPLIES)
+            position = encode_failure(position, json.TOO_MANY_REPLIES)
+            break
         start = end = 0
         position, kind = _open_reply(
             text, position, depth, reply_index == 0 and output.checkpoint[CUT_START] > 0
@@ -329,4 +372,7 @@ def scan_response(body: NDArray[np.uint8], output: Output) -> int:
             break
         position, has_reply = find_element(text, position, False)
     position = skip_whitespace(text, position)
-    return position if position == len(body) else encode_failure(position, json.INVALID_SYNTAX)
+    if position != len(body):
+        position = encode_failure(position, json.INVALID_SYNTAX)
+    start, end, row_count, irregular_count = output.checkpoint
+    return position, output.counts[IRREGULAR_COUNT], start, end, row_count, irregular_count

@@ -16,7 +16,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from chainfill.model.logs import MAX_TOPIC_COUNT, LogBatch
-from chainfill.model.logs.batch import ROW_COLUMNS, ROW_SIZES
+from chainfill.model.logs.columns import ROW_COLUMNS, ROW_SIZES
 from chainfill.runtime.jit import kernel, subroutine
 from chainfill.runtime.memory import WORD_SIZE, fill_bytes, get_address, load32, load64, store64
 from chainfill.storage.format import layout, page_reader, row_groups

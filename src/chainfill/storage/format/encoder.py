@@ -3,13 +3,16 @@
 Pages are not compressed, so a reader decodes only the rows that it selects.
 """
 
+import threading
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from chainfill.model.logs import MAX_TOPIC_COUNT, LogBatch
-from chainfill.runtime.jit import kernel, subroutine
+from chainfill.model.logs import columns as batch_columns
+from chainfill.model.logs.gather import get_column_address
+from chainfill.runtime.jit import inline_subroutine, kernel, subroutine
 from chainfill.runtime.memory import (
     WORD_SIZE,
     compare_words,
@@ -21,6 +24,8 @@ from chainfill.runtime.memory import (
     load16,
     load32,
     load64,
+    multiply_wrapping,
+    shift_right,
     store8,
     store16,
     store32,
@@ -29,16 +34,26 @@ from chainfill.runtime.memory import (
 from chainfill.storage.format import layout, parquet
 from chainfill.storage.format.dictionary import DictionaryBuilder, find_references
 from chainfill.storage.format.encodings import pack_bits, read_deltas, write_deltas, write_varint
+from chainfill.storage.format.file_reads import hash_range
 from chainfill.storage.format.layout import DIRECTORY_ENTRY_SIZE, SCRATCH_SLOT_SIZE
+from chainfill.storage.format.layout import ROW_GROUP_FIELDS as FIELDS
 from chainfill.storage.format.row_groups import write_chunk_checksums
 from chainfill.storage.format.words import PARTIAL_WORD, REFERENCE, REFERENCE_SIZE, pack_word
-from chainfill.storage.index.keys import ADDRESS_SIZE, hash_bytes, hash_value, may_hold_address
+from chainfill.storage.index.keys import ADDRESS_SIZE, hash_value, may_hold_address
 
 _UNSORTED = -1
 _DICTIONARY_FULL = -2
-_HASH_TABLE_LENGTH = 1 << (4 * layout.ROW_GROUP_ROWS - 1).bit_length()
+_SLOT_BITS = (8 * layout.ROW_GROUP_ROWS - 1).bit_length()
+_HASH_TABLE_LENGTH = 1 << _SLOT_BITS
+_MULTIPLIERS = (0x2545F4914F6CDD1D, 0x5851F42D4C957F2D, 0x369DEA0F31A53F85, 0x27BB2EE687B0B0FD)
 _MAX_ROW_BYTES = 320
 _MAX_OVERHEAD_BYTES = 8192
+
+# The regions of a kernel's output buffer.
+_ENTRY_SIZE = layout.ROW_GROUP_ENTRY.size
+_PAGES = 128
+_KEYS = _PAGES + 24 * (layout.COLUMN_COUNT + 1)
+_GROUP = _KEYS + 4 * (layout.MAX_KEYS_PER_ROW * layout.MAX_ROW_GROUP_ROWS + 64)
 
 
 @subroutine
@@ -60,7 +75,7 @@ def _write_bitmap(group: int, entry: int, output: int, rows: int, count: int, ro
     return stop
 
 
-@subroutine
+@inline_subroutine
 def _are_equal(left: int, right: int, size: int) -> bool:
     if size == WORD_SIZE:
         return compare_words(left, right) == 0
@@ -69,28 +84,55 @@ def _are_equal(left: int, right: int, size: int) -> bool:
     return difference | load64(left + last) ^ load64(right + last) == 0
 
 
+@inline_subroutine
+def _choose_slot(value: int, size: int) -> int:
+    """The products are independent of each other, so the CPU computes them at the same time."""
+    product = 0
+    for index in range(size + 7 >> 3):
+        product ^= multiply_wrapping(load64(value + min(8 * index, size - 8)), _MULTIPLIERS[index])
+    return shift_right(
+        multiply_wrapping(product ^ shift_right(product, 32), _MULTIPLIERS[0]), 64 - _SLOT_BITS
+    )
+
+
 @subroutine
-def _find_distinct_values(source: int, stride: int, size: int, rows: int, count: int, work: int) -> int:
+def _find_distinct_values(source: int, size: int, rows: int, count: int, work: int) -> int:
     """Count the distinct values of the listed rows.
 
     Leaves each row's code in the first slot of `work`, and the values as words from the fifth.
     """
+    # A constant size unrolls the hash and the comparison.
+    if size == WORD_SIZE:
+        return _assign_codes(source, MAX_TOPIC_COUNT * WORD_SIZE, WORD_SIZE, rows, count, work)
+    if size == ADDRESS_SIZE:
+        return _assign_codes(source, ADDRESS_SIZE, ADDRESS_SIZE, rows, count, work)
+    return _assign_codes(source, 8, 8, rows, count, work)
+
+
+@inline_subroutine
+def _assign_codes(source: int, stride: int, size: int, rows: int, count: int, work: int) -> int:
     codes, entries, table = work, work + SCRATCH_SLOT_SIZE, work + 2 * SCRATCH_SLOT_SIZE
-    fill_bytes(table, 0, 2 * _HASH_TABLE_LENGTH if count else 0)
+    # A slot has the index of the first row with its value. Going backward, the first row writes last. The
+    # forward pass then branches only on a collision, not on whether a value is new, which is random.
+    fill_bytes(table, 0xFF, 2 * _HASH_TABLE_LENGTH if count else 0)
+    for index in range(count):
+        store64(codes + 8 * index, _choose_slot(source + stride * load64(rows + 8 * index), size))
+    for index in range(count - 1, -1, -1):
+        store16(table + 2 * load64(codes + 8 * index), index)
     length = 0
     for index in range(count):
-        value = source + stride * load64(rows + 8 * index)
-        slot = hash_bytes(value, size) & _HASH_TABLE_LENGTH - 1
-        code = load16(table + 2 * slot) - 1
-        while code >= 0 and not _are_equal(load64(entries + 8 * code), value, size):
+        value, slot = source + stride * load64(rows + 8 * index), load64(codes + 8 * index)
+        first = load16(table + 2 * slot)
+        while not _are_equal(source + stride * load64(rows + 8 * first), value, size):
             slot = slot + 1 & _HASH_TABLE_LENGTH - 1
-            code = load16(table + 2 * slot) - 1
-        if code < 0:
-            code = length
-            length += 1
-            store16(table + 2 * slot, length)
-            store64(entries + 8 * code, value)
-        store64(codes + 8 * index, code)
+            if load16(table + 2 * slot) == 0xFFFF:
+                store16(table + 2 * slot, index)
+            first = load16(table + 2 * slot)
+        store64(entries + 8 * length, value)
+        store64(codes + 8 * index, length << 16 | first)
+        length += first == index
+    for index in range(count - 1, -1, -1):
+        store64(codes + 8 * index, load64(codes + 8 * load16(codes + 8 * index)) >> 16)
     for code in range(length):
         word, value = work + 4 * SCRATCH_SLOT_SIZE + WORD_SIZE * code, load64(entries + 8 * code)
         fill_bytes(word, 0, WORD_SIZE)
@@ -267,8 +309,7 @@ def _write_columns(
         length = 0
         if encoding == parquet.RLE_DICTIONARY:
             values, words = output + parquet.DICTIONARY_PAGE_HEADER_SIZE, work + 4 * SCRATCH_SLOT_SIZE
-            stride = size * MAX_TOPIC_COUNT if column >= layout.TOPIC0 else size
-            length = _find_distinct_values(source, stride, size, rows, count, work)
+            length = _find_distinct_values(source, size, rows, count, work)
             temporary = work + SCRATCH_SLOT_SIZE
             if column == layout.SOURCE_MASK:
                 stop, keys = _write_masks(values, words, length, keys, temporary)
@@ -315,95 +356,124 @@ def _write_columns(
     return output - group, keys
 
 
+_INPUT_COLUMNS = np.array(
+    [
+        batch_columns.COLUMN_NAMES.index(name)
+        for name in (
+            *(column.name for column in parquet.COLUMNS[: layout.TOPIC0]),
+            *["topics"] * MAX_TOPIC_COUNT,
+            *("data_offsets", "data", "topic_count"),
+        )
+    ]
+)
+
+
+@subroutine
+def _write_footer_entry(entry: int, columns: int, row_count: int, group: int, size: int, core: int) -> None:
+    """Write all fields but the offset and the dictionary's index. `core` holds the core's start and stop."""
+    last_row, timestamps = row_count - 1, load64(columns + 8 * layout.BLOCK_TIMESTAMP)
+    lowest = highest = load64(timestamps)
+    for row in range(row_count):
+        lowest, highest = (
+            min(lowest, load64(timestamps + 8 * row)),
+            max(highest, load64(timestamps + 8 * row)),
+        )
+    blocks, log_indexes = load64(columns + 8 * layout.BLOCK_NUMBER), load64(columns + 8 * layout.LOG_INDEX)
+    transactions = load64(columns + 8 * layout.TRANSACTION_INDEX)
+    store32(entry + FIELDS.size, size)
+    store64(entry + FIELDS.checksum, hash_range(group, size))
+    store64(entry + FIELDS.first_block, load64(blocks))
+    store64(entry + FIELDS.last_block, load64(blocks + 8 * last_row))
+    store64(entry + FIELDS.first_timestamp, lowest)
+    store64(entry + FIELDS.last_timestamp, highest if lowest else 0)
+    store32(entry + FIELDS.first_transaction_index, load32(transactions))
+    store32(entry + FIELDS.first_log_index, load32(log_indexes))
+    store32(entry + FIELDS.last_transaction_index, load32(transactions + 4 * last_row))
+    store32(entry + FIELDS.last_log_index, load32(log_indexes + 4 * last_row))
+    store32(entry + FIELDS.core_start, load64(core))
+    store32(entry + FIELDS.core_stop, load64(core + 8))
+    store64(entry + FIELDS.core_checksum, hash_range(group + load64(core), load64(core + 8) - load64(core)))
+
+
 @kernel
 def _encode_rows(
-    block_number: NDArray[np.int64],
-    block_timestamp: NDArray[np.int64],
-    block_hash: NDArray[np.uint8],
-    transaction_index: NDArray[np.uint32],
-    transaction_hash: NDArray[np.uint8],
-    log_index: NDArray[np.uint32],
-    source_mask: NDArray[np.uint64],
-    address: NDArray[np.uint8],
-    topics: NDArray[np.uint8],
-    data_offsets: NDArray[np.int64],
-    data: NDArray[np.uint8],
-    topic_count: NDArray[np.uint8],
-    start: int,
-    stop: int,
+    logs: bytes,
+    row_count: int,
+    file_offset: int,
+    dictionary_index: int,
+    packed_offset: int,
     slots: NDArray[np.uint8],
-    output: NDArray[np.uint8],
-    packed: NDArray[np.uint8],
-    page_offsets: NDArray[np.int64],
-    keys: NDArray[np.uint32],
+    buffer: memoryview,
     dictionary: NDArray[np.uint32],
 ) -> tuple[int, int]:
-    """Return the size of the row group, or a negative status, and the key count."""
-    columns = get_address(slots)
-    cursor = store64(columns, get_address(block_number) + 8 * start)
-    cursor = store64(cursor, get_address(block_timestamp) + 8 * start)
-    cursor = store64(cursor, get_address(block_hash) + 32 * start)
-    cursor = store64(cursor, get_address(transaction_index) + 4 * start)
-    cursor = store64(cursor, get_address(transaction_hash) + 32 * start)
-    cursor = store64(cursor, get_address(log_index) + 4 * start)
-    cursor = store64(cursor, get_address(source_mask) + 8 * start)
-    cursor = store64(cursor, get_address(address) + 20 * start)
-    for position in range(MAX_TOPIC_COUNT):
-        cursor = store64(cursor, get_address(topics) + 32 * (MAX_TOPIC_COUNT * start + position))
-    cursor = store64(cursor, get_address(data_offsets) + 8 * start)
-    cursor = store64(cursor, data.ctypes.data)
-    store64(cursor, get_address(topic_count) + start)
-    first_key = get_address(keys)
+    """Return the size of the row group, or a negative status, and the end of the keys in `buffer`."""
+    columns, output = get_address(slots), get_address(buffer)
+    for column in range(len(_INPUT_COLUMNS)):
+        offset = WORD_SIZE * (column - layout.TOPIC0) * (layout.TOPIC0 <= column < layout.PACKED_DATA)
+        store64(columns + 8 * column, get_column_address(get_address(logs), _INPUT_COLUMNS[column]) + offset)
+    group, pages, packed = output + _GROUP, output + _PAGES, output + packed_offset
     size, keys_stop = _write_columns(
-        columns,
-        stop - start,
-        columns,
-        get_address(output),
-        get_address(packed),
-        get_address(page_offsets),
-        first_key,
-        get_address(dictionary),
+        columns, row_count, columns, group, packed, pages, output + _KEYS, get_address(dictionary)
     )
-    return size, keys_stop - first_key >> 2
+    if size >= 0:
+        store64(output + FIELDS.offset, file_offset)
+        store32(output + FIELDS.dictionary_index, dictionary_index)
+        _write_footer_entry(output, columns, row_count, group, size, pages + 24 * layout.COLUMN_COUNT)
+        for page in range(pages, pages + 24 * layout.COLUMN_COUNT, 8):
+            store64(page, load64(page) + file_offset)
+    return size, keys_stop - output
+
+
+def _get_buffer_bounds(row_count: int, data_size: int) -> tuple[int, int]:
+    """Return the start and the end of the working memory for packed data, which follows the row group."""
+    packed_size = data_size + data_size // WORD_SIZE + row_count + 2 * WORD_SIZE
+    start = _GROUP + packed_size + _MAX_ROW_BYTES * row_count + _MAX_OVERHEAD_BYTES
+    return start, start + packed_size
+
+
+class _OutputBuffer(threading.local):
+    """Reusing it keeps it in the CPU cache."""
+
+    view = memoryview(b"")
+
+
+_output_buffer = _OutputBuffer()
+_MAX_REUSED_BYTES = _get_buffer_bounds(layout.MAX_ROW_GROUP_ROWS, layout.MAX_ROW_GROUP_DATA_BYTES)[1]
 
 
 class EncodedRowGroup(NamedTuple):
     data: bytes
-    page_offsets: NDArray[np.int64]
-    """Of each column's first page, data page and end."""
-    core_start: int
-    core_stop: int
+    footer_entry: bytes
+    page_offsets: bytes
+    """Three int64s for each column: the file offsets of its first page, its data page and its end."""
     keys: NDArray[np.uint32]
 
 
 def encode_row_group(
-    logs: LogBatch, start: int, stop: int, dictionary: DictionaryBuilder
+    logs: LogBatch, file_offset: int, dictionary: DictionaryBuilder, dictionary_index: int
 ) -> EncodedRowGroup | None:
-    """Encode the rows `[start:stop]`, or return None if `dictionary` cannot take their values.
+    """Return None if `dictionary` cannot take the values of `logs`.
 
     Raises ValueError unless the rows are sorted and unique.
     """
-    if not (0 <= start < stop <= len(logs) and stop - start <= layout.MAX_ROW_GROUP_ROWS):
-        raise ValueError(f"rows [{start}:{stop}] of {len(logs)} do not form a row group")
-    data_size = int(logs.data_offsets[stop] - logs.data_offsets[start])
-    packed = np.empty(data_size + data_size // WORD_SIZE + stop - start + 2 * WORD_SIZE, np.uint8)
-    output = np.empty(len(packed) + _MAX_ROW_BYTES * (stop - start) + _MAX_OVERHEAD_BYTES, np.uint8)
-    page_offsets = np.empty((layout.COLUMN_COUNT + 1, 3), np.int64)
-    keys = np.empty(layout.MAX_KEYS_PER_ROW * (stop - start) + 64, np.uint32)
-    columns = (
-        *(logs.block_number, logs.block_timestamp, logs.block_hash),
-        *(logs.transaction_index, logs.transaction_hash, logs.log_index, logs.source_mask),
-        *(logs.address, logs.topics, logs.data_offsets, logs.data, logs.topic_count),
-    )
-    arguments = (*map(np.ascontiguousarray, columns), start, stop, layout.scratch.slots)
+    if not 0 < (row_count := len(logs)) <= layout.MAX_ROW_GROUP_ROWS:
+        raise ValueError(f"{row_count} rows do not form a row group")
+    packed_offset, buffer_size = _get_buffer_bounds(row_count, logs.data_size)
+    if len(buffer := _output_buffer.view) < buffer_size:
+        buffer = np.empty(max(buffer_size, _MAX_REUSED_BYTES), np.uint8).data
+        if len(buffer) == _MAX_REUSED_BYTES:
+            _output_buffer.view = buffer
+    arguments = logs.descriptor, row_count, file_offset, dictionary_index, packed_offset
     size = _DICTIONARY_FULL
     while size == _DICTIONARY_FULL:
-        size, key_count = _encode_rows(*arguments, output, packed, page_offsets, keys, dictionary.state)  # type: ignore[arg-type,call-arg]
+        size, keys_stop = _encode_rows(*arguments, layout.scratch.slots, buffer, dictionary.state)
         if size == _DICTIONARY_FULL and not dictionary.grow():
             return None
     if size == _UNSORTED:
         raise ValueError("logs must be sorted by block, transaction index and log index, without duplicates")
-    core_start, core_stop, _ = page_offsets[-1].tolist()
     return EncodedRowGroup(
-        output[:size].tobytes(), page_offsets[:-1], core_start, core_stop, keys[:key_count].copy()
+        buffer[_GROUP : _GROUP + size].tobytes(),
+        buffer[:_ENTRY_SIZE].tobytes(),
+        buffer[_PAGES : _PAGES + 24 * layout.COLUMN_COUNT].tobytes(),
+        np.frombuffer(bytearray(buffer[_KEYS:keys_stop]), np.uint32),
     )

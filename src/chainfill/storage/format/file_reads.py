@@ -18,6 +18,20 @@ hash_range: Callable[[int, int], int] = types.ExternalFunction(
     "chainfill_xxh3", types.int64(types.intp, types.intp)
 )
 """(address, size) -> `layout.compute_checksum` of those bytes, as a signed integer."""
+
+for _name in ("reset", "update", "digest"):
+    _function = getattr(_library, f"XXH3_64bits_{_name}_dispatch", getattr(_library, f"XXH3_64bits_{_name}"))
+    binding.add_symbol(f"chainfill_xxh3_{_name}", ctypes.cast(_function, ctypes.c_void_p).value)
+
+HASH_STATE_SIZE = 1024
+"""Room for an `XXH3_state_t`, which has 576 bytes and must be aligned to 64."""
+reset_hash: Callable[[int], int] = types.ExternalFunction("chainfill_xxh3_reset", types.intc(types.intp))
+update_hash: Callable[[int, int, int], int] = types.ExternalFunction(
+    "chainfill_xxh3_update", types.intc(types.intp, types.intp, types.intp)
+)
+"""(state, address, size)"""
+finish_hash: Callable[[int], int] = types.ExternalFunction("chainfill_xxh3_digest", types.int64(types.intp))
+
 _pread: Callable[[int, int, int, int], int] = types.ExternalFunction(
     "pread", types.intp(types.intc, types.intp, types.intp, types.int64)
 )

@@ -13,7 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from chainfill.runtime.jit import kernel, subroutine
-from chainfill.runtime.memory import get_address, store8, store16, store32
+from chainfill.runtime.memory import get_address, load64, store8, store16, store32
 from chainfill.storage.format.encodings import write_varint
 from chainfill.storage.format.layout import MAX_ROW_GROUP_ROWS, SEGMENT_FORMAT_VERSION, scratch
 from chainfill.storage.format.words import REFERENCE_SIZE
@@ -159,17 +159,18 @@ def _write_field(output: int, header: int, value: int) -> int:
 @kernel
 def _write_row_group(
     row_count: int,
-    page_offsets: NDArray[np.int64],
+    page_offsets: bytes,
     last_start: int,
     last_stop: int,
     buffer: NDArray[np.uint8],
 ) -> int:
-    column_count = len(page_offsets) + 1
+    column_count = len(page_offsets) // 24 + 1
     output, total_size = store8(store8(get_address(buffer), 0x19), column_count << 4 | 0xC), 0
     for column in range(column_count):
         start, data_page, stop = last_start, last_start, last_stop
-        if column < len(page_offsets):
-            start, data_page, stop = page_offsets[column]
+        if column < column_count - 1:
+            offsets = get_address(page_offsets) + 24 * column
+            start, data_page, stop = load64(offsets), load64(offsets + 8), load64(offsets + 16)
         for index in range(_CHUNK_PREFIX_BOUNDS[column], _CHUNK_PREFIX_BOUNDS[column + 1]):
             output = store8(output, _CHUNK_PREFIXES[index])
         output = write_varint(output, row_count << 1)
@@ -182,7 +183,7 @@ def _write_row_group(
     )
 
 
-def encode_row_group(row_count: int, page_offsets: NDArray[np.int64], last_page: tuple[int, int]) -> bytes:
+def encode_row_group(row_count: int, page_offsets: bytes, last_page: tuple[int, int]) -> bytes:
     """`page_offsets` locates the first page, the data page and the end of all but the last column."""
     return scratch.slots[: _write_row_group(row_count, page_offsets, *last_page, scratch.slots)].tobytes()
 

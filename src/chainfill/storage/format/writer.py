@@ -30,13 +30,14 @@ class SegmentWriter:
         self.row_count = 0
         self._parts = [parquet.MAGIC]
         self._size = len(parquet.MAGIC)
-        self._row_groups: list[RowGroup] = []
+        self._footer_entries: list[bytes] = []
+        self._last_position: tuple[int, ...] = ()
         self._parquet_row_groups: list[bytes] = []
         self._key_lists: list[NDArray[np.uint32]] = []
         self._index_size = 0
         self._dictionary: DictionaryBuilder | None = None
         self._dictionary_entries: list[bytes] = []
-        self._page_offsets: list[tuple[int, NDArray[np.int64]]] = []
+        self._page_offsets: list[tuple[int, bytes]] = []
         """The row count and the page offsets of each row group that uses `_dictionary`."""
         self._pending: list[LogBatch] = []
         self._pending_row_count = 0
@@ -65,14 +66,12 @@ class SegmentWriter:
         self._write_dictionary()
         self._dictionary = None
         index = SegmentIndex.encode(self._key_lists)
-        entries = b"".join(
-            [*(layout.ROW_GROUP_ENTRY.pack(*entry) for entry in self._row_groups), *self._dictionary_entries]
-        )
+        entries = b"".join([*self._footer_entries, *self._dictionary_entries])
         extension_size = len(index.data) + layout.FOOTER_HEADER.size + len(entries)
         metadata, trailer = parquet.encode_file_metadata(
             self.row_count, self._parquet_row_groups, extension_size
         )
-        counts = len(self._row_groups), len(self._dictionary_entries), index.key_count
+        counts = len(self._footer_entries), len(self._dictionary_entries), index.key_count
         index_part = Part(self._size + len(metadata), len(index.data), compute_checksum(index.data))
         footer = (
             layout.FOOTER_HEADER.pack(layout.SEGMENT_FORMAT_VERSION, *counts, *index_part) + entries + trailer
@@ -100,44 +99,36 @@ class SegmentWriter:
 
     def _write_rows(self, logs: LogBatch, start: int) -> None:
         """Divide the rows from `start` evenly, which leaves no remainder to copy."""
-        while start < len(logs):
-            group_count = max(1, round((len(logs) - start) / layout.ROW_GROUP_ROWS))
-            stop = start + (len(logs) - start) // group_count
-            data_limit = logs.data_offsets[start] + layout.MAX_ROW_GROUP_DATA_BYTES
-            if logs.data_offsets[stop] > data_limit:
-                stop = max(start + 1, int(logs.data_offsets.searchsorted(data_limit, "right")) - 1)
-            start = self._write_row_group(logs, start, stop)
+        row_count = len(logs)
+        while start < row_count:
+            group_count = max(1, round((row_count - start) / layout.ROW_GROUP_ROWS))
+            rows = logs.slice(start, start + (row_count - start) // group_count)
+            if rows.data_size > layout.MAX_ROW_GROUP_DATA_BYTES:
+                stop = int(rows.data_offsets.searchsorted(layout.MAX_ROW_GROUP_DATA_BYTES, "right")) - 1
+                rows = rows.slice(0, max(1, stop))
+            start += self._write_row_group(rows)
 
-    def _write_row_group(self, logs: LogBatch, start: int, stop: int) -> int:
-        """Write rows from `start`, and return where they end: before `stop` if they overflow a dictionary."""
+    def _write_row_group(self, logs: LogBatch) -> int:
+        """Return the number of rows written, which is not all of them if they overflow a dictionary."""
         self._dictionary = self._dictionary or DictionaryBuilder()
-        while (encoded := encode_row_group(logs, start, stop, self._dictionary)) is None:
+        while not (
+            encoded := encode_row_group(logs, self._size, self._dictionary, len(self._dictionary_entries))
+        ):
             if not self._page_offsets:
-                stop = (start + stop) // 2
+                logs = logs.slice(0, len(logs) // 2)
             self._write_dictionary()
             self._dictionary = DictionaryBuilder()
-        entry = RowGroup(
-            *self._add_part(encoded.data),
-            first_block=logs.block_number.item(start),
-            last_block=logs.block_number.item(stop - 1),
-            first_timestamp=(lowest := int(logs.block_timestamp[start:stop].min())),
-            last_timestamp=lowest and int(logs.block_timestamp[start:stop].max()),
-            first_transaction_index=logs.transaction_index.item(start),
-            first_log_index=logs.log_index.item(start),
-            last_transaction_index=logs.transaction_index.item(stop - 1),
-            last_log_index=logs.log_index.item(stop - 1),
-            dictionary_index=len(self._dictionary_entries),
-            core_start=encoded.core_start,
-            core_stop=encoded.core_stop,
-            core_checksum=compute_checksum(memoryview(encoded.data)[encoded.core_start : encoded.core_stop]),
-        )
-        if self._row_groups and self._row_groups[-1].last_position >= entry.first_position:
+        entry, row_count = RowGroup._make(layout.ROW_GROUP_ENTRY.unpack(encoded.footer_entry)), len(logs)
+        if self._last_position >= entry.first_position:
             raise ValueError(f"the log at {entry.first_position} does not follow the rows already written")
-        self._row_groups.append(entry)
-        self._page_offsets.append((stop - start, encoded.page_offsets + entry.offset))
+        self._last_position = entry.last_position
+        self._parts.append(encoded.data)
+        self._size += entry.size
+        self._footer_entries.append(encoded.footer_entry)
+        self._page_offsets.append((row_count, encoded.page_offsets))
         self._key_lists.append(encoded.keys)
         self._index_size += encoded.keys.nbytes
-        return stop
+        return row_count
 
     def _write_dictionary(self) -> None:
         """Write the column `dictionary` of the row groups that used it. Its first row has the value."""

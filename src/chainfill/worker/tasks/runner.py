@@ -11,7 +11,6 @@ from dataclasses import dataclass
 from functools import partial
 
 import msgspec
-import numpy as np
 
 from chainfill.ingest.log_source import FetchedRange, LogSource
 from chainfill.ingest.sources.get_logs.merge_memory import MergeBudget
@@ -32,6 +31,7 @@ from chainfill.storage.record_comparison import compare_records
 from chainfill.storage.record_content import align_rows, read_record_children, read_record_rows
 from chainfill.worker.chain_view import ChainView
 from chainfill.worker.coordinator_client import LeaderLink
+from chainfill.worker.tasks.discovery_check import DiscoveryCheck
 from chainfill.worker.tasks.sinks import RecordSink, SinkPool, SinkTarget
 from chainfill.worker.tasks.spool import Spool, SpoolSpace
 
@@ -63,6 +63,7 @@ class TaskRunner:
         self._client = ChainClient(
             ChainConfig(self._definition, endpoints), resources.transport, resources.link
         )
+        self._discovery_check = DiscoveryCheck(self._matcher, task.event_mask, self._report_late_child)
         self._fetcher: LogSource | None = None
         self._next_block = task.first_block
         self._reported_block = -1
@@ -224,7 +225,7 @@ class TaskRunner:
                         rows = fetched.logs.select(row_masks)
                     else:
                         rows, children = self._select_events(fetched.logs), None
-                        self._check_discovery(rows, gate_mask)
+                        self._discovery_check.add_rows(rows)
                     await sink.append(rows, fetched.last_block, fetched.last_block_hash, children)
                     yield fetched
                     del fetched, rows
@@ -239,35 +240,10 @@ class TaskRunner:
         self._resources.link.send_later(self.get_status())
         return logs.select(masks)
 
-    def _check_discovery(self, logs: LogBatch, child_source_mask: int) -> None:
-        """Every child that these logs announce must be known, or discovery was given an incomplete answer."""
-        if not child_source_mask:
-            return
-        parent_mask = get_parent_mask(self._definition, child_source_mask)
-        if not parent_mask & ~self.task.event_mask:
-            # The masks already tell the parents' few rows, which saves matching all rows again.
-            parent_rows = (logs.source_mask & np.uint64(parent_mask)).nonzero()[0]
-            if not len(parent_rows):
-                return
-            logs = logs.take(parent_rows)
-        children = self._matcher.find_children(logs, child_source_mask)[1]
-        creation_blocks = np.empty(len(children), np.int64)
-        for index in np.unique(children.source_index):
-            rows = children.source_index == index
-            child_set = self._matcher.child_sets[self._definition.sources[index].fingerprint]
-            creation_blocks[rows] = child_set.get_creation_blocks(children.address[rows])
-        late_rows = np.flatnonzero((creation_blocks < 0) | (creation_blocks > children.block_number))
-        if len(late_rows):
-            row = late_rows[np.argmin(children.block_number[late_rows])]
-            change = ChildSetChange(
-                self._definition.sources[children.source_index[row]].fingerprint,
-                int(children.block_number[row]),
-                f"discovery missed child 0x{children.address[row].tobytes().hex()}",
-            )
-            self._resources.link.send(
-                LateChild(self.task.chain, self.task.branch_epoch, change, self.task.fetch_epoch)
-            )
-            raise TaskError(f"{change.description} of block {change.block_number}")
+    def _report_late_child(self, change: ChildSetChange) -> None:
+        task = self.task
+        self._resources.link.send(LateChild(task.chain, task.branch_epoch, change, task.fetch_epoch))
+        raise TaskError(f"{change.description} of block {change.block_number}")
 
     async def _merge_records(self, group: asyncio.TaskGroup) -> None:
         records = self.task.replaces
@@ -323,6 +299,7 @@ class TaskRunner:
         )
 
     async def _upload_record(self, builder: RecordBuilder) -> ManifestEntry:
+        self._discovery_check.check_rows()
         return await builder.save(
             self._resources.blobs, self._view.object_namespace, self._view.object_generation
         )

@@ -1,0 +1,175 @@
+"""The memory behind a `LogBatch`, and the descriptors through which kernels read it.
+
+A descriptor is 14 int64s: the address of each column, then the first row and the row count. Passing it costs
+a small part of passing twelve arrays. See journal/worker-interpreter-time.md.
+"""
+
+import ctypes
+import math
+import struct
+from collections.abc import Sequence
+from functools import cache, cached_property
+from types import ModuleType
+from typing import Any, Protocol
+
+import numpy as np
+from numpy.typing import NDArray
+
+from chainfill.model.logs.serialization import ColumnType
+
+MAX_TOPIC_COUNT = 4
+
+ROW_COLUMNS: dict[str, ColumnType] = {
+    "block_number": (np.int64, ()),
+    "block_timestamp": (np.int64, ()),
+    "transaction_index": (np.uint32, ()),
+    "log_index": (np.uint32, ()),
+    "block_hash": (np.uint8, (32,)),
+    "transaction_hash": (np.uint8, (32,)),
+    "address": (np.uint8, (20,)),
+    "topic_count": (np.uint8, ()),
+    "topics": (np.uint8, (MAX_TOPIC_COUNT, 32)),
+    "source_mask": (np.uint64, ()),
+}
+"""The columns that have one fixed-size value per log, in the order of the fields of `LogBatch`."""
+COLUMN_NAMES = (*ROW_COLUMNS, "data_offsets", "data")
+COLUMN_TYPES: list[ColumnType] = [*ROW_COLUMNS.values(), (np.int64, ()), (np.uint8, ())]
+(
+    BLOCK_NUMBER,
+    BLOCK_TIMESTAMP,
+    TRANSACTION_INDEX,
+    LOG_INDEX,
+    BLOCK_HASH,
+    TRANSACTION_HASH,
+    ADDRESS,
+    TOPIC_COUNT,
+    TOPICS,
+    SOURCE_MASK,
+    DATA_OFFSETS,
+    DATA,
+    FIRST_ROW,
+    ROW_COUNT,
+) = range(len(COLUMN_NAMES) + 2)
+DESCRIPTOR_SIZE = 8 * (ROW_COUNT + 1)
+
+ROW_SIZES = tuple(np.dtype(dtype).itemsize * math.prod(shape) for dtype, shape in ROW_COLUMNS.values())
+STRIDES = (*ROW_SIZES, 8, 0)
+"""Bytes per row of each column. The data of a row is at its offset."""
+ROW_BYTES = sum(STRIDES)
+
+_ADDRESSES = struct.Struct(f"{len(COLUMN_NAMES)}q")
+_CACHE_LINE_SIZE = 64
+# The widest column comes first, so that no topic or hash spans two cache lines.
+_ORDER = sorted(range(len(STRIDES)), key=lambda column: -STRIDES[column])
+_PRECEDING_BYTES = [
+    sum(STRIDES[other] for other in _ORDER[: _ORDER.index(column)]) for column in range(len(STRIDES))
+]
+_LAYOUTS = [
+    (np.dtype(dtype), shape, STRIDES[index] or 1) for index, (dtype, shape) in enumerate(COLUMN_TYPES)
+]
+
+pack_row_range = struct.Struct("2q").pack
+
+
+@cache
+def import_kernels() -> ModuleType:
+    """Deferred: importing Numba would slow every process that only reads the config."""
+    from chainfill.model.logs import gather
+
+    return gather
+
+
+def get_buffer_address(array: NDArray[Any]) -> int:
+    """`array` is contiguous, writable and not empty. `array.ctypes.data` takes several times as long."""
+    return ctypes.addressof(ctypes.c_char.from_buffer(array))  # type: ignore[arg-type]
+
+
+class Columns(Protocol):
+    block_numbers: Any
+    data_offsets: Any
+    """Sequences of integers, by row."""
+
+    @property
+    def addresses(self) -> bytes:
+        """The start of a descriptor. It is valid while this object lives."""
+
+    def get_column(self, column: int, start: int, stop: int) -> NDArray[Any]:
+        """Return a view of the rows `[start:stop]`, or of those bytes of `DATA`."""
+
+
+class ColumnArrays:
+    """Columns that are separate arrays."""
+
+    def __init__(self, arrays: Sequence[NDArray[Any]]) -> None:
+        self._arrays = arrays
+        self.block_numbers, self.data_offsets = arrays[BLOCK_NUMBER], arrays[DATA_OFFSETS]
+
+    @cached_property
+    def addresses(self) -> bytes:
+        arrays = tuple(map(np.ascontiguousarray, self._arrays))
+        # Of two threads, both use the copies that stay referenced.
+        arrays = self.__dict__.setdefault("_contiguous_arrays", arrays)
+        addresses = np.empty(len(arrays), np.int64)
+        if not import_kernels().describe_arrays(addresses, arrays):
+            raise ValueError(f"the columns of a batch of {len(arrays[0])} rows have inconsistent sizes")
+        return addresses.tobytes()
+
+    def get_column(self, column: int, start: int, stop: int) -> NDArray[Any]:
+        return self._arrays[column][start:stop]
+
+
+class ColumnBuffer:
+    """Uninitialized columns in one allocation. A view of one column keeps all of them in memory."""
+
+    __slots__ = (
+        "_memory",
+        "_offsets",
+        "addresses",
+        "block_numbers",
+        "data_capacity",
+        "data_offsets",
+        "nbytes",
+        "row_capacity",
+    )
+
+    def __init__(self, row_capacity: int, data_capacity: int) -> None:
+        self.row_capacity, self.data_capacity = row_capacity, data_capacity
+        length = row_capacity + 8 & -8
+        self.nbytes = length * ROW_BYTES + data_capacity + _CACHE_LINE_SIZE
+        self._memory = memory = np.empty(self.nbytes + 7 >> 3, np.int64)
+        address = get_buffer_address(memory)
+        padding = -address % _CACHE_LINE_SIZE
+        self._offsets = offsets = [padding + length * size for size in _PRECEDING_BYTES]
+        self.addresses = _ADDRESSES.pack(*[address + offset for offset in offsets])
+        words = memory.data
+        self.block_numbers = words[offsets[BLOCK_NUMBER] >> 3 :]
+        self.data_offsets = words[offsets[DATA_OFFSETS] >> 3 :]
+        self.data_offsets[0] = 0
+
+    def get_column(self, column: int, start: int, stop: int) -> NDArray[Any]:
+        dtype, shape, size = _LAYOUTS[column]
+        return np.ndarray((stop - start, *shape), dtype, self._memory, self._offsets[column] + start * size)
+
+
+class MaskedColumns:
+    """`columns` with `source_mask` in place of their own, from `first_row` on."""
+
+    __slots__ = ("_columns", "_first_row", "_source_mask", "block_numbers", "data_offsets")
+
+    def __init__(self, columns: Columns, first_row: int, source_mask: NDArray[np.uint64]) -> None:
+        self._columns, self._first_row = columns, first_row
+        is_usable = source_mask.flags.carray and source_mask.dtype is _LAYOUTS[SOURCE_MASK][0]
+        self._source_mask = source_mask if is_usable else source_mask.astype(np.uint64)
+        self.block_numbers, self.data_offsets = columns.block_numbers, columns.data_offsets
+
+    @property
+    def addresses(self) -> bytes:
+        addresses = bytearray(self._columns.addresses)
+        address = get_buffer_address(self._source_mask) - 8 * self._first_row
+        struct.pack_into("q", addresses, 8 * SOURCE_MASK, address)
+        return bytes(addresses)
+
+    def get_column(self, column: int, start: int, stop: int) -> NDArray[Any]:
+        if column == SOURCE_MASK:
+            return self._source_mask[start - self._first_row : stop - self._first_row]
+        return self._columns.get_column(column, start, stop)
