@@ -62,6 +62,7 @@ def test_backlog_rejects_after_a_burst_and_never_for_heavier_clients():
 async def test_light_client_overtakes_the_long_requests_of_a_heavy_one(monkeypatch):
     monkeypatch.setattr(cpu_scheduler, "STARVATION_SECONDS", 60)
     scheduler, order = CpuScheduler(), []
+    monkeypatch.setattr(cpu_scheduler, "SHORT_REQUEST_SECONDS", TIME_SLICE_SECONDS)
     scans = [scheduler.run(Account.from_ticket(HEAVY), use_slices(order, "heavy", 3)) for _ in range(20)]
     await asyncio.gather(*scans, scheduler.run(Account.from_ticket(LIGHT), use_slices(order, "light", 3)))
     assert order == ["heavy"] + ["light"] * 3 + ["heavy"] * 59
@@ -70,6 +71,7 @@ async def test_light_client_overtakes_the_long_requests_of_a_heavy_one(monkeypat
 async def test_short_request_overtakes_a_long_one_of_its_own_client(monkeypatch):
     monkeypatch.setattr(cpu_scheduler, "STARVATION_SECONDS", 60)
     scheduler, order = CpuScheduler(), []
+    monkeypatch.setattr(cpu_scheduler, "SHORT_REQUEST_SECONDS", TIME_SLICE_SECONDS)
     scan = asyncio.create_task(scheduler.run(Account.from_ticket(HEAVY), use_slices(order, "long", 40)))
     while len(order) < 30:
         await asyncio.sleep(0)

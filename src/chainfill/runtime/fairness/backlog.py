@@ -13,6 +13,9 @@ BURST_SECONDS = 0.25
 """A backlog that has not been empty for this long is an overload, not a burst."""
 MAX_BURST_WEIGHT = 1024
 MAX_OVERLOAD_WEIGHT = 128
+MIN_OVERLOAD_WEIGHT = 32
+TARGET_DELAY_SECONDS = 0.1
+"""Between these two weights, an overloaded backlog is full if an entry has waited this long."""
 
 Item = TypeVar("Item")
 
@@ -84,5 +87,9 @@ class Backlog(Generic[Item]):
         for other_level, weight in self._level_weights.items():
             if other_level <= level:
                 total_weight += weight
-        is_burst = now - self._busy_times[level] < BURST_SECONDS
-        return total_weight >= (MAX_BURST_WEIGHT if is_burst else MAX_OVERLOAD_WEIGHT)
+        if total_weight < MIN_OVERLOAD_WEIGHT or now - self._busy_times[level] < BURST_SECONDS:
+            return total_weight >= MAX_BURST_WEIGHT
+        return (
+            total_weight >= MAX_OVERLOAD_WEIGHT
+            or self.find_overdue(now - TARGET_DELAY_SECONDS, level) is not None
+        )

@@ -16,8 +16,9 @@ from chainfill.runtime.fairness.backlog import Backlog, Entry, get_level
 from chainfill.runtime.fairness.errors import OverloadedError
 
 TIME_SLICE_SECONDS = 0.001
-SHORT_REQUEST_SECONDS = 0.004
-"""Beyond this CPU time, each doubling lowers a request's priority as a doubling of its client's load does."""
+SHORT_REQUEST_SECONDS = 0.006
+"""A request is not preempted before it has used this much, so that few are half done. Beyond it, each
+doubling lowers its priority as a doubling of its client's load does."""
 MAX_DEMOTION = 8
 IDLE_ITERATIONS = 3
 """Between time slices. A new request takes as many loop iterations from its socket to the scheduler."""
@@ -96,11 +97,10 @@ class CpuScheduler:
                 account.charge(seconds)
                 self._idle_count = 0
                 self._unscheduled_seconds += seconds if used_seconds else 0.0
-            # `start_next_message` resets the account, and with it the time slice.
-            used_seconds = min(used_seconds + seconds, account.cpu_seconds)
+            used_seconds += seconds
             try:
                 yield awaited
-                if used_seconds >= TIME_SLICE_SECONDS:
+                if used_seconds >= TIME_SLICE_SECONDS and account.cpu_seconds >= SHORT_REQUEST_SECONDS:
                     used_seconds = 0.0
                     yield from self._request_slice(account, can_reject=False)
             except (Exception, asyncio.CancelledError) as raised:
