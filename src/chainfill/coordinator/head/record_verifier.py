@@ -79,8 +79,7 @@ class RecordVerifier:
         hashes = {
             request.record.last_block: self._state.get_block_hash(request.record.last_block)
             for request in requests
-            if not request.record.last_block_hash
-            and (request.replaces or request.record.last_block in end_blocks)
+            if not request.record.last_block_hash and request.record.last_block in end_blocks
         }
         is_discarded = highest.context.fetch_epoch not in (None, self._state.fetch_epoch)
         reason = None if is_discarded else await self._find_mismatch(highest.unverified_blocks, hashes)
@@ -90,7 +89,8 @@ class RecordVerifier:
         has_other_hashes = any(client.has_other_log_hashes for client in self._clients)
         for request, accept, reject in records:
             log_hash = b"" if has_other_hashes else request.record.last_block_hash
-            block_hash = hashes.get(request.record.last_block) or log_hash
+            number = request.record.last_block
+            block_hash = log_hash or hashes.get(number) or self._state.get_block_hash(number) or b""
             if reason is None:
                 accept(replace(request, record=replace(request.record, last_block_hash=block_hash)))
             else:

@@ -118,7 +118,7 @@ def check_replaced_range(
         any(item.kind is not record.kind for item in replaced)
         or any(left.last_block + 1 != right.first_block for left, right in pairwise(replaced))
         or (record.first_block, record.last_block) != (replaced[0].first_block, replaced[-1].last_block)
-        or record.last_block_hash != replaced[-1].last_block_hash
+        or len({record.last_block_hash, replaced[-1].last_block_hash} - {b""}) > 1
     ):
         return Rejection(
             f"blocks {record.first_block} to {record.last_block} are not those of the replaced records"
