@@ -27,6 +27,7 @@ from chainfill.runtime.errors import ChainfillError
 from chainfill.testbed.simulator import SimulatorClient
 
 WORST_WINDOW_SECONDS = 10
+SETUP_SECONDS = 3
 
 
 def parse_options():
@@ -40,14 +41,14 @@ def parse_options():
     add("--seconds", type=float, default=30)
     add("--start-time", type=float, default=time.time() + 15, help="leave time to draw the keys")
     add("--processes", type=int, default=os.cpu_count(), help="each sends up to 2,000 lookups a second")
-    add("--windows", type=int, default=600, help="block ranges from which each process draws its keys")
+    add("--windows", type=int, default=2000, help="the most block ranges that a process draws keys from")
     add("--checks", type=int, default=200, help="answers that are compared with the ground truth")
     return parser.parse_args()
 
 
 def run_client(options):
     chain = SimulatorClient(options.simulator)
-    keys = collect_keys(chain, random.Random(), options.windows)
+    keys = collect_keys(chain, random.Random(), options.windows, options.start_time - SETUP_SECONDS)
     tokens = list(map(derive_token, DEVELOPERS))
     if (delay := time.time() - options.start_time) > 0:
         raise ChainfillError(f"the keys were drawn {delay:.1f} s after --start-time")

@@ -3,6 +3,7 @@
 import asyncio
 import gc
 import itertools
+import math
 import random
 import time
 from collections import Counter
@@ -37,15 +38,19 @@ class Keys:
     last_block: int
 
 
-def collect_keys(chain, generator, window_count=600):
+def collect_keys(chain, generator, window_count=600, deadline=math.inf):
+    """Draw from `window_count` block ranges, or from as many as the Unix time `deadline` allows."""
     last_block = chain.get_status()["finalized_block"]
+    children = chain.list_children(to_block=last_block)
     events = []
     for _ in range(window_count):
         first_block = generator.randrange(last_block - WINDOW_BLOCKS)
         events += chain.list_events(from_block=first_block, to_block=first_block + WINDOW_BLOCKS)[:200]
+        if time.time() > deadline:
+            break
     return Keys(
         [(event["address"], event["block_number"]) for event in events],
-        [(child["address"], child["creation_block"]) for child in chain.list_children(to_block=last_block)],
+        [(child["address"], child["creation_block"]) for child in children],
         [(event["args"]["to"], event["block_number"]) for event in events if "to" in event["args"]],
         [(event["transaction_hash"], event["block_number"]) for event in events],
         last_block,

@@ -159,6 +159,7 @@ class Run:
         """Raises `CorruptRunError`, or `OSError` if the file cannot be opened."""
         self.path = path
         self.is_corrupt = False
+        self.was_probed = False
         self._descriptor = os.open(path, os.O_RDONLY)
         weakref.finalize(self, os.close, self._descriptor)
         self.size: int = os.fstat(self._descriptor).st_size
@@ -235,6 +236,8 @@ class RunProber:
         count = _probe_runs(
             self._table, self._renumbering, keys, row_group_bitmap, scratch.slots.view(np.uint32)
         )
+        for run in self.runs:
+            run.was_probed = True
         if count < 0:
             raise self.runs[-1 - count]._mark_corrupt()
         return count

@@ -32,6 +32,7 @@ from chainfill.query.planning.index_runs import (
 from chainfill.storage import BlobStore, ObjectStoreError
 from chainfill.storage.blob_store import CONCURRENT_DOWNLOADS
 from chainfill.storage.cache.disk import measure_directory
+from chainfill.storage.cache.readahead import Readahead
 from chainfill.storage.index.segment_index import SegmentIndex
 from chainfill.storage.reader import is_segment
 
@@ -120,6 +121,7 @@ class MergedIndex:
         self._blobs = blobs
         self._directory = blobs.cache.index_directory / quote(chain_key, safe="")
         self._runs: dict[str, Run] = {}
+        self._readahead = Readahead()
         self._unmerged_since: float | None = None
         self._retry_times: dict[int, float] = {}
         self._downloads: dict[ObjectBlob, asyncio.Task[SegmentIndex | None]] = {}
@@ -138,6 +140,9 @@ class MergedIndex:
                 if run.is_corrupt:
                     raise CorruptRunError(f"index run {run.path} is damaged")
                 runs[name] = run
+                if run.was_probed:
+                    run.was_probed = False
+                    self._readahead.record_read(str(run.path))
             except CorruptRunError as error:
                 logger.warning("%s and will be rebuilt", error)
                 with suppress(OSError):
@@ -153,15 +158,8 @@ class MergedIndex:
                 for segment, first_group in zip(run.segments, run.first_groups, strict=True)
             }
 
-    async def wait_for_index(self, blob: ObjectBlob) -> SegmentIndex | None:
-        """Return the index if this process is downloading it. If it is writing its run, wait for that."""
-        if download := self._downloads.get(blob):
-            await asyncio.wait([download])
-            return None if download.cancelled() else download.result()
-        if writes := [task for task, batch in self._writes.items() if blob in batch]:
-            await asyncio.wait(writes)
-            self.refresh()
-        return None
+    def close(self) -> None:
+        self._readahead.close()
 
     async def update(
         self, get_snapshot: SnapshotGetter, max_unmerged_seconds: float = MAX_UNMERGED_SECONDS

@@ -116,6 +116,8 @@ class Scanner:
 
     def close(self) -> None:
         self._client.close()
+        for index in self._indexes.values():
+            index.close()
 
     async def read_page(
         self,

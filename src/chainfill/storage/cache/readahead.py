@@ -1,4 +1,4 @@
-"""Reads the local segments that lookups keep using into the page cache, while memory is unused.
+"""Reads the local files that lookups keep using into the page cache, while memory is unused.
 
 Copies are written past the page cache. A lookup reads about 10 KB at a time, which costs 14 times the CPU
 time per byte of a large read, and blocks its event loop. See journal/scans-on-holders.md.
@@ -17,7 +17,7 @@ COUNT_INTERVAL_SECONDS = 60.0
 CHUNK_BYTES = 1 << 20
 """Only one is in flight, since a lookup's read waits behind it."""
 MIN_FREE_MEMORY_SHARE = 0.15
-"""Below it, the store is probably larger than the memory, and whole segments would displace useful pages."""
+"""Below it, the store is probably larger than the memory, and whole files would displace useful pages."""
 
 
 def _read_file_ahead(path: str) -> None:
