@@ -29,6 +29,7 @@ from chainfill.coordinator.head.inline_budget import InlineBudget
 from chainfill.coordinator.head.network_guard import NetworkGuard
 from chainfill.coordinator.head.poll_schedule import (
     MAX_LIVE_POLL_SECONDS,
+    MIN_BACKFILL_POLL_SECONDS,
     PollSchedule,
     get_backfill_interval,
 )
@@ -52,6 +53,7 @@ from chainfill.storage.child_index import ChildIndex
 logger = logging.getLogger(__name__)
 
 IDLE_POLL_SECONDS = 2.0
+NEAR_HEAD_BLOCKS = 1_024
 MIN_FAILED_STEP_COUNT = 2
 FAILING_POLL_SECONDS = 60.0
 """For an endpoint that shows the head but can't serve its blocks, while another one can take over.
@@ -198,7 +200,12 @@ class HeadDriver:
         is_urgent = schedule.failure_count or has_conflict or not self._has_backlog()
         has_confirmed = any(other.has_confirmed for other in self._schedules)
         is_urgent = is_urgent or not has_confirmed or self._needs_confirmation()
-        return IDLE_POLL_SECONDS if is_urgent else get_backfill_interval(self._get_rate(endpoint_index))
+        if is_urgent:
+            return IDLE_POLL_SECONDS
+        watermark = self._state.get_watermark(self._state.definition) if self._state.definition else None
+        if self._has_scheduler_backlog() and self._state.tip.number - (watermark or 0) > NEAR_HEAD_BLOCKS:
+            return get_backfill_interval(self._get_rate(endpoint_index))
+        return MIN_BACKFILL_POLL_SECONDS
 
     def _get_rate(self, endpoint_index: int) -> float:
         endpoints = self._permits.describe_endpoints(self._chain.definition.name)
