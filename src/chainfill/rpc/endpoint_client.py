@@ -2,7 +2,6 @@
 
 import asyncio
 import math
-from collections import defaultdict
 from collections.abc import Callable, Sequence
 from functools import partial
 from typing import Any, Literal
@@ -31,7 +30,6 @@ from chainfill.rpc.parser.values import parse_quantity
 from chainfill.rpc.request_context import Call, CallResult, RequestContext, wait_before_retry
 from chainfill.rpc.skipped_blocks import resolve_headers
 from chainfill.rpc.transport.http import RpcTransport
-from chainfill.runtime.hedging import Hedger
 
 MAX_ATTEMPTS = 4
 MIN_HEADER_BATCH = 4
@@ -90,8 +88,6 @@ class EndpointClient:
         self._permits = permits
         self._endpoint_index = endpoint_index
         self._priority = priority
-        self._hedgers: defaultdict[tuple[str, bool], Hedger] = defaultdict(Hedger)
-        """By method, and whether the batch has more than `MIN_HEADER_BATCH` calls."""
 
     def report(self, **findings: Any) -> None:
         self._permits.report(CallReport(self.definition.name, self._endpoint_index, **findings))
@@ -111,14 +107,12 @@ class EndpointClient:
             indexes, pending = pending[: permit.call_count], pending[permit.call_count :]
             batch = [calls[index] for index in indexes]
             timeout = max(FIRST_TIMEOUT, permit.limits.hedge_delay) * TIMEOUT_GROWTH**timeout_count
-            request = self._send_batch(permit, batch, timeout, is_final)
-            if self._priority == HEAD_PRIORITY:
-                hedger = self._hedgers[batch[0].method, len(batch) > MIN_HEADER_BATCH]
-                repeat_request = partial(self._repeat_batch, batch, timeout, is_final)
-                request = hedger.run_request(
-                    request, repeat_request, lambda reply: reply[1] is Outcome.SUCCESS
-                )
-            batch_results, outcome = await request
+            kind = batch[0].method, len(batch) > MIN_HEADER_BATCH, self._priority == HEAD_PRIORITY
+            batch_results, outcome = await self._transport.hedgers[self.endpoint, kind].run_request(
+                self._send_batch(permit, batch, timeout, is_final),
+                partial(self._repeat_batch, batch, timeout, is_final),
+                lambda reply: reply[1] is Outcome.SUCCESS,
+            )
             retried = []
             for index, result in zip(indexes, batch_results, strict=True):
                 results[index] = result
