@@ -6,8 +6,9 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any, TypeVar, cast
 
+from llvmlite import binding
 from numba.core import event
-from numba.core.caching import FunctionCache, IndexDataCacheFile
+from numba.core.caching import CompileResultCacheImpl, FunctionCache, IndexDataCacheFile
 from numba.core.compiler_lock import global_compiler_lock
 from numba.core.registry import CPUDispatcher
 from numba.core.runtime import rtsys
@@ -24,8 +25,22 @@ class CacheMissError(Exception):
     """A kernel is not in the cache, and `forbid_compilation` is active."""
 
 
+class _KernelSerializer(CompileResultCacheImpl):  # type: ignore[misc]
+    """Omits what only a compiled caller would need, which takes over half of the time to load a kernel."""
+
+    def reduce(self, result: Any) -> Any:
+        (name, kind, (object_code, _)), *fields, environments = super().reduce(result)
+        # Numba reads the name of the entry point from the bitcode.
+        module = f'define void @"{result.fndesc.llvm_cpython_wrapper_name}"() {{ ret void }}'
+        library = name, kind, (object_code, binding.parse_assembly(module).as_bitcode())
+        # Unpickling an environment imports its module, which may be a part of Numba's compiler.
+        return library, *fields, tuple(environment for environment in environments if environment.consts)
+
+
 class _KernelCache(FunctionCache):  # type: ignore[misc]
     """Numba checks only the kernel's own file, but subroutines and constants of others are compiled in."""
+
+    _impl_class = _KernelSerializer
 
     def __init__(self, function: Callable[..., Any]) -> None:
         super().__init__(function)
