@@ -1,8 +1,20 @@
 """Private, atomic and durable file operations."""
 
+import contextlib
 import os
+import resource
 import shutil
 from pathlib import Path
+
+MAX_OPEN_FILES = 1 << 17
+
+
+def raise_open_file_limit() -> None:
+    """Every worker and subscriber holds sockets on the servers, which inherit a usual soft limit of 1,024."""
+    soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    limit = MAX_OPEN_FILES if hard_limit == resource.RLIM_INFINITY else min(hard_limit, MAX_OPEN_FILES)
+    with contextlib.suppress(ValueError):  # macOS has a lower limit than the one that it reports.
+        resource.setrlimit(resource.RLIMIT_NOFILE, (max(soft_limit, limit), hard_limit))
 
 
 def sync_path(path: Path) -> None:

@@ -2,10 +2,7 @@
 
 import ctypes
 import gc
-import platform
 import resource
-
-import psutil
 
 TRIM_RESIDENT_BYTES = 432 << 20
 """Leaves room under a worker's 512 MiB for what it allocates until the next check."""
@@ -25,6 +22,11 @@ class Heap:
     """Keeps freed memory, since faulting it in again costs more than parsing, up to a resident size."""
 
     def __init__(self, max_resident_bytes: int = TRIM_RESIDENT_BYTES) -> None:
+        # Deferred: the fork server's launcher reads the thresholds before anything else is imported.
+        import platform
+
+        import psutil
+
         self._untrimmed_bytes = self._uncollected_bytes = 0
         self._max_resident_bytes = max_resident_bytes
         self._process = psutil.Process()

@@ -9,11 +9,12 @@ import pickle
 import signal
 import subprocess
 import sys
-from multiprocessing.connection import Connection, Pipe
+from multiprocessing.connection import Connection
 from typing import TYPE_CHECKING, Any
 
 from chainfill.runtime.errors import ChainfillError
 from chainfill.settings import ProcessSettings
+from chainfill.supervisor.fork_launcher import launch_fork_server
 from chainfill.supervisor.fork_protocol import (
     ConfigAccepted,
     ConfigRejected,
@@ -23,25 +24,13 @@ from chainfill.supervisor.fork_protocol import (
     ProcessStarted,
     StartProcess,
 )
-from chainfill.supervisor.processes import MALLOC_ENVIRONMENT, exit_with_parent, stop_process
+from chainfill.supervisor.processes import stop_process
 from chainfill.supervisor.topology import ProcessRole
 
 if TYPE_CHECKING:
     from chainfill.model.config.model import Config
 
 logger = logging.getLogger(__name__)
-
-DEFAULT_ENVIRONMENT = {
-    **MALLOC_ENVIRONMENT,
-    # Transparent huge pages for the heap save TLB misses and page faults. See journal/worker-cpu.md.
-    "GLIBC_TUNABLES": "glibc.malloc.hugetlb=1",
-    # Parallelism comes from processes. A pool with one thread per core in each of them only costs memory.
-    "OPENBLAS_NUM_THREADS": "1",
-    "NUMBA_NUM_THREADS": "1",
-    "OMP_NUM_THREADS": "2",
-    "ARROW_IO_THREADS": "2",
-    "TOKIO_WORKER_THREADS": "2",
-}
 
 
 class ForkedProcess:
@@ -57,13 +46,23 @@ class ForkedProcess:
             os.kill(self.pid, signal_number)
 
 
+class _ServerProcess:
+    def __init__(self, process: subprocess.Popen[bytes]) -> None:
+        self.pid = process.pid
+        self.send_signal = process.send_signal
+        self._process = process
+
+    async def wait(self) -> int:
+        return await asyncio.to_thread(self._process.wait)
+
+
 class ForkClient:
     """Starts the fork server, and a new one if it dies."""
 
     def __init__(self, options: Initialize) -> None:
         self._options = options
         self._lock = asyncio.Lock()
-        self._server: asyncio.subprocess.Process | None = None
+        self._server: _ServerProcess | None = None
         self._connection: Connection | None = None
         self._relay: asyncio.Task[None] | None = None
         self._initialization: asyncio.Future[None] = asyncio.get_running_loop().create_future()
@@ -102,24 +101,17 @@ class ForkClient:
 
     async def _start_server(self) -> None:
         loop = asyncio.get_running_loop()
-        connection, server_end = Pipe()
-        parent_pid = os.getpid()
-        with server_end:
-            self._server = await asyncio.create_subprocess_exec(
-                *(sys.executable, "-P", "-m", "chainfill.supervisor.fork_server", str(server_end.fileno())),
-                stdin=subprocess.DEVNULL,
-                # On a terminal, output that bypassed this process would garble its progress bars.
-                stderr=subprocess.PIPE if sys.stderr.isatty() else None,
-                pass_fds=[server_end.fileno()],
-                env={**DEFAULT_ENVIRONMENT, **os.environ},
-                preexec_fn=lambda: _prepare_child(parent_pid),
-                limit=1 << 24,
-            )
-        if self._server.stderr is not None:
-            self._relay = asyncio.create_task(_relay_lines(self._server.stderr))
-        self._connection = connection
+        if self._server is not None:
+            await stop_process(self._server, timeout=1.0)
+        process, socket = launch_fork_server()
+        self._server = _ServerProcess(process)
+        if process.stderr is not None:
+            reader = asyncio.StreamReader(limit=1 << 24)
+            await loop.connect_read_pipe(lambda: asyncio.StreamReaderProtocol(reader), process.stderr)
+            self._relay = asyncio.create_task(_relay_lines(reader))
+        self._connection = connection = Connection(socket.detach())
         self._initialization = loop.create_future()
-        connection.send(self._options)
+        connection.send((self._options, dict(os.environ)))
         loop.add_reader(connection.fileno(), self._receive_message, connection)
 
     def _receive_message(self, connection: Connection) -> None:
@@ -161,12 +153,6 @@ class ForkClient:
             process.exit_code.set_result(-signal.SIGKILL)
         self._requests.clear()
         self._processes.clear()
-
-
-def _prepare_child(parent_pid: int) -> None:
-    exit_with_parent(parent_pid)
-    # Ctrl-C reaches the whole process group, and the supervisor decides the order of stopping.
-    signal.signal(signal.SIGINT, signal.SIG_IGN)
 
 
 async def _relay_lines(stream: asyncio.StreamReader) -> None:

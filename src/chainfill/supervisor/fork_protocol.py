@@ -9,7 +9,7 @@ from chainfill.supervisor.topology import ProcessRole, Role
 
 @dataclass(frozen=True)
 class Initialize:
-    """The supervisor's first message."""
+    """The supervisor's first message, which it sends together with its environment."""
 
     config_path: Path
     roles: frozenset[Role]

@@ -14,6 +14,7 @@ import pickle
 import signal
 import sys
 from collections.abc import Callable, Coroutine
+from importlib import import_module
 from multiprocessing.connection import Connection, wait
 from multiprocessing.process import BaseProcess
 from typing import Any
@@ -24,7 +25,7 @@ from chainfill.model.config import load_config
 from chainfill.model.config.endpoints import list_header_secrets
 from chainfill.model.config.model import Config
 from chainfill.runtime.errors import ChainfillError
-from chainfill.runtime.files import clear_directory, create_directory
+from chainfill.runtime.files import clear_directory, create_directory, raise_open_file_limit
 from chainfill.settings import ProcessSettings
 from chainfill.supervisor.fork_protocol import (
     ConfigAccepted,
@@ -36,7 +37,7 @@ from chainfill.supervisor.fork_protocol import (
     StartProcess,
 )
 from chainfill.supervisor.log_format import configure_logging
-from chainfill.supervisor.processes import exit_with_parent
+from chainfill.supervisor.parent_exit import exit_with_parent
 from chainfill.supervisor.topology import ProcessRole, Role, ScanRole
 
 logger = logging.getLogger("chainfill.supervisor.fork_server")
@@ -174,7 +175,14 @@ def main(descriptor: int) -> None:
     # Imports create many objects and little garbage, and collections would touch pages that children share.
     gc.disable()
     connection = Connection(descriptor)
-    options: Initialize = connection.recv()
+    if not connection.poll():
+        import_module("chainfill.runtime.jit")  # The supervisor is still importing its own modules.
+    try:
+        options, environment = connection.recv()
+    except EOFError:
+        return  # The command line was invalid.
+    os.environ.update(environment)
+    raise_open_file_limit()
     try:
         if options.pickled_config is not None:
             config = pickle.loads(options.pickled_config)

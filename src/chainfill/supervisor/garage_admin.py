@@ -13,7 +13,8 @@ from pathlib import Path
 import msgspec
 
 from chainfill.runtime.errors import ChainfillError
-from chainfill.supervisor.processes import exit_with_parent, get_server_environment
+from chainfill.supervisor.parent_exit import exit_with_parent
+from chainfill.supervisor.processes import get_server_environment
 
 CALL_TIMEOUT_SECONDS = 10.0
 

@@ -2,12 +2,10 @@
 
 import asyncio
 import contextlib
-import ctypes
 import logging
 import os
 import signal
 import subprocess
-import sys
 import time
 from collections.abc import Awaitable, Callable, Coroutine, Mapping, Sequence
 from dataclasses import dataclass
@@ -18,7 +16,7 @@ import msgspec
 
 from chainfill.runtime.errors import ChainfillError
 from chainfill.runtime.files import create_directory, write_file
-from chainfill.runtime.heap import MMAP_THRESHOLD_BYTES, TRIM_THRESHOLD_BYTES
+from chainfill.supervisor.parent_exit import exit_with_parent
 from chainfill.supervisor.topology import ProcessRole
 
 logger = logging.getLogger(__name__)
@@ -28,14 +26,6 @@ MAX_RESTART_DELAY_SECONDS = 2.0
 STABLE_LIFETIME_SECONDS = 10.0
 STOP_TIMEOUT_SECONDS = 3.0
 MAX_LOG_BYTES = 16 << 20
-MALLOC_ENVIRONMENT = {
-    "MALLOC_MMAP_THRESHOLD_": str(MMAP_THRESHOLD_BYTES),
-    "MALLOC_TRIM_THRESHOLD_": str(TRIM_THRESHOLD_BYTES),
-    "MALLOC_ARENA_MAX": "2",
-}
-
-_PR_SET_PDEATHSIG = 1
-_libc = ctypes.CDLL(None)
 
 
 class Process(Protocol):
@@ -94,14 +84,6 @@ class ProcessRegistry:
             if self._retry is None:
                 logger.error("Cannot write %s: %s", self._path, error)
             self._retry = asyncio.get_running_loop().call_later(1.0, self._write)
-
-
-def exit_with_parent(parent_pid: int) -> None:
-    """Have Linux kill this process when its parent dies, so that no orphan keeps a port or a database."""
-    if sys.platform == "linux":
-        _libc.prctl(_PR_SET_PDEATHSIG, int(signal.SIGKILL))
-    if os.getppid() != parent_pid:
-        os._exit(1)
 
 
 def get_server_environment(additions: Mapping[str, str]) -> dict[str, str]:

@@ -6,7 +6,6 @@ import dataclasses
 import errno
 import logging
 import os
-import resource
 import signal
 import socket
 import time
@@ -17,6 +16,7 @@ from typing import TYPE_CHECKING, Any
 from chainfill.metastore.store import MetadataUnavailableError
 from chainfill.rpc.transport.proxy import NO_PROXY_VARIABLE
 from chainfill.runtime.errors import ChainfillError, get_first_error
+from chainfill.runtime.files import raise_open_file_limit
 from chainfill.settings import ProcessSettings, SqliteLocation
 from chainfill.supervisor.credentials import derive_config_key
 from chainfill.supervisor.data_directory import (
@@ -40,7 +40,6 @@ if TYPE_CHECKING:
 
 logger = logging.getLogger(__name__)
 
-MAX_OPEN_FILES = 1 << 17
 PORT_RELEASE_SECONDS = 1.0
 """The children of a supervisor that was just killed need a moment to exit."""
 
@@ -60,20 +59,12 @@ class SupervisorOptions:
 def run_supervisor(options: SupervisorOptions, plan_deployment: Callable[[], Deployment]) -> None:
     """Run until SIGINT or SIGTERM. `plan_deployment` is called once the data directory is locked."""
     configure_logging(options.is_json_log, "supervisor")
-    _raise_open_file_limit()
+    raise_open_file_limit()
     with lock_data_directory(options.data_directory):
         try:
             asyncio.run(_run_until_signal(_run_deployment(options, plan_deployment)))
         except* ChainfillError as errors:
             raise get_first_error(errors) from None
-
-
-def _raise_open_file_limit() -> None:
-    """Every worker and subscriber holds sockets on the servers, which inherit a usual soft limit of 1,024."""
-    soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
-    limit = MAX_OPEN_FILES if hard_limit == resource.RLIM_INFINITY else min(hard_limit, MAX_OPEN_FILES)
-    with contextlib.suppress(ValueError):  # macOS has a lower limit than the one that it reports.
-        resource.setrlimit(resource.RLIMIT_NOFILE, (max(soft_limit, limit), hard_limit))
 
 
 async def _run_until_signal(main: Coroutine[Any, Any, None]) -> None:
