@@ -199,7 +199,7 @@ class _Diagnosis:
             last_block = await bisect_boundary(block, blocks[-1], accepts_end)
             # A node that searches only the last blocks of a range fails wherever the range starts.
             counts_from_start = await self._is_served(Query(log_filter, range(block, last_block + 2)))
-            if not counts_from_start and await self._serves_earlier_logs(last_block):
+            if not counts_from_start and block > blocks.start and await self._serves_earlier_logs(last_block):
                 return Workaround(boundaries=(last_block + 1,))
             return Workaround(max_range=last_block + 1 - (blocks.start if counts_from_start else block))
         first_block = await bisect_boundary(block, blocks.start, accepts_start)

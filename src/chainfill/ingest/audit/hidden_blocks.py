@@ -8,7 +8,7 @@ state roots, nor the sender's nonce, nor the contract's code or creation explain
 import asyncio
 import contextlib
 import math
-from collections.abc import AsyncGenerator, Iterator, Sequence
+from collections.abc import AsyncGenerator, Collection, Iterator, Sequence
 from itertools import islice
 
 import numpy as np
@@ -35,6 +35,7 @@ MAX_LATE_CONTRACT_SPACING = 256
 MAX_WINDOW_COUNT = 256
 MAX_HEADER_COUNT = 65_536
 MAX_SUSPECT_COUNT = 4
+MAX_CODE_CALL_COUNT = 8
 
 
 class HiddenBlockSearch:
@@ -45,12 +46,17 @@ class HiddenBlockSearch:
         blocks: range,
         samples: Sequence[Sample],
         budget: int,
+        addresses: Collection[bytes] = (),
     ) -> None:
-        """`samples` were read with `log_filter`. `budget` includes the calls that `reader` has made."""
+        """`samples` were read with `log_filter`. `budget` includes the calls that `reader` has made.
+
+        `addresses` are declared contracts of any definition.
+        """
         self._reader = reader
         self._log_filter = log_filter
         self._blocks = range(max(1, blocks.start), blocks.stop)
         self._budget = budget
+        self._addresses = set(addresses).union(*(source.addresses for source in reader.client.sources))
         self._windows = [sample.blocks for sample in samples]
         self._window_width = max(map(len, self._windows))
         self.logs = LogBatch.concatenate([sample.logs for sample in samples])
@@ -75,6 +81,10 @@ class HiddenBlockSearch:
     def _credit(self) -> int:
         return max(0, self._budget - self._reader.client.call_count)
 
+    @property
+    def _is_range_capped(self) -> bool:
+        return self._reader.get_window_width(0) <= self._window_width
+
     async def _search_prefix(self) -> list[SampledHeader]:
         """Search below the lowest log of any contract."""
         if not (
@@ -91,7 +101,7 @@ class HiddenBlockSearch:
         if len(onset.prefix) <= self._credit or not await self._count_earlier_transactions(onset):
             return await self._search_within_budget(onset)
         onset = await self._locate_onset(None)
-        return await self._search_below(onset, 2 * SURPRISING_GAP_SPACINGS)
+        return await self._search_below(onset, 2 * SURPRISING_GAP_SPACINGS, self._addresses)
 
     async def _search_late_contracts(self) -> list[SampledHeader]:
         """Search below the first log of a contract that the oldest windows lack."""
@@ -101,7 +111,7 @@ class HiddenBlockSearch:
         if log_block_count < min(MIN_LOG_BLOCK_COUNT, read_count / 2) and not next(
             self._find_late_onsets(), None
         ):
-            await self._add_windows(self._credit - 1)
+            await self._add_windows(self._credit - 1 if self._is_range_capped else 0)
         sources = self._reader.client.sources
         for onset in islice(self._find_late_onsets(), LATE_CONTRACT_COUNT):
             gaps = list_gaps(self.logs.block_number, onset.empty_runs[-1])
@@ -189,13 +199,17 @@ class HiddenBlockSearch:
             self.logs = unite_logs(self.logs, logs)
         return logs is not None
 
-    async def _search_below(self, onset: Onset, spacing_count: int) -> list[SampledHeader]:
+    async def _search_below(
+        self, onset: Onset, spacing_count: int, other_addresses: Collection[bytes] = ()
+    ) -> list[SampledHeader]:
         """Read as many headers as the spacing requires, unless something explains the onset."""
         if onset.unread_count or self._is_affordable(onset):
             return await self._search_within_budget(onset)
         if not (transaction_count := await self._count_earlier_transactions(onset)):
             return await self._search_within_budget(onset)
-        if await self._has_log_below_start(onset) or await self._is_newly_deployed(onset):
+        if await self._has_log_below_start(onset) or await self._are_newly_deployed(
+            onset, {bytes(onset.log.address[0]), *other_addresses}
+        ):
             return []
         spacing_count = EDGE_SPACINGS if transaction_count == math.inf else spacing_count
         count = min(math.ceil(spacing_count * onset.spacing), MAX_HEADER_COUNT)
@@ -285,16 +299,16 @@ class HiddenBlockSearch:
         window = await self._reader.read_window(LogFilter(None, onset.log.address), blocks, keeps_end=True)
         return bool(window.logs)
 
-    async def _is_newly_deployed(self, onset: Onset) -> bool:
-        """Whether the contract had no code shortly before its onset."""
+    async def _are_newly_deployed(self, onset: Onset, addresses: set[bytes]) -> bool:
+        """Whether none of `addresses` had code shortly before `onset`."""
+        if len(addresses) > MAX_CODE_CALL_COUNT:
+            return False
         block = hex(onset.block - math.ceil(min(onset.spacing, len(onset.gap) / 2)))
         sender = (await self._reader.read_transaction(onset.log)).get("from")
-        calls = [
-            Call("eth_getCode", (f"0x{bytes(onset.log.address[0]).hex()}", block)),
-            # Some nodes serve pruned state as zeros.
-            Call("eth_getBalance", (sender, block)),
-        ]
-        code, balance = await self._reader.client.call(calls, is_conclusive)
+        # Some nodes serve pruned state as zeros.
+        calls = [Call("eth_getBalance", (sender, block))]
+        calls += [Call("eth_getCode", (f"0x{address.hex()}", block)) for address in addresses]
+        balance, *codes = await self._reader.client.call(calls, is_conclusive)
         with contextlib.suppress(TypeError, ValueError):
-            return code.value == "0x" and parse_quantity(balance.value) > 0
+            return all(code.value == "0x" for code in codes) and parse_quantity(balance.value) > 0
         return False

@@ -286,7 +286,9 @@ class _HistoryAudit:
             or next(filter(None, omissions), None)
         ):
             return omission
-        search = HiddenBlockSearch(reader, self._window_filter, blocks, samples, HISTORY_CALL_COUNT)
+        search = HiddenBlockSearch(
+            reader, self._window_filter, blocks, samples, HISTORY_CALL_COUNT, self._addresses
+        )
         async with contextlib.aclosing(search.find_suspects(self._lost_blocks)) as suspects:
             async for headers in suspects:
                 last_block = max(sampled.header.number for sampled in headers)

@@ -110,9 +110,9 @@ def list_late_contracts(logs: LogBatch, windows: Sequence[range]) -> list[bytes]
         if not (older := Counter(address for block, address in keys if block < window.start)):
             continue
         prior_count = EDGE_SPACINGS * sum(map(len, windows[:index])) / read_count
-        older_share = (older.total() + prior_count) / (
-            sum(map(block_counts.__getitem__, older)) + EDGE_SPACINGS
-        )
+        # Each contract's first log only defines it as older, so it is not counted.
+        total_count = sum(map(block_counts.__getitem__, older)) - len(older)
+        older_share = (older.total() - len(older) + prior_count) / (total_count + EDGE_SPACINGS)
         for address in block_counts.keys() - older.keys():
             # Minus the logarithm of the probability that all of its logs miss the older windows.
             surprises[address] = -block_counts[address] * math.log1p(-older_share)

@@ -12,7 +12,7 @@ from chainfill.rpc.endpoints.audit_findings import (
 )
 from chainfill.rpc.endpoints.unconfirmed_ranges import BlockRange
 
-FIXED_CALL_COUNT = 44
+FIXED_CALL_COUNT = 42
 CALL_SHARE = 0.025
 """Both lie below the documented 50 calls and 3%, since a new filter shape is audited even without credit."""
 SAMPLE_CALL_COUNT = 4
