@@ -50,6 +50,8 @@ class ProcessSpec:
     stop_timeout_seconds: float = STOP_TIMEOUT_SECONDS
     wait_until_obsolete: Callable[[], Awaitable[None]] | None = None
     """When it returns, the process is stopped for good."""
+    start_delay_seconds: float = 0.0
+    """Before the first start only."""
 
 
 class ProcessRegistry:

@@ -32,6 +32,7 @@ from chainfill.supervisor.local_api import create_local_api
 from chainfill.supervisor.log_format import configure_logging
 from chainfill.supervisor.plans import Deployment
 from chainfill.supervisor.processes import Process, ProcessRegistry, ProcessSpec, supervise_process
+from chainfill.supervisor.staggering import stagger_starts
 from chainfill.supervisor.topology import NodePlan, ProcessRole, Role, ScanRole, Service, get_connect_host
 from chainfill.supervisor.waiting import Waiter
 
@@ -132,6 +133,7 @@ async def _run_deployment(options: SupervisorOptions, plan_deployment: Callable[
         local_api = create_local_api(directory, plans)
         specs = [spec for plan in plans for spec in _list_indexer_processes(plan, forks, local_api.key)]
         specs.sort(key=lambda spec: spec.role not in (Role.COORDINATOR, Role.WORKER))
+        specs = stagger_starts(specs, len(plans[0].storage_peers))
         await cleanup.enter_async_context(_run_processes(specs, registry))
         api_urls = local_api.urls
         logger.info("Data directory: %s. API: %s", directory, ", ".join(api_urls) or "not on this node")
@@ -169,6 +171,7 @@ async def _run_processes(specs: Iterable[ProcessSpec], registry: ProcessRegistry
 
 
 async def _run_process(spec: ProcessSpec, registry: ProcessRegistry) -> None:
+    await asyncio.sleep(spec.start_delay_seconds)
     async with asyncio.TaskGroup() as group:
         task = group.create_task(supervise_process(spec, registry))
         if spec.wait_until_obsolete is not None:

@@ -6,14 +6,15 @@ import time
 
 from chainfill.metastore.connect import create_metadata_store
 from chainfill.metastore.storage_nodes import MAX_MEMBERSHIP_AGE_SECONDS, StorageNode, list_storage_nodes
-from chainfill.metastore.store import MetadataUnavailableError
+from chainfill.metastore.store import MetadataStore, MetadataUnavailableError
 from chainfill.settings import ReplicatedLocation
 from chainfill.storage.errors import ObjectStoreError
 
 
 class Membership:
-    def __init__(self, location: ReplicatedLocation) -> None:
-        self.store = create_metadata_store(location.metadata)
+    def __init__(self, location: ReplicatedLocation, store: MetadataStore | None = None) -> None:
+        self.store = store or create_metadata_store(location.metadata)
+        self._owns_store = store is None
         self._first_addresses = location.addresses
         self.nodes: tuple[StorageNode, ...] = ()
         self._read_time = 0.0
@@ -22,7 +23,8 @@ class Membership:
     async def close(self) -> None:
         if self._background_read is not None:
             self._background_read.cancel()
-        await self.store.close()
+        if self._owns_store:
+            await self.store.close()
 
     def list_unregistered_nodes(self) -> dict[str, str]:
         """Return the address by name of each of the first storage nodes that has never started."""

@@ -16,6 +16,8 @@ from chainfill.storage.object_store.replicated.messages import NodeStatus
 COPYSETS_PER_NODE = 3
 """More give a writer more choice and a repair more sources, and make a loss by three disks more likely."""
 CANDIDATE_COUNT = 3
+REMOTE_COPYSET_PENALTY = 3
+"""In pending objects. A copyset without the writer's own node takes half as much traffic again."""
 
 Copyset = tuple[StorageNode, ...]
 
@@ -55,13 +57,19 @@ def choose_candidates(copysets: Sequence[Copyset], local_node: str | None, rando
 
 
 def choose_targets(
-    candidates: Sequence[Copyset], statuses: Mapping[StorageNode, NodeStatus], size: int, copy_count: int
+    candidates: Sequence[Copyset],
+    statuses: Mapping[StorageNode, NodeStatus],
+    size: int,
+    copy_count: int,
+    local_node: str | None = None,
 ) -> Copyset:
     """Return the least loaded candidate. Other nodes stand in for members that are silent or full."""
     loads = {node: status.pending_bytes for node, status in statuses.items() if status.free_bytes >= size}
     usable = [[node for node in members if node in loads] for members in candidates]
-    # In whole objects, so that a small difference does not outweigh the order, which prefers a local copy.
-    members = min(
-        usable, key=lambda nodes: (-len(nodes), max(map(loads.__getitem__, nodes), default=0) // (size + 1))
-    )
+
+    def rank_candidate(nodes: list[StorageNode]) -> tuple[int, int]:
+        penalty = 0 if any(node.name == local_node for node in nodes) else REMOTE_COPYSET_PENALTY * size
+        return -len(nodes), max(map(loads.__getitem__, nodes), default=0) + penalty
+
+    members = min(usable, key=rank_candidate)
     return _extend_across_domains(members, sorted(loads, key=loads.__getitem__), copy_count)

@@ -9,6 +9,7 @@ import msgspec
 
 from chainfill.metastore.manifest import ObjectBlob
 from chainfill.metastore.storage_nodes import StorageNode
+from chainfill.metastore.store import MetadataStore
 from chainfill.settings import ReplicatedLocation
 from chainfill.storage.errors import ObjectStoreError
 from chainfill.storage.format.layout import compute_checksum
@@ -32,10 +33,10 @@ MAX_DELETION_KEY_COUNT = 1000
 
 
 class ReplicatedStore(ObjectStore):
-    def __init__(self, location: ReplicatedLocation) -> None:
+    def __init__(self, location: ReplicatedLocation, metadata: MetadataStore | None = None) -> None:
         self.replication_factor = location.replication_factor
         self.client = StorageClient(location)
-        self.membership = Membership(location)
+        self.membership = Membership(location, metadata)
         self._location = location
         self._majority = location.replication_factor // 2 + 1
         self._reader = ReplicaReader(self.client, self.membership, location.local_node)
@@ -146,4 +147,8 @@ class ReplicatedStore(ObjectStore):
     async def _compare_copysets(self, copysets: Sequence[Copyset], blob: ObjectBlob) -> Copyset:
         nodes = {node for members in copysets for node in members}
         statuses, _ = await ask_nodes(nodes, self.client.get_status, self._is_majority, STATUS_GRACE_SECONDS)
-        return choose_targets(copysets, statuses, blob.size, self.replication_factor) if statuses else ()
+        return (
+            choose_targets(copysets, statuses, blob.size, self.replication_factor, self._location.local_node)
+            if statuses
+            else ()
+        )
