@@ -96,7 +96,15 @@ class ChainLeader:
         self._permits = permits
         self._served_ranges: list[tuple[int, int] | None] = []
         self._head = HeadDriver(
-            chain, replica, self.committer, children, blobs, transport, permits, self._has_backlog
+            chain,
+            replica,
+            self.committer,
+            children,
+            blobs,
+            transport,
+            permits,
+            self._has_backlog,
+            lambda: self.scheduler.sizer.ignores_slow_start,
         )
         self.collector = GarbageCollector(chain.definition.key, self.state, self.committer, objects)
         self._objects = objects

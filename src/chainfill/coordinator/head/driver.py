@@ -80,6 +80,7 @@ class HeadDriver:
         transport: RpcTransport,
         permits: LocalPermitSource,
         has_backlog: Callable[[], bool],
+        are_calls_cheap: Callable[[], bool] = lambda: False,
     ) -> None:
         self._chain = chain
         self._replica = replica
@@ -89,6 +90,7 @@ class HeadDriver:
         self._blobs = blobs
         self._permits = permits
         self._has_scheduler_backlog = has_backlog
+        self._are_calls_cheap = are_calls_cheap
         self._client = ChainClient(chain, transport, permits)
         self._follower = HeadFollower(self._state, [endpoint.label for endpoint in chain.endpoints])
         self.network_guard = NetworkGuard(
@@ -170,7 +172,7 @@ class HeadDriver:
         """Whether a check costs the backfill less than a delayed commit would."""
         name = self._chain.definition.name
         is_busy = self._permits.is_backfill_paced(name) and self._has_scheduler_backlog()
-        return not (is_busy or self._permits.get_waiting_count(name))
+        return self._are_calls_cheap() or not (is_busy or self._permits.get_waiting_count(name))
 
     def _is_following(self) -> bool:
         definition = self._state.definition

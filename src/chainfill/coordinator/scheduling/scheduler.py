@@ -233,7 +233,9 @@ class Scheduler:
             [lease for lease in leases if self._is_oversized(lease) and not lease.is_splitting]
         )
 
-    def choose_splits(self, idle_slot_count: int, has_empty_worker: bool) -> list[str]:
+    def choose_splits(
+        self, idle_slot_count: int, has_empty_worker: bool, is_forced: bool = False
+    ) -> list[str]:
         """Return the longest tasks, whose upper halves idle workers should take."""
         candidates = [
             lease
@@ -241,7 +243,7 @@ class Scheduler:
             if not lease.is_splitting
             and not lease.task.replaces
             and (has_empty_worker or lease.status.calls_per_task <= MAX_SHARED_FILTER_COUNT)
-            and self.sizer.is_worth_splitting(lease.status)
+            and self.sizer.is_worth_splitting(lease.status, is_forced)
         ]
         call_count = self.call_count + sum(lease.status.remaining_calls for lease in self.leases.values())
         allowance = FREE_SPLIT_COUNT + int(call_count / CALLS_PER_SPLIT) - self._split_count

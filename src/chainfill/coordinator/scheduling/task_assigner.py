@@ -128,6 +128,7 @@ class TaskAssigner:
             len(self._sessions),
             len(scheduler.leases),
             scheduler.count_remaining_blocks(),
+            scheduler.call_count,
         )
         scheduler.sizer.observe_load(load, now)
         self._is_paced = load.has_rate_limit or (load.is_paced and not scheduler.sizer.ignores_slow_start)
@@ -175,8 +176,7 @@ class TaskAssigner:
             if task is None:
                 if is_growth_due and self._permits.has_spare_rate(self.chain.name):
                     self._growth_time = now
-                    has_empty_worker = not any(session.fetching_tasks.values())
-                    self._request_splits(scheduler.choose_splits(len(self.idle_sessions), has_empty_worker))
+                    self._split_for_idle_workers()
                     self._request_splits(scheduler.choose_stalled_tasks(now), is_forced=True)
                 return False
             if self._is_paced:
@@ -185,6 +185,19 @@ class TaskAssigner:
             if child_record_count >= MAX_CHILD_RECORDS_PER_TICK:
                 break
         return True
+
+    def _split_for_idle_workers(self) -> None:
+        """A worker declines a split that costs many calls, unless it is forced."""
+        scheduler = self._scheduler
+        empty_count = sum(
+            session.count_idle_slots(self.chain.key) > 0 and not any(session.fetching_tasks.values())
+            for session in self._sessions
+        )
+        if empty_count and scheduler.sizer.is_large_backfill:
+            count = empty_count - sum(lease.is_splitting for lease in scheduler.leases.values())
+            self._request_splits(scheduler.choose_splits(count, True, is_forced=True), is_forced=True)
+        else:
+            self._request_splits(scheduler.choose_splits(len(self.idle_sessions), empty_count > 0))
 
     def _has_unleased_blocks(self) -> bool:
         return any(map(self._scheduler.has_unleased_blocks, self.chain.state.definitions))

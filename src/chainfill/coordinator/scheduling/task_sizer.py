@@ -37,6 +37,8 @@ class BackfillLoad(NamedTuple):
     task_count: int
     block_count: int
     """From the watermark to the end of the backfill."""
+    call_count: int = 0
+    """Made so far."""
 
 
 class Measurements:
@@ -77,6 +79,8 @@ class TaskSizer:
         """Discovery is divided among at least this many tasks."""
         self.ignores_slow_start = False
         """The rate is growing towards an unknown limit, and further tasks are cheap enough to risk."""
+        self.is_large_backfill = False
+        """And it has no rate limit, so an idle worker costs more than the calls of a split."""
         self._limit_time = self._pacing_time = float("-inf")
 
     def observe_load(self, load: BackfillLoad, now: float) -> None:
@@ -86,7 +90,8 @@ class TaskSizer:
         self.discovery_task_count = (
             1 if has_limit else max(1, load.worker_count // WORKERS_PER_DISCOVERY_TASK)
         )
-        excess_calls = self.data.estimate_calls(load.block_count) - MIN_LARGE_BACKFILL_CALLS
+        excess_calls = load.call_count + self.data.estimate_calls(load.block_count) - MIN_LARGE_BACKFILL_CALLS
+        self.is_large_backfill = not has_limit and load.call_count > MIN_LARGE_BACKFILL_CALLS
         # Each additional discovery task opens a range for a data task.
         max_task_count = max(2 * (self.discovery_task_count - 1), excess_calls / CALLS_PER_SPECULATIVE_TASK)
         self.ignores_slow_start = not has_limit and load.task_count < max_task_count
@@ -111,8 +116,11 @@ class TaskSizer:
         # A short remainder would cost a task of its own.
         return last_block if last_block - first_block < span * 1.25 else first_block + span - 1
 
-    def is_worth_splitting(self, status: TaskStatus) -> bool:
+    def is_worth_splitting(self, status: TaskStatus, is_forced: bool) -> bool:
         """Each filter starts anew after a split, and a task with more filters makes more calls at once."""
+        if is_forced:
+            # The lower half must cover the response that each filter has read ahead.
+            return status.remaining_calls >= 2 * (status.calls_per_task + MIN_SPLIT_CALLS)
         min_calls = max(MIN_SPLIT_CALLS, status.calls_per_task**2 / 3 if self.is_rate_limited else 0)
         return status.remaining_calls >= min_calls
 
