@@ -76,6 +76,8 @@ class EventFilter:
     """Every matching row satisfies each of them. The most selective comes first."""
     needs_timestamps: bool = True
     """If false, a row that was stored without a timestamp keeps its 0. Not for time bounds."""
+    skipped_columns: int = 0
+    """A bit for each stored column that neither the tests nor the reader of the rows use."""
 
     @property
     def has_time_bounds(self) -> bool:

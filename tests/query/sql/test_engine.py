@@ -11,7 +11,7 @@ from msgspec.structs import replace as replace_struct
 
 from chainfill.model.abi import parse_signature
 from chainfill.query.bulk import partitions
-from chainfill.query.sql.tables import EventTable, TableDecoder, list_tables
+from chainfill.query.sql.tables import EventTable, TableDecoder, create_chain_table, list_tables
 from chainfill.query.sql.tasks import TableEncoder
 from tests.model.abi.generators import (
     decode_with_reference,
@@ -20,7 +20,7 @@ from tests.model.abi.generators import (
     generate_event_log,
     generate_integer,
 )
-from tests.model.logs.builders import build_batch
+from tests.model.logs.builders import Log, build_batch
 from tests.query.bulk.local_readers import LocalReaders
 from tests.query.sql.local_engine import LocalEngine, LocalSession, use_local_fragments
 from tests.query.stored_chain import StoredChain, parse_definition
@@ -171,3 +171,28 @@ def test_duckdb_reads_every_type_as_eth_abi_decodes_it():
         ]
         if logs[0].data:
             assert "too short" in last[0] and set(last[1:]) == {None}
+
+
+async def test_each_column_alone_has_the_values_that_it_has_among_all(tmp_path, run_query):
+    definition = parse_definition("""
+        [sources.Plain]
+        events = ["Moved(address indexed owner, uint8 indexed level, bytes32 indexed id, uint256 amount)"]
+        chains.test.addresses = "*"
+        [sources.Ambiguous]
+        events = ["Set(address indexed owner, uint8 level)", "Set(address owner, uint8 indexed level)"]
+        chains.test.addresses = "*"
+    """)
+    random, logs = Random(3), []
+    for index in range(600):
+        words = [random.randbytes(random.choice([1, 1, 1, 20, 32])).rjust(32, b"\0") for _ in range(4)]
+        source_index = random.randrange(2)
+        topic_count = random.choice([2, *[3 - 2 * source_index] * 5])
+        topics = definition.sources[source_index].events[0].topic0, *words[:topic_count]
+        data, hashes = random.choice([b"", words[3], words[3]]), [random.randbytes(32) for _ in range(2)]
+        logs.append(Log(index, 0, 0, words[0][12:], topics, data, *hashes, source_mask=1 << source_index))
+    chain = StoredChain(tmp_path, definition, 599)
+    await chain.add_record(logs, 0, 599)
+    for table in (*list_tables(definition), create_chain_table(definition)):
+        columns = zip(*run_query(f"FROM {table.name}", chain), strict=True)
+        for name, expected in zip(table.column_names, columns, strict=True):
+            assert run_query(f"SELECT {name} FROM {table.name}", chain) == [[value] for value in expected]

@@ -119,6 +119,7 @@ class PartitionScan:
             row_target,
             max_read_count,
             self._row_filter if row_target > MAX_UNFILTERED_ROWS and self._client.has_holders else None,
+            self._filter.skipped_columns,
         )
         results = await self._client.read_segments(query, reads)
         logs, position = self._merge_results(results)

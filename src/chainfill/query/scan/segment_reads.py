@@ -58,6 +58,7 @@ class RowQuery(Struct, frozen=True, array_like=True):
     """Of row groups and indexes."""
     row_filter: bytes | None = None
     """From `encode_row_filter`."""
+    skipped_columns: int = 0
 
 
 class ReadResult(NamedTuple):
@@ -99,7 +100,9 @@ class _SegmentScan:
         self._bitmaps = [read.row_group_bitmap for read in reads]
         self._clauses = [Clause(mask, np.frombuffer(keys, np.uint32)) for mask, keys in query.clauses]
         row_clauses = [clause for clause in self._clauses if clause.column_mask != 1 << SOURCE_MASK]
-        self._decoder = RowDecoder(row_clauses, query.source_mask, query.descending, query.after, query.times)
+        self._decoder = RowDecoder(
+            row_clauses, query.source_mask, query.descending, query.after, query.times, query.skipped_columns
+        )
         self._prefetched_groups: dict[tuple[int, int], bytes] = {}
         self._index_prefetch_stop = 0
         self._probe_count = 0

@@ -24,7 +24,11 @@ def stream_scan(
 ) -> PartitionStream:
     """Yield the bytes of each partition that has any."""
     event_filter, scan_range = plan_lookup(table, snapshot.definition, last_block, request.conditions)
-    event_filter = replace(event_filter, needs_timestamps="block_timestamp" in request.columns)
+    event_filter = replace(
+        event_filter,
+        needs_timestamps="block_timestamp" in request.columns,
+        skipped_columns=table.find_unused_columns({*request.columns, *request.conditions.values}),
+    )
     scan_range = narrow_by_record_times(snapshot, event_filter, scan_range)
     scan_range = scan_range._replace(descending=request.order == "descending")
     task = ScanTask(snapshot, event_filter, scan_range, TableEncoder(table, request.columns))

@@ -2,7 +2,7 @@
 
 import re
 from abc import ABC, abstractmethod
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from dataclasses import dataclass
 from functools import cached_property, lru_cache
 from typing import Protocol
@@ -11,7 +11,7 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from chainfill.model.abi import Event, EventRenderer, parse_signature
+from chainfill.model.abi import Event, EventRenderer, get_topic_index, parse_signature
 from chainfill.model.abi.columns import (
     ColumnDecoder,
     DecodedRows,
@@ -23,6 +23,7 @@ from chainfill.model.abi.decoder import LOSSY, Integers
 from chainfill.model.config.model import ChainDefinition
 from chainfill.model.logs import MAX_TOPIC_COUNT, LogBatch
 from chainfill.query.sql.identifiers import make_names_unique, quote_identifier
+from chainfill.storage.format import layout
 
 # `count(*)` reads the first column, so that one is cheap to build.
 LEADING_COLUMNS = (
@@ -37,6 +38,12 @@ LEADING_COLUMNS = (
 TRAILING_COLUMNS = ("chain", "finalized", "decode_error", "raw_topics", "raw_data")
 
 _RENDERED_COLUMNS = ("source", "event", "args", "decode_error")
+_HEX_COLUMNS = {
+    "block_hash": layout.BLOCK_HASH,
+    "transaction_hash": layout.TRANSACTION_HASH,
+    "address": layout.ADDRESS,
+}
+_CONTENT_COLUMNS = range(layout.TOPIC0 + 1, layout.PACKED_DATA + 1)
 
 Sources = tuple[tuple[str, tuple[Event, ...]], ...]
 """The name and the events of each source of a definition."""
@@ -65,6 +72,17 @@ class Table(ABC):
     def create_decoder(self, column_names: Sequence[str], use_sql_types: bool = True) -> Decoder:
         """Without `use_sql_types`, BIGNUM and JSON columns are text."""
 
+    def find_unused_columns(self, column_names: Collection[str]) -> int:
+        """Return a bit for each stored column on which none of `column_names` depends."""
+        unused = [column for name, column in _HEX_COLUMNS.items() if name not in column_names]
+        if not any(name in column_names for name in ("decode_error", "raw_topics", "raw_data")):
+            unused += self._list_unused_content(column_names)
+        return sum(1 << column for column in unused)
+
+    @abstractmethod
+    def _list_unused_content(self, column_names: Collection[str]) -> Sequence[int]:
+        """Return those of `_CONTENT_COLUMNS` that neither the event's name nor its arguments need."""
+
     def list_string_names(self) -> list[str]:
         """Return the columns and struct fields that hold `string` arguments, or lists of them."""
         return []
@@ -83,6 +101,10 @@ class ChainTable(Table):
     def create_decoder(self, column_names: Sequence[str], use_sql_types: bool = True) -> Decoder:
         return _ChainTableDecoder(self, list(column_names), use_sql_types)
 
+    def _list_unused_content(self, column_names: Collection[str]) -> Sequence[int]:
+        is_needed = "args" in column_names or any(_are_ambiguous(events) for _, events in self.sources)
+        return () if is_needed else _CONTENT_COLUMNS
+
 
 @dataclass(frozen=True)
 class EventTable(Table):
@@ -94,6 +116,16 @@ class EventTable(Table):
 
     def create_decoder(self, column_names: Sequence[str], use_sql_types: bool = True) -> Decoder:
         return TableDecoder(self, column_names, use_bignum=use_sql_types)
+
+    def _list_unused_content(self, column_names: Collection[str]) -> Sequence[int]:
+        if _are_ambiguous(self.source_events):
+            return ()
+        if not any(name in column_names for name in self.argument_names):
+            return _CONTENT_COLUMNS
+        # An integer or a bool that is out of range makes all arguments null.
+        skipped_names = set(self.list_columns("address", "bytes32")) - set(column_names)
+        topics = {name: get_topic_index(self.event, index) for index, name in enumerate(self.argument_names)}
+        return [layout.TOPIC0 + topic for name, topic in topics.items() if topic and name in skipped_names]
 
     @cached_property
     def argument_names(self) -> dict[str, str]:
@@ -119,6 +151,11 @@ class EventTable(Table):
             if parameter.type.startswith("string") and not parameter.indexed:
                 names.append(name)
         return names
+
+
+def _are_ambiguous(events: Sequence[Event]) -> bool:
+    """Tell whether the first topic may not suffice to identify a log's event."""
+    return len({event.topic0 for event in events if not event.anonymous}) < len(events)
 
 
 def list_sources(definition: ChainDefinition) -> Sources:

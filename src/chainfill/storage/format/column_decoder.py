@@ -114,6 +114,16 @@ def read_words(
 
 
 @subroutine
+def count_topics(group: int, directory: int, column: int, rows: int, count: int, topic_counts: int) -> None:
+    """`read_words` for a topic whose values are not needed."""
+    if get_field(directory, column, layout.DICTIONARY_LENGTH):
+        bitmap_offset = get_field(directory, column, layout.BITMAP_OFFSET)
+        for position in range(count):
+            if not bitmap_offset or get_bit(group + bitmap_offset, load64(rows + 8 * position)):
+                store8(topic_counts + position, column - layout.TOPIC0 + 1)
+
+
+@subroutine
 def read_data(bounds: int, rows: int, count: int, offsets: int, data: int, pages: int) -> None:
     """`bounds` is from `locate_data`. `offsets` starts with the size of what `data` already holds."""
     output = data + load64(offsets)

@@ -21,7 +21,13 @@ from chainfill.runtime.jit import kernel, subroutine
 from chainfill.runtime.memory import WORD_SIZE, fill_bytes, get_address, load32, load64, store64
 from chainfill.storage.format import layout, page_reader, row_groups
 from chainfill.storage.format.column_access import get_field, get_value_index, index_bitmap, locate_data
-from chainfill.storage.format.column_decoder import read_data, read_masks, read_plain_column, read_words
+from chainfill.storage.format.column_decoder import (
+    count_topics,
+    read_data,
+    read_masks,
+    read_plain_column,
+    read_words,
+)
 from chainfill.storage.format.layout import AFTER_LAST, SCRATCH_SLOT_SIZE, Footer
 from chainfill.storage.format.layout import ROW_GROUP_FIELDS as FIELDS
 from chainfill.storage.format.selection import ALL_SOURCES, encode_clauses, select_rows
@@ -167,6 +173,7 @@ def _read_columns(
     columns: int,
     capacity: int,
     start: int,
+    skipped_columns: int,
     pages: int,
     work: int,
 ) -> None:
@@ -179,7 +186,10 @@ def _read_columns(
         output = topics + WORD_SIZE * (column - layout.TOPIC0)
         if column < layout.TOPIC0:
             output = _locate_output(columns, capacity, column, start)
-        if column < layout.SOURCE_MASK:
+        if skipped_columns >> column & 1:
+            if column >= layout.TOPIC0:
+                count_topics(group, directory, column, rows, count, topic_counts)
+        elif column < layout.SOURCE_MASK:
             read_plain_column(group, directory, column, rows, count, output, _OUTPUT_SIZES[column], work)
         elif column == layout.SOURCE_MASK:
             read_masks(group, directory, rows, count, output)
@@ -200,7 +210,7 @@ def _decode_segment(
     after: RowPosition,
     end: RowPosition,
     clauses: bytes,
-    query: tuple[int, int, int, int, int],
+    query: tuple[int, int, int, int, int, int],
     limits: tuple[int, int, int],
     batch: NDArray[np.uint8],
     data: NDArray[np.uint8],
@@ -208,7 +218,9 @@ def _decode_segment(
 ) -> tuple[int, int, RowPosition, int, int, int, int]:
     """Return the status and its row group, the new `after`, the batch's row count and data size, and the
     numbers of row groups and of pages that were read."""
-    sign, source_mask, tested_columns, from_time, to_time = query
+    sign, source_mask, tested_columns, from_time, to_time, skipped_columns = query
+    needs_hashes = ~skipped_columns >> layout.TRANSACTION_HASH & 1
+    needs_data = ~skipped_columns >> layout.PACKED_DATA & 1
     tested_hash_chunks = row_groups.ALL_CHUNKS * (tested_columns >> layout.TRANSACTION_HASH & 1)
     tested_data_chunks = row_groups.ALL_CHUNKS * (tested_columns >> layout.PACKED_DATA & 1)
     row_count, max_row_count, max_group_count = limits
@@ -268,13 +280,19 @@ def _decode_segment(
                 break
             locate_data(group, directory, max(load64(rows), load64(rows + 8 * count - 8)) + 1, bounds)
             hash_chunks, data_chunks = _find_row_chunks(group, entry, rows, count, bounds, work)
+            hash_chunks, data_chunks = hash_chunks * needs_hashes, data_chunks * needs_data
             if not is_in_memory and not (
                 row_groups.read_hash_chunks(descriptor, entry, group, hash_chunks & ~tested_hash_chunks)
                 and row_groups.read_data_chunks(descriptor, entry, group, data_chunks & ~tested_data_chunks)
             ):
                 break
-            read_data(bounds, rows, count, offsets, get_address(data), pages)
-            _read_columns(group, directory, rows, count, columns, capacity, row_count, pages, work)
+            if needs_data:
+                read_data(bounds, rows, count, offsets, get_address(data), pages)
+            else:
+                fill_bytes(offsets + 8, 0, 8 * count)
+            _read_columns(
+                group, directory, rows, count, columns, capacity, row_count, skipped_columns, pages, work
+            )
         # A missing page also voids the selection.
         if load64(pages + page_reader.HAS_FAILED):
             status = NEEDS_DICTIONARY
@@ -305,10 +323,12 @@ class RowDecoder:
         descending: bool = False,
         after: RowPosition | None = None,
         times: tuple[int | None, int | None] = (None, None),
+        skipped_columns: int = 0,
     ) -> None:
         """Select the rows that follow `after`, satisfy all `clauses` and have a bit of `source_mask`.
 
-        Row groups outside the inclusive `times` are skipped.
+        Row groups outside the inclusive `times` are skipped. Of the columns with a bit in `skipped_columns`,
+        a topic is zero, the data is empty, and the others are undefined.
         """
         self._sign = sign = -1 if descending else 1
         self._clauses = encode_clauses(clauses)
@@ -318,6 +338,7 @@ class RowDecoder:
             reduce(or_, [clause.column_mask for clause in clauses], 0),
             0 if times[0] is None else max(0, min(times[0], MAX_INTEGER)),
             MAX_INTEGER if times[1] is None else max(0, min(times[1], MAX_INTEGER)),
+            skipped_columns,
         )
         self._after = self._orient(after) if after else (-MAX_INTEGER, -AFTER_LAST, 0)
         self.row_count = self.data_size = self.max_row_count = 0
