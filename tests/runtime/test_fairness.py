@@ -20,7 +20,7 @@ from chainfill.runtime.fairness.cpu_scheduler import TIME_SLICE_SECONDS, CpuSche
 from chainfill.runtime.fairness.errors import OverloadedError
 from chainfill.runtime.fairness.fair_queue import FairQueue
 
-HEAVY, LIGHT = Ticket("heavy", 1.0), Ticket("light", 0.0)
+HEAVY, LIGHT = Ticket("heavy", 16.0), Ticket("light", 0.0)
 
 
 def use_cpu(seconds):
@@ -205,10 +205,10 @@ async def test_transfer_waits_only_for_the_lookups_of_a_lighter_client(monkeypat
             sender.send_message(message)
             return await receiver.receive_message()
 
-    with pacer.track_lookup(Ticket("medium", 0.1)):
+    with pacer.track_lookup(Ticket("medium", 4.0)):
         heavy_transfers = asyncio.gather(transfer_message(HEAVY), transfer_message(HEAVY))
         assert await transfer_message(LIGHT) == message
-        assert await transfer_message(Ticket("medium", 1.0)) == message
+        assert await transfer_message(Ticket("medium", 16.0)) == message
         await asyncio.sleep(0.1)
         assert not heavy_transfers.done()
     assert await heavy_transfers == [message, message]

@@ -21,6 +21,12 @@ MAX_CHUNK_DELAY_SECONDS = 0.02
 MAX_TURN_SECONDS = 0.1
 """Then the next transfer goes on, so that a paused sender stops no other."""
 CONTENTION_SECONDS = 1.0
+MIN_TRANSFER_LOAD = 1.0
+"""What a transfer uses unless it is paced. Its client is charged only as partitions arrive."""
+
+
+def _get_transfer_level(ticket: Ticket) -> int:
+    return get_level(max(ticket.load, MIN_TRANSFER_LOAD))
 
 
 class TransferPacer:
@@ -45,7 +51,7 @@ class TransferPacer:
 
     def is_contended(self, ticket: Ticket) -> bool:
         """Return whether another client with at most this load has recently made a lookup."""
-        start_time, levels = time.monotonic() - CONTENTION_SECONDS, range(get_level(ticket.load) + 1)
+        start_time, levels = time.monotonic() - CONTENTION_SECONDS, range(_get_transfer_level(ticket) + 1)
         return any(self._get_last_time(level, ticket.client) > start_time for level in levels)
 
     async def run_transfer(self, ticket: Ticket, receive_chunk: Callable[[], Awaitable[bool]]) -> None:
@@ -54,7 +60,7 @@ class TransferPacer:
             with contextlib.suppress(TimeoutError):
                 async with self._turn, asyncio.timeout(MAX_TURN_SECONDS):
                     while True:
-                        await self._wait_for_gap(get_level(ticket.load))
+                        await self._wait_for_gap(_get_transfer_level(ticket))
                         if await receive_chunk():
                             return
 
