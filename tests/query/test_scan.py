@@ -392,7 +392,10 @@ async def test_run_entries_of_a_removed_segment_are_skipped(chain, entries):
 
 async def test_processes_share_one_merged_index(chain):
     scanners = [Scanner(BlobStore(chain.objects, chain.directory / "cache", 1 << 30)) for _ in range(3)]
-    tasks = [asyncio.create_task(scanner.maintain_index(lambda: chain.snapshot)) for scanner in scanners]
+    tasks = [
+        asyncio.create_task(scanner.get_index(chain.snapshot).maintain_runs(lambda: chain.snapshot))
+        for scanner in scanners
+    ]
     async with asyncio.timeout(120):
         while any(len(scanner.get_index(chain.snapshot).locations) < 10 for scanner in scanners):
             await asyncio.sleep(0.05)

@@ -5,6 +5,7 @@ import re
 import ssl
 import urllib.error
 import urllib.request
+from pathlib import Path
 
 import psutil
 import pytest
@@ -62,8 +63,10 @@ def test_worker_and_api_machines_join_a_running_cluster(testbed):
     processes = [node.list_processes() for node in cluster.peers]
     worker_node = cluster.add_node("worker", "--workers=2").start()
     assert_indexes_chain(api_node, simulator.chain)
-    assert (list_roles(api_node), list_roles(worker_node)) == (["api"], ["worker", "worker"])
+    assert (list_roles(api_node), list_roles(worker_node)) == (["api", "index"], ["worker", "worker"])
     assert [node.list_processes() for node in cluster.peers] == processes
+    cache_directory = Path(api_node.list_processes()[0]["data_directory"])
+    wait_until(lambda: any(cache_directory.glob("index/*/*.run*")), "a run of the merged index")
 
     cluster.peers[0].kill()
     simulator.chain.run_action("mine", blocks=5)

@@ -39,7 +39,7 @@ def test_cluster_restarts_every_role_and_resumes_on_another_port(testbed, simula
     indexer.wait_for_head()
     wait_until(lambda: len(indexer.list_processes("lookup")) == 3, "the last processes")
     entries = indexer.list_processes()
-    single_roles = ("metadata", "storage", "coordinator", "worker", "api", "lookup", "task")
+    single_roles = ("metadata", "storage", "coordinator", "worker", "api", "index", "lookup", "task")
     expected = Counter((role, f"node{index}") for role in single_roles for index in range(3))
     assert Counter((entry["role"], entry["node"]) for entry in entries) == expected + Counter(
         [("worker", "node0")]

@@ -64,7 +64,6 @@ class Chain:
     async def run(self) -> None:
         """An exception restarts only the component that raised it. Answers depend only on the first two."""
         accelerators: dict[str, Callable[[], Awaitable[None]]] = {
-            "merged index": lambda: self._scanner.maintain_index(self.reader.get_active_snapshot),
             "head index": self._index_head,
             "event count": self._precount_events,
         }

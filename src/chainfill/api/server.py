@@ -29,6 +29,7 @@ from chainfill.metastore.connect import open_metadata_store
 from chainfill.model.config.model import Config
 from chainfill.query.warm_up import warm_up as warm_up_scans
 from chainfill.runtime.errors import ChainfillError
+from chainfill.runtime.fault_isolation import FaultBoundary
 from chainfill.settings import ProcessSettings
 from chainfill.storage import BlobStore, ObjectStore
 
@@ -144,6 +145,9 @@ async def run_api(settings: ProcessSettings, config: Config) -> None:
                 tasks.create_task(_follow_config(context, active, is_loaded))
                 tasks.create_task(context.access.run(store))
                 tasks.create_task(context.holders.follow_nodes(store))
+                tasks.create_task(
+                    FaultBoundary("The merged index").run_with_restarts(context.scanner.follow_indexes)
+                )
                 tasks.create_task(_publish_metrics(context))
                 ledger = context.admission.ledger
                 tasks.create_task(run_usage_saver(store, ledger, context.access, context.shared_directory))

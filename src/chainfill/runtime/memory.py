@@ -159,3 +159,12 @@ count_trailing_zeros = _define_intrinsic(1, lambda builder, value: builder.cttz(
 get_bit_length = _define_intrinsic(
     1, lambda builder, value: builder.sub(_INT64(64), builder.ctlz(value, ir.IntType(1)(0)))
 )
+
+
+allocate_pair = _define_intrinsic(
+    2,
+    lambda builder, *values: builder.ptrtoint(
+        cgutils.alloca_once_value(builder, cgutils.pack_array(builder, values)), _INT64
+    ),
+)
+"""(first, second) -> the address of the two int64s on the caller's stack, such as a `struct iovec`."""

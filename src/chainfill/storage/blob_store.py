@@ -2,13 +2,15 @@
 
 import asyncio
 import os
-from collections.abc import AsyncIterator, Awaitable, Iterable, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Sequence
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
 from chainfill.metastore.manifest import Blob, InlineBlob, ObjectBlob
 from chainfill.model.logs import LogBatch
+from chainfill.runtime.fairness.accounts import run_in_thread
 from chainfill.storage.cache.disk import DiskCache
 from chainfill.storage.cache.fills import CacheFills
 from chainfill.storage.format.layout import Footer, Part, RowGroup, compute_checksum
@@ -41,6 +43,21 @@ def get_footer_part(blob: ObjectBlob) -> Part:
     return Part(blob.size - blob.footer_size, blob.footer_size, blob.footer_checksum)
 
 
+def _read_file_parts(parts: Sequence[Part | RowGroup], flags: int, descriptor: int) -> list[bytes] | None:
+    results = []
+    with suppress(OSError):
+        for part in parts:
+            # Only the last byte is tested, since a `preadv` of the part would need a second buffer.
+            if flags and os.preadv(descriptor, [bytearray(1)], part.offset + part.size - 1, flags) == 0:
+                return None
+            data = os.pread(descriptor, part.size, part.offset)
+            if compute_checksum(data) != part.checksum:
+                return None
+            results.append(data)
+        return results
+    return None
+
+
 class BlobStore:
     """Every byte that it returns has just passed a checksum that the record vouches for."""
 
@@ -50,8 +67,13 @@ class BlobStore:
         cache_directory: Path,
         cache_bytes: int | None,
         serves_scans: bool = False,
+        read_flags: int = 0,
     ) -> None:
-        """With `serves_scans`, a read of many parts waits for the whole object. See journal/cold-scans.md."""
+        """With `serves_scans`, a read of many parts waits for the whole object. See journal/cold-scans.md.
+
+        With `read_flags` of `os.RWF_NOWAIT`, what the page cache lacks is read in a thread.
+        """
+        self.read_flags = read_flags
         self._fills_for_scans = serves_scans and objects.is_bucket
         self.objects = objects
         self.cache = DiskCache(cache_directory, cache_bytes)
@@ -93,15 +115,7 @@ class BlobStore:
 
         This reads on the calling thread: a hand-over to another costs more than a read of the page cache.
         """
-        results, descriptor = [], self.open_local_file(blob)
-        try:
-            for part in parts:
-                results.append(data := os.pread(descriptor, part.size, part.offset))
-                if compute_checksum(data) != part.checksum:
-                    return None
-        except OSError:
-            return None
-        return results
+        return _read_file_parts(parts, self.read_flags, self.open_local_file(blob))
 
     def open_local_file(self, blob: ObjectBlob) -> int:
         """Return a descriptor of the object or of its cached parts, or -1. Its bytes must be verified.
@@ -124,6 +138,17 @@ class BlobStore:
         if local_path is None:
             self.cache.mark_used(path)
         return descriptor
+
+    async def read_in_thread(self, blob: ObjectBlob, read: Callable[[int], Result]) -> Result | None:
+        """Call `read` with a descriptor like that of `open_local_file`. None if there is no such file."""
+
+        def open_and_read() -> Result | None:
+            path = self.objects.get_local_path(blob.key) or self.cache.get_path(blob)
+            with suppress(OSError), open(path, "rb", buffering=0) as file:
+                return read(file.fileno())
+            return None
+
+        return await run_in_thread(open_and_read)
 
     def prefetch_local_range(self, blob: ObjectBlob, offset: int, size: int) -> None:
         """Have the kernel read the range in the background."""
@@ -197,6 +222,10 @@ class BlobStore:
     async def _download(
         self, blob: ObjectBlob, parts: Sequence[Part | RowGroup], is_cached: bool
     ) -> list[bytes]:
+        if self.read_flags and (
+            results := await self.read_in_thread(blob, partial(_read_file_parts, parts, 0))
+        ):
+            return results
         start, stop = parts[0].offset, parts[-1].offset + parts[-1].size
         is_queued = self._download_slots.locked()
         async with self._download_slots:

@@ -1,6 +1,7 @@
 """Runs a decoder over a stored segment, and downloads what it does not find on this machine."""
 
 from collections.abc import Awaitable, Callable
+from functools import partial
 
 from chainfill.runtime.memory import WORD_SIZE
 from chainfill.storage.format.decoder import (
@@ -11,6 +12,7 @@ from chainfill.storage.format.decoder import (
     RowDecoder,
     SegmentBytes,
 )
+from chainfill.storage.format.file_reads import READ_FLAGS_SHIFT
 from chainfill.storage.reader import Segment, SegmentReader
 
 PAGE_READS_BEFORE_CACHING = 1024
@@ -33,14 +35,24 @@ async def read_rows(
     content, content_offset = segment.content or b"", 0
     dictionary_index, dictionary = 0, reader.get_dictionary(segment, 0)
     stop_group_count = decoder.total_group_count + max_group_count
+
+    def add_rows(source: SegmentBytes, descriptor: int) -> tuple[int, int, int]:
+        source, group_count = (
+            SegmentBytes(descriptor, *source[1:]),
+            stop_group_count - decoder.total_group_count,
+        )
+        return decoder.add_rows(footer, source, row_group_bitmap, blocks, group_count)
+
     while True:
         if not dictionary and segment.page_read_count >= PAGE_READS_BEFORE_CACHING:
             dictionary = await reader.read_dictionary(segment, dictionary_index)
         descriptor = -1 if segment.content else reader.blobs.open_local_file(segment.blob)
         source = SegmentBytes(descriptor, content, content_offset, dictionary_index, dictionary)
-        status, index, page_count = decoder.add_rows(
-            footer, source, row_group_bitmap, blocks, stop_group_count - decoder.total_group_count
-        )
+        flags = reader.blobs.read_flags << READ_FLAGS_SHIFT
+        outcome = add_rows(source, descriptor | flags)
+        if flags and descriptor >= 0 and outcome[0] in (NEEDS_ROW_GROUP, NEEDS_DICTIONARY):
+            outcome = await reader.blobs.read_in_thread(segment.blob, partial(add_rows, source)) or outcome
+        status, index, page_count = outcome
         segment.page_read_count += page_count
         if status == NEEDS_ROW_GROUP:
             content = await fetch_row_group(index) + bytes(WORD_SIZE)

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import os
 from collections.abc import AsyncIterator
 
 import msgspec
@@ -58,7 +59,9 @@ class LookupService:
     def __init__(self, settings: ProcessSettings, objects: ObjectStore) -> None:
         self.transports: set[asyncio.Transport] = set()
         self._settings = settings
-        self._reader = SegmentReader(BlobStore(objects, settings.cache_directory, settings.cache_bytes))
+        self._reader = SegmentReader(
+            BlobStore(objects, settings.cache_directory, settings.cache_bytes, read_flags=os.RWF_NOWAIT)
+        )
         self._scheduler = CpuScheduler()
         self._readahead = Readahead()
 

@@ -154,6 +154,10 @@ def _import_entry_point(role: ProcessRole) -> EntryPoint:
         from chainfill.storage_node.service import run_storage_node
 
         return run_storage_node
+    if role == ScanRole.INDEX:
+        from chainfill.query.planning.index_service import run_index_service
+
+        return run_index_service
     if role == ScanRole.LOOKUP:
         from chainfill.storage_node.lookup_service import run_lookup_service
 

@@ -240,6 +240,8 @@ def _list_indexer_processes(plan: NodePlan, forks: ForkClient, local_api_key: st
     for role in names:
         for name in names[role] if role in plan.roles else ():
             yield _create_indexer_spec(plan, role, name, forks, local_api_key)
+    if Role.API in plan.roles:
+        yield _create_indexer_spec(plan, ScanRole.INDEX, "index", forks, "")
     if Role.STORAGE in plan.roles:
         yield _create_indexer_spec(plan, ScanRole.TASK, "task", forks, "")
         for index in range(plan.lookup_process_count):
@@ -279,6 +281,7 @@ def _create_indexer_spec(
         return await forks.start_process(role, settings)
 
     directories: dict[ProcessRole, Path] = {
+        ScanRole.INDEX: settings.cache_directory,
         ScanRole.LOOKUP: settings.cache_directory,
         ScanRole.TASK: settings.cache_directory,
         Role.WORKER: settings.scratch_directory,

@@ -26,8 +26,9 @@ class Role(StrEnum):
 
 
 class ScanRole(StrEnum):
-    """The processes that scan the segments of a node with the storage role."""
+    """The process that merges an API node's index, and those that scan a storage node's segments."""
 
+    INDEX = "index"
     LOOKUP = "lookup"
     TASK = "task"
 

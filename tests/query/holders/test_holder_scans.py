@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import os
 import ssl
 from dataclasses import replace
 from random import Random
@@ -148,6 +149,16 @@ async def test_two_failed_holders_change_no_answer(cluster, chain, entries, faul
                 path.write_bytes(path.read_bytes()[::-1])
     await assert_finds_address(chain, entries)
     await assert_exports_all_logs(cluster, chain, entries)
+
+
+@pytest.mark.usefixtures("no_hedges")
+async def test_holder_reads_what_its_page_cache_lacks_from_its_own_disk(cluster, chain, entries):
+    await chain.merge_indexes()
+    for path in cluster.directory.glob(f"?/{DEFINITION.key}/*/*"):
+        with path.open("rb") as file:
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+    await assert_finds_address(chain, entries)
+    assert not list(cluster.directory.glob("*cache/objects/*"))
 
 
 async def test_segments_are_downloaded_when_no_holder_scans(cluster, chain, entries):

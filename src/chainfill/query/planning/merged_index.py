@@ -13,6 +13,7 @@ import time
 from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 from itertools import chain
+from pathlib import Path
 from typing import IO
 from urllib.parse import quote
 
@@ -57,6 +58,10 @@ RETRY_SECONDS = 10.0
 MIN_LOGGED_BACKLOG = 100
 
 SnapshotGetter = Callable[[], Snapshot]
+
+
+def get_run_directory(blobs: BlobStore, chain_key: str) -> Path:
+    return blobs.cache.index_directory / quote(chain_key, safe="")
 
 
 def list_segments(snapshot: Snapshot) -> list[ObjectBlob]:
@@ -119,7 +124,7 @@ class MergedIndex:
         self.locations: dict[int, RunLocation] = {}
         """By segment checksum. The dictionary is replaced, never changed."""
         self._blobs = blobs
-        self._directory = blobs.cache.index_directory / quote(chain_key, safe="")
+        self._directory = get_run_directory(blobs, chain_key)
         self._runs: dict[str, Run] = {}
         self._readahead = Readahead()
         self._unmerged_since: float | None = None
@@ -160,6 +165,19 @@ class MergedIndex:
 
     def close(self) -> None:
         self._readahead.close()
+
+    async def maintain_runs(self, get_snapshot: Callable[[], Snapshot | None]) -> None:
+        """Call `update` until cancelled."""
+        while (first_snapshot := get_snapshot()) is None:
+            await asyncio.sleep(POLL_INTERVAL_SECONDS)
+        while True:
+            try:
+                has_worked = await self.update(lambda: get_snapshot() or first_snapshot)
+            except OSError as error:
+                logger.warning("cannot write the merged index: %s", error)
+                await asyncio.sleep(RETRY_SECONDS)
+            else:
+                await asyncio.sleep(0 if has_worked else POLL_INTERVAL_SECONDS)
 
     async def update(
         self, get_snapshot: SnapshotGetter, max_unmerged_seconds: float = MAX_UNMERGED_SECONDS

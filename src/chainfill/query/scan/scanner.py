@@ -5,8 +5,7 @@ that all of them have passed, which joins the copies of a log that several parti
 """
 
 import asyncio
-import logging
-from collections.abc import AsyncGenerator, Callable, Sequence
+from collections.abc import AsyncGenerator, Sequence
 from functools import partial
 from typing import NamedTuple
 
@@ -37,8 +36,6 @@ from chainfill.storage import BlobStore
 from chainfill.storage.reader import SegmentReader
 from chainfill.storage.timestamp_reader import TimestampReader
 
-logger = logging.getLogger(__name__)
-
 PAGE_BUDGET = 500_000
 """The work, in decoded rows, that a page may spend beyond one row group per requested row."""
 MAX_PAGE_DATA_BYTES = 32 << 20
@@ -46,7 +43,6 @@ MAX_PAGE_DATA_BYTES = 32 << 20
 BATCH_ROWS = 16_384
 CONTENDED_BATCH_ROWS = 3072
 """About one time slice of work, for a scan beside the lookups of a lighter client."""
-INDEX_RETRY_SECONDS = 30.0
 
 
 def _choose_batch_rows() -> int:
@@ -193,28 +189,20 @@ class Scanner:
                 if isinstance(span, InlineSpan):
                     await span.read_postings(self._reader)
 
-    async def maintain_index(self, get_snapshot: Callable[[], Snapshot | None]) -> None:
-        """Keep one chain's merged index current, until cancelled."""
-        while (first_snapshot := get_snapshot()) is None:
-            await asyncio.sleep(POLL_INTERVAL_SECONDS)
-        index = self.get_index(first_snapshot)
+    async def follow_indexes(self) -> None:
+        """Call `refresh_indexes` until cancelled."""
         while True:
-            try:
-                has_worked = await index.update(lambda: get_snapshot() or first_snapshot)
-            except OSError as error:
-                logger.warning("cannot write the merged index: %s", error)
-                await asyncio.sleep(INDEX_RETRY_SECONDS)
-            else:
-                # A catalog keeps its runs open, and with them the disk space of those that were deleted.
-                for key, catalog in self._catalogs.items():
-                    if catalog.locations is not (locations := self._indexes[key[0]].locations):
-                        self._catalogs[key] = PartitionCatalog(catalog.partition, locations, catalog)
-                await asyncio.sleep(0 if has_worked else POLL_INTERVAL_SECONDS)
+            await asyncio.sleep(POLL_INTERVAL_SECONDS)
+            self.refresh_indexes()
 
     def refresh_indexes(self) -> None:
-        """Open the runs that another process has written."""
+        """Open the runs that the index process has written, of the chains that have been scanned."""
         for index in self._indexes.values():
             index.refresh()
+        # A catalog keeps its runs open, and with them the disk space of those that were deleted.
+        for key, catalog in self._catalogs.items():
+            if catalog.locations is not (locations := self._indexes[key[0]].locations):
+                self._catalogs[key] = PartitionCatalog(catalog.partition, locations, catalog)
 
     def get_index(self, snapshot: Snapshot) -> MergedIndex:
         chain_key = snapshot.definition.key

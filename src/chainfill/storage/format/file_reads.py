@@ -8,6 +8,7 @@ from llvmlite import binding
 from numba import types
 
 from chainfill.runtime.jit import subroutine
+from chainfill.runtime.memory import allocate_pair
 
 # The extension module of `xxhash` exports xxHash's C API. On x86, a variant picks the widest vectors.
 _library = ctypes.CDLL(import_module("xxhash._xxhash").__file__)
@@ -32,12 +33,17 @@ update_hash: Callable[[int, int, int], int] = types.ExternalFunction(
 """(state, address, size)"""
 finish_hash: Callable[[int], int] = types.ExternalFunction("chainfill_xxh3_digest", types.int64(types.intp))
 
-_pread: Callable[[int, int, int, int], int] = types.ExternalFunction(
-    "pread", types.intp(types.intc, types.intp, types.intp, types.int64)
+_preadv2: Callable[[int, int, int, int, int], int] = types.ExternalFunction(
+    "preadv2", types.intp(types.intc, types.intp, types.intc, types.int64, types.intc)
 )
+
+READ_FLAGS_SHIFT = 32
+"""A descriptor has the flags of `preadv2` from this bit on."""
 
 
 @subroutine
 def read_range(descriptor: int, output: int, size: int, offset: int) -> bool:
     """Return whether all `size` bytes were read to the address `output`."""
-    return _pread(descriptor, output, size, offset) == size
+    return (
+        _preadv2(descriptor, allocate_pair(output, size), 1, offset, descriptor >> READ_FLAGS_SHIFT) == size
+    )
