@@ -45,3 +45,12 @@ Each of these lost events in the fault campaign or against a mock node:
 
 Checking the chain id and the tip's header in series added two round trips to a reorg. With 1 s of latency and a reorg every 15 s,
 17% of the reads were refused. Sent together with the search for the ancestor, it is 0 to 1%.
+
+## A hidden cap that cuts one block
+
+A cap was noticed only when its count recurred, so one cut block stayed incomplete. The header's bloom can't show that: a filtered response never
+rebuilds it, and the cut logs usually repeat the address and topics of the kept ones. Only a response with more logs rules a cap out.
+
+So a response of 16 logs or more is compared with a wider range. That raised `eth_getLogs` from 0.08 to 0.12 a second on 12 s blocks, and from 0.5 to
+about 0.73 on 2 s blocks. On a fast chain it would double them, so there it has a credit of 8 checks and earns 1 in 32 responses; the head audit's range
+query finds a cap in the others, and their blocks are repaired.

@@ -40,8 +40,12 @@ the leader now fetches it together with a verified one. And the audit excluded t
 that log's block is still canonical.
 
 The first version verified one block for each filter and record, and the guard checked whenever no request was waiting for a permit, which
-under a rate limit is often so for a moment. Filters that share a hash now share a header, and commits share a check for up to 4 s while the
-rate is used up. The price: a fork that begins above the last block that two filters share, inside one rerouted response, is unseen.
+under a rate limit is often so for a moment. Filters that share a hash now share a header, and commits share a check for 250 calls while the
+rate is used up. A fixed 4 s took a tenth of a limit of 13 calls a second. On floors of about 1,600 calls the leader now makes 156 to 193 other calls,
+64 of them for the unfinalized headers. The price: a fork that begins above the last block that two filters share, inside one rerouted response, is unseen.
+
+XDC's logs never have their header's hash, so four log queries could at first overrule a header. A mock that rerouted only `eth_getLogs` passed that.
+Now a request by the header's hash must return the log.
 
 ## The bound on a reorg
 

@@ -20,7 +20,7 @@ With variants of our own that made 172 runs, of which 131 were right at first.
 | loomnetwork/loomchain#1514 | Logs and receipts differ in the transaction hash | Stalled | The same |
 | aurora-is-near/aurora-engine#624 | Null for two existing headers | Stalled | Passed once finalized |
 | cosmos/evm#1107 | An error for one existing header | Stalled | The same |
-| XinFinOrg/XDPoSChain#229 | Logs never have their header's hash | Stalled | Finalized blocks are indexed. The head stalls with the reason, since nothing ties its logs to a branch |
+| XinFinOrg/XDPoSChain#229 | Logs never have their header's hash | Stalled | A request by an old header's hash shows that the chain is of this kind. The header's transactions then tie logs to a branch |
 
 These were right at first:
 

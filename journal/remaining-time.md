@@ -45,3 +45,10 @@ Share of the readings within a factor of 2, after the first fifth of runs of 48 
 Under a range cap, tasks alternate between scanning and proving, and the proving shows no progress. A window of the whole run,
 instead of its second half, raised `range-cap-2000` to 94% but lowered `steps` to 58% (one run each). In `range-cap-10-quiet` the
 first task reports nothing for 14 s, so there is no estimate until after a fifth of the time.
+
+## Two stages under a range cap
+
+Tasks now report their scan with each heartbeat, a scanned block counts half until it is proven, and under a range cap the window is the whole run.
+With those three, runs of 42 to 73 s gave 90% on `range-cap-2000`, 89% on `range-cap-10-active` and 77% on `range-cap-10-quiet`, which had 46%.
+Many of the other readings were in the last seconds, so the follower's headers are added. Runs of 118 to 147 s then gave 99% on `steps`, 99% on
+`range-cap-2000` and 82% on `range-cap-10-quiet`, whose estimate in the shorter run was about twice the truth until the first ranges were proven. One seed each.

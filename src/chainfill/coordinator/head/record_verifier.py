@@ -14,13 +14,14 @@ from msgspec.structs import replace
 
 from chainfill.coordinator.head.network_guard import NetworkGuard
 from chainfill.coordinator.head.network_state import RETRY_SECONDS
+from chainfill.ingest.audit.reader import AuditReader
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.manifest import ManifestEntry, RecordKind
 from chainfill.protocol import CommitRequest
 from chainfill.rpc.client import ChainClient
 from chainfill.rpc.endpoint_client import EndpointClient
 from chainfill.rpc.endpoints.audit_findings import ReferenceLog
-from chainfill.rpc.errors import RpcError
+from chainfill.rpc.log_filter import UNFILTERED
 from chainfill.rpc.other_log_hashes import is_log_of_block
 from chainfill.rpc.reference_logs import build_reference_filter, has_reference_log
 
@@ -138,11 +139,9 @@ class RecordVerifier:
 
 
 async def _fetch_hashes(client: EndpointClient, numbers: set[int]) -> dict[int, bytes]:
-    try:
-        headers = await client.get_headers(sorted(numbers), raises_if_pruned=False)
-    except RpcError:
-        return {}
-    return {header.number: header.hash for header in filter(None, headers)}
+    """Unlike `get_headers`, this spends no calls on finding out why a header is missing."""
+    samples = await AuditReader(client, UNFILTERED).read_headers(sorted(numbers))
+    return {sample.header.number: sample.header.hash for sample in samples}
 
 
 async def _verify_block(
