@@ -231,6 +231,8 @@ class HiddenBlockSearch:
             suspects += self._reader.select_unexplained(headers, self.logs)
             headers = [sampled for sampled in headers if sampled.header.number not in self.logs.block_number]
             fallback = fallback or [sampled for sampled in headers if sampled.transaction_hashes][:1]
+            if fallback and not self._reader.has_blooms:
+                break
             # A rollup has a system transaction in every block.
             counts = [len(sampled.transaction_hashes) for sampled in headers]
             transaction_count -= sum(counts) - len(counts) * min(counts, default=0)

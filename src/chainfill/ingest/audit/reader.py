@@ -73,6 +73,7 @@ class AuditReader:
         """The starts of the windows that the endpoint has reported as pruned."""
         self.has_state_roots = client.limits.audit.has_state_roots
         """Some nodes send one value for all blocks."""
+        self.has_blooms = self.has_exact_blooms
         self._state_roots: set[str] = set()
         self._transactions: dict[bytes, dict[str, Any]] = {}
         self._batch_size = REGION_BATCH_SIZE
@@ -149,6 +150,7 @@ class AuditReader:
                     hashes = [str(value).lower() for value in hashes] if isinstance(hashes, list) else []
                     headers.append(SampledHeader(header, hashes))
                     self._state_roots.add(header.state_root)
+                    self.has_blooms |= header.logs_bloom is not None
         self.has_state_roots |= len(self._state_roots) > 1
         return headers
 
@@ -220,8 +222,10 @@ class AuditReader:
     async def judge_repeatedly(self, sample: SampledHeader, known_logs: LogBatch) -> Verdict:
         """Return a verdict against the endpoint only if every reading gives one."""
         for _ in range(CONFIRMATION_COUNT):
-            verdict = self.judge_block(await self.read_block(sample, known_logs))
-            if verdict in (Verdict.COMPLETE, Verdict.UNKNOWN):
+            verdict = self.judge_block(reading := await self.read_block(sample, known_logs))
+            if verdict in (Verdict.COMPLETE, Verdict.UNKNOWN) or (
+                verdict is Verdict.LACKS_RECEIPTS and reading.logs
+            ):
                 break
         return verdict
 
