@@ -145,6 +145,13 @@ async def test_system_logs_of_each_epoch_that_only_a_block_hash_returns_are_stor
         assert list_batch_keys(await run_backfill(client, permits, 400)) == node.list_keys(0, 400)
 
 
+async def test_system_logs_that_only_a_block_hash_without_conditions_returns_are_stored():
+    node = build_node_with_system_logs(range(16, 400, 16))
+    node.omits = lambda log, query: get_block(log) % 16 == 0 and list(query or {}) != ["blockHash"]
+    async with open_nodes(node) as (client, permits):
+        assert list_batch_keys(await run_backfill(client, permits, 400)) == node.list_keys(0, 400)
+
+
 async def test_system_log_at_the_head_that_only_a_block_hash_returns_has_the_history_read_again():
     node = build_node_with_system_logs([103, 373])
     async with open_nodes(node) as (client, permits), asyncio.timeout(30):

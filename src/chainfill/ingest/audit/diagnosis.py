@@ -3,7 +3,7 @@
 import logging
 from collections.abc import Awaitable, Callable
 
-from chainfill.ingest.audit.reader import CONFIRMATION_COUNT, AuditReader
+from chainfill.ingest.audit.reader import CONFIRMATION_COUNT, AuditReader, SampledHeader
 from chainfill.ingest.audit.sampling import Query, build_filter_for_logs
 from chainfill.ingest.audit.verdicts import find_missing_logs
 from chainfill.model.config.model import MAX_BLOCK
@@ -87,9 +87,7 @@ class _Diagnosis:
         elif not is_proven and self._may_be_capped:
             return None
         elif (workaround := await self._change_filter(narrow)) is None:
-            reading = await self._reader.read_block(samples[0], LogBatch.empty(), reads_all=True)
-            if not (find_missing_logs(self._expected, reading.logs) or reading.lacks_block_receipts):
-                workaround = Workaround(reads_blocks=True)
+            workaround = await self._read_block(samples[0])
         # An outage that has ended or begun during the search would pass for a fault of the original query.
         self._log_count = 0
         may_be_outage = had_logs and (workaround is None or workaround.reads_blocks)
@@ -107,6 +105,17 @@ class _Diagnosis:
         if workaround is None and lowest is not None and lowest.block_number < block:
             block = MAX_BLOCK - 1  # It is not pruned there, so it may lack logs of any block.
         return Omission(block, reason, log, workaround)
+
+    async def _read_block(self, sampled: SampledHeader) -> Workaround | None:
+        """Return a workaround if the receipts or the hash of the block show the omitted log."""
+        reading = await self._reader.read_block(sampled, LogBatch.empty(), reads_all=True)
+        if find_missing_logs(self._expected, reading.logs) or reading.lacks_block_receipts:
+            return None
+        if not find_missing_logs(self._expected, reading.receipt_logs or LogBatch.empty()):
+            return Workaround(reads_blocks=True)
+        logs = await self._reader.read_by_hash(self._block, sampled.header.hash, self._query.log_filter)
+        is_filter_faulty = bool(find_missing_logs(self._expected, logs))
+        return Workaround(reads_blocks=True, drops_addresses=is_filter_faulty, drops_topics=is_filter_faulty)
 
     async def _is_reproducible(self, is_proven: bool) -> bool:
         """A response with logs on both sides of the omitted one is neither empty by chance nor cut."""

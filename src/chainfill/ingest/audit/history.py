@@ -15,7 +15,7 @@ from chainfill.ingest.audit.first_header import FirstHeader, find_first_header
 from chainfill.ingest.audit.hidden_blocks import HiddenBlockSearch
 from chainfill.ingest.audit.pruning import find_history_start, find_pruning
 from chainfill.ingest.audit.query_checks import QueryChecks
-from chainfill.ingest.audit.reader import CONFIRMATION_COUNT, AuditReader
+from chainfill.ingest.audit.reader import CONFIRMATION_COUNT, AuditReader, unite_logs
 from chainfill.ingest.audit.sampling import (
     EDGE_SPACINGS,
     Query,
@@ -274,7 +274,7 @@ class _HistoryAudit:
                 for sample in samples
             ),
             *map(checks.check_width, samples[::-1], (0, EDGE_SPACINGS)),
-            checks.check_filter(epoch),
+            checks.check_filter(epoch, is_suspect=True),
             checks.check_head_scan(largest),
         )
         logs = LogBatch.concatenate([sample.logs for sample in (*samples, recent)])
@@ -297,7 +297,7 @@ class _HistoryAudit:
                     await sample.add_block(reader, sampled)
                 if omission := await find_pruning(
                     reader, [sample], blocks, prefix
-                ) or await checks.check_filter(sample):
+                ) or await checks.check_filter(sample, is_suspect=True):
                     return omission
                 logs = LogBatch.concatenate([logs, sample.logs])
         if logs := LogBatch.concatenate([logs, search.logs]):
@@ -339,11 +339,8 @@ class _HistoryAudit:
             reads.append(sample.add_logs_by_hash(self.reader))
         omission, _ = await asyncio.gather(self._checks.check_filter(window), asyncio.gather(*reads))
         if omission is None and (missing := find_missing_logs(sample.logs, window.logs)):
+            logs = sample.logs.take(np.isin(sample.logs.block_number, missing.block_number))
             return await self._checks.check_filter(
-                Sample(
-                    sample.blocks,
-                    sample.logs.take(np.isin(sample.logs.block_number, missing.block_number)),
-                    [],
-                )
+                Sample(sample.blocks, unite_logs(missing, logs), []), is_suspect=True
             )
         return omission

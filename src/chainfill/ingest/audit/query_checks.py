@@ -14,7 +14,7 @@ from chainfill.ingest.audit.comparison import (
 )
 from chainfill.ingest.audit.diagnosis import diagnose_omission
 from chainfill.ingest.audit.reader import CONFIRMATION_COUNT, AuditReader
-from chainfill.ingest.audit.sampling import Query, draw_window
+from chainfill.ingest.audit.sampling import Query, build_filter_for_logs, draw_window
 from chainfill.ingest.audit.verdicts import (
     find_missing_logs,
 )
@@ -35,12 +35,16 @@ class QueryChecks:
         self._reader = reader
         self._log_filter = log_filter
 
-    async def check_filter(self, sample: Sample) -> Omission | None:
+    async def check_filter(self, sample: Sample, is_suspect: bool = False) -> Omission | None:
+        """Test the task's filter. With `is_suspect` it asks for the logs of `sample`, whatever they are."""
         workaround = self._reader.workaround
         is_scan_refused = workaround.requires_address and self._log_filter.addresses is None
         if not sample.logs or workaround.reads_blocks or is_scan_refused:
             return None
         query = Query(self._log_filter, sample.blocks)
+        if is_suspect:
+            counts = query.shape.address_count, query.shape.topic_count
+            query = Query(build_filter_for_logs(self._log_filter, sample.logs, *counts), sample.blocks)
         result = await check_query_shape(self._reader, query, query.shape, sample.logs, prefers_own=True)
         if not isinstance(result, Omission):
             return None

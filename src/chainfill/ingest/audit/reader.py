@@ -76,6 +76,7 @@ class AuditReader:
         self.has_blooms = self.has_exact_blooms
         self._state_roots: set[str] = set()
         self._transactions: dict[bytes, dict[str, Any]] = {}
+        self._searched_regions: list[range] = []
         self._batch_size = REGION_BATCH_SIZE
         self._max_log_count = 0
         self._is_sequential = True
@@ -208,11 +209,13 @@ class AuditReader:
         self.has_exact_blooms |= reading.has_exact_bloom
         return reading
 
-    async def read_by_hash(self, number: int, block_hash: bytes) -> LogBatch:
+    async def read_by_hash(
+        self, number: int, block_hash: bytes, log_filter: LogFilter = UNFILTERED
+    ) -> LogBatch:
         """Return a block's logs by the only route that shows the system logs of some nodes."""
-        if self.client.limits.requires_address:
+        if log_filter.addresses is None and self.client.limits.requires_address:
             return LogBatch.empty()
-        [result] = await self.client.call([UNFILTERED.build_block_call(block_hash)], _is_final)
+        [result] = await self.client.call([log_filter.build_block_call(block_hash)], _is_final)
         logs = drop_unrequested_logs(result.logs or LogBatch.empty(), UNFILTERED, number, number)
         return _merge_copies(logs) or LogBatch.empty()
 
@@ -235,6 +238,9 @@ class AuditReader:
             bounds.start, min(block_number - REGION_BLOCK_COUNT // 2, bounds.stop - REGION_BLOCK_COUNT)
         )
         blocks = range(start, min(start + REGION_BLOCK_COUNT, bounds.stop))
+        if any(block_number in region for region in self._searched_regions):
+            return None
+        self._searched_regions.append(blocks)
         logs = (await self.read_window(UNFILTERED, blocks)).logs or LogBatch.empty()
         numbers = sorted(blocks, key=lambda number: abs(number - block_number))
         verdicts: list[tuple[int, Verdict]] = []
@@ -286,6 +292,7 @@ class AuditReader:
             reading = replace(
                 reading,
                 is_whole=result.logs is not None,
+                receipt_logs=result.logs,
                 lacks_block_receipts=is_absent,
                 lacks_transaction_receipt=is_empty,
             )

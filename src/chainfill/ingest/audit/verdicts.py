@@ -39,6 +39,7 @@ class BlockReading:
     """The union of all routes, in no particular order."""
     is_whole: bool
     """A route that returns all logs of a block has responded."""
+    receipt_logs: LogBatch | None = None
     lacks_block_receipts: bool = False
     lacks_transaction_receipt: bool = False
     has_unexplained_transaction: bool = False
