@@ -8,6 +8,7 @@ from chainfill.model.config.model import ChainDefinition
 from chainfill.model.logs import LogBatch
 from chainfill.model.matching import Children, Matcher
 from chainfill.storage import BlobStore, EncodedSegment, SegmentWriter
+from chainfill.storage.format.layout import ROW_GROUP_ROWS
 from chainfill.storage.row_summary import ContentDigest, RowCounter, find_timestamp_bounds
 
 MAX_INLINE_BYTES = 8 << 10
@@ -82,8 +83,14 @@ class RecordBuilder:
             self.last_known_block = BlockId(int(logs.block_number[-1]), logs.block_hash[-1].tobytes())
         if children is not None and len(children):
             self._children.append(children)
-        if not len(logs):
-            return
+        # Each row group is summarized and encoded while it is in the CPU's cache.
+        row_count = len(logs)
+        part_count = max(1, round(row_count / ROW_GROUP_ROWS)) if row_count else 0
+        for index in range(part_count):
+            part = logs.slice(row_count * index // part_count, row_count * (index + 1) // part_count)
+            self._add_rows(part.materialize())
+
+    def _add_rows(self, logs: LogBatch) -> None:
         lowest, highest = find_timestamp_bounds(logs.descriptor)
         first_timestamp = min(lowest, self._timestamps[0]) if self.row_count else lowest
         self._timestamps = (first_timestamp, max(self._timestamps[1], highest))

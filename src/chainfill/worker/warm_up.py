@@ -1,7 +1,10 @@
 """Loads the kernels of the backfill path, which would otherwise delay the first response."""
 
+import numpy as np
+
 from chainfill.ingest.sources.get_logs.density_forecast import DensityForecast, ForecastErrors
 from chainfill.metastore.manifest import RecordKind
+from chainfill.model.logs.batch import MIN_LAZY_ROW_COUNT, LogBatch
 from chainfill.query.warm_up import Steps, build_zero_log, warm_up_matching, warm_up_merging
 from chainfill.rpc.log_filter import match_topics
 from chainfill.rpc.parser.responses import parse_response
@@ -28,6 +31,13 @@ def _warm_up_validation() -> None:
     match_topics(sort_logs(build_zero_log()), [bytes(32)])
 
 
+def _warm_up_lazy_merging() -> None:
+    logs = build_zero_log().take(np.zeros(MIN_LAZY_ROW_COUNT + 1, np.int64))
+    logs.source_mask[:] = logs.log_index[:] = np.arange(len(logs))
+    merged = LogBatch.merge([logs], drops_unmatched=True)
+    merged.take(merged.log_index[:1])
+
+
 def _warm_up_summaries() -> None:
     RecordBuilder(RecordKind.EVENTS, (), 0, MAX_INLINE_BYTES).append(build_zero_log(), 0, None)
 
@@ -48,4 +58,5 @@ WARM_UP_STEPS: Steps = (
     _warm_up_forecast,
     _warm_up_validation,
     _warm_up_summaries,
+    _warm_up_lazy_merging,
 )

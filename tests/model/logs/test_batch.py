@@ -1,3 +1,4 @@
+import pickle
 from dataclasses import replace
 from random import Random
 
@@ -5,6 +6,7 @@ import numpy as np
 import pytest
 
 from chainfill.model.logs import ConflictingLogsError, CorruptColumnsError, LogBatch
+from chainfill.model.logs.columns import COLUMN_NAMES
 from chainfill.model.matching import Children
 from tests.model.logs.builders import Log, build_batch, generate_log
 
@@ -128,3 +130,33 @@ def test_take_refuses_columns_of_inconsistent_sizes(logs):
     batch = build_batch(logs)
     with pytest.raises(ValueError, match="inconsistent sizes"):
         replace(batch, source_mask=batch.source_mask[:10]).take([50])
+
+
+def test_lazy_merge_gives_the_rows_of_an_eager_one(logs, monkeypatch):
+    monkeypatch.setattr("chainfill.model.logs.batch.MIN_LAZY_ROW_COUNT", 1)
+    logs = [replace(log, source_mask=index % 5) for index, log in enumerate(logs)]
+    expected = sorted((log for log in logs if log.source_mask), key=get_key)
+    merged = LogBatch.merge([build_batch(logs[start::3]) for start in range(3)], drops_unmatched=True)
+    assert merged.materialize() is not merged
+    part = merged.slice(7, 40)
+    assert part.materialize() == part == LogBatch.from_bytes(part.to_bytes()) == build_batch(expected[7:40])
+    assert part.take([-1, 2]) == build_batch([expected[39], expected[9]])
+    with pytest.raises(IndexError):
+        part.take([33])
+
+
+def test_views_of_views_keep_their_rows_and_masks(logs):
+    masks = np.arange(1, 51, dtype=np.uint64)
+    view = build_batch(logs).copy().slice(10, 60).with_source_mask(masks).slice(5, 20)
+    expected = build_batch([replace(log, source_mask=index) for index, log in enumerate(logs[15:30], 6)])
+    assert view.copy().to_bytes() == view.to_bytes() == expected.to_bytes()
+    assert pickle.loads(pickle.dumps(view)) == expected
+
+
+@pytest.mark.parametrize("name", [name for name in COLUMN_NAMES if name != "data_offsets"])
+def test_batches_that_differ_in_one_column_are_not_equal(logs, name):
+    batch = build_batch(logs)
+    changed = batch.copy()
+    assert changed == batch
+    getattr(changed, name).reshape(-1)[-1] ^= 1
+    assert changed != batch

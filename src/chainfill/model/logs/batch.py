@@ -20,6 +20,8 @@ from chainfill.model.logs.columns import (
     ColumnBuffer,
     Columns,
     MaskedColumns,
+    MergedColumns,
+    gather_rows,
     import_kernels,
     pack_row_range,
 )
@@ -32,6 +34,8 @@ from chainfill.model.logs.serialization import (
 from chainfill.runtime.errors import ChainfillError
 
 _FORMAT_TAG = b"CFL1"
+MIN_LAZY_ROW_COUNT = 3072
+"""The copy of a smaller batch fits in the CPU's cache."""
 _get_fields = attrgetter(*COLUMN_NAMES)
 
 
@@ -130,10 +134,22 @@ class LogBatch:
         """Copy the rows at `indexes`, or those where a boolean `indexes` is true."""
         rows = np.asarray(indexes)
         rows = rows.nonzero()[0] if rows.dtype == bool else rows.astype(np.int64)
+        columns, start, stop = self._rows
+        if not len(rows):
+            return LogBatch.empty()
+        if isinstance(columns, MergedColumns):
+            return LogBatch.view_rows(columns.gather_indexes(start, stop, rows), 0, len(rows))
         descriptor = self.descriptor
         if (data_size := import_kernels().locate_rows(descriptor, rows)) < 0:
             raise IndexError(f"an index is out of range for {len(self)} rows")
-        return _gather_rows(descriptor, rows, len(rows), data_size)
+        return LogBatch.view_rows(gather_rows(descriptor, rows, data_size), 0, len(rows))
+
+    def materialize(self) -> "LogBatch":
+        """Copy the rows if they are still in the batches that they were merged from."""
+        columns, start, stop = self._rows
+        if isinstance(columns, MergedColumns):
+            return LogBatch.view_rows(columns.gather_range(start, stop), 0, stop - start)
+        return self
 
     def copy(self) -> "LogBatch":
         """Return a batch that does not keep the memory of this one's origin alive."""
@@ -180,16 +196,20 @@ class LogBatch:
     def merge(batches: Sequence["LogBatch"], drops_unmatched: bool = False) -> "LogBatch":
         """Return `concatenate(batches).sort_unique()`, copying each row once.
 
-        `drops_unmatched` leaves out the rows whose `source_mask` is 0.
+        `drops_unmatched` leaves out the rows whose `source_mask` is 0. Such a result is about to be stored,
+        so a large one refers to `batches` until it is materialized, which can be done in slices.
         """
         if not (batches := list(filter(None, batches))):
             return LogBatch.empty()
         kernels, sources = import_kernels(), b"".join([batch.descriptor for batch in batches])
         if len(batches) == 1 and kernels.is_strictly_sorted(sources, drops_unmatched):
             return batches[0]
-        work = np.empty(8 * (sum(map(len, batches)) + 1), np.int64)
-        row_count, copy_count, data_size = kernels.sort_rows(sources, drops_unmatched, work)
-        logs = _gather_rows(sources, work, row_count, data_size)
+        length = sum(map(len, batches)) + 1
+        work, index = np.empty((7, length), np.int64), np.empty((3, length), np.int64)
+        row_count, copy_count = kernels.sort_rows(sources, drops_unmatched, work, index)
+        logs = LogBatch.view_rows(MergedColumns(batches, sources, index, row_count), 0, row_count)
+        if copy_count or not drops_unmatched or row_count < MIN_LAZY_ROW_COUNT:
+            logs = logs.materialize()
         if copy_count:
             row, column = kernels.merge_copies(sources, work, copy_count, logs.descriptor)
             if row >= 0:
@@ -257,11 +277,3 @@ def _copy_batches(batches: Sequence[LogBatch]) -> LogBatch:
     columns = ColumnBuffer(sum(map(len, batches)), sum([batch.data_size for batch in batches]))
     import_kernels().concatenate_rows(b"".join([batch.descriptor for batch in batches]), columns.addresses)
     return LogBatch.view_rows(columns, 0, columns.row_capacity)
-
-
-def _gather_rows(sources: bytes, locations: NDArray[np.int64], row_count: int, data_size: int) -> LogBatch:
-    if not row_count:
-        return LogBatch.empty()
-    columns = ColumnBuffer(row_count, data_size)
-    import_kernels().copy_rows(sources, locations, row_count, columns.addresses)
-    return LogBatch.view_rows(columns, 0, row_count)

@@ -173,3 +173,51 @@ class MaskedColumns:
         if column == SOURCE_MASK:
             return self._source_mask[start - self._first_row : stop - self._first_row]
         return self._columns.get_column(column, start, stop)
+
+
+class MergedColumns:
+    """Rows that are still in the batches that they were merged from. Each use copies what it reads.
+
+    A reader that takes a few thousand rows at a time finds their copy in the CPU's cache.
+    """
+
+    def __init__(self, batches: object, sources: bytes, index: NDArray[np.int64], row_count: int) -> None:
+        """`sources` has the descriptors of `batches`, and `index` is from `sort_rows`."""
+        self._batches, self._sources = batches, sources
+        self._locations = index[0, :row_count]
+        self.block_numbers, self.data_offsets = index[1], index[2]
+
+    @cached_property
+    def addresses(self) -> bytes:
+        columns: ColumnBuffer = self.__dict__.setdefault("_copy", self.gather_range(0, len(self._locations)))
+        return columns.addresses
+
+    def get_column(self, column: int, start: int, stop: int) -> NDArray[Any]:
+        if column in (BLOCK_NUMBER, DATA_OFFSETS):
+            array: NDArray[Any] = self.data_offsets if column == DATA_OFFSETS else self.block_numbers
+            return array[start:stop]
+        if column == DATA:
+            return self.gather_range(0, len(self._locations)).get_column(column, start, stop)
+        dtype, shape, _ = _LAYOUTS[column]
+        array = np.empty((stop - start, *shape), dtype)
+        import_kernels().copy_column(
+            self._sources, self._locations[start:stop], column, get_buffer_address(array)
+        )
+        return array
+
+    def gather_range(self, start: int, stop: int) -> ColumnBuffer:
+        data_size = self.data_offsets.item(stop) - self.data_offsets.item(start)
+        return gather_rows(self._sources, self._locations[start:stop], data_size)
+
+    def gather_indexes(self, start: int, stop: int, indexes: NDArray[np.int64]) -> ColumnBuffer:
+        """Raises `IndexError`."""
+        locations = self._locations[start:stop][indexes]
+        return gather_rows(
+            self._sources, locations, import_kernels().sum_data_sizes(self._sources, locations)
+        )
+
+
+def gather_rows(sources: bytes, locations: NDArray[np.int64], data_size: int) -> ColumnBuffer:
+    columns = ColumnBuffer(len(locations), data_size)
+    import_kernels().copy_rows(sources, locations, columns.addresses)
+    return columns

@@ -131,9 +131,33 @@ def locate_rows(source: bytes, indexes: NDArray[np.int64]) -> int:
 
 
 @kernel
-def copy_rows(sources: bytes, locations: NDArray[np.int64], count: int, target: bytes) -> None:
-    """Copy the rows at the first `count` of `locations`. `target` is the addresses of a `ColumnBuffer`."""
-    table, rows, output = get_address(sources), get_address(locations), get_address(target)
+def sum_data_sizes(sources: bytes, locations: NDArray[np.int64]) -> int:
+    data_size = 0
+    for location in locations:
+        data_size += _locate_data(get_address(sources), location)[1]
+    return data_size
+
+
+@kernel
+def copy_column(sources: bytes, locations: NDArray[np.int64], column: int, target: int) -> None:
+    table, rows, size = get_address(sources), get_address(locations), _STRIDES[column]
+    if size == 8:
+        _copy_values(table, rows, len(locations), target, column, 8)
+    elif size == 32:
+        _copy_values(table, rows, len(locations), target, column, 32)
+    else:
+        _copy_values(table, rows, len(locations), target, column, size)
+
+
+@kernel
+def copy_rows(sources: bytes, locations: NDArray[np.int64], target: bytes) -> None:
+    """`target` is the addresses of a `ColumnBuffer`."""
+    table, rows, count, output = (
+        get_address(sources),
+        get_address(locations),
+        len(locations),
+        get_address(target),
+    )
     # A constant size turns each copy into a few moves.
     _copy_column(table, rows, count, output, 0, ROW_SIZES[0])
     _copy_column(table, rows, count, output, 1, ROW_SIZES[1])
@@ -149,19 +173,21 @@ def copy_rows(sources: bytes, locations: NDArray[np.int64], count: int, target: 
     for position in range(count):
         source, size = _locate_data(table, load64(rows + 8 * position))
         prefetch(source + _PREFETCH_BYTES)
-        prefetch(data + offset + _PREFETCH_BYTES)
         offset = copy_bytes(data + offset, source, size) - data
         offsets = store64(offsets, offset)
 
 
 @inline_subroutine
 def _copy_column(sources: int, locations: int, count: int, output: int, column: int, size: int) -> None:
-    target = load64(output + 8 * column)
+    _copy_values(sources, locations, count, load64(output + 8 * column), column, size)
+
+
+@inline_subroutine
+def _copy_values(sources: int, locations: int, count: int, target: int, column: int, size: int) -> None:
     for position in range(count):
         source = _locate_value(sources, load64(locations + 8 * position), column)
         for offset in range(_PREFETCH_BYTES, _PREFETCH_BYTES + size - 8, 64):
             prefetch(source + offset)
-            prefetch(target + offset)
         target = copy_bytes(target, source, size)
 
 
@@ -191,18 +217,20 @@ def is_strictly_sorted(source: bytes, requires_mask: bool) -> bool:
 
 
 @kernel
-def sort_rows(sources: bytes, drops_unmatched: bool, work: NDArray[np.int64]) -> tuple[int, int, int]:
-    """Sort the rows stably. `work` has 8 elements for each row and for one more.
+def sort_rows(
+    sources: bytes, drops_unmatched: bool, work: NDArray[np.int64], index: NDArray[np.int64]
+) -> tuple[int, int]:
+    """Sort the rows stably, and return the number of distinct keys and that of the other rows.
 
-    Returns the number of distinct keys, that of the other rows and the data size of the former. `work` then
-    starts with the location of the first row of each key. From its second eighth on it has, for each other
-    row, its location and the index of its key.
+    `index` has the shape (3, rows + 1), and gets the location, the block number and the data offset of the
+    first row of each key. `work` has the shape (7, rows + 1), and starts with each other row's location and
+    the index of its key.
     """
-    table, locations = get_address(sources), get_address(work)
-    copies = runs = locations + len(work)
-    entries = runs + len(work)
+    table, entries = get_address(sources), get_address(work[1])
+    copies = runs = get_address(work)
+    locations, blocks, offsets = get_address(index[0]), get_address(index[1]), get_address(index[2])
     count, run_count = _list_entries(table, len(sources) // DESCRIPTOR_SIZE, drops_unmatched, entries, runs)
-    entries = _merge_runs(entries, entries + 3 * len(work), count, runs, run_count)
+    entries = _merge_runs(entries, get_address(work[4]), count, runs, run_count)
     key_count = data_size = block = position = 0
     for entry in range(entries, entries + _ENTRY_SIZE * count, _ENTRY_SIZE):
         is_copy = (key_count > 0) & (load64(entry) == block) & (load64(entry + 8) == position)
@@ -211,9 +239,12 @@ def sort_rows(sources: bytes, drops_unmatched: bool, work: NDArray[np.int64]) ->
             copies = store64(store64(copies, location), key_count - 1)  # It stays below the next entry.
         else:
             store64(locations + 8 * key_count, location)
+            store64(blocks + 8 * key_count, block)
+            store64(offsets + 8 * key_count, data_size)
             key_count += 1
             data_size += _locate_data(table, location)[1]
-    return key_count, count - key_count, data_size
+    store64(offsets + 8 * key_count, data_size)
+    return key_count, count - key_count
 
 
 @subroutine
@@ -274,7 +305,7 @@ def merge_copies(sources: bytes, work: NDArray[np.int64], count: int, merged: by
 
     Returns the first (row of `merged`, column) in which a copy differs, or (-1, -1).
     """
-    table, descriptor, copies = get_address(sources), get_address(merged), get_address(work) + len(work)
+    table, descriptor, copies = get_address(sources), get_address(merged), get_address(work)
     for copy in range(copies, copies + 16 * count, 16):
         location, row = load64(copy), load64(copy + 8)
         for column in range(BLOCK_HASH, SOURCE_MASK):

@@ -53,7 +53,10 @@ class SegmentWriter:
         self.row_count += len(logs)
         start = 0
         if self._pending:
-            start = min(len(logs), layout.ROW_GROUP_ROWS - self._pending_row_count)
+            # A remainder that is too small for a row group would make every later batch wait in a copy too.
+            total_count = self._pending_row_count + len(logs)
+            group_rows = total_count // max(1, round(total_count / layout.ROW_GROUP_ROWS))
+            start = group_rows - self._pending_row_count
             self._buffer_rows(logs, 0, start)
         if len(logs) - start >= MIN_ROW_GROUP_ROWS:
             self._write_rows(logs, start)

@@ -7,7 +7,7 @@ child sets are not complete yet reads through a spool, so the fetch never waits 
 import asyncio
 import contextlib
 from collections.abc import AsyncGenerator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 
 import msgspec
@@ -332,6 +332,6 @@ class TaskRunner:
 async def _fill_spool(ranges: AsyncGenerator[FetchedRange, None], spool: Spool) -> None:
     async with contextlib.aclosing(ranges):
         async for fetched in ranges:
-            spool.put(fetched)
+            spool.put(replace(fetched, logs=fetched.logs.materialize()))
             del fetched
     spool.finish()
