@@ -12,13 +12,14 @@ See journal/fetch-cursor.md.
 """
 
 import math
+from collections import deque
 from collections.abc import Mapping, Sequence
 
 from chainfill.ingest.sources.get_logs.batch import Batch, CheckResult
 from chainfill.ingest.sources.get_logs.gap_planner import MAX_BATCH_QUERIES, GapPlanner
 from chainfill.ingest.sources.get_logs.log_buffer import Insertion, LogBuffer
 from chainfill.ingest.sources.get_logs.query_bounds import QueryBounds
-from chainfill.ingest.sources.get_logs.range_proof import EmptyInterval, RangeProof
+from chainfill.ingest.sources.get_logs.range_proof import EmptyInterval, RangeProof, ResponseSummary
 from chainfill.ingest.sources.get_logs.range_response import (
     MIN_PADDED_BLOCKS,
     RangeQuery,
@@ -30,6 +31,7 @@ from chainfill.model.config.model import MAX_BLOCK
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.endpoints.permits import EndpointLimits, Outcome
 from chainfill.rpc.failures import Failure
+from chainfill.rpc.validation import MIN_HIDDEN_CAP
 
 PADDING_INTERVAL_BLOCKS = 256
 """Narrower ranges of an endpoint without known faults are padded only once in this many blocks."""
@@ -53,19 +55,26 @@ class FilterCursor:
         self._limits = limits
         self.forward_block = first_block
         """The first block that no forward query has covered."""
-        self._window_count = 0
-        """The forward queries since there was last no gap below them."""
+        self._window: deque[int] = deque()
+        """The last block of each forward query that is not wholly proven."""
+        self._is_window_closed = False
+        """No forward query follows until the window is proven."""
+        self._first_confirmation: RangeQuery | None = None
         self._unanchored_count = 0
         """The last forward queries in a row that have repeated no log."""
+        self._has_narrowed = False
+        """The last forward response was unusable, so a narrower query repeats it."""
         self._has_retreated = False
         """The forward queries have started again at the frontier, which has not moved since."""
 
     @property
     def has_read_ahead(self) -> bool:
-        return self._window_count > 2
+        return len(self._window) > 2
 
     def count_calls(self, limits: EndpointLimits) -> int:
         """Return the calls to request a permit for."""
+        if self._first_confirmation is not None:
+            return 1
         if self._is_moving_forward(limits):
             return self._count_forward_queries(limits)
         batch = self.plan_batch(limits, MAX_BATCH_QUERIES)
@@ -73,6 +82,9 @@ class FilterCursor:
 
     def plan_batch(self, limits: EndpointLimits, call_count: int) -> Batch | None:
         """Return None if the block at the frontier must be read whole."""
+        query, self._first_confirmation = self._first_confirmation, None
+        if query is not None and query == self._bounds.clip_query(*query[:2], query.first_block, limits):
+            return Batch([query], [])
         if not self._is_moving_forward(limits):
             return self._gaps.plan_batch(self.forward_block, limits, call_count)
         queries = [self._choose_forward_query(limits)]
@@ -113,16 +125,14 @@ class FilterCursor:
         is_refuted = any(claim.response is summary for claim in refuted)
         is_unusable = response.is_arbitrary_subset(limits) or (is_refuted and not summary.is_confirmation)
 
-        if batch.is_forward and not (is_refuted and summary.is_confirmation):
-            self._sizer.record_response(query, blocks, summary.may_be_truncated)
-            self._window_count += 1
-            self._unanchored_count = self._unanchored_count + 1 if known_block is None else 0
-            self._gaps.anchored_count = 0 if known_block is None else self._gaps.anchored_count + 1
-            # What follows a possible cut needs another query, unless that was this one.
-            is_covered = summary.is_confirmation or query.last_block == blocks[-1]
-            self.forward_block = max(
-                self.forward_block, query.last_block + 1 if is_covered else blocks.item(-1) + 1
-            )
+        if batch.is_forward and is_unusable and self._window and query.first_block > start_block:
+            # As a gap in the window, its many logs would be confirmed a few at a time.
+            self._sizer.limit_block_count(query.block_count // 2)
+            if self._has_narrowed:
+                self.close_window()
+            self._has_narrowed = True
+        elif batch.is_forward and not (is_refuted and summary.is_confirmation):
+            self._record_forward_response(summary, logs, known_block is not None)
         self._sizer.failure_count = 0
         if not (summary.is_confirmation or has_progressed) and query.first_block <= start_block:
             # The same query would be cut in the same way.
@@ -132,7 +142,8 @@ class FilterCursor:
             elif not insertion.new_count and (blocks[0] == blocks[-1] or not is_unusable or new_count <= 2):
                 self._bounds.oversized_blocks.add(blocks.item(0))
             if is_unusable:
-                self.forward_block, self._window_count, self._has_retreated = start_block, 0, True
+                self.forward_block, self._has_retreated = start_block, True
+                self._clear_window()
                 self._sizer.limit_block_count(new_count // 2)
         self._record_progress(start_block)
         return insertion, refuted
@@ -156,16 +167,13 @@ class FilterCursor:
                 self._bounds.oversized_blocks.add(
                     anchor_block if anchor_block and is_repeated else query.last_block
                 )
-        elif self._sizer.failure_count > 1 and self._window_count:
-            self._window_count = MAX_WINDOW_QUERIES  # The blocks below a failing range must not wait for it.
+        elif self._sizer.failure_count > 1:
+            self.close_window()  # The blocks below a failing range must not wait for it.
         return is_too_large
 
     def record_refusal(self, query: RangeQuery, failure: Failure) -> None:
-        """Where right responses are refused for their size, only wrong ones would be left to confirm."""
         last_block = query.get_suggested_end(failure)
-        self.proof.discard_confirmations(
-            query if last_block is None else query._replace(first_block=last_block + 1)
-        )
+        self.proof.record_refusal(query if last_block is None else query._replace(first_block=last_block + 1))
 
     def record_overdue_batch(self, batch: Batch, overdue_count: int) -> None:
         self.record_checks(batch, (), is_rate_limited=False)
@@ -181,7 +189,7 @@ class FilterCursor:
         self._sizer.failure_count = 0
 
     def close_window(self) -> None:
-        self._window_count = self._window_count and MAX_WINDOW_QUERIES
+        self._is_window_closed = bool(self._window)
 
     def record_blocks(self, last_block: int, logs: LogBatch) -> Insertion:
         """`logs` are all from the frontier through `last_block`. Raises `InvalidResponseError`."""
@@ -211,8 +219,33 @@ class FilterCursor:
         self.forward_block = max(self.forward_block, next_block)
         self._has_retreated = False
         self._gaps.record_progress()
-        if next_block >= self.forward_block or next_block == self.buffer.find_last_block(MAX_BLOCK):
-            self._window_count = self._gaps.repeated_count = 0
+        while self._window and self._window[0] < next_block:
+            self._window.popleft()
+        if not self._window or next_block == self.buffer.find_last_block(MAX_BLOCK):
+            self._clear_window()
+
+    def _clear_window(self) -> None:
+        self._window.clear()
+        self._is_window_closed, self._first_confirmation = False, None
+
+    def _record_forward_response(self, summary: ResponseSummary, logs: LogBatch, is_anchored: bool) -> None:
+        query, blocks = summary.query, logs.block_number
+        self._sizer.record_response(query, blocks, summary.may_be_truncated)
+        self._has_narrowed = False
+        self._unanchored_count = (
+            self._unanchored_count + 1 if summary.is_confirmation and not is_anchored else 0
+        )
+        # What follows a possible cut needs another query, unless that was this one.
+        last_block = query.last_block if summary.is_confirmation else blocks.item(-1)
+        self.forward_block = max(self.forward_block, last_block + 1)
+        self._window.append(self.forward_block - 1)
+        max_range = self._limits[summary.endpoint_index].max_range
+        if max_range and not is_anchored and len(blocks) >= MIN_HIDDEN_CAP:
+            # The response does not confirm the end of a gap, and checks count only after a confirmation.
+            anchor_block = self.buffer.find_last_block(query.first_block - 1) or self.proof.next_block
+            last_block = blocks.item(MIN_HIDDEN_CAP - 1) - 1
+            if blocks.item(0) - anchor_block >= max_range and query.first_block <= last_block:
+                self._first_confirmation = RangeQuery(query.first_block, last_block)
 
     def _is_moving_forward(self, limits: EndpointLimits) -> bool:
         block = self.forward_block
@@ -220,15 +253,16 @@ class FilterCursor:
             self.proof.next_block <= oversized <= block for oversized in self._bounds.oversized_blocks
         ):
             return False
-        if not self._window_count or self._has_retreated:
-            return not self._window_count
+        if not self._window or self._has_retreated:
+            return not self._window
         if limits.max_range is None or limits.has_omitted_logs:
             # Only the log after the gap is worth waiting for.
             gap = next(self.proof.iterate_gaps(block))
             return not gap.ends_at_log and block - gap.first_block < (limits.max_range or math.inf)
         if (
-            self._window_count >= MAX_WINDOW_QUERIES
-            or self.buffer.log_count * self._sizer.bytes_per_log > self._bounds.task.get_max_bytes()
+            self._is_window_closed
+            or len(self._window) >= MAX_WINDOW_QUERIES
+            or self.buffer.log_count * self._sizer.bytes_per_log > self._bounds.task.get_max_bytes(limits)
         ):
             return False
         return self._gaps.can_wait(block, limits)

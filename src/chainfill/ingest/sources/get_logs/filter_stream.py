@@ -27,6 +27,7 @@ from chainfill.rpc.calls import CallResult
 from chainfill.rpc.client import ChainClient
 from chainfill.rpc.endpoint_client import EndpointClient
 from chainfill.rpc.endpoints.audit_findings import AuditReport, Workaround
+from chainfill.rpc.endpoints.limits import MAX_RESULTS
 from chainfill.rpc.endpoints.permits import EndpointLimits, Outcome, QueryShape
 from chainfill.rpc.errors import InvalidResponseError, OversizedBlockError, PositionConflictError, RpcError
 from chainfill.rpc.failures import Failure
@@ -125,7 +126,9 @@ class FilterStream:
             while True:
                 await self._attempts.run_until(self._has_new_blocks, self._make_attempt)
                 proof = self._cursor.proof
-                blocks = range(self.next_block, min(proof.next_block, self._bounds.get_last_block() + 1))
+                last_block = min(proof.next_block - 1, self._bounds.get_last_block())
+                last_block = self._cursor.buffer.limit_last_block(self.next_block, last_block, MAX_RESULTS)
+                blocks = range(self.next_block, last_block + 1)
                 logs = self._select_own_logs(self._cursor.take_logs(blocks[0], blocks[-1]))
                 queries = [entry for entry in self._queries if entry.query.blocks.start < blocks.stop]
                 self._queries = [entry for entry in self._queries if entry.query.blocks.start >= blocks.stop]
@@ -136,7 +139,7 @@ class FilterStream:
         for index, limits in self._client.limits.items() if proof.has_weak_gap else ():
             if not limits.has_omitted_logs:
                 self._client.report(index, unconfirmed_blocks=(blocks[0], blocks[-1]))
-        proof.has_weak_gap = False
+        proof.has_weak_gap &= blocks.stop < proof.next_block
         self._failed_endpoints, self._hedge_count, self._retries = 0, 0, RetryState()
         self._gaps.record_logs(logs.block_number)
         self.next_block = blocks.stop

@@ -18,7 +18,6 @@ CLEAN_RISK = 1e-3
 """For one gap, given that a fault has begun unnoticed and has the worst share."""
 NEW_RISK = 1e-4
 FAULTY_RISK = 1e-6
-MAX_EXTRA_CONFIRMATIONS = 12
 
 
 class Check(Enum):
@@ -53,15 +52,6 @@ def count_missing_checks(
         required_batch_count = math.ceil(math.log(FAULTY_RISK) / math.log(share / (1 + share)))
     lacks_checked_batch = len(checked_batches.intersection(batch_numbers)) < required_batch_count
     return max(int(lacks_checked_batch), required_count - len(passed))
-
-
-def choose_confirmation_count(gap_count: int, limits: EndpointLimits) -> int:
-    """Return the confirmations for each of `gap_count` gaps that, with shared checks, take fewest calls."""
-    risk = get_accepted_risk(limits)
-    return min(
-        range(limits.required_confirmations, limits.required_confirmations + MAX_EXTRA_CONFIRMATIONS),
-        key=lambda count: count * gap_count + len(Check) * count_required_checks(count, risk),
-    )
 
 
 def get_accepted_risk(limits: EndpointLimits) -> float:

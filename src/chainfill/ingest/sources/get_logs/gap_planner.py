@@ -12,7 +12,6 @@ import numpy as np
 from chainfill.ingest.sources.get_logs.batch import Batch, CheckResult, CheckTarget
 from chainfill.ingest.sources.get_logs.gap_checks import (
     Check,
-    choose_confirmation_count,
     count_required_checks,
     get_accepted_risk,
 )
@@ -36,8 +35,8 @@ from chainfill.rpc.validation import MIN_HIDDEN_CAP
 MARGIN_GROWTH = 6
 MAX_MARGIN_ATTEMPTS = 3
 """The blocks of a margin that shows no log may be the very cause of an empty response."""
-MIN_SHARING_QUERIES = 12
-"""With this many queries to repeat, the checks go ahead of them and not into each of their batches."""
+MAX_EXTRA_CONFIRMATIONS = 12
+SPACING_LOG_COUNT = 32
 PROBED_GAP_SPACINGS = 3
 MAX_BATCH_QUERIES = 32
 MAX_READ_GAP_BLOCKS = 3
@@ -62,16 +61,15 @@ class GapPlanner:
         self._sizer = sizer
         self._buffer = buffer
         self._proof = proof
-        self.anchored_count = 0
-        self.repeated_count = 0
-        """The queries of the window that confirm a gap and have yet to be repeated."""
         self._checked_count = 0
-        """The batches of the window that had only checks, and passed them."""
+        """The batches for the gap at the frontier that had only checks, and passed them."""
         self._attempt_count = 0
         """The batches for the gap at the frontier."""
         self.block_limit = MAX_BLOCK
         self._reference_log: ReferenceLog | None = None
         """The last log below the frontier, which outlasts a rolling pruning window."""
+        self._proven_blocks = np.empty(0, np.int64)
+        """Of the last logs below the frontier."""
         self._error_counts: Counter[CheckTarget] = Counter()
 
     def record_checks(self, batch: Batch, results: Sequence[CheckResult], is_rate_limited: bool) -> None:
@@ -92,70 +90,76 @@ class GapPlanner:
         self._attempt_count -= is_too_large
 
     def record_progress(self) -> None:
-        self._attempt_count, self.repeated_count = 0, max(0, self.repeated_count - 1)
+        self._attempt_count = self._checked_count = 0
         self._error_counts.clear()
         self.block_limit = min(4 * self.block_limit, MAX_BLOCK)
 
     def record_proven_logs(self, logs: LogBatch) -> None:
         self._reference_log = build_reference_log(logs, len(logs) - 1)
+        blocks = logs.block_number[-SPACING_LOG_COUNT:]
+        self._proven_blocks = np.concatenate((self._proven_blocks, blocks))[-SPACING_LOG_COUNT:]
 
     def can_wait(self, forward_block: int, limits: EndpointLimits) -> bool:
         """Whether the gap at the frontier needs checks, which it can share with later gaps."""
         entry = next(self._iterate_gap_queries(limits, forward_block - 1), None)
-        return not (self.repeated_count or (entry is not None and (entry.is_bridge or entry.query is None)))
+        return entry is None or not (entry.is_bridge or entry.query is None)
 
     def plan_batch(self, forward_block: int, limits: EndpointLimits, call_count: int) -> Batch | None:
-        last_block = min(max(forward_block - 1, self._proof.next_block), self._bounds.task.get_last_block())
-        planned = self._iterate_gap_queries(limits, last_block)
-        entries = list(islice(planned, MAX_BATCH_QUERIES) if self.repeated_count else planned)
-        if (first_query := entries[0].query) is None:
+        """Return None if the block at the frontier must be read whole."""
+        proof = self._proof
+        last_block = min(max(forward_block - 1, proof.next_block), self._bounds.task.get_last_block())
+        first, *later = islice(self._iterate_gap_queries(limits, last_block), MAX_BATCH_QUERIES)
+        if first.query is None:
             return None
-        if entries[0].is_bridge and self._attempt_count < MAX_MARGIN_ATTEMPTS and not self.repeated_count:
-            return Batch([first_query], [])
-        if not self.repeated_count:
-            repeated = [query for query, is_bridge in entries if query is not None and not is_bridge]
-            # Checks count only after a gap's first confirmation.
-            unconfirmed = [
-                query for query in repeated if not all(map(self._proof.is_confirmed_once, query[:2]))
-            ]
-            if unconfirmed and self._attempt_count * call_count < len(repeated) > 1:
-                return Batch(unconfirmed[:call_count], [])
-            self.repeated_count, self._checked_count = len(repeated), 0
+        if first.is_bridge and self._attempt_count < MAX_MARGIN_ATTEMPTS:
+            return Batch([first.query], [])
 
-        is_shared = self.repeated_count >= MIN_SHARING_QUERIES and self._is_clean(last_block, limits)
-        # One fault can hit every gap of a window, so a window gets the most checks, and a repair if needed.
-        confirmation_count = (
-            limits.required_confirmations
-            if is_shared
-            else choose_confirmation_count(max(1, self.repeated_count), limits)
-        )
-        counts = {check: self._proof.count_missing_checks(check, confirmation_count) for check in Check}
-        if is_shared and self._checked_count < count_required_checks(
-            confirmation_count, get_accepted_risk(limits)
-        ):
+        blocks = RangeQuery(proof.next_block, min(first.query.last_block, last_block))
+        confirmation_count = self._choose_confirmation_count(blocks, later, limits)
+        counts = proof.count_missing_checks(blocks, confirmation_count)
+        is_shared = confirmation_count == limits.required_confirmations and self._is_clean(last_block, limits)
+        max_check_count = count_required_checks(confirmation_count, get_accepted_risk(limits))
+        if is_shared and max(counts.values()) > 1 and self._checked_count < max_check_count:
+            # Checks in batches of their own count for every gap that has had its first confirmation.
             targets = self._choose_targets(max(last_block, forward_block - 1), limits)
-            if self._checked_count < self.anchored_count - 1:
-                del targets[Check.UPPER]  # The responses above the last gap have repeated known logs.
-            return Batch([], list(targets.items()))
+            return Batch([], [(check, targets[check]) for check in Check if counts[check]])
+
         # Any response may show a log that makes further checks unnecessary.
-        batch_count = max(1, confirmation_count - self._proof.confirmation_count)
+        batch_count = max(1, confirmation_count - proof.confirmation_count)
         max_count = max(1, (call_count - 1) // len(Check))
         counts = {check: min(math.ceil(count / batch_count), max_count) for check, count in counts.items()}
-        query_count = 1 if self._bounds.has_missed_block else max(1, call_count - sum(counts.values()))
-        # Only the first query's failure changes the plan, so none that guesses beyond the task may follow it.
-        later = [query for query, _ in entries[1:] if query is not None and query.last_block < forward_block]
-        # A faulty endpoint needs many repetitions, which must not repeat large responses.
-        queries = [
-            first_query,
-            *(
-                query
-                for query in later
-                if not limits.has_omitted_logs or self._buffer.count_logs(*query[:2]) < MIN_HIDDEN_CAP
-            ),
-        ][:query_count]
+        query_count = 1 if self._bounds.has_missed_block else call_count - sum(counts.values())
+        queries = [first.query]
+        for entry in later:
+            if len(queries) >= query_count or (is_shared and self._lacks_checks(entry, limits, counts)):
+                break
+            # Only the first query's failure changes the plan, so none that guesses beyond the task follows.
+            if (query := entry.query) is None or query.last_block >= forward_block:
+                continue
+            # A faulty endpoint needs many repetitions, which must not repeat large responses.
+            if not limits.has_omitted_logs or self._buffer.count_logs(*query[:2]) < MIN_HIDDEN_CAP:
+                queries.append(query)
         targets = self._choose_targets(max(query.last_block for query in queries), limits)
-        checks = [(check, targets[check]) for check in Check for _ in range(counts[check])]
-        return Batch(queries, checks)
+        return Batch(queries, [(check, targets[check]) for check in Check for _ in range(counts[check])])
+
+    def _choose_confirmation_count(
+        self, query: RangeQuery, later: list[_GapQuery], limits: EndpointLimits
+    ) -> int:
+        """More confirmations need fewer checks, but only the checks are shared with the `later` gaps."""
+
+        def count_checks(confirmation_count: int) -> int:
+            return sum(self._proof.count_missing_checks(query, confirmation_count).values())
+
+        min_count = limits.required_confirmations
+        gap_count = 1 + sum(entry.query is not None and not entry.is_bridge for entry in later)
+        max_count = min_count + min(count_checks(min_count) // gap_count, MAX_EXTRA_CONFIRMATIONS)
+        return min(range(min_count, max_count + 1), key=lambda count: count * gap_count + count_checks(count))
+
+    def _lacks_checks(self, entry: _GapQuery, limits: EndpointLimits, added_counts: dict[Check, int]) -> bool:
+        if entry.query is None or entry.is_bridge:
+            return False
+        counts = self._proof.count_missing_checks(entry.query, limits.required_confirmations)
+        return any(counts[check] > added_counts[check] for check in Check)
 
     def _is_clean(self, last_block: int, limits: EndpointLimits) -> bool:
         """Whether checks count without a confirmation in their batch."""
@@ -168,13 +172,20 @@ class GapPlanner:
         """Repeating a query repeats a fault of its start or width, so one query starts inside a long gap."""
         last_block = min(gap.last_block - gap.ends_at_log, query.last_block)
         first_block = (gap.first_block + 3 * last_block) // 4
-        is_long = first_block - gap.first_block > max(
-            MIN_PADDED_BLOCKS, PROBED_GAP_SPACINGS * self._sizer.log_spacing
-        )
-        if is_long and not self._proof.has_query_from(
-            range((gap.first_block + last_block) // 2, first_block + 1)
+        if (
+            first_block - gap.first_block > MIN_PADDED_BLOCKS
+            and first_block - gap.first_block > PROBED_GAP_SPACINGS * self._measure_spacing(gap, query)
+            and not self._proof.has_query_from(range((gap.first_block + last_block) // 2, first_block + 1))
         ):
             yield _GapQuery(RangeQuery(first_block, last_block))
+
+    def _measure_spacing(self, gap: Gap, query: RangeQuery) -> float:
+        """Return the mean distance between the last blocks with logs before `gap`."""
+        blocks = self._buffer.list_blocks(gap.first_block - 4 * query.block_count, gap.first_block)
+        blocks = np.unique(np.concatenate((self._proven_blocks, blocks))[-SPACING_LOG_COUNT:])
+        return (
+            float(blocks[-1] - blocks[0]) / (len(blocks) - 1) if len(blocks) > 1 else self._sizer.log_spacing
+        )
 
     def _iterate_gap_queries(self, limits: EndpointLimits, last_block: int) -> Iterator[_GapQuery]:
         """Yield queries that cover all gaps through `last_block`, in order."""

@@ -67,6 +67,13 @@ class LogBuffer:
         blocks = self._chunks[index - 1].block_number
         return int(blocks[blocks.searchsorted(max_block, "right") - 1])
 
+    def limit_last_block(self, first_block: int, last_block: int, max_count: int) -> int:
+        """Lower `last_block` to the end of the response in which the range reaches `max_count` logs."""
+        for blocks in self._iterate_blocks(first_block, last_block):
+            if (max_count := max_count - len(blocks)) < 0:
+                return int(blocks[-1])
+        return last_block
+
     def _iterate_blocks(self, first_block: int, last_block: int) -> Iterator[NDArray[np.int64]]:
         for chunk in self._chunks[self._find_chunks(first_block, last_block)]:
             start, stop = chunk.block_number.searchsorted((first_block, last_block + 1))

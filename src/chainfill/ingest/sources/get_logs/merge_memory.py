@@ -124,6 +124,15 @@ class MergeReservation:
     def get_fair_bytes(self) -> int:
         return UNRESERVED_BYTES + self._budget.capacity // max(MIN_TASK_COUNT, len(self._budget.byte_counts))
 
+    def get_window_bytes(self, has_rate_limit: bool) -> int:
+        """A window shrinks when other tasks start, so where calls are scarce it leaves no room for them."""
+        task_count = max(1, len(self._budget.byte_counts))
+        return (
+            UNRESERVED_BYTES + self._budget.capacity // task_count
+            if has_rate_limit
+            else self.get_fair_bytes()
+        )
+
     def get_available_bytes(self) -> int:
         """Return what the task can hold without waiting, or making another task wait."""
         return min(self.get_fair_bytes(), UNRESERVED_BYTES + self._get_reservable_bytes())

@@ -13,7 +13,7 @@ class TaskBounds(NamedTuple):
     """No query reaches below it, since that history is not audited and may be pruned."""
     get_last_block: Callable[[], int]
     head_block: int
-    get_max_bytes: Callable[[], int]
+    get_max_bytes: Callable[[EndpointLimits], int]
     """Of a window."""
 
 

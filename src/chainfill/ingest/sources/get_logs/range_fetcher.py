@@ -230,7 +230,9 @@ class RangeFetcher:
                 start_block,
                 lambda: self.last_block,
                 self._head_block,
-                lambda: self._reservation.get_fair_bytes() // self._plan.filter_count,
+                lambda limits: (
+                    self._reservation.get_window_bytes(limits.has_rate_limit) // self._plan.filter_count
+                ),
             ),
             is_scan_avoidable=self._pending_discovery_mask != 0 or group.address_count > 0,
         )

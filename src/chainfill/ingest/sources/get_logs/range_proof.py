@@ -37,6 +37,8 @@ from chainfill.rpc.validation import MIN_HIDDEN_CAP
 EXCLUSION_OMISSION_COUNT = 16
 """An endpoint that omits logs this often at one gap need not confirm it."""
 MAX_CONFIRMATION_COUNT = 512
+CONFIRMATIONS_AFTER_REFUSAL = 6
+"""For blocks of a range that was refused for its size, but has shown hardly a log."""
 
 _get_start = attrgetter("start")
 
@@ -112,6 +114,7 @@ class RangeProof:
         self._claims: list[EmptyInterval] = []
         """Both are sorted by their start."""
         self._checks: dict[Check, list[CheckOutcome]] = {check: [] for check in Check}
+        self._refused_queries: set[RangeQuery] = set()
         self._batch_number = 0
         self._failed_checks: set[Check] = set()
         """Of the current batch."""
@@ -159,28 +162,35 @@ class RangeProof:
         if position // 2 <= last_block:
             yield Gap(position // 2, last_block, position % 2 == 1, False)
 
-    def is_confirmed_once(self, block_number: int) -> bool:
-        claims = takewhile(lambda claim: claim.start <= 2 * block_number + 1, self._claims)
-        return any(2 * block_number < claim.end and claim.is_confirmation for claim in claims)
-
     def has_query_from(self, blocks: range) -> bool:
         return any(claim.response.query.first_block in blocks for claim in self._claims)
 
-    def count_missing_checks(self, check: Check, confirmation_count: int) -> int:
-        """Return the checks that the gap at the frontier lacks, with at least this many confirmations."""
-        claims = self._list_confirmations()
-        return (
-            self._count_missing_checks(check, claims, max(1, confirmation_count - len(claims)))
-            if claims
-            else 0
-        )
+    def count_missing_checks(self, query: RangeQuery, confirmation_count: int) -> dict[Check, int]:
+        """Return the checks that the gaps in `query` lack, with at least this many confirmations."""
+        start, end = max(self._frontier, 2 * query.first_block + 1), 2 * query.last_block + 2
+        start = self._frontier if query.first_block <= self.next_block else start
+        claims = takewhile(lambda claim: claim.start < end, self._claims)
+        confirmations = [claim for claim in claims if start < claim.end and claim.is_confirmation]
+        counts = dict.fromkeys(Check, 0)
+        for position in {
+            start,
+            *(bound for claim in confirmations for bound in claim[:2] if start < bound < end),
+        }:
+            if own := [claim for claim in confirmations if claim.start <= position < claim.end]:
+                future_count = max(1, confirmation_count - len(own))
+                for check in Check:
+                    count = self._count_missing_checks(check, own, position // 2, future_count)
+                    counts[check] = max(counts[check], count)
+        return counts
 
     def start_batch(self, outcomes: Sequence[tuple[Check, int, bool]]) -> None:
         """Record the kind, the block and the success of the checks that came with the next responses."""
         self._batch_number += 1
         self._failed_checks = {check for check, _, has_passed in outcomes if not has_passed}
         for check, block_number, has_passed in outcomes:
-            self._checks[check].append(CheckOutcome(self._batch_number, block_number, has_passed))
+            # The target of a lower check is the lowest one that is known, so it counts for every gap.
+            counted_block = block_number if check is Check.UPPER else 0
+            self._checks[check].append(CheckOutcome(self._batch_number, counted_block, has_passed))
 
     def add_response(
         self,
@@ -219,10 +229,8 @@ class RangeProof:
         if known_block is not None and not refuted:
             outcome = CheckOutcome(self._batch_number, known_block, has_passed=True)
             self._checks[Check.UPPER].append(outcome)
-            if summary.lowest_log_block is not None and summary.lowest_log_block <= min(
-                self.next_block, known_block
-            ):
-                self._checks[Check.LOWER].append(outcome)
+            if summary.lowest_log_block is not None and summary.lowest_log_block <= known_block:
+                self._checks[Check.LOWER].append(outcome._replace(block_number=summary.lowest_log_block))
         self._omission_counts.update(claim.response.endpoint_index for claim in refuted)
         # After an omission the other claims may be as wrong, and only the next permit's limits will say so.
         if query.first_block <= self.next_block:
@@ -235,7 +243,9 @@ class RangeProof:
         self._frontier, self._frontier_count = 2 * (last_block + 1), 0
         self._advance()
 
-    def discard_confirmations(self, query: RangeQuery) -> None:
+    def record_refusal(self, query: RangeQuery) -> None:
+        """Where right responses are refused for their size, only wrong ones would be left to confirm."""
+        self._refused_queries.add(query)
         start, end = 2 * query.first_block, 2 * (query.last_block + 1)
         self._claims = [
             claim
@@ -258,7 +268,7 @@ class RangeProof:
             claim = EmptyInterval(start, end, start_count + end_count, index >= tail_index, is_early, summary)
             if lacks_logs and self._is_refuted(claim):
                 refuted.append(claim)
-            elif all(self._replaces_check(claim, check) for check in self._failed_checks):
+            elif all(self._replaces_check(claim, check, self.next_block) for check in self._failed_checks):
                 insort(self._claims, claim, key=_get_start)
         for span, rows in zip(spans, filter(None, runs), strict=True):
             claim = EmptyInterval(
@@ -305,7 +315,7 @@ class RangeProof:
         is_known = any(not claim.is_before_known_history or claim.response.is_fallback for claim in claims)
         return is_known or len(self._collect_endpoints(claims)) == self._endpoint_count
 
-    def _replaces_check(self, claim: EmptyInterval, check: Check) -> bool:
+    def _replaces_check(self, claim: EmptyInterval, check: Check, gap_block: int) -> bool:
         """Whether the logs of the claim's own response show what `check` would."""
         if check is Check.UPPER:
             return not claim.is_tail
@@ -313,11 +323,13 @@ class RangeProof:
             self._limits[claim.response.endpoint_index].lowest_reference_log,
             claim.response.lowest_log_block,
         )
-        return block is not None and block <= max(self.next_block, lowest.block_number if lowest else 0)
+        return block is not None and block <= max(gap_block, lowest.block_number if lowest else 0)
 
-    def _count_missing_checks(self, check: Check, claims: list[EmptyInterval], future_count: int = 0) -> int:
+    def _count_missing_checks(
+        self, check: Check, claims: list[EmptyInterval], gap_block: int, future_count: int = 0
+    ) -> int:
         limits = [self._limits[index] for index in {claim.response.endpoint_index for claim in claims}]
-        if any(self._replaces_check(claim, check) for claim in claims):
+        if any(self._replaces_check(claim, check, gap_block) for claim in claims):
             return 0
         if check is Check.LOWER and not any(entry.lowest_reference_log for entry in limits):
             return 0
@@ -333,6 +345,8 @@ class RangeProof:
                 entry for entry in outcomes if entry.block_number >= last_block or not entry.has_passed
             ]
             is_within_lag = any(last_block > entry.lowest_head for entry in limits)
+        else:
+            outcomes = [entry for entry in outcomes if entry.block_number <= gap_block]
         risk = min(map(get_accepted_risk, limits))
         return count_missing_checks(batch_numbers, len(claims) + future_count, outcomes, risk, is_within_lag)
 
@@ -358,6 +372,9 @@ class RangeProof:
             self._spans = [span for span in self._spans if span.end > self._frontier]
         if self._frontier > start:
             self._omission_counts.clear()
+            self._refused_queries = {
+                query for query in self._refused_queries if query.last_block >= self.next_block
+            }
         self._claims = [claim for claim in self._claims if claim.end > self._frontier]
         if len(confirmations := self._list_confirmations()) > MAX_CONFIRMATION_COUNT:
             self._claims.remove(confirmations[0])
@@ -376,10 +393,18 @@ class RangeProof:
             sum(map(self._get_weight, claims)) > 0.999
             and not all(claim.response.is_forward for claim in claims)
             and self._has_history(claims)
-            and not any(self._count_missing_checks(check, claims) for check in Check)
+            and (len(claims) >= CONFIRMATIONS_AFTER_REFUSAL or not self._contradicts_refusal(claims))
+            and not any(self._count_missing_checks(check, claims, self.next_block) for check in Check)
         )
         self.has_weak_gap |= is_sufficient and len(claims) <= MIN_CONFIRMATIONS + 1
         return min(claim.end for claim in claims) if is_sufficient else None
+
+    def _contradicts_refusal(self, claims: list[EmptyInterval]) -> bool:
+        end = min(claim.end for claim in claims)
+        return any(
+            2 * query.first_block < end and self._buffer.count_logs(*query[:2]) < MIN_HIDDEN_CAP
+            for query in self._refused_queries
+        )
 
     def _get_weight(self, claim: EmptyInterval) -> float:
         limits = self._limits[claim.response.endpoint_index]
