@@ -1,9 +1,12 @@
 """Filter partitions size their ranges from each other's responses."""
 
+from types import SimpleNamespace
+
 import numpy as np
 import pytest
 
-from chainfill.ingest.sources.get_logs.density_forecast import DensityForecast, ForecastErrors
+from chainfill.ingest.sources.get_logs.density_forecast import DensityForecast, ForecastErrors, TopicClass
+from tests.model.logs.builders import Log, build_batch
 
 RESULT_CAP = 10_000
 BLOCK_COUNT = 20_000
@@ -12,12 +15,15 @@ SHARES = [0.05, 0.08, 0.12, 0.2, 0.25, 0.3]
 
 def create_forecasts(shares, density=None):
     partitions, errors = [], ForecastErrors()
-    return [DensityForecast(partitions, errors, 0, density, share, share_error=0.1) for share in shares]
+    return [
+        DensityForecast(partitions, errors, 0, density, [TopicClass(None, share)], share_error=0.1)
+        for share in shares
+    ]
 
 
 def record_counts(forecast, first_block, counts):
     blocks = np.repeat(first_block + np.arange(len(counts)), counts)
-    forecast.record_logs(blocks, first_block, first_block + len(counts) - 1)
+    forecast.record_logs(SimpleNamespace(block_number=blocks), first_block, first_block + len(counts) - 1)
 
 
 def measure_call_ratio(counts, assumed_shares):
@@ -84,3 +90,25 @@ def test_a_sudden_change_of_share_is_adopted_at_once():
     counts = draw_counts(0, SHARES)
     counts[0, np.arange(BLOCK_COUNT) // 2_000 % 2 == 0] *= 6
     assert measure_call_ratio(counts, SHARES) < 1.35
+
+
+@pytest.mark.parametrize(("burst_topic", "expected_count"), [(b"a" * 32, 100), (b"b" * 32, 450)])
+def test_a_burst_is_scaled_by_the_ratio_of_its_own_source(burst_topic, expected_count):
+    """The upper tier has 10 logs for each of the lower tier in the first source, and 1 in the second."""
+
+    def record_logs(forecast, first_block, counts):
+        blocks = range(first_block, first_block + 500)
+        topics = [topic for topic, count in counts.items() for _ in range(count)]
+        logs = build_batch([Log(block, topics=(topic,)) for block in blocks for topic in topics])
+        forecast.record_logs(logs, blocks[0], blocks[-1])
+
+    partitions, errors = [], ForecastErrors()
+    tiers = [{b"a" * 32: 1, b"b" * 32: 1}, {b"c" * 32: 10, b"d" * 32: 1}]
+    for counts in tiers:
+        classes = [TopicClass((topic,), count / 13) for topic, count in counts.items()]
+        record_logs(DensityForecast(partitions, errors, 0, 13.0, classes, share_error=0.01), 0, counts)
+
+    record_logs(partitions[0], 500, tiers[0] | {burst_topic: 8})
+
+    block_count = partitions[1].choose_block_count(500, 8_100, is_cap=False)
+    assert block_count == pytest.approx(expected_count, rel=0.03)

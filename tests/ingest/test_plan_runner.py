@@ -7,6 +7,7 @@ from unittest.mock import Mock
 import numpy as np
 import pytest
 
+from chainfill.ingest.sources.get_logs.density_forecast import TopicClass
 from chainfill.ingest.sources.get_logs.log_statistics import LogStatistics
 from chainfill.ingest.sources.get_logs.merge_buffer import MergeBuffer, SpillError
 from chainfill.ingest.sources.get_logs.merge_memory import MergeBudget, MergeReservation
@@ -35,7 +36,7 @@ async def test_a_last_response_that_fails_to_be_buffered_between_two_advances_is
     queues = iter([first_queue, second_queue])
     planner = Mock(
         statistics=LogStatistics(),
-        build_filters=lambda _: [PlannedFilter(LogFilter(None, None), 0.5, 0.0)] * 2,
+        build_filters=lambda _: [PlannedFilter(LogFilter(None, None), [TopicClass(None, 0.5)], 0.0)] * 2,
         match_logs=lambda logs: np.ones(len(logs), np.uint64),
     )
     runner = PlanRunner(

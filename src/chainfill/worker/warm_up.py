@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from chainfill.ingest.sources.get_logs.density_forecast import DensityForecast, ForecastErrors
+from chainfill.ingest.sources.get_logs.density_forecast import ForecastErrors
 from chainfill.metastore.manifest import RecordKind
 from chainfill.model.logs.batch import MIN_LAZY_ROW_COUNT, LogBatch
 from chainfill.query.warm_up import Steps, build_zero_log, warm_up_matching, warm_up_merging
@@ -43,11 +43,7 @@ def _warm_up_summaries() -> None:
 
 
 def _warm_up_forecast() -> None:
-    partitions: list[DensityForecast] = []
-    for _ in range(2):
-        forecast = DensityForecast(partitions, ForecastErrors(), 0, 1.0, 0.5, 0.1)
-        forecast.choose_block_count(0, 1.0)
-        forecast.record_logs(build_zero_log().block_number, 0, 0)
+    ForecastErrors().choose_fill(0.1)
 
 
 WARM_UP_STEPS: Steps = (

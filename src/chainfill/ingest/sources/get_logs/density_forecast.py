@@ -1,12 +1,15 @@
 """Predicts how many blocks fill a response of one filter. No I/O and no clock.
 
 The last response predicts the next one badly where activity comes in bursts. So a task's logs are divided
-into filter *partitions*, and the one that is furthest behind asks next. Its own recent density is one
-predictor of its logs, and each partition that is ahead is another. They are weighted by their past errors,
-and the range aims as high as pays under those errors. See journal/range-sizing.md.
+into filter *partitions*. A filter's own recent density is one predictor of its logs, and each partition that
+is ahead is another. They are weighted by their past errors, and the range aims as high as pays under those
+errors. A burst raises the events of one source only, so logs are counted by *topic class*.
+See journal/range-sizing.md.
 """
 
 import math
+from bisect import bisect_left
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from heapq import nlargest
 
@@ -14,12 +17,14 @@ import numpy as np
 from msgspec import Struct, field
 from numpy.typing import NDArray
 
-from chainfill.ingest.sources.get_logs import forecast_kernels as kernels
-from chainfill.ingest.sources.get_logs.forecast_kernels import Floats
+from chainfill.model.logs import LogBatch
+from chainfill.rpc.log_filter import match_topics
+from chainfill.runtime.jit import kernel
 
 MIN_DENSITY = 1e-9
 MAX_PREDICTOR_COUNT = 8
-KNOTS_PER_RESPONSE = 128
+SAMPLES_PER_CLASS = 256
+"""Of the logs in one response."""
 RESIDUAL_COUNT = 96
 ERROR_WEIGHT = 0.1
 RATIO_DECAY = 0.85
@@ -28,8 +33,8 @@ PRIOR_LOG_COUNT = 10
 FILL_WITHOUT_HINT = 0.6
 """Of the response after a refusal."""
 
-_WIDTH_FACTORS = np.geomspace(1 / 256, 64, 57)
-_REFINEMENT = np.linspace(0, 1, 24)
+_Predictor = Callable[[float], tuple[float, float]]
+"""Maps a block count to the log count and the expected error of its logarithm."""
 
 
 class ForecastErrors(Struct):
@@ -44,15 +49,46 @@ class ForecastErrors(Struct):
     def choose_fill(self, error: float) -> float:
         """Return the share of the result cap that gives the most logs per call."""
         ratios = np.exp(error * np.array(self.residuals))
-        return kernels.find_best_fill(ratios, 1.0 if self.has_hints else FILL_WITHOUT_HINT)
+        return _find_best_fill(ratios, 1.0 if self.has_hints else FILL_WITHOUT_HINT)
 
 
-@dataclass
+@dataclass(frozen=True, slots=True)
+class TopicClass:
+    """The topics of one filter that belong to one source."""
+
+    topics: tuple[bytes, ...] | None
+    """None for all logs of the filter."""
+    share: float
+    """Of the logs of all partitions."""
+
+
+class _LogCurve:
+    """A sample of the block numbers of one topic class."""
+
+    def __init__(self) -> None:
+        self.blocks: list[int] = []
+        self.totals = [0]
+        """The log count below each of `blocks`, and that of all."""
+
+    def count_logs(self, start: float, stop: float) -> int:
+        return self.totals[bisect_left(self.blocks, stop)] - self.totals[bisect_left(self.blocks, start)]
+
+    def append_blocks(self, blocks: NDArray[np.int64], lowest_block: int) -> None:
+        """Also drop the samples below `lowest_block`."""
+        start = bisect_left(self.blocks, lowest_block)
+        del self.blocks[:start], self.totals[:start]
+        stride, total = len(blocks) // SAMPLES_PER_CLASS + 1, self.totals[-1]
+        samples = blocks[stride // 2 :: stride].tolist()
+        self.blocks += samples
+        self.totals += range(total + stride, total + stride * len(samples) + 1, stride)
+
+
+@dataclass(slots=True)
 class _Relation:
-    """How the logs of one partition have followed those of another in the same blocks."""
+    """How the logs of one partition have followed those of another in the same blocks, by topic class."""
 
-    own_count: float
-    other_count: float
+    own_counts: list[float]
+    other_counts: list[float]
     error: float
 
 
@@ -63,23 +99,22 @@ class DensityForecast:
         errors: ForecastErrors,
         first_block: int,
         density: float | None,
-        share: float,
+        classes: Sequence[TopicClass],
         share_error: float,
     ) -> None:
-        """The filter joins `partitions`, and is expected to get `share` of their `density` logs per block."""
+        """The filter joins `partitions`, which have `density` logs per block and equally many `classes`."""
         partitions.append(self)
-        self.density = density and density * share
+        self._share = sum(topic_class.share for topic_class in classes)
+        self.density = density and density * self._share
         """The logs per block that are expected after the last response."""
         self.has_measured = False
+        self.next_block = first_block
         self._partitions = partitions
         self._errors = errors
-        self._share = share
+        self._classes = classes
+        self._curves = [_LogCurve() for _ in classes]
         self._share_error = share_error
         self._relations: dict[DensityForecast, _Relation] = {}
-        self._next_block = first_block
-        self._blocks = np.array([float(first_block)])
-        self._totals = np.zeros(1)
-        """The logs below each of `_blocks`."""
 
     def choose_block_count(self, first_block: int, max_log_count: float, is_cap: bool = True) -> float | None:
         """Return the blocks to ask for, or None without any estimate. With `is_cap`, more are refused."""
@@ -87,26 +122,33 @@ class DensityForecast:
         density = self.density or next((other.density for other in leaders), None)
         if density is None:
             return None
-        scale = max([max_log_count / density, *(other._next_block - first_block for other in leaders[:1])])
-        widths = scale * _WIDTH_FACTORS
-        counts, errors = self._predict_counts(leaders, first_block, widths)
-        log_count = max_log_count
-        if is_cap:
-            log_count *= self._errors.choose_fill(float(np.interp(0.9 * max_log_count, counts, errors)))
-        if leaders and 0 < (index := int(counts.searchsorted(log_count))) < len(counts):
-            widths = widths[index - 1] + (widths[index] - widths[index - 1]) * _REFINEMENT
-            counts = self._predict_counts(leaders, first_block, widths)[0]
-        if log_count < counts.item(0):
-            return log_count / counts.item(0) * widths.item(0)
-        return float(np.interp(log_count, counts, widths))
+        predict_count = self._build_predictor(leaders, first_block)
+        block_count = _solve_block_count(predict_count, 0.9 * max_log_count, max_log_count / density, 3)
+        fill = self._errors.choose_fill(predict_count(block_count)[1]) if is_cap else 1
+        return _solve_block_count(predict_count, fill * max_log_count, block_count, 8)
 
-    def record_logs(self, blocks: NDArray[np.int64], first_block: int, last_block: int) -> None:
-        """`blocks` has the sorted block numbers of all logs from `first_block` through `last_block`."""
-        if self._next_block <= last_block:
-            first_block = max(first_block, self._next_block)
-            blocks = blocks[blocks.searchsorted(first_block) :]
-            self._update_errors(blocks, first_block, last_block + 1)
-            self._add_knots(blocks, last_block + 1)
+    def count_known_logs(self, first_block: int) -> int:
+        return sum(curve.count_logs(first_block, math.inf) for curve in self._curves)
+
+    def predict_covered_logs(self, other: "DensityForecast") -> float:
+        """Return how many logs this filter has in the blocks by which `other` is ahead."""
+        return self._scale_logs(other, self.next_block, other.next_block)
+
+    def record_logs(self, logs: LogBatch, first_block: int, last_block: int) -> None:
+        """`logs` are sorted, and all that the filter has from `first_block` through `last_block`."""
+        blocks = logs.block_number
+        if self.next_block <= last_block:
+            first_block = max(first_block, self.next_block)
+            start = int(blocks.searchsorted(first_block))
+            blocks = blocks[start:]
+            lowest_block = min(other.next_block for other in self._partitions)
+            for topic_class, curve in zip(self._classes, self._curves, strict=True):
+                if topic_class.topics is None:
+                    curve.append_blocks(blocks, lowest_block)
+                elif topic_class.topics:
+                    curve.append_blocks(blocks[match_topics(logs, topic_class.topics)[start:]], lowest_block)
+            self._update_errors(len(blocks), first_block, last_block + 1)
+            self.next_block = last_block + 1
         # The later logs say more about the next blocks, unless they are few.
         skipped_count = len(blocks) // 3 if len(blocks) > 10 * PRIOR_LOG_COUNT else 0
         start_block = blocks.item(skipped_count) if skipped_count else first_block
@@ -114,76 +156,121 @@ class DensityForecast:
         self.density, self.has_measured = (log_count + 0.5) / (last_block + 1 - start_block), True
 
     def _list_leaders(self, first_block: int) -> list["DensityForecast"]:
-        leaders = (
-            other for other in self._partitions if other._next_block > first_block and other is not self
-        )
-        return nlargest(MAX_PREDICTOR_COUNT, leaders, key=lambda other: other._next_block)
+        leaders = [
+            other for other in self._partitions if other.next_block > first_block and other is not self
+        ]
+        return nlargest(MAX_PREDICTOR_COUNT, leaders, key=lambda other: other.next_block)
 
     def _get_relation(self, other: "DensityForecast") -> _Relation:
         if other not in self._relations:
-            other_count = PRIOR_LOG_COUNT * other._share / self._share
-            self._relations[other] = _Relation(PRIOR_LOG_COUNT, other_count, 2 * self._share_error)
+            zeros = [0.0] * len(self._classes)
+            self._relations[other] = _Relation(zeros, list(zeros), 2 * self._share_error)
         return self._relations[other]
 
-    def _predict_counts(
-        self, leaders: list["DensityForecast"], first_block: int, widths: Floats
-    ) -> tuple[Floats, Floats]:
-        """Return the logs in ranges of ascending `widths`, and the expected errors of their logarithms."""
-        error, sums = self._errors.extrapolation_error, np.zeros((kernels.SUM_COUNT, len(widths)))
+    def _list_ratios(self, other: "DensityForecast") -> list[float]:
+        """Return the logs of this filter per log of `other`, by topic class."""
+        relation = self._get_relation(other)
+        entries = zip(self._classes, other._classes, relation.own_counts, relation.other_counts, strict=True)
+        return [
+            (own_count + PRIOR_LOG_COUNT * own.share / (own.share + reference.share))
+            / (other_count + PRIOR_LOG_COUNT * reference.share / (own.share + reference.share))
+            if reference.share
+            else 0.0
+            for own, reference, own_count, other_count in entries
+        ]
 
-        def add_predictor(source: "DensityForecast", known_width: int, *ratio_and_errors: float) -> None:
-            numbers = first_block, known_width, source.density or 0, *ratio_and_errors
-            kernels.add_predictor(sums, widths, source._blocks, source._totals, *map(float, numbers))
+    def _scale_logs(self, other: "DensityForecast", start: int, stop: int) -> float:
+        entries = zip(self._list_ratios(other), other._curves, strict=True)
+        return sum(ratio * curve.count_logs(start, stop) for ratio, curve in entries)
 
+    def _build_predictor(self, leaders: list["DensityForecast"], first_block: int) -> _Predictor:
+        variance = self._errors.extrapolation_error**2 + 1e-6
         # Until a response has arrived, the density comes from other blocks.
-        add_predictor(self, 0, 1, 0, error + 0.3 * (not self.has_measured))
+        own_precision, own_density = 1 / (variance + 0.2 * (not self.has_measured)), self.density or 0.0
+        predictors = []
         for other in leaders:
-            relation = self._get_relation(other)
-            add_predictor(
-                other,
-                other._next_block - first_block,
-                relation.own_count / relation.other_count,
-                relation.error,
-                error,
+            relation, ratios = self._get_relation(other), self._list_ratios(other)
+            terms = [
+                (ratio, curve.blocks, curve.totals, curve.totals[bisect_left(curve.blocks, first_block)])
+                for ratio, curve in zip(ratios, other._curves, strict=True)
+                if ratio
+            ]
+            total_ratio = (sum(relation.own_counts) + PRIOR_LOG_COUNT * self._share) / (
+                sum(relation.other_counts) + PRIOR_LOG_COUNT * other._share
             )
-        kernels.combine_predictors(sums)
-        return sums[0], sums[1]
+            density = total_ratio * (other.density or 0.0)
+            predictors.append((terms, other.next_block - first_block, density, relation.error**2 + 1e-6))
 
-    def _update_errors(self, blocks: NDArray[np.int64], first_block: int, next_block: int) -> None:
+        def predict_count(block_count: float) -> tuple[float, float]:
+            total_precision = max_precision = own_precision
+            total_weight = own_precision * own_precision
+            total_count = total_weight * own_density * block_count
+            for terms, known_count, density, known_variance in predictors:
+                unknown_share = 1 - known_count / block_count if block_count > known_count else 0.0
+                count = density * unknown_share * block_count
+                for ratio, blocks, totals, first_total in terms:
+                    count += ratio * (
+                        totals[bisect_left(blocks, first_block + int(block_count))] - first_total
+                    )
+                precision = 1 / ((1 - unknown_share) * known_variance + unknown_share**2 * variance)
+                total_count += count * precision * precision
+                total_weight += precision * precision
+                total_precision += precision
+                max_precision = precision if precision > max_precision else max_precision
+            # The errors are partly common, so the result's lies between the best and the pooled one.
+            return total_count / total_weight, (max_precision * total_precision) ** -0.25
+
+        return predict_count
+
+    def _update_errors(self, log_count: int, first_block: int, next_block: int) -> None:
         leaders, errors = self._list_leaders(first_block), self._errors
-        widths = np.array([float(next_block - first_block)])
         if self.has_measured and self.density is not None:
-            [count], [error] = self._predict_counts(leaders, first_block, widths)
-            if max(count, len(blocks)) > 10 * PRIOR_LOG_COUNT:
-                errors.residuals = [
-                    *errors.residuals[1 - RESIDUAL_COUNT :],
-                    float(_compare_counts(len(blocks), count) / error),
-                ]
-                residual = _compare_counts(len(blocks), self.density * widths[0])
+            count, error = self._build_predictor(leaders, first_block)(next_block - first_block)
+            if max(count, log_count) > 10 * PRIOR_LOG_COUNT:
+                residual = _compare_counts(log_count, count) / error
+                errors.residuals = [*errors.residuals[1 - RESIDUAL_COUNT :], residual]
+                residual = _compare_counts(log_count, self.density * (next_block - first_block))
                 errors.extrapolation_error += ERROR_WEIGHT * (abs(residual) - errors.extrapolation_error)
         for other in leaders:
-            relation = self._get_relation(other)
-            own_count = int(blocks.searchsorted(other._next_block))
-            other_count = kernels.count_logs(other._blocks, other._totals, float(first_block), widths.item())
-            residual = _compare_counts(own_count, relation.own_count / relation.other_count * other_count)
+            relation, stop = self._get_relation(other), min(next_block, other.next_block)
+            own_counts = [curve.count_logs(first_block, stop) for curve in self._curves]
             if self.has_measured:
+                residual = _compare_counts(sum(own_counts), self._scale_logs(other, first_block, stop))
                 relation.error += ERROR_WEIGHT * (abs(residual) - relation.error)
-            relation.own_count = RATIO_DECAY * relation.own_count + own_count + 1
-            relation.other_count = (
-                RATIO_DECAY * relation.other_count + other_count + other._share / self._share
-            )
+            for index, curve in enumerate(other._curves):
+                other_count = curve.count_logs(first_block, stop)
+                relation.own_counts[index] = RATIO_DECAY * relation.own_counts[index] + own_counts[index]
+                relation.other_counts[index] = RATIO_DECAY * relation.other_counts[index] + other_count
 
-    def _add_knots(self, blocks: NDArray[np.int64], next_block: int) -> None:
-        start = max(
-            0, int(self._blocks.searchsorted(min(other._next_block for other in self._partitions))) - 1
-        )
-        count = len(self._blocks) - start
-        knots, totals = np.empty((2, count + KNOTS_PER_RESPONSE + 3))
-        knots[:count], totals[:count] = self._blocks[start:], self._totals[start:]
-        stride = len(blocks) // KNOTS_PER_RESPONSE + 1
-        count = kernels.append_knots(knots, totals, count, blocks, stride, int(next_block))
-        self._blocks, self._totals, self._next_block = knots[:count], totals[:count], next_block
+
+def _solve_block_count(predict_count: _Predictor, log_count: float, guess: float, step_count: int) -> float:
+    """Return a block count with fewer than `log_count` logs, to a relative precision of 2**-step_count."""
+    lower = guess
+    while lower > 1 and predict_count(lower)[0] >= log_count:
+        lower /= 2
+    while guess <= lower < 1 / MIN_DENSITY and predict_count(2 * lower)[0] < log_count:
+        lower *= 2
+    step = lower
+    for _ in range(step_count):
+        step /= 2
+        lower += step * (predict_count(lower + step)[0] < log_count)
+    return lower
 
 
 def _compare_counts(actual: float, predicted: float) -> float:
     return min(max(math.log((actual + PRIOR_LOG_COUNT) / (predicted + PRIOR_LOG_COUNT)), -1.0), 1.0)
+
+
+@kernel
+def _find_best_fill(ratios: NDArray[np.float64], fill_after_refusal: float) -> float:
+    """`ratios` has samples of the actual log count divided by the predicted one."""
+    best_fill = best_yield = 0.0
+    for percent in range(40, 100):
+        total, call_count = 0.0, len(ratios)
+        for index in range(len(ratios)):
+            fill = percent / 100 * ratios[index]
+            total += fill_after_refusal if fill > 1 else fill
+            call_count += fill > 1
+        if total / call_count > best_yield:
+            best_fill, best_yield = percent / 100, total / call_count
+    return best_fill

@@ -230,7 +230,7 @@ class FilterCursor:
 
     def _record_forward_response(self, summary: ResponseSummary, logs: LogBatch, is_anchored: bool) -> None:
         query, blocks = summary.query, logs.block_number
-        self._sizer.record_response(query, blocks, summary.may_be_truncated)
+        self._sizer.record_response(query, logs, summary.may_be_truncated)
         self._has_narrowed = False
         self._unanchored_count = (
             self._unanchored_count + 1 if summary.is_confirmation and not is_anchored else 0

@@ -286,18 +286,20 @@ class FilterStream:
                 cursor.record_refusal(query, result.failure)
         if report.outcome in (*_FILTER_REFUSALS, Outcome.UNKNOWN_ERROR):
             report.query = None  # Another call drew the error, so no cap may be inferred.
-        # Where only some backends are faulty, a batch of many checks has failed ones, but still progresses.
-        passed_kinds = {check.check for check in checks if check.has_passed}
-        has_fault = any(check.check not in passed_kinds for check in checks)
+        omissions = []
         responses = takewhile(lambda result: result.failure is None and self._cursor is cursor, results)
         try:
             for query, result in zip(batch.queries, responses, strict=False):
-                omits_logs = await self._record_response(context, batch, query, result, is_fallback)
-                has_fault |= omits_logs and not passed_kinds
+                omissions.append(await self._record_response(context, batch, query, result, is_fallback))
         except InvalidResponseError as error:
             self._restart()  # Either response may be the wrong one.
             context.record_failure(failure := Failure(Outcome.UNAVAILABLE, str(error)))
             return self._handle_failure(context, batch, failure)
+        # Where only some backends are faulty, a large batch has faults, but still progresses.
+        passed_kinds = {check.check for check in checks if check.has_passed}
+        has_fault = any(check.check not in passed_kinds for check in checks) or (
+            bool(omissions) and all(omissions)
+        )
         self._retries.record_batch(batch.is_forward, has_fault, has_result=bool(checks or batch.queries))
         report.needs_probe = self._retries.backoff_count > 0
         return not report.needs_probe

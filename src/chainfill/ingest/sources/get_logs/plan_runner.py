@@ -23,6 +23,10 @@ from chainfill.rpc.validation import sort_logs
 
 CONCURRENT_FILTER_SHARE = 0.25
 """Of the filters whose ranges depend on each other's responses, this share asks at the same time."""
+TIER_LEAD = 2
+"""A tier asks until it is this many responses of the next tier ahead, so that both can ask at once."""
+MAX_HELD_RESPONSES = 1.5
+"""A tier that holds this many waits instead."""
 RESULT_CAP_MARGIN = 1.25
 """Responses may exceed the largest one so far by this factor, so that a higher cap is found."""
 SPILL_MARGIN = 1.25
@@ -46,6 +50,9 @@ class _FilterState:
     """All logs below it are in `buffer`. `stream` is further if buffering its response has failed."""
     due_block: int
     """It asks again once all filters have reached this block, shortly before it would hold them up."""
+    lower_tier: "_FilterState | None" = None
+    """The filter of the same addresses whose logs this one is sized from."""
+    upper_tier: "_FilterState | None" = None
     first_partition: "_FilterState | None" = None
     """A partition whose first response this filter waits for, so that a wrong estimate costs one call."""
     task: asyncio.Task[None] | None = None
@@ -144,16 +151,20 @@ class PlanRunner:
         density = statistics.estimate_density(group)
         partitions: list[DensityForecast] = []
         filters: list[_FilterState] = []
-        for log_filter, share, share_error in self._planner.build_filters(group):
+        for log_filter, classes, share_error in self._planner.build_filters(group):
             forecast = DensityForecast(
-                partitions, statistics.errors, first_block, density, share, share_error
+                partitions, statistics.errors, first_block, density, classes, share_error
             )
             sizer = RangeSizer(forecast, statistics.errors, lambda: self._response_limit)
             stream = self._create_stream(group, log_filter, sizer)
             buffer = MergeBuffer(self._reservation.spill_directory)
-            filters.append(
-                _FilterState(group, stream, buffer, first_block, first_block, filters[0] if filters else None)
-            )
+            filters.append(_FilterState(group, stream, buffer, first_block, first_block))
+        for state in filters[1:]:
+            state.first_partition = filters[0]
+        for lower, upper in zip(
+            filters, filters[group.list_count :] if group.has_tiers else (), strict=False
+        ):
+            lower.upper_tier, upper.lower_tier = upper, lower
         return filters
 
     def _select_due_filters(self, complete_block: int) -> list[_FilterState]:
@@ -168,16 +179,38 @@ class PlanRunner:
                 and state.first_partition.stream.next_block > state.stream.next_block
             ):
                 state.first_partition = None
-            is_due = (
-                state.due_block <= complete_block + 1 and state.stream.next_block <= self._get_last_block()
-            )
+            lower = state.lower_tier
             if (
-                is_due
-                and not (state.task or state.first_partition)
-                and (len(due_filters) < free_count or state.stream.sizer.is_range_capped(limits))
+                not (state.task or state.first_partition)
+                and self._is_due(state, complete_block, limits)
+                and not (lower and self._is_awaited(lower, complete_block, limits, 1))
+                and (
+                    len(due_filters) < free_count
+                    or state.group.has_tiers
+                    or state.stream.sizer.is_range_capped(limits)
+                )
             ):
                 due_filters.append(state)
         return due_filters
+
+    def _is_due(self, state: _FilterState, complete_block: int, limits: EndpointLimits) -> bool:
+        return state.stream.next_block <= self._get_last_block() and (
+            state.due_block <= complete_block + 1
+            or self._is_awaited(state, complete_block, limits, TIER_LEAD)
+        )
+
+    def _is_awaited(
+        self, state: _FilterState, complete_block: int, limits: EndpointLimits, response_count: int
+    ) -> bool:
+        """Whether `state` can advance, and covers less than `response_count` responses of its upper tier."""
+        if state.upper_tier is None or state.stream.next_block > self._get_last_block():
+            return False
+        forecast, capacity = state.stream.sizer.forecast, state.stream.sizer.get_capacity(limits)
+        return (
+            forecast.count_known_logs(complete_block + 1) < MAX_HELD_RESPONSES * capacity
+            and state.upper_tier.stream.sizer.forecast.predict_covered_logs(forecast)
+            < response_count * capacity
+        )
 
     async def _fetch_filter(self, state: _FilterState) -> None:
         stream = state.stream

@@ -6,6 +6,7 @@ See journal/fetch-plans.md.
 import math
 from collections.abc import Iterator, Sequence
 from functools import partial
+from itertools import chain
 from typing import NamedTuple
 
 import numpy as np
@@ -13,13 +14,14 @@ from msgspec import Struct, field
 from numpy.typing import NDArray
 
 from chainfill.ingest.source_filters import SourceFilter, build_source_filters
+from chainfill.ingest.sources.get_logs.density_forecast import TopicClass
 from chainfill.ingest.sources.get_logs.log_statistics import LogMeter, LogStatistics
 from chainfill.ingest.sources.get_logs.merge_memory import (
     TYPICAL_LOG_BYTES,
     MergeReservation,
     get_filter_memory,
 )
-from chainfill.ingest.sources.get_logs.plans import Group, Plan, build_plan, divide_group
+from chainfill.ingest.sources.get_logs.plans import Group, Plan, build_plan, divide_group, sum_shares
 from chainfill.model.logs import LogBatch
 from chainfill.model.matching import Matcher
 from chainfill.rpc.endpoints.limits import MAX_RESULTS
@@ -33,6 +35,9 @@ DISCOVERY_PENALTY = 1.1
 MIN_CALL_RATIO = 1.1
 EXTRAPOLATION_CALL_RATIO = 0.25
 """Calls per full response. Each of n equal filters extrapolates over an nth of its range."""
+FILL_MARGIN = 3
+"""A tier loses this many times the relative error with which the lower tiers predict its logs."""
+MAX_CLASS_COUNT = 4
 PARTIAL_RESPONSE_CALLS = 0.5
 PARTITION_CALLS = 0.9
 """Each further filter starts with a guessed share and ends with a partial response."""
@@ -58,7 +63,7 @@ class FetchHint(Struct):
 
 class PlannedFilter(NamedTuple):
     log_filter: LogFilter
-    share: float
+    classes: list[TopicClass]
     share_error: float
 
 
@@ -131,12 +136,12 @@ class Planner:
         for group in plan.groups:
             list_density = (self.statistics.estimate_density(group) or 0.0) / group.list_count
             shares = [topic_set.share for topic_set in group.topic_sets] or [1.0]
-            # Filters with unequal shares cover less of each other's ranges than equal ones.
-            call_ratio = MIN_CALL_RATIO + EXTRAPOLATION_CALL_RATIO / (
-                group.list_count * sum(map(math.sqrt, shares)) ** 2
-            )
             group_calls = PARTIAL_RESPONSE_CALLS + (group.filter_count - 1) * PARTITION_CALLS
-            for share in shares:
+            for index, share in enumerate(shares):
+                call_ratio = MIN_CALL_RATIO + EXTRAPOLATION_CALL_RATIO / group.list_count
+                if index:
+                    variance = (1 + share / sum(shares[:index])) / limits.max_results
+                    call_ratio = 1 + FILL_MARGIN * math.hypot(math.sqrt(variance), SHARE_ERROR / 2)
                 density = share * list_density
                 uncapped_count = min(MAX_RESULTS, density * limits.uncapped_range)
                 logs_per_call = min(max(limits.max_results / call_ratio, uncapped_count), response_limit)
@@ -165,7 +170,7 @@ class Planner:
         return (whole_cost - half_cost) * (middle - first_block)
 
     def build_filters(self, group: Group) -> list[PlannedFilter]:
-        """Return the filters of `group`, smallest share first. No log satisfies two of them."""
+        """Return the filters of `group`, by topic set and then by list. No log satisfies two of them."""
         count = group.list_count
         address_lists: list[tuple[NDArray[np.uint8] | None, float, float]] = []
         addresses = None
@@ -180,12 +185,15 @@ class Planner:
             for part in (np.ascontiguousarray(addresses[start::count]) for start in range(count)):
                 address_lists.append((part, *self.meter.estimate_list_share(part, count)))
         drift = SHARE_ERROR if group.filter_count > 1 else 0.0
-        filters = [
-            PlannedFilter(LogFilter(topics, address_list), topic_share * list_share, math.hypot(error, drift))
+        return [
+            PlannedFilter(
+                LogFilter(topics, address_list),
+                self._build_classes(group, topics, topic_share * list_share),
+                math.hypot(error, drift),
+            )
             for topics, topic_share in group.topic_sets or [(group.topics, 1.0)]
-            for address_list, list_share, error in address_lists
+            for address_list, list_share, error in sorted(address_lists, key=lambda entry: entry[1])
         ]
-        return sorted(filters, key=lambda planned: planned.share)
 
     def match_logs(self, logs: LogBatch) -> NDArray[np.uint64]:
         """Return the sources that each row matches, or may match once children are known."""
@@ -193,6 +201,20 @@ class Planner:
         if self._pending_discovery_mask:
             masks |= self._matcher.match_events(logs, self._pending_discovery_mask)
         return masks
+
+    def _build_classes(
+        self, group: Group, topics: tuple[bytes, ...] | None, share: float
+    ) -> list[TopicClass]:
+        """Divide one filter's `topics` and `share` by source. The quiet sources form one class."""
+        shares = self.statistics.topic_shares
+        classes = group.list_topic_classes(shares) if group.has_tiers else []
+        if topics is None or len(classes) <= 1:
+            return [TopicClass(None, share)]
+        classes[MAX_CLASS_COUNT - 1 :] = [list(chain(*classes[MAX_CLASS_COUNT - 1 :]))]
+        parts = [tuple(topic for topic in topics if topic in members) for members in classes]
+        return [
+            TopicClass(part, share * sum_shares(part, shares) / sum_shares(topics, shares)) for part in parts
+        ]
 
     def _estimate_calls_per_block(
         self, pending_discovery_mask: int, last_block: int, limits: EndpointLimits

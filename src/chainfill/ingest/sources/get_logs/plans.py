@@ -4,8 +4,8 @@ A source is either *listed*, by its addresses in as many filters as the caps req
 topics alone, which also returns logs of unrelated contracts (false positives). See journal/fetch-plans.md.
 """
 
-import heapq
 import math
+from bisect import bisect_right
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import replace
 from typing import NamedTuple
@@ -16,6 +16,8 @@ from chainfill.rpc.log_filter import collect_topics, partition_topics
 
 MAX_PARTITION_COUNT = 8
 """A group is divided into at most this many filters for the sake of its forecast."""
+TIER_BOUNDS = ((0.09,), (0.04, 0.15), (0.04, 0.15, 0.45))
+"""Ways to divide topics into *tiers*. An event is in the next tier once the rarer ones have this share."""
 MIN_PARTITION_SHARE = 0.03
 MIN_PARTITION_ADDRESS_COUNT = 40
 
@@ -34,6 +36,8 @@ class Group(NamedTuple):
     is_scan: bool
     topic_sets: tuple[TopicSet, ...] = ()
     """Empty if every filter has all topics."""
+    has_tiers: bool = False
+    """Each topic set stays ahead of the later ones, whose ranges are sized from its logs."""
 
     @property
     def filter_count(self) -> int:
@@ -48,6 +52,14 @@ class Group(NamedTuple):
     @property
     def address_count(self) -> int:
         return sum(source_filter.address_count or 0 for source_filter in self.source_filters)
+
+    def list_topic_classes(self, shares: dict[bytes, float]) -> list[list[bytes]]:
+        """Return the topics by source, the busiest source first. No topic is listed twice."""
+        classes: dict[SourceFilter, list[bytes]] = {}
+        owners = {topic: entry for entry in self.source_filters for topic in entry.topics or ()}
+        for topic in self.topics or ():
+            classes.setdefault(owners[topic], []).append(topic)
+        return sorted(classes.values(), key=lambda topics: -sum_shares(topics, shares))
 
 
 class Plan(NamedTuple):
@@ -64,12 +76,10 @@ def divide_group(group: Group, topic_shares: dict[bytes, float], max_filter_coun
     """Yield `group` with more filters. Topics come first: a contract's burst shows in only one list."""
     max_filter_count = min(max_filter_count, MAX_PARTITION_COUNT)
     divided = group
-    max_set_count = 1 if group.topic_sets else max_filter_count // group.list_count
-    for set_count in range(2, max_set_count + 1):
-        topic_sets = _divide_topics(group.topics or (), topic_shares, set_count)
-        if topic_sets[0].share < MIN_PARTITION_SHARE:
-            break
-        yield (divided := group._replace(topic_sets=topic_sets))
+    for bounds in () if group.topic_sets else TIER_BOUNDS[: max(0, max_filter_count // group.list_count - 1)]:
+        tiers = _divide_topics(group, topic_shares, bounds)
+        if len(tiers) > 1 and min(tier.share for tier in tiers) >= MIN_PARTITION_SHARE:
+            yield (divided := group._replace(topic_sets=tiers, has_tiers=True))
     if not group.is_scan:
         max_list_count = min(
             max_filter_count // max(1, len(divided.topic_sets)),
@@ -129,12 +139,21 @@ def _list_contracts_once(source_filters: Sequence[SourceFilter]) -> tuple[Source
 
 
 def _divide_topics(
-    topics: Iterable[bytes], shares: dict[bytes, float], set_count: int
+    group: Group, shares: dict[bytes, float], bounds: tuple[float, ...]
 ) -> tuple[TopicSet, ...]:
-    """Return sets of about equal shares, smallest first."""
-    ranked = sorted(((shares.get(topic, 0.0), topic) for topic in topics), reverse=True)
-    total = sum(share for share, _ in ranked) or 1.0
-    sets: list[tuple[float, tuple[bytes, ...]]] = [(0.0, ())] * set_count
-    for share, topic in ranked:
-        heapq.heapreplace(sets, (sets[0][0] + share / total, (*sets[0][1], topic)))
-    return tuple(TopicSet(members, share) for share, members in sorted(sets))
+    """Return the tiers, each with some events of every source, so that the lower ones show any burst."""
+    tiers: list[list[bytes]] = [[] for _ in range(len(bounds) + 1)]
+    for topics in group.list_topic_classes(shares):
+        index, lower_share, total_share = -1, 0.0, sum_shares(topics, shares) or 1.0
+        for topic in sorted(topics, key=lambda topic: shares.get(topic, 0.0)):
+            index = min(index + 1, bisect_right(bounds, lower_share / total_share))
+            tiers[index].append(topic)
+            lower_share += shares.get(topic, 0.0)
+    total_share = sum_shares(group.topics or (), shares) or 1.0
+    return tuple(
+        TopicSet(tuple(topics), sum_shares(topics, shares) / total_share) for topics in tiers if topics
+    )
+
+
+def sum_shares(topics: Iterable[bytes], shares: dict[bytes, float]) -> float:
+    return sum(shares.get(topic, 0.0) for topic in topics)

@@ -3,12 +3,10 @@
 import math
 from collections.abc import Callable
 
-import numpy as np
-from numpy.typing import NDArray
-
 from chainfill.ingest.sources.get_logs.density_forecast import DensityForecast, ForecastErrors
 from chainfill.ingest.sources.get_logs.merge_memory import TYPICAL_LOG_BYTES
 from chainfill.ingest.sources.get_logs.range_response import RangeQuery
+from chainfill.model.logs import LogBatch
 from chainfill.rpc.endpoints.limits import MAX_RESULTS
 from chainfill.rpc.endpoints.permits import EndpointLimits, Outcome
 from chainfill.rpc.failures import Failure
@@ -69,6 +67,10 @@ class RangeSizer:
             block_count = remaining_count / 2
         return max(1, int(min(block_count, self._block_limit, limits.max_range or math.inf)))
 
+    def get_capacity(self, limits: EndpointLimits) -> float:
+        """Return the log count of a full response."""
+        return min(self._cap_share * limits.max_results, self._get_max_log_count())
+
     def is_range_capped(self, limits: EndpointLimits) -> bool:
         """Whether the next range is `max_range` blocks, whatever the other filters' responses show."""
         density = self.forecast.density or 0.0
@@ -83,14 +85,14 @@ class RangeSizer:
             else INITIAL_BLOCK_COUNT // 20
         )
 
-    def record_response(self, query: RangeQuery, blocks: NDArray[np.int64], may_be_truncated: bool) -> None:
-        first_block, last_block = query[:2]
+    def record_response(self, query: RangeQuery, logs: LogBatch, may_be_truncated: bool) -> None:
+        (first_block, last_block), blocks = query[:2], logs.block_number
         if len(blocks) > 1:
             self.log_spacing = (blocks.item(-1) - blocks.item(0) + 1) / (len(blocks) - 1)
             if may_be_truncated and query.block_count / self.log_spacing > len(blocks) + 2 * MARGIN_LOG_COUNT:
                 first_block, last_block = blocks.item(0), blocks.item(-1)  # The rest was probably cut off.
         self._refused_count += len(blocks)
-        self.forecast.record_logs(blocks, first_block, last_block)
+        self.forecast.record_logs(logs, first_block, last_block)
         if self._refusal_count == 0:
             self._responses_since_miss += 1
             self._cap_share = min(1.0, self._cap_share * CAP_SHARE_INCREASE)

@@ -16,7 +16,7 @@ class RetryState:
     _idle_count: int = 0
     """The batches that covered no new block."""
     _fault_count: int = 0
-    """The last batches in a row with a failed check or an omitted log."""
+    """The last batches in a row in which all responses, or all checks of a kind, were wrong."""
     _audit_counts: dict[str, int] = field(default_factory=dict)
     """`_idle_count` at the last audit of each subject."""
 
