@@ -72,6 +72,7 @@ class PermitRequest(Struct, omit_defaults=True):
     is_topic_scan: bool = False
     prefetch_count: int = 0
     """How many more such requests the caller expects to make soon."""
+    is_discovery: bool = False
 
 
 class EndpointLimits(Struct, frozen=True, omit_defaults=True):

@@ -296,7 +296,9 @@ class EndpointPool:
         key = _QueueKey(
             mask, request.priority == HEAD_PRIORITY, request.endpoint_index is not None, request.is_log_query
         )
-        heapq.heappush(chain.queues.setdefault(key, []), (request.priority, ticket))
+        # Discovery stays twice as far into the history, so that its frontier cuts no data task short.
+        rank = (chain.start_block + request.priority) // 2 if request.is_discovery else request.priority
+        heapq.heappush(chain.queues.setdefault(key, []), (rank, ticket))
 
     def _requeue(self, now: float) -> None:
         """Select the endpoints of each request anew, and drop the leases whose report is lost."""

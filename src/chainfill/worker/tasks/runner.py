@@ -137,11 +137,12 @@ class TaskRunner:
             row_count=self._row_count,
             scanned_block=self._reported_block,
         )
+        if fetcher is not None and self.is_fetching and self._reported_block >= task.first_block:
+            status = msgspec.structs.replace(status, remaining_calls=fetcher.remaining_calls)
         if fetcher is not None and self._next_block > task.first_block:
             hint = fetcher.hint
             status = msgspec.structs.replace(
                 status,
-                remaining_calls=fetcher.remaining_calls if self.is_fetching else 0.0,
                 waiting_bytes=sum(spool.nbytes for spool in self._spools),
                 calls_per_block=hint.calls_per_block,
                 calls_per_task=hint.calls_per_task,

@@ -184,6 +184,7 @@ class FilterStream:
             self._choose_avoided_endpoints(),
         )
         request.is_topic_scan = self._query_filter.addresses is None
+        request.is_discovery = self._bounds.is_discovery
         audit = partial(audit_history, log_filter=self.log_filter)
         with await self._client.open_exchange(request, audit) as context:
             limits, batch, should_wait = context.limits, None, False

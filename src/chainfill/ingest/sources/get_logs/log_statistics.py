@@ -13,7 +13,7 @@ from chainfill.ingest.source_filters import SourceFilter
 from chainfill.ingest.sources.get_logs.density_forecast import MIN_DENSITY, ForecastErrors
 from chainfill.ingest.sources.get_logs.plans import Group
 from chainfill.ingest.sources.get_logs.range_sizer import INITIAL_BLOCK_COUNT
-from chainfill.ingest.sources.get_logs.sentinel_events import SentinelEvent
+from chainfill.ingest.sources.get_logs.sentinel_events import SentinelHint
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.log_filter import LogFilter
 
@@ -34,7 +34,7 @@ class LogStatistics(Struct):
     topic_shares: dict[bytes, float] = field(default_factory=dict)
     errors: ForecastErrors = field(default_factory=ForecastErrors)
     range_count: int = 0
-    sentinel_events: list[SentinelEvent] = field(default_factory=list)
+    sentinels: SentinelHint = field(default_factory=SentinelHint)
 
     @property
     def total_density(self) -> float:
@@ -63,7 +63,7 @@ class LogStatistics(Struct):
             {topic: share for topic, share in self.topic_shares.items() if topic in topics},
             msgspec.structs.replace(self.errors),
             self.range_count,
-            list(self.sentinel_events),
+            msgspec.structs.replace(self.sentinels),
         )
 
 

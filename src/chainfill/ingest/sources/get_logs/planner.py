@@ -113,12 +113,12 @@ class Planner:
         )
 
     def choose_first_plan(self, block_count: int, limits: EndpointLimits) -> Plan:
-        """Start with few filters: one response measures what the hint knows only of other blocks."""
+        """Start with one filter, whose response measures what the hint knows only of other blocks."""
         estimate_calls = partial(self.estimate_calls, block_count=block_count, limits=limits)
         plans = sorted(self._list_plans(self._source_filters, limits), key=estimate_calls)
         max_calls = MAX_FIRST_PLAN_COST * estimate_calls(plans[0])
-        candidates = (plan for plan in plans if estimate_calls(plan) <= max_calls)
-        return min(candidates, key=lambda plan: plan.filter_count)
+        candidates = (plan for plan in plans if plan.filter_count == 1 and estimate_calls(plan) <= max_calls)
+        return next(candidates, plans[0])
 
     def choose_plan(self, block_count: int, limits: EndpointLimits) -> Plan:
         estimate_calls = partial(self.estimate_calls, block_count=block_count, limits=limits)

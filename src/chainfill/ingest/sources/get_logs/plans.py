@@ -16,7 +16,7 @@ from chainfill.rpc.log_filter import collect_topics, partition_topics
 
 MAX_PARTITION_COUNT = 8
 """A group is divided into at most this many filters for the sake of its forecast."""
-TIER_BOUNDS = ((0.09,), (0.04, 0.15), (0.04, 0.15, 0.45))
+TIER_BOUNDS = ((0.09,), (0.04, 0.15))
 """Ways to divide topics into *tiers*. An event is in the next tier once the rarer ones have this share."""
 MIN_PARTITION_SHARE = 0.03
 MIN_PARTITION_ADDRESS_COUNT = 40
@@ -80,7 +80,8 @@ def divide_group(group: Group, topic_shares: dict[bytes, float], max_filter_coun
         tiers = _divide_topics(group, topic_shares, bounds)
         if len(tiers) > 1 and min(tier.share for tier in tiers) >= MIN_PARTITION_SHARE:
             yield (divided := group._replace(topic_sets=tiers, has_tiers=True))
-    if not group.is_scan:
+    # More lists improve only the forecast of the lowest tier.
+    if not (group.is_scan or (divided.has_tiers and divided.topic_sets[0].share < 1 / 3)):
         max_list_count = min(
             max_filter_count // max(1, len(divided.topic_sets)),
             group.address_count // MIN_PARTITION_ADDRESS_COUNT,

@@ -15,6 +15,7 @@ class TaskBounds(NamedTuple):
     head_block: int
     get_max_bytes: Callable[[EndpointLimits], int]
     """Of a window."""
+    is_discovery: bool
 
 
 class QueryBounds:

@@ -105,7 +105,11 @@ class RangeFetcher:
 
     @property
     def remaining_calls(self) -> float:
-        return self._estimate_calls(self._plan) if self._next_block <= self.last_block else 0.0
+        if self._next_block > self.last_block:
+            return 0.0
+        return self._planner.estimate_calls(
+            self._plan, self.last_block - self.scanned_block, self._get_limits()
+        )
 
     @property
     def scanned_block(self) -> int:
@@ -222,7 +226,7 @@ class RangeFetcher:
         return FilterStream(
             self._client,
             log_filter,
-            SentinelEvents(log_filter, self._planner.statistics.sentinel_events, self._get_limits()),
+            SentinelEvents(log_filter, self._planner.statistics.sentinels, self._get_limits()),
             sizer,
             self._numbering,
             self._next_block,
@@ -233,6 +237,7 @@ class RangeFetcher:
                 lambda limits: (
                     self._reservation.get_window_bytes(limits.has_rate_limit) // self._plan.filter_count
                 ),
+                self._creation_only,
             ),
             is_scan_avoidable=self._pending_discovery_mask != 0 or group.address_count > 0,
         )
