@@ -153,7 +153,11 @@ class GapPlanner:
         min_count = limits.required_confirmations
         gap_count = 1 + sum(entry.query is not None and not entry.is_bridge for entry in later)
         max_count = min_count + min(count_checks(min_count) // gap_count, MAX_EXTRA_CONFIRMATIONS)
-        return min(range(min_count, max_count + 1), key=lambda count: count * gap_count + count_checks(count))
+        sent_count = min(self._proof.confirmation_count, self._attempt_count + 1)
+        return min(
+            range(min_count, max_count + 1),
+            key=lambda count: max(1, count - sent_count) * gap_count + count_checks(count),
+        )
 
     def _lacks_checks(self, entry: _GapQuery, limits: EndpointLimits, added_counts: dict[Check, int]) -> bool:
         if entry.query is None or entry.is_bridge:
@@ -195,6 +199,11 @@ class GapPlanner:
         for gap in self._proof.iterate_gaps(last_block):
             if 2 * gap.last_block + 2 - gap.ends_at_log <= covered_position:
                 continue
+            is_last_log = (
+                gap.starts_at_log and gap.first_block == last_block < self._bounds.task.get_last_block()
+            )
+            if is_last_log and covered_position >= 0:
+                return  # The next forward query repeats it.
             block = max(gap.first_block, covered_position // 2)
             if block == gap.first_block and (
                 query := self._bridge_gap(gap, max_count, attempt_count, limits)
