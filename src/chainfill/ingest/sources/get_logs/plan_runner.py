@@ -243,7 +243,9 @@ class PlanRunner:
         filter_memory = min(get_filter_memory(available_bytes, len(sizers)), full_response)
         block_count = min(self._get_last_block() - self._next_block + 1, limits.max_range or math.inf)
         byte_count = bytes_per_log * block_count * sum(sizer.forecast.density or 0.0 for sizer in sizers)
-        await self._reservation.resize(int(min(len(sizers) * filter_memory, DENSITY_MARGIN * byte_count)))
+        await self._reservation.resize(
+            int(min(self._plan.response_count * filter_memory, DENSITY_MARGIN * byte_count))
+        )
         self._filter_memory = filter_memory
         spill_ratio = self._planner.get_spill_ratio(self._plan, limits)
         self._response_limit = min(spill_ratio * filter_memory, full_response)

@@ -241,7 +241,9 @@ class Planner:
     def _add_partitions(self, plan: Plan, limits: EndpointLimits) -> Iterator[Plan]:
         """Yield `plan` with one of its groups divided into more filters, as far as memory allows."""
         response_bytes = limits.max_results * TYPICAL_LOG_BYTES
-        free_count = self._reservation.get_available_bytes() // response_bytes - plan.filter_count
+        max_response_count = self._reservation.get_available_bytes() // response_bytes
         for index, group in enumerate(plan.groups):
-            for divided in divide_group(group, self.statistics.topic_shares, group.list_count + free_count):
-                yield Plan((*plan.groups[:index], divided, *plan.groups[index + 1 :]), True)
+            for divided in divide_group(group, self.statistics.topic_shares):
+                other = Plan((*plan.groups[:index], divided, *plan.groups[index + 1 :]), True)
+                if other.response_count <= max_response_count:
+                    yield other

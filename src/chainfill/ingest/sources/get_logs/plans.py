@@ -44,6 +44,11 @@ class Group(NamedTuple):
         return self.list_count * max(1, len(self.topic_sets))
 
     @property
+    def response_count(self) -> int:
+        """How many its filters hold in memory. A lower tier holds one more, since it stays ahead."""
+        return 2 * self.filter_count - self.list_count if self.has_tiers else self.filter_count
+
+    @property
     def topics(self) -> tuple[bytes, ...] | None:
         return collect_topics(
             event for source_filter in self.source_filters for event in source_filter.events
@@ -71,19 +76,24 @@ class Plan(NamedTuple):
     def filter_count(self) -> int:
         return sum(group.filter_count for group in self.groups)
 
+    @property
+    def response_count(self) -> int:
+        return sum(group.response_count for group in self.groups)
 
-def divide_group(group: Group, topic_shares: dict[bytes, float], max_filter_count: int) -> Iterator[Group]:
+
+def divide_group(group: Group, topic_shares: dict[bytes, float]) -> Iterator[Group]:
     """Yield `group` with more filters. Topics come first: a contract's burst shows in only one list."""
-    max_filter_count = min(max_filter_count, MAX_PARTITION_COUNT)
     divided = group
-    for bounds in () if group.topic_sets else TIER_BOUNDS[: max(0, max_filter_count // group.list_count - 1)]:
+    for bounds in (
+        () if group.topic_sets else TIER_BOUNDS[: max(0, MAX_PARTITION_COUNT // group.list_count - 1)]
+    ):
         tiers = _divide_topics(group, topic_shares, bounds)
         if len(tiers) > 1 and min(tier.share for tier in tiers) >= MIN_PARTITION_SHARE:
             yield (divided := group._replace(topic_sets=tiers, has_tiers=True))
     # More lists improve only the forecast of the lowest tier.
     if not (group.is_scan or (divided.has_tiers and divided.topic_sets[0].share < 1 / 3)):
         max_list_count = min(
-            max_filter_count // max(1, len(divided.topic_sets)),
+            MAX_PARTITION_COUNT // max(1, len(divided.topic_sets)),
             group.address_count // MIN_PARTITION_ADDRESS_COUNT,
         )
         for list_count in range(group.list_count + 1, max_list_count + 1):

@@ -276,8 +276,8 @@ class RangeFetcher:
     def _review_plan(self) -> None:
         plan, other_plan = self._plan, self._choose_plan()
         response_bytes = self._get_limits().max_results * TYPICAL_LOG_BYTES
-        fair_filter_count = self._reservation.get_fair_bytes() // response_bytes
-        is_over_share = plan.has_optional_filters and plan.filter_count >= 2 * fair_filter_count
+        fair_response_count = self._reservation.get_fair_bytes() // response_bytes
+        is_over_share = plan.has_optional_filters and plan.response_count >= 2 * fair_response_count
         # The filters of the current plan have already fetched about one response each.
         remaining_calls = self._estimate_calls(plan) - plan.filter_count + 1
         # A change discards what they have fetched ahead, and starts from guessed densities.
