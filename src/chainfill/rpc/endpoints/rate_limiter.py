@@ -16,7 +16,7 @@ import math
 from typing import NamedTuple
 
 INITIAL_RATE = 20.0
-PROBE_BURST_CALLS = 12
+PROBE_BURST_CALLS = 32
 RESTART_RATE = 4.0
 MIN_RATE = 0.2
 MAX_RATE = 1e6

@@ -188,6 +188,9 @@ class FilterCursor:
         self._bounds.oversized_blocks |= block_numbers
         self._sizer.failure_count = 0
 
+    def record_failed_read(self) -> None:
+        self._gaps.prefers_reads = False
+
     def close_window(self) -> None:
         self._is_window_closed = bool(self._window)
 
@@ -262,7 +265,7 @@ class FilterCursor:
         if (
             self._is_window_closed
             or len(self._window) >= MAX_WINDOW_QUERIES
-            or self.buffer.log_count * self._sizer.bytes_per_log > self._bounds.task.get_max_bytes(limits)
+            or self.buffer.log_count * self._sizer.bytes_per_log >= self._bounds.task.get_max_bytes(limits)
         ):
             return False
         return self._gaps.can_wait(block, limits)

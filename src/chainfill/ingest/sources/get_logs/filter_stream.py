@@ -187,6 +187,8 @@ class FilterStream:
         request.is_discovery = self._bounds.is_discovery
         audit = partial(audit_history, log_filter=self.log_filter)
         with await self._client.open_exchange(request, audit) as context:
+            if self._has_new_blocks():
+                return  # Another attempt has ended while this one waited for its permit.
             limits, batch, should_wait = context.limits, None, False
             self._has_read_failed = False
             self._has_mixed_numbering |= limits.has_mixed_numbering
@@ -456,6 +458,7 @@ class FilterStream:
                 self._restart()
             self._record_failure(context, None, str(error).removeprefix(f"{context.endpoint.label}: "))
             self._has_read_failed = True
+            cursor.record_failed_read()
             await wait_before_retry(self._stall.failure_count)
         else:
             self._client.hash_links.record_headers(headers, numbers[0])

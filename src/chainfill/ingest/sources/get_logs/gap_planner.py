@@ -66,6 +66,10 @@ class GapPlanner:
         self._attempt_count = 0
         """The batches for the gap at the frontier."""
         self.block_limit = MAX_BLOCK
+        self.prefers_reads = True
+        """Short gaps are read by block hash, unless that has failed for the gap at the frontier."""
+        self._forward_block = self._checked_block = first_block
+        """The end of the window at the last plan, and at the last upper check."""
         self._reference_log: ReferenceLog | None = None
         """The last log below the frontier, which outlasts a rolling pruning window."""
         self._proven_blocks = np.empty(0, np.int64)
@@ -80,6 +84,8 @@ class GapPlanner:
         if not is_rate_limited:
             self._error_counts.update({target for _, target in batch.checks})
         for result in results:
+            if result.check is Check.UPPER:
+                self._checked_block = self._forward_block
             self._error_counts[result.target] = MAX_TARGET_ERRORS - MAX_TARGET_ERRORS_AFTER_RESPONSE
 
     def record_failure(self, query: RangeQuery, failure: Failure, is_too_large: bool) -> None:
@@ -92,6 +98,7 @@ class GapPlanner:
     def record_progress(self) -> None:
         self._attempt_count = self._checked_count = 0
         self._error_counts.clear()
+        self.prefers_reads = True
         self.block_limit = min(4 * self.block_limit, MAX_BLOCK)
 
     def record_proven_logs(self, logs: LogBatch) -> None:
@@ -106,7 +113,7 @@ class GapPlanner:
 
     def plan_batch(self, forward_block: int, limits: EndpointLimits, call_count: int) -> Batch | None:
         """Return None if the block at the frontier must be read whole."""
-        proof = self._proof
+        proof, self._forward_block = self._proof, forward_block
         last_block = min(max(forward_block - 1, proof.next_block), self._bounds.task.get_last_block())
         first, *later = islice(self._iterate_gap_queries(limits, last_block), MAX_BATCH_QUERIES)
         if first.query is None:
@@ -119,9 +126,12 @@ class GapPlanner:
         counts = proof.count_missing_checks(blocks, confirmation_count)
         is_shared = confirmation_count == limits.required_confirmations and self._is_clean(last_block, limits)
         max_check_count = count_required_checks(confirmation_count, get_accepted_risk(limits))
-        if is_shared and max(counts.values()) > 1 and self._checked_count < max_check_count:
+        # Without an upper check between its confirmations, `HashLinks` needs a header for each response.
+        is_link_due = not self._checked_count and len(later) > 1 and self._checked_block <= blocks.last_block
+        if is_shared and (max(counts.values()) > 1 or is_link_due) and self._checked_count < max_check_count:
             # Checks in batches of their own count for every gap that has had its first confirmation.
             targets = self._choose_targets(max(last_block, forward_block - 1), limits)
+            counts[Check.UPPER] += is_link_due
             return Batch([], [(check, targets[check]) for check in Check if counts[check]])
 
         # Any response may show a log that makes further checks unnecessary.
@@ -228,7 +238,11 @@ class GapPlanner:
                     <= limits.required_confirmations
                     and gap.ends_at_log
                 )
-                is_read = block in self._bounds.oversized_blocks or query.last_block < block or is_short
+                is_read = (
+                    block in self._bounds.oversized_blocks
+                    or query.last_block < block
+                    or (is_short and self.prefers_reads)
+                )
                 if (
                     block == gap.first_block
                     and not is_read

@@ -13,7 +13,7 @@ from chainfill.ingest.source_filters import SourceFilter
 from chainfill.ingest.sources.get_logs.density_forecast import MIN_DENSITY, ForecastErrors
 from chainfill.ingest.sources.get_logs.plans import Group
 from chainfill.ingest.sources.get_logs.range_sizer import INITIAL_BLOCK_COUNT
-from chainfill.ingest.sources.get_logs.sentinel_events import SentinelHint
+from chainfill.ingest.sources.get_logs.sentinel_events import SentinelEvent
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.log_filter import LogFilter
 
@@ -34,7 +34,7 @@ class LogStatistics(Struct):
     topic_shares: dict[bytes, float] = field(default_factory=dict)
     errors: ForecastErrors = field(default_factory=ForecastErrors)
     range_count: int = 0
-    sentinels: SentinelHint = field(default_factory=SentinelHint)
+    sentinel_events: list[SentinelEvent] = field(default_factory=list)
 
     @property
     def total_density(self) -> float:
@@ -63,7 +63,7 @@ class LogStatistics(Struct):
             {topic: share for topic, share in self.topic_shares.items() if topic in topics},
             msgspec.structs.replace(self.errors),
             self.range_count,
-            msgspec.structs.replace(self.sentinels),
+            list(self.sentinel_events),
         )
 
 
@@ -89,7 +89,8 @@ class LogMeter:
         self._scanned_source_filters: set[SourceFilter] = set()
         """Those whose false positives were measured since the last range."""
         self._addresses = np.empty((0, 20), np.uint8)
-        """Of the last range's logs."""
+        """A sample of the last range's logs."""
+        self._log_count = 0
 
     @property
     def lacks_false_positive_ratios(self) -> bool:
@@ -146,8 +147,8 @@ class LogMeter:
         masks = logs.source_mask[::stride]
         # The range between the responses of two filters may be far shorter than the one before.
         log_count = max(len(logs), statistics.total_density * block_count)
-        weight = (log_count + 1) / (log_count + len(self._addresses) + PRIOR_LOG_COUNT)
-        self._addresses = logs.address
+        weight = (log_count + 1) / (log_count + self._log_count + PRIOR_LOG_COUNT)
+        self._addresses, self._log_count = logs.address[::stride].copy(), len(logs)
         match_share = self._estimate_match_share()
         for source_filter in self._source_filters:
             density = match_share * (_count_rows(masks, source_filter) * stride + 0.01) / block_count

@@ -3,7 +3,7 @@
 import asyncio
 import math
 from collections.abc import Callable
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 
 import numpy as np
 
@@ -53,8 +53,6 @@ class _FilterState:
     lower_tier: "_FilterState | None" = None
     """The filter of the same addresses whose logs this one is sized from."""
     upper_tier: "_FilterState | None" = None
-    first_partition: "_FilterState | None" = None
-    """A partition whose first response this filter waits for, so that a wrong estimate costs one call."""
     task: asyncio.Task[None] | None = None
 
 
@@ -159,8 +157,6 @@ class PlanRunner:
             stream = self._create_stream(group, log_filter, sizer)
             buffer = MergeBuffer(self._reservation.spill_directory)
             filters.append(_FilterState(group, stream, buffer, first_block, first_block))
-        for state in filters[1:]:
-            state.first_partition = filters[0]
         for lower, upper in zip(
             filters, filters[group.list_count :] if group.has_tiers else (), strict=False
         ):
@@ -174,14 +170,9 @@ class PlanRunner:
         free_count = max_count - sum(state.task is not None for state in self._filters)
         due_filters: list[_FilterState] = []
         for state in sorted(self._filters, key=lambda state: state.stream.next_block):
-            if (
-                state.first_partition is not None
-                and state.first_partition.stream.next_block > state.stream.next_block
-            ):
-                state.first_partition = None
             lower = state.lower_tier
             if (
-                not (state.task or state.first_partition)
+                state.task is None
                 and self._is_due(state, complete_block, limits)
                 and not (lower and self._is_awaited(lower, complete_block, limits, 1))
                 and (
@@ -227,7 +218,7 @@ class PlanRunner:
             # The merge drops the other rows, which saves a copy.
             may_spill = self._response_limit > self._filter_memory
             max_bytes = SPILL_MARGIN * self._filter_memory if may_spill else math.inf
-            state.buffer.append_logs(replace(logs, source_mask=masks), max_bytes)
+            state.buffer.append_logs(logs.with_source_mask(masks), max_bytes)
         state.next_block = stream.next_block
 
     async def _reserve_memory(self) -> None:

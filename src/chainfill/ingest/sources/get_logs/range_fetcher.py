@@ -226,7 +226,7 @@ class RangeFetcher:
         return FilterStream(
             self._client,
             log_filter,
-            SentinelEvents(log_filter, self._planner.statistics.sentinels, self._get_limits()),
+            SentinelEvents(log_filter, self._planner.statistics.sentinel_events, self._get_limits()),
             sizer,
             self._numbering,
             self._next_block,
@@ -234,13 +234,17 @@ class RangeFetcher:
                 start_block,
                 lambda: self.last_block,
                 self._head_block,
-                lambda limits: (
-                    self._reservation.get_window_bytes(limits.has_rate_limit) // self._plan.filter_count
-                ),
+                self._get_window_bytes,
                 self._creation_only,
             ),
             is_scan_avoidable=self._pending_discovery_mask != 0 or group.address_count > 0,
         )
+
+    def _get_window_bytes(self, limits: EndpointLimits) -> int:
+        """A plan of several filters reads no window until its first range has shown its cost."""
+        if self._plan.filter_count > 1 and not self._range_count:
+            return 0
+        return self._reservation.get_window_bytes(limits.has_rate_limit) // self._plan.filter_count
 
     async def _finish_range(self, logs: LogBatch, last_block: int) -> FetchedRange:
         first_block = self._next_block

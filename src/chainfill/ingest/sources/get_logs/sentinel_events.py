@@ -20,7 +20,6 @@ TARGET_LOG_COUNT = 100
 """In one response, so that the next query repeats about a hundredth of its blocks."""
 MAX_LOG_COUNT = 1_000
 """More would cost the provider and the parser more than the saved calls do."""
-MIN_TOLERATED_CALLS = 0.5
 MAX_TOLERATED_CALLS = 128
 """Each sample quadruples the wasted calls that justify the next, since the chain may have no other logs."""
 
@@ -32,39 +31,29 @@ class SentinelEvent(Struct, frozen=True, array_like=True):
     topic: bytes | None
 
 
-class SentinelHint(Struct):
-    """What the samples of all filters have shown."""
-
-    events: list[SentinelEvent] = []
-    """Those of the last useful sample."""
-    tolerated_calls: float = MIN_TOLERATED_CALLS
-    """The wasted calls after which a filter takes its first sample."""
-
-
 class SentinelEvents:
     """No I/O and no clock."""
 
-    def __init__(self, log_filter: LogFilter, hint: SentinelHint, limits: EndpointLimits) -> None:
+    def __init__(self, log_filter: LogFilter, events: list[SentinelEvent], limits: EndpointLimits) -> None:
+        """`events` are those of the last sample of any filter, and get those of this one's samples."""
         self.query_filter = self._log_filter = log_filter
         """A new object whenever the events change."""
-        self._hint = hint
+        self._shared_events = events
         self._events: list[SentinelEvent] = []
         self._wasted_calls = 0.0
-        self._tolerated_calls = hint.tolerated_calls
-        self._set_events(hint.events, limits)
+        self._tolerated_calls = 0.5
+        self._set_events(events, limits)
 
     def needs_sample(self) -> bool:
         return self._wasted_calls > self._tolerated_calls
 
     def record_sample(self, logs: LogBatch, block_count: int, limits: EndpointLimits) -> None:
-        self._hint.tolerated_calls = self._tolerated_calls
         self._wasted_calls, self._tolerated_calls = 0.0, min(4 * self._tolerated_calls, MAX_TOLERATED_CALLS)
         # A change starts a new proof, which pays only if the sample has logs in clearly more blocks.
         blocks = logs.block_number
         if len(np.unique(blocks)) > 1.2 * len(np.unique(blocks[self.query_filter.match(logs)])) + 2:
-            self._hint.tolerated_calls = MIN_TOLERATED_CALLS
-            self._hint.events = self._select_events(logs, (limits.max_range or 1) / block_count, limits)
-            self._set_events(self._hint.events, limits)
+            self._shared_events[:] = self._select_events(logs, (limits.max_range or 1) / block_count, limits)
+            self._set_events(self._shared_events, limits)
 
     def record_response(
         self, logs: LogBatch, last_block: int, own_count: int, limits: EndpointLimits
