@@ -13,7 +13,7 @@ from chainfill.metastore.manifest import RecordKind, RemoveRecords
 from chainfill.model.logs import LogBatch
 from chainfill.query.errors import MissingTimestampsError
 from chainfill.query.filters import InvalidFilterError, build_event_filter
-from chainfill.query.planning import merged_index, spans
+from chainfill.query.planning import merged_index
 from chainfill.query.positions import ScanRange
 from chainfill.query.scan import scanner as scan
 from chainfill.query.scan import segment_reads
@@ -273,11 +273,7 @@ async def test_merged_index_answers_without_reading_other_segments(chain, entrie
     assert chain.objects.read_count <= 3  # A footer, one row group and its dictionary.
 
 
-@pytest.mark.parametrize("span_row_groups", [3, 1000])
-async def test_segments_are_merged_as_they_are_committed_out_of_order(
-    tmp_path, entries, monkeypatch, span_row_groups
-):
-    monkeypatch.setattr(spans, "MIN_MERGED_ROW_GROUPS", span_row_groups)
+async def test_segments_are_merged_as_they_are_committed_out_of_order(tmp_path, entries):
     chain = StoredChain(tmp_path, DEFINITION, LAST_BLOCK, is_remote=True)
     for step, starts in enumerate([(60, 300, 540), (120, 360, 480), (180, 420, 240), (0,)], 1):
         for start in starts:

@@ -121,7 +121,7 @@ async def test_only_matching_rows_cross_the_network(cluster, chain, entries):
     expected = build_batch([entry.log for entry in entries if entry.arguments.get("amount", 0) >= 998])
     assert await chain.read_logs(event_filter, ALL_BLOCKS) == expected
     replies = [reply for server in cluster.servers.values() for reply in server.replies]
-    assert expected.nbytes < sum(len(reply.logs) for reply in replies) < 3 * expected.nbytes
+    assert len(expected) <= sum(reply.logs[0] for reply in replies) < 2 * len(expected)
     assert not cluster.has_downloads()
 
 

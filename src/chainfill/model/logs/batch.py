@@ -24,12 +24,11 @@ from chainfill.model.logs.columns import (
     gather_rows,
     import_kernels,
     pack_row_range,
+    pad_row_count,
 )
 from chainfill.model.logs.serialization import (
     deserialize_columns,
-    pack_columns,
     serialize_columns,
-    unpack_columns,
 )
 from chainfill.runtime.errors import ChainfillError
 
@@ -37,6 +36,9 @@ _FORMAT_TAG = b"CFL1"
 MIN_LAZY_ROW_COUNT = 3072
 """The copy of a smaller batch fits in the CPU's cache."""
 _get_fields = attrgetter(*COLUMN_NAMES)
+
+PackedLogs = tuple[int, bytes]
+"""The row count and the content of a `ColumnBuffer`."""
 
 
 class ConflictingLogsError(ChainfillError):
@@ -228,14 +230,23 @@ class LogBatch:
         """Invert `to_bytes`. Raises `CorruptColumnsError`."""
         return LogBatch(*deserialize_columns(_FORMAT_TAG, COLUMN_TYPES, data))
 
-    def pack(self) -> bytearray:
-        """`to_bytes` without compression or a checksum, for a TLS connection."""
-        return pack_columns(COLUMN_TYPES, self._get_columns())
+    def pack(self) -> PackedLogs:
+        """`to_bytes` without compression or a checksum, for a TLS connection to the same release."""
+        if not self:
+            return 0, b""
+        columns = ColumnBuffer(len(self), self.data_size)
+        columns.clear()
+        import_kernels().concatenate_rows(self.descriptor, columns.addresses)
+        return len(self), bytes(columns.content)
 
     @staticmethod
-    def unpack(data: bytearray) -> "LogBatch":
-        """Invert `pack`. The result is a view of `data`."""
-        return LogBatch(*unpack_columns(COLUMN_TYPES, data))
+    def unpack(row_count: int, content: bytes) -> "LogBatch":
+        """Invert `pack`."""
+        if not row_count:
+            return LogBatch.empty()
+        columns = ColumnBuffer(row_count, len(content) - pad_row_count(row_count) * ROW_BYTES)
+        columns.content[:] = content
+        return LogBatch.view_rows(columns, 0, row_count)
 
     def _view_range(self, start: int, stop: int) -> "LogBatch":
         columns, own_start, own_stop = self._rows

@@ -84,6 +84,11 @@ def get_buffer_address(array: NDArray[Any]) -> int:
     return ctypes.addressof(ctypes.c_char.from_buffer(array))  # type: ignore[arg-type]
 
 
+def pad_row_count(row_count: int) -> int:
+    """Leave room for the last data offset, and align every column."""
+    return row_count + 8 & -8
+
+
 class Columns(Protocol):
     block_numbers: Any
     data_offsets: Any
@@ -134,7 +139,7 @@ class ColumnBuffer:
 
     def __init__(self, row_capacity: int, data_capacity: int) -> None:
         self.row_capacity, self.data_capacity = row_capacity, data_capacity
-        length = row_capacity + 8 & -8
+        length = pad_row_count(row_capacity)
         self.nbytes = length * ROW_BYTES + data_capacity + _CACHE_LINE_SIZE
         self._memory = memory = np.empty(self.nbytes + 7 >> 3, np.int64)
         address = get_buffer_address(memory)
@@ -145,6 +150,13 @@ class ColumnBuffer:
         self.block_numbers = words[offsets[BLOCK_NUMBER] >> 3 :]
         self.data_offsets = words[offsets[DATA_OFFSETS] >> 3 :]
         self.data_offsets[0] = 0
+
+    @property
+    def content(self) -> memoryview:
+        return self._memory.data.cast("B")[self._offsets[_ORDER[0]] :][: self.nbytes - _CACHE_LINE_SIZE]
+
+    def clear(self) -> None:
+        self._memory.fill(0)
 
     def get_column(self, column: int, start: int, stop: int) -> NDArray[Any]:
         dtype, shape, size = _LAYOUTS[column]

@@ -31,7 +31,11 @@ def serialize_columns(
 ) -> bytes:
     import pyarrow  # Deferred: processes that only read the config never need it.
 
-    payload = pack_columns(column_types, columns)
+    parts: list[Any] = [np.array([len(column) for column in columns], np.int64)]
+    for column, (dtype, _) in zip(columns, column_types, strict=True):
+        values = np.ascontiguousarray(column, dtype)
+        parts += [values, bytes(-values.nbytes % 8)]
+    payload = b"".join(parts)
     body = b"".join([_SIZE.pack(len(payload)), pyarrow.Codec("zstd", 1).compress(payload)])
     return _HEADER.pack(tag, xxhash.xxh3_64_intdigest(body)) + body
 
@@ -50,26 +54,14 @@ def deserialize_columns(
     body = memoryview(data)[_HEADER.size :]
     if xxhash.xxh3_64_intdigest(body) != checksum:
         raise CorruptColumnsError(f"checksum mismatch in {len(data)} bytes of columns with tag {tag!r}")
-    payload = pyarrow.Codec("zstd").decompress(body[_SIZE.size :], *_SIZE.unpack_from(body))
-    return unpack_columns(column_types, memoryview(payload))
+    payload = np.frombuffer(
+        pyarrow.Codec("zstd").decompress(body[_SIZE.size :], *_SIZE.unpack_from(body)), np.uint8
+    )
 
-
-def pack_columns(column_types: Sequence[ColumnType], columns: Sequence[NDArray[Any]]) -> bytearray:
-    """Return the content of the zstd frame."""
-    parts: list[Any] = [struct.pack(f"<{len(columns)}q", *map(len, columns))]
-    for column, (dtype, _) in zip(columns, column_types, strict=True):
-        values = np.ascontiguousarray(column, dtype)
-        parts += [values, bytes(-values.nbytes % 8)]
-    return bytearray().join(parts)
-
-
-def unpack_columns(column_types: Sequence[ColumnType], payload: bytearray | memoryview) -> list[NDArray[Any]]:
-    """Return views of `payload`, which is from `pack_columns`."""
     offset = 8 * len(column_types)
-    lengths = struct.unpack_from(f"<{len(column_types)}q", payload)
     columns = []
-    for length, (dtype, row_shape) in zip(lengths, column_types, strict=True):
+    for length, (dtype, row_shape) in zip(payload[:offset].view(np.int64), column_types, strict=True):
         column = np.ndarray((length, *row_shape), dtype, payload, offset)
         columns.append(column)
-        offset += column.nbytes + 7 & -8
+        offset += column.nbytes + -column.nbytes % 8
     return columns

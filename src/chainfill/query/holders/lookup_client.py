@@ -84,7 +84,7 @@ class _Connection(FrameProtocol):
         else:
             counts = reply.decoded_row_count, reply.row_group_count, reply.probe_count
             future.set_result(
-                (ReadResult(LogBatch.unpack(reply.logs), reply.position, *counts), reply.cpu_seconds)
+                (ReadResult(LogBatch.unpack(*reply.logs), reply.position, *counts), reply.cpu_seconds)
             )
 
     def connection_lost(self, exc: Exception | None) -> None:

@@ -2,6 +2,7 @@
 
 from msgspec import Struct
 
+from chainfill.model.logs.batch import PackedLogs
 from chainfill.query.scan.segment_reads import RowQuery, SegmentRead
 from chainfill.runtime.fairness.accounts import Ticket
 from chainfill.storage.format.decoder import RowPosition
@@ -19,7 +20,7 @@ class LookupRequest(Struct, array_like=True):
 class LookupReply(Struct, array_like=True, tag=0):
     request_id: int
     cpu_seconds: float
-    logs: bytearray
+    logs: PackedLogs
     """From `LogBatch.pack`. This and the following fields are those of `ReadResult`."""
     position: RowPosition | None
     decoded_row_count: int

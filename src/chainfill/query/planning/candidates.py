@@ -1,5 +1,6 @@
 """Chooses, lazily and in a scan's order, the segments of a partition that each round of reads covers."""
 
+import heapq
 from collections import deque
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
@@ -11,7 +12,7 @@ from chainfill.query.scan.segment_reads import SegmentRead, estimate_rows_per_gr
 from chainfill.storage.index.keys import Clause
 from chainfill.storage.reader import SegmentReader
 
-ROWS_PER_OCCURRENCE = 1.5
+ROWS_PER_OCCURRENCE = 1.2
 """The first estimate for an indexed key. A transaction often has several logs with it."""
 MAX_ROUND_GROWTH = 128
 MAX_ROUND_SEGMENTS = 16_384
@@ -52,7 +53,8 @@ class CandidateStream:
         self._range = scan_range
         self._step = -1 if scan_range.descending else 1
         self._spans = deque(spans[index] for index in find_overlap(spans, *scan_range[:2])[:: self._step])
-        self._candidates: Iterator[Candidate] = iter(())
+        self._heap: list[tuple[int, Span | tuple[Candidate, Iterator[Candidate]]]] = []
+        """The parts of the current span by their next record: unprobed, or as their remaining candidates."""
         self._lookahead: deque[Candidate] = deque()
         self._round: list[_PlannedRead] = []
         self._densities = _Density(ROWS_PER_OCCURRENCE), _Density(1)
@@ -60,9 +62,7 @@ class CandidateStream:
         self.first_span = self._spans[0] if self._spans else None
 
     def is_exhausted(self) -> bool:
-        if not self._lookahead and (candidate := next(self._candidates, None)):
-            self._lookahead.append(candidate)
-        return not self._lookahead and not self._spans
+        return not (self._lookahead or self._heap or self._spans)
 
     async def plan_round(self, row_target: int, max_group_count: int) -> list[SegmentRead]:
         """The result is empty only if no candidate is left."""
@@ -70,12 +70,9 @@ class CandidateStream:
         planned = self._round = []
         share = 0.0
         while share < 1 and max_group_count > 0 and len(planned) < MAX_ROUND_SEGMENTS:
-            candidate = self._lookahead.popleft() if self._lookahead else next(self._candidates, None)
+            candidate = self._lookahead.popleft() if self._lookahead else await self._find_candidate()
             if candidate is None:
-                if not self._spans:
-                    break
-                self._candidates = await self._probe_span(self._spans.popleft())
-                continue
+                break
             record, bitmap = candidate
             first_block = max(record.first_block, self._range.first_block)
             last_block = min(record.last_block, self._range.last_block)
@@ -106,8 +103,25 @@ class CandidateStream:
         for density, weight in zip(self._densities, weights, strict=True):
             density.record_round(row_count, weight)
 
+    async def _find_candidate(self) -> Candidate | None:
+        """A part is probed only once its first record is the next one."""
+        heap, step = self._heap, self._step
+        while heap or self._spans:
+            if not heap:
+                for part in self._spans.popleft().parts:
+                    if indexes := part.find_records(*self._range[:2]):
+                        heapq.heappush(heap, (step * part.records[indexes[::step][0]].first_block, part))
+                continue
+            item = heapq.heappop(heap)[1]
+            found, candidates = (None, await self._probe_span(item)) if isinstance(item, Span) else item
+            if candidate := next(candidates, None):
+                heapq.heappush(heap, (step * candidate[0].first_block, (candidate, candidates)))
+            if found:
+                return found
+        return None
+
     async def _probe_span(self, span: Span) -> Iterator[Candidate]:
-        indexes = find_overlap(span.records, *self._range[:2])
+        indexes = span.find_records(*self._range[:2])
         if (
             indexes
             and self._clauses

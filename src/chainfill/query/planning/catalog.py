@@ -36,7 +36,7 @@ def _build_spans(
             continue
         location = locations.get(record.logs.checksum) if is_segment(record.logs) else None
         span_type = MergedSpan if location else Span if is_segment(record.logs) else InlineSpan
-        if current is None or type(current) is not span_type or not current.can_append(location):
+        if current is None or type(current) is not span_type or not current.can_append():
             current = span_type(record.first_block)
         current.append(record, location)
         stops[current] = index + 1

@@ -66,35 +66,34 @@ def _compute_bucket_checksum(entries: NDArray[np.uint32], bucket: int) -> int:
 
 
 @kernel
-def _probe_runs(
-    runs: NDArray[np.int64],
+def _probe_run(
+    descriptor: int,
+    directory_offset: int,
     renumbering: NDArray[np.int32],
     keys: NDArray[np.uint32],
     row_group_bitmap: bytearray,
     buffer: NDArray[np.uint32],
 ) -> int:
-    """Return the number of entries with the keys, or -1 minus a corrupt run's index."""
+    """Return the number of entries with the keys, or -1 if the run is corrupt."""
     match_count = 0
-    for run in range(len(runs)):
-        descriptor, directory_offset, first_group, group_count = runs[run]
-        for key in keys:
-            bucket = np.int64(key) >> 16
-            if not read_range(descriptor, get_address(buffer), 12, directory_offset + 8 * bucket):
-                return -1 - run
-            start, checksum, stop = np.int64(buffer[0]), np.int64(buffer[1]), np.int64(buffer[2])
-            checksum -= _compute_bucket_checksum(buffer[:0], int(bucket))
-            for offset in range(start, stop, len(buffer)):
-                entries = buffer[: min(len(buffer), int(stop) - offset)]
-                if not read_range(descriptor, get_address(buffer), 4 * len(entries), 4 * offset):
-                    return -1 - run
-                checksum -= _sum_entries(entries)
-                for index in range(len(entries)):
-                    group = np.uint32(entries[index] - np.uint32(key << 16))
-                    if group < group_count and renumbering[first_group + group] >= 0:
-                        row_group_bitmap[renumbering[first_group + group]] = 1
-                        match_count += 1
-            if checksum & 0xFFFFFFFF:
-                return -1 - run
+    for key in keys:
+        bucket = np.int64(key) >> 16
+        if not read_range(descriptor, get_address(buffer), 12, directory_offset + 8 * int(bucket)):
+            return -1
+        start, checksum, stop = np.int64(buffer[0]), np.int64(buffer[1]), np.int64(buffer[2])
+        checksum -= _compute_bucket_checksum(buffer[:0], int(bucket))
+        for offset in range(start, stop, len(buffer)):
+            entries = buffer[: min(len(buffer), int(stop) - offset)]
+            if not read_range(descriptor, get_address(buffer), 4 * len(entries), 4 * offset):
+                return -1
+            checksum -= _sum_entries(entries)
+            for index in range(len(entries)):
+                group = np.uint32(entries[index] - np.uint32(key << 16))
+                if group < len(renumbering) and renumbering[group] >= 0:
+                    row_group_bitmap[renumbering[group]] = 1
+                    match_count += 1
+        if checksum & 0xFFFFFFFF:
+            return -1
     return match_count
 
 
@@ -213,33 +212,25 @@ class RunLocation(NamedTuple):
 
 
 class RunProber:
-    """Finds keys in the row groups of some segments, which it numbers from 0."""
+    """Finds keys in the row groups of some segments of one run, which it numbers from 0."""
 
     def __init__(self, locations: Sequence[RunLocation]) -> None:
-        self.runs = list({location.run for location in locations})
-        *starts, size = accumulate((run.row_group_count for run in self.runs), initial=0)
-        run_starts = dict(zip(self.runs, starts, strict=True))
-        self._table = np.array(
-            [
-                (run._descriptor, run._directory_offset, start, run.row_group_count)
-                for run, start in run_starts.items()
-            ]
-        )
-        self._renumbering = np.full(size, -1, np.int32)
+        self._run = locations[0].run
+        self._renumbering = np.full(self._run.row_group_count, -1, np.int32)
         number = 0
-        for run, first_group, count in locations:
-            self._renumbering[run_starts[run] + first_group :][:count] = np.arange(number, number + count)
+        for _, first_group, count in locations:
+            self._renumbering[first_group:][:count] = np.arange(number, number + count)
             number += count
 
     def mark_row_groups(self, keys: NDArray[np.uint32], row_group_bitmap: bytearray) -> int:
         """Set the byte of each row group that has a key, and count the matches. Raises `CorruptRunError`."""
-        count = _probe_runs(
-            self._table, self._renumbering, keys, row_group_bitmap, scratch.slots.view(np.uint32)
+        run, buffer = self._run, scratch.slots.view(np.uint32)
+        run.was_probed = True
+        count = _probe_run(
+            run._descriptor, run._directory_offset, self._renumbering, keys, row_group_bitmap, buffer
         )
-        for run in self.runs:
-            run.was_probed = True
         if count < 0:
-            raise self.runs[-1 - count]._mark_corrupt()
+            raise run._mark_corrupt()
         return count
 
 

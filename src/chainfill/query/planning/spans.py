@@ -4,7 +4,7 @@ A span numbers its row groups from 0. A probe returns one byte per row group, wh
 """
 
 import asyncio
-from bisect import bisect_right
+from bisect import bisect_left, bisect_right
 from collections.abc import Iterator, Sequence
 from functools import cached_property
 
@@ -12,7 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from chainfill.metastore.manifest import Blob, ManifestEntry
-from chainfill.query.planning.index_runs import MAX_ROW_GROUPS, CorruptRunError, RunLocation, RunProber
+from chainfill.query.planning.index_runs import CorruptRunError, Run, RunLocation, RunProber
 from chainfill.storage.cache.lru import LruCache
 from chainfill.storage.index.keys import Clause
 from chainfill.storage.index.segment_index import Postings, mark_row_groups
@@ -21,7 +21,6 @@ from chainfill.storage.reader import SegmentReader
 MAX_UNMERGED_SEGMENTS = 128
 MAX_INLINE_RECORDS = 64
 INLINE_RECORDS_PER_TIME_SLICE = 16
-MIN_MERGED_ROW_GROUPS = MAX_ROW_GROUPS // 2
 PROBES_PER_TIME_SLICE = 256
 MIN_CACHED_MATCHES = 4096
 """The bitmaps of keys in this many row groups are cached: those of sources, events and busy pools."""
@@ -43,15 +42,32 @@ class Span:
         self.records: list[ManifestEntry] = []
         self.first_block = self.last_block = first_block
         self.locations: list[RunLocation] = []
+        self._first_blocks: list[int] = []
+        self._last_blocks: list[int] = []
         self._group_bounds = [0]
         """Record i has the row groups from `_group_bounds[i]` up to `_group_bounds[i + 1]`."""
 
-    def can_append(self, location: RunLocation | None) -> bool:
+    @property
+    def parts(self) -> Sequence["Span"]:
+        """The spans that are probed for its records. Their block ranges may overlap."""
+        return (self,)
+
+    def find_records(self, first_block: int, last_block: int) -> range:
+        return range(
+            bisect_left(self._last_blocks, first_block), bisect_right(self._first_blocks, last_block)
+        )
+
+    def can_append(self) -> bool:
         return len(self.records) < MAX_UNMERGED_SEGMENTS
 
     def append(self, record: ManifestEntry, location: RunLocation | None) -> None:
         self.records.append(record)
+        self._first_blocks.append(record.first_block)
+        self._last_blocks.append(record.last_block)
         self.last_block = record.last_block
+        if location is not None:
+            self.locations.append(location)
+            self._group_bounds.append(self._group_bounds[-1] + location.row_group_count)
 
     async def probe(self, reader: SegmentReader, clauses: Sequence[Clause]) -> bytearray | None:
         """Mark the row groups that have a key of every clause. None if each record must be probed."""
@@ -75,7 +91,7 @@ class InlineSpan(Span):
 
     _postings: Postings | None = None
 
-    def can_append(self, location: RunLocation | None) -> bool:
+    def can_append(self) -> bool:
         return len(self.records) < MAX_INLINE_RECORDS
 
     async def probe(self, reader: SegmentReader, clauses: Sequence[Clause]) -> bytearray:
@@ -97,20 +113,27 @@ class InlineSpan(Span):
 class MergedSpan(Span):
     """Segments that are in runs. Those interleave where a backfill committed out of order."""
 
+    def can_append(self) -> bool:
+        return True
+
+    @cached_property
+    def parts(self) -> Sequence[Span]:
+        """One for each run, so that a lookup reads its bucket once."""
+        parts: dict[Run, Span] = {}
+        for record, location in zip(self.records, self.locations, strict=True):
+            if location.run not in parts:
+                parts[location.run] = RunSpan(record.first_block)
+            parts[location.run].append(record, location)
+        return list(parts.values())
+
+
+class RunSpan(Span):
+    """Segments that are in one run."""
+
     def __init__(self, first_block: int) -> None:
         super().__init__(first_block)
         self._common_clauses: LruCache[NDArray[np.uint8]] = LruCache(CLAUSE_CACHE_BYTES)
         """Packed bitmaps, by keys."""
-
-    def can_append(self, location: RunLocation | None) -> bool:
-        assert location is not None
-        return location.run is self.locations[-1].run or self._group_bounds[-1] < MIN_MERGED_ROW_GROUPS
-
-    def append(self, record: ManifestEntry, location: RunLocation | None) -> None:
-        assert location is not None
-        super().append(record, location)
-        self.locations.append(location)
-        self._group_bounds.append(self._group_bounds[-1] + location.row_group_count)
 
     @cached_property
     def _prober(self) -> RunProber:
@@ -133,7 +156,7 @@ class MergedSpan(Span):
         if (bits := self._common_clauses.get(cache_key)) is not None:
             return bytearray(np.unpackbits(bits, count=self._group_bounds[-1]).data)
         row_group_bitmap, match_count = bytearray(self._group_bounds[-1]), 0
-        step = PROBES_PER_TIME_SLICE // len(self._prober.runs) + 1
+        step = PROBES_PER_TIME_SLICE
         for start in range(0, len(keys), step):
             if start:
                 await asyncio.sleep(0)

@@ -26,6 +26,8 @@ READ_COST = 256
 """Work is counted in decoded rows. Reading a row group, or one segment's index, counts as this many."""
 MAX_UNFILTERED_ROWS = 256
 """Up to this many rows cost less to send than each holder's exact test of their arguments."""
+MAX_ADVANCE_DATA_BYTES = 1 << 20
+"""After this much log data no further round starts, so that the caller can end a large page."""
 
 NO_LOGS = LogBatch.empty()
 
@@ -91,7 +93,7 @@ class PartitionScan:
             decoded_row_count += row_count
             if self.progress is None or self.cost >= cost_limit or decoded_row_count >= row_target:
                 break
-            if sum(len(batch.data) for batch in batches) >= MAX_UNFILTERED_ROWS << 12:
+            if sum(batch.data_size for batch in batches) >= MAX_ADVANCE_DATA_BYTES:
                 break
         if len(logs := LogBatch.concatenate(batches)):
             logs = self._sources.translate(logs)

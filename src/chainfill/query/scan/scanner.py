@@ -31,7 +31,6 @@ from chainfill.query.scan.timestamps import (
     fill_timestamps,
     narrow_by_time,
 )
-from chainfill.runtime.fairness.transfer_pacer import find_contended_pacer
 from chainfill.storage import BlobStore
 from chainfill.storage.reader import SegmentReader
 from chainfill.storage.timestamp_reader import TimestampReader
@@ -41,12 +40,6 @@ PAGE_BUDGET = 500_000
 MAX_PAGE_DATA_BYTES = 32 << 20
 """A page ends early once its logs have this much data."""
 BATCH_ROWS = 16_384
-CONTENDED_BATCH_ROWS = 3072
-"""About one time slice of work, for a scan beside the lookups of a lighter client."""
-
-
-def _choose_batch_rows() -> int:
-    return BATCH_ROWS if find_contended_pacer() is None else CONTENDED_BATCH_ROWS
 
 
 class Page(NamedTuple):
@@ -141,13 +134,11 @@ class Scanner:
             missing_count = limit + 1 - row_count
             estimate = min(missing_count * target_sum // (row_count + 1), 4 * target_sum)
             row_target = max(estimate, missing_count, target_sum // 8)
-            row_target = min(
-                row_target, _choose_batch_rows() if row_target > CONTENDED_BATCH_ROWS else BATCH_ROWS
-            )
+            row_target = min(row_target, BATCH_ROWS)
             target_sum += row_target
             batches.append(await scan.read_batch(row_target, budget))
             row_count += len(batches[-1])
-            data_size += len(batches[-1].data)
+            data_size += batches[-1].data_size
             if row_count <= limit and scan.progress is not None:
                 await asyncio.sleep(0)
         resume = scan.progress
@@ -169,7 +160,7 @@ class Scanner:
         scan = await self._open_scan(snapshot, event_filter, scan_range, RecordKind.EVENTS)
         while scan.progress is not None:
             # The limit makes a sparse result flow before a whole batch has been found.
-            logs = await scan.read_batch(_choose_batch_rows(), scan.cost + PAGE_BUDGET)
+            logs = await scan.read_batch(BATCH_ROWS, scan.cost + PAGE_BUDGET)
             if count := count_timed_rows(logs):
                 yield logs if count == len(logs) else logs.slice(0, count)
             if count < len(logs):
