@@ -7,11 +7,12 @@ import logging
 
 from aiohttp import web
 
-from chainfill.coordinator.chain_cache import ChainCache
+from chainfill.coordinator.chain_cache import STANDBY_INTERVAL_SECONDS, ChainCache
 from chainfill.coordinator.election_thread import ElectionThread, start_election_thread
 from chainfill.coordinator.term import Term
 from chainfill.metastore.active_config import ActiveConfig
 from chainfill.metastore.connect import open_metadata_store
+from chainfill.metastore.coordinators import register_coordinator
 from chainfill.metastore.election import Leadership, NotLeaderError
 from chainfill.metastore.store import MetadataStore, MetadataUnavailableError
 from chainfill.model.config.model import Config
@@ -90,9 +91,17 @@ class Coordinator:
     async def _stand_by(self, url: str) -> Leadership:
         async with asyncio.TaskGroup() as group:
             following = group.create_task(self._cache.follow_chains(self._active))
+            registering = group.create_task(self._register_url(url))
             leadership = await self._election.acquire_leadership(self._settings.node, url)
             following.cancel()
+            registering.cancel()
         return leadership
+
+    async def _register_url(self, url: str) -> None:
+        while True:
+            await asyncio.sleep(STANDBY_INTERVAL_SECONDS)
+            with contextlib.suppress(MetadataUnavailableError):
+                return await register_coordinator(self._store, self._settings.node, url)
 
     async def _end_term_on_config_change(self) -> None:
         await self._active.wait_for_change()

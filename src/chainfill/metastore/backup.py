@@ -8,6 +8,7 @@ import msgspec
 
 from chainfill.metastore.commit_log import LOG_PREFIX, CommitLog, list_log_names
 from chainfill.metastore.connect import FORMAT_VERSION_KEY, RESTORING
+from chainfill.metastore.coordinators import COORDINATOR_PREFIX
 from chainfill.metastore.election import ELECTION_PREFIX
 from chainfill.metastore.manifest import FORMAT_VERSION, MarkRestored
 from chainfill.metastore.storage_nodes import STORAGE_PREFIX, list_storage_nodes
@@ -52,7 +53,7 @@ async def create_backup(store: MetadataStore) -> Backup:
     items = {
         key: value
         for key, value in others
-        if not key.startswith((ELECTION_PREFIX, STORAGE_PREFIX, FORMAT_VERSION_KEY))
+        if not key.startswith((ELECTION_PREFIX, COORDINATOR_PREFIX, STORAGE_PREFIX, FORMAT_VERSION_KEY))
     }
     for name in await list_log_names(store):
         items |= await CommitLog(store, name).export_items()

@@ -37,6 +37,7 @@ from chainfill.protocol import (
 from chainfill.rpc.endpoints.permits import CallReport, Permit, PermitRequest
 from chainfill.runtime.protocol_version import PROTOCOL_VERSION, VERSION_HEADER, describe_version_mismatch
 from chainfill.worker.prefetched_permits import PrefetchedPermits, lowers_limits
+from chainfill.worker.standby_connections import KEEPALIVE_SECONDS, maintain_standby_connections
 
 logger = logging.getLogger(__name__)
 
@@ -149,15 +150,19 @@ class LeaderLink:
 
     async def run(self) -> None:
         async with aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(ssl=self._tls_context),
+            connector=aiohttp.TCPConnector(ssl=self._tls_context, keepalive_timeout=KEEPALIVE_SECONDS),
             headers={VERSION_HEADER: str(PROTOCOL_VERSION)},
         ) as session:
             leader = await wait_for_leader(self._store, 0, self._wait_for_silence)
             while True:
                 async with asyncio.TaskGroup() as group:
                     connecting = group.create_task(self._maintain_connection(session, leader))
+                    standbys = group.create_task(
+                        maintain_standby_connections(session, self._store, leader.tls_url)
+                    )
                     leader = await wait_for_leader(self._store, leader.term, self._wait_for_silence)
                     connecting.cancel()
+                    standbys.cancel()
 
     def _release_prefetched_permits(self, outdated_chain: str | None = None) -> None:
         for report in self._prefetched_permits.release(time.monotonic(), outdated_chain):
