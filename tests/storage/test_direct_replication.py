@@ -23,8 +23,8 @@ from chainfill.metastore.store import get_prefix_range
 from chainfill.storage import MissingObjectError, ObjectStoreError
 from chainfill.storage.format.layout import compute_checksum
 from chainfill.storage.object_store import local
-from chainfill.storage.object_store.replicated.messages import Deletion
-from chainfill.storage.object_store.replicated.placement import build_copysets
+from chainfill.storage.object_store.replicated.messages import Deletion, NodeStatus
+from chainfill.storage.object_store.replicated.placement import build_copysets, choose_targets
 from chainfill.storage.segment_backup import register_absent_nodes
 from chainfill.storage_node import copy_sender
 from tests.storage.storage_nodes import StorageCluster
@@ -295,6 +295,17 @@ async def test_node_refuses_a_client_without_a_certificate_and_a_key_outside_its
             await session.get(f"https://{node.address}/{node.disk_id}/status", ssl=context)
     with pytest.raises(ObjectStoreError, match="not a relative path"):
         await cluster.objects.client.delete_copies(node, Deletion(["../b/disk-id"]))
+
+
+@pytest.mark.parametrize(("pending_object_count", "expected_names"), [(2, "abc"), (4, "def")])
+def test_writer_keeps_a_local_copy_unless_its_copyset_is_far_busier(pending_object_count, expected_names):
+    nodes = tuple(StorageNode(name, f"{name}:1", ord(name)) for name in "abcdef")
+    statuses = {
+        node: NodeStatus(node.disk_id, "", 1000, 10 * pending_object_count * (node.name == "a"))
+        for node in nodes
+    }
+    targets = choose_targets([nodes[:3], nodes[3:]], statuses, 10, 3, "a")
+    assert "".join(node.name for node in targets) == expected_names
 
 
 def test_copysets_are_few_even_and_span_zones():

@@ -4,7 +4,8 @@ import asyncio
 import logging
 import time
 from collections import Counter
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
+from functools import partial
 
 import msgspec
 
@@ -24,7 +25,11 @@ from chainfill.metastore.store import MetadataUnavailableError
 from chainfill.storage import MissingObjectError, ObjectStore, ObjectStoreError
 from chainfill.storage.object_store.replicated.fan_out import ask_nodes
 from chainfill.storage.object_store.replicated.messages import Deletion, Inventory
-from chainfill.storage.object_store.replicated.store import MAX_DELETION_KEY_COUNT, ReplicatedStore
+from chainfill.storage.object_store.replicated.store import (
+    MAX_DELETION_KEY_COUNT,
+    STATUS_GRACE_SECONDS,
+    ReplicatedStore,
+)
 
 logger = logging.getLogger(__name__)
 
@@ -51,6 +56,8 @@ class ReplicationDriver:
         self._store = objects.membership.store
         self._has_backlog = has_backlog
         self._answer_times: dict[int, float] = {}
+        self._given_up_nodes: set[StorageNode] = set()
+        self._has_copied = False
         self._failed_targets: set[StorageNode] = set()
         self._failure_counts: Counter[str] = Counter()
         self._nodes: tuple[StorageNode, ...] = ()
@@ -90,7 +97,8 @@ class ReplicationDriver:
             disk_ids = {key: value for key, value in placements.items() if key in self._catalog.blobs}
             return [SetPlacements(disk_ids)] if disk_ids else []
 
-        return await self._committer.commit(decide_placements)
+        self._has_copied = await self._committer.commit(decide_placements)
+        return self._has_copied
 
     async def _wait_for_next_round(self) -> None:
         """Return early when a node joins, drains, restarts, fails or discards a copy."""
@@ -115,17 +123,24 @@ class ReplicationDriver:
             await self._committer.commit(lambda: [SetReplication(copy_count, disk_ids)])
 
     async def _take_inventories(self) -> ClusterView:
+        def is_sufficient(answered: Collection[StorageNode]) -> bool:
+            # Each round of a repair would otherwise wait out the timeout of the node that it replaces.
+            return self._has_copied and self._given_up_nodes.union(answered).issuperset(nodes)
+
         nodes = self._nodes
-        inventories, _ = await ask_nodes(
-            nodes, lambda node: self._objects.client.get_inventory(node, self._chain_key)
-        )
+        get_inventory = partial(self._objects.client.get_inventory, prefix=self._chain_key)
+        inventories, _ = await ask_nodes(nodes, get_inventory, is_sufficient, STATUS_GRACE_SECONDS)
         now = time.monotonic()
         self._answer_times = {
             node.disk_id: now if node in inventories else self._answer_times.get(node.disk_id, now)
             for node in nodes
         }
-        given_up = {node for node in nodes if now - self._answer_times[node.disk_id] >= GIVE_UP_SECONDS}
-        return ClusterView(nodes, inventories, given_up, self._failed_targets, self._failure_counts)
+        self._given_up_nodes = {
+            node for node in nodes if now - self._answer_times[node.disk_id] >= GIVE_UP_SECONDS
+        }
+        return ClusterView(
+            nodes, inventories, self._given_up_nodes, self._failed_targets, self._failure_counts
+        )
 
     async def _publish_report(
         self, blobs: Sequence[ObjectBlob], view: ClusterView, plan: ReplicationPlan
