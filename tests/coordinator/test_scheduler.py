@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 
 from chainfill.coordinator.scheduling.scheduler import UNMEASURED_TASK_LIMIT, ProviderLimits, Scheduler
-from chainfill.coordinator.scheduling.task_sizer import BackfillLoad, TaskSizer
+from chainfill.coordinator.scheduling.task_sizer import SMALL_WORKER_COUNT, BackfillLoad, TaskSizer
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.manifest import (
     AddRecord,
@@ -178,7 +178,7 @@ def test_slow_start_counts_as_a_rate_limit_unless_the_tasks_are_a_small_share_of
 
 
 @pytest.mark.parametrize(
-    ("has_rate_limit", "worker_count", "expected_count"), [(False, 16, 2), (False, 160, 10), (True, 160, 2)]
+    ("has_rate_limit", "worker_count", "expected_count"), [(False, 16, 2), (False, 160, 16), (True, 160, 2)]
 )
 def test_discovery_is_divided_where_many_workers_wait_for_it(has_rate_limit, worker_count, expected_count):
     _, scheduler = create_scheduler()
@@ -195,3 +195,23 @@ def test_gap_below_all_leases_is_reported_until_it_is_leased():
     assert scheduler.has_gap_below_leases()
     scheduler.lease_task(ProviderLimits(range_cap=4), 1 << 30)
     assert not scheduler.has_gap_below_leases()
+
+
+def test_rate_limit_that_shows_late_cancels_the_high_tasks_that_have_not_started():
+    _, scheduler = create_scheduler()
+    for block in range(0, 10 * (SMALL_WORKER_COUNT + 3), 10):
+        assert scheduler.adopt_task(Task(str(block), "test", DEFINITION.version, 0, block, block + 9, 0b111))
+    scheduler.update_task(TaskStatus("170", 171, 179))
+    found = []
+    for has_rate_limit in (False, True, True):
+        scheduler.sizer.observe_load(BackfillLoad(has_rate_limit, True, 300, len(scheduler.leases), 1000), 0)
+        found.append(scheduler.find_excess_tasks())
+    assert found == [[], ["160", "180"], []]
+
+
+@pytest.mark.parametrize(("remaining_calls", "is_split"), [(60, False), (70, True)])
+def test_forced_split_leaves_the_task_what_its_filters_have_read_ahead(remaining_calls, is_split):
+    _, scheduler = create_scheduler()
+    task = scheduler.lease_task(ProviderLimits(range_cap=4), 1 << 30)
+    scheduler.update_task(TaskStatus(task.id, 1, task.last_block, remaining_calls, calls_per_task=30))
+    assert scheduler.choose_splits(1, True, is_forced=True) == [task.id] * is_split

@@ -26,7 +26,12 @@ from chainfill.coordinator.scheduling.gaps import (
     find_lowest_unclaimed,
     list_timelines,
 )
-from chainfill.coordinator.scheduling.task_sizer import MIN_SPLIT_CALLS, Measurements, TaskSizer
+from chainfill.coordinator.scheduling.task_sizer import (
+    MIN_SPLIT_CALLS,
+    SMALL_WORKER_COUNT,
+    Measurements,
+    TaskSizer,
+)
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.coverage import BlockSet, Coverage, get_gate_mask, select_sources
 from chainfill.metastore.manifest import ManifestEntry, RecordKind
@@ -224,6 +229,11 @@ class Scheduler:
             and lease.task.last_block - lease.status.next_block > MIN_SPLIT_CALLS * range_cap
             and self._should_combine(lease.task.first_block, range_cap)
         ]
+
+    def find_excess_tasks(self) -> list[str]:
+        """Return, once, the tasks that were leased before a rate limit showed and have fetched nothing."""
+        starts = self._lease_starts[RecordKind.EVENTS][SMALL_WORKER_COUNT:] if self.sizer.is_limit_new else []
+        return [task_id for block, task_id in starts if self.leases[task_id].status.next_block == block]
 
     def choose_oversized_tasks(self) -> list[str]:
         """Return the tasks to split because they were sized from a far lower density."""

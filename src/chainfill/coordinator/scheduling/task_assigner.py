@@ -132,7 +132,8 @@ class TaskAssigner:
         )
         scheduler.sizer.observe_load(load, now)
         self._is_paced = load.has_rate_limit or (load.is_paced and not scheduler.sizer.ignores_slow_start)
-        for task_id in scheduler.find_costly_discovery(self._permits.get_range_cap(chain.name)):
+        range_cap = self._permits.get_range_cap(chain.name)
+        for task_id in scheduler.find_costly_discovery(range_cap) + scheduler.find_excess_tasks():
             self.cancel_task(task_id)
         if considers_merges and (session := self.idle_sessions.peek()) and (task := chain.lease_merge()):
             self._assign_task(session, task)

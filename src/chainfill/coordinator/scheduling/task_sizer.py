@@ -26,8 +26,10 @@ MIN_LARGE_BACKFILL_CALLS = 5000
 CALLS_PER_SPECULATIVE_TASK = 100
 """A larger backfill may run one task for this many further calls while its rate limit is unknown.
 If a limit then shows, the ends of those short tasks have cost a few percent of all calls."""
-WORKERS_PER_DISCOVERY_TASK = 16
-"""All workers wait for discovery, so many of them justify the extra calls of dividing it."""
+SMALL_WORKER_COUNT = 16
+TASKS_PER_ADDITIONAL_WORKER = 2
+"""Workers beyond `SMALL_WORKER_COUNT` suggest a provider that can feed them, so they get tasks at once."""
+MAX_DISCOVERY_TASK_COUNT = 16
 
 
 class BackfillLoad(NamedTuple):
@@ -75,25 +77,27 @@ class TaskSizer:
         self.discovery = Measurements()
         self.data = Measurements()
         self.is_rate_limited = False
-        self.discovery_task_count = 1
-        """Discovery is divided among at least this many tasks."""
+        self.discovery_task_count = self._data_task_count = 1
+        """The whole chain is divided among at least this many tasks of each kind."""
         self.ignores_slow_start = False
         """The rate is growing towards an unknown limit, and further tasks are cheap enough to risk."""
+        self.is_limit_new = False
+        """The last observation has ended that growth, since it was the first with a limit."""
         self.is_large_backfill = False
         """And it has no rate limit, so an idle worker costs more than the calls of a split."""
         self._limit_time = self._pacing_time = float("-inf")
 
     def observe_load(self, load: BackfillLoad, now: float) -> None:
+        self.is_limit_new = load.has_rate_limit and self.ignores_slow_start
         self._limit_time = now if load.has_rate_limit else self._limit_time
         self._pacing_time = now if load.is_paced else self._pacing_time
         has_limit = now - self._limit_time <= RATE_LIMIT_MEMORY_SECONDS
-        self.discovery_task_count = (
-            1 if has_limit else max(1, load.worker_count // WORKERS_PER_DISCOVERY_TASK)
-        )
+        additional_count = 0 if has_limit else max(0, load.worker_count - SMALL_WORKER_COUNT)
+        self.discovery_task_count = min(MAX_DISCOVERY_TASK_COUNT, 1 + additional_count // 2)
+        self._data_task_count = TASKS_PER_ADDITIONAL_WORKER * additional_count
         excess_calls = load.call_count + self.data.estimate_calls(load.block_count) - MIN_LARGE_BACKFILL_CALLS
         self.is_large_backfill = not has_limit and load.call_count > MIN_LARGE_BACKFILL_CALLS
-        # Each additional discovery task opens a range for a data task.
-        max_task_count = max(2 * (self.discovery_task_count - 1), excess_calls / CALLS_PER_SPECULATIVE_TASK)
+        max_task_count = max(self._data_task_count, excess_calls / CALLS_PER_SPECULATIVE_TASK)
         self.ignores_slow_start = not has_limit and load.task_count < max_task_count
         # Otherwise pacing counts as a limit, since the first rejected call can take many seconds to come.
         is_paced = now - self._pacing_time <= RATE_LIMIT_MEMORY_SECONDS
@@ -110,9 +114,10 @@ class TaskSizer:
         nearest = measurements.find_nearest(first_block)
         if nearest is not None and nearest.calls_per_block > 0:
             span = min(span, max(1, int(self._get_task_calls(nearest) / nearest.calls_per_block)))
-        if measurements is self.discovery and self.discovery_task_count > 1:
+        task_count = self.discovery_task_count if measurements is self.discovery else self._data_task_count
+        if task_count > 1:
             block_count = last_block - min(source.start_block for source in definition.sources)
-            span = min(span, max(definition.chunk_size, block_count // self.discovery_task_count))
+            span = min(span, max(definition.chunk_size, block_count // task_count))
         # A short remainder would cost a task of its own.
         return last_block if last_block - first_block < span * 1.25 else first_block + span - 1
 
