@@ -20,6 +20,9 @@ TOP_POOLS = f"SELECT address, count(*), sum(volume) FROM ({VOLUMES}) GROUP BY 1 
 DAILY_VOLUME = """
     SELECT block_timestamp::DATE, count(*), sum(abs(amount0)) FROM V3Pool_Swap
     WHERE address = '{address}' GROUP BY 1 ORDER BY 1"""
+RANKED_POOLS = """
+    SELECT row_number() OVER (ORDER BY count(*) DESC, address) AS rank, address, count(*) FROM V3Pool_Swap
+    GROUP BY address QUALIFY rank IN (1, 10, count(*) OVER () // 2) ORDER BY rank"""
 LATEST_SWAPS = "FROM V3Pool_Swap ORDER BY block_number DESC, log_index DESC LIMIT 10"
 
 
@@ -34,19 +37,20 @@ class QueryTimer:
     def run_query(self, query):
         return self._post(body={"query": query, "to_block": self.to_block, "chain": self._chain})
 
-    def measure_query(self, label, query, is_right):
-        """Every timed result must satisfy `is_right`."""
-        times = []
+    def measure_query(self, label, query):
+        """Return the result of each run."""
+        times, results = [], []
         for _ in range(self._repeat_count):
             start_time = time.perf_counter()
-            result = self.run_query(query)
+            results.append(self.run_query(query))
             times.append(f"{time.perf_counter() - start_time:.3f}")
-            assert is_right(result), f"{label}: the rows differ from the ground truth: {result}"
         print(f"  {label}: {', '.join(times)} s", flush=True)
+        return results
 
 
-def has_rows(expected, result):
-    return result["rows"] == expected
+def check_rows(label, results, expected):
+    assert all(result["rows"] == expected for result in results), f"{label}: expected {expected}: {results}"
+    print(f"  {label}: equal to the ground truth", flush=True)
 
 
 def has_latest_swaps(simulator, result):
@@ -71,22 +75,33 @@ def measure_queries(api_url, simulator, repeat_count, api_key=None):
 
     timer = QueryTimer(api_url, api_key, simulator.chain, repeat_count)
     print(f"\nSQL through block {timer.to_block:,}")
-    timer.measure_query("SELECT 1", "SELECT 1", partial(has_rows, [[1]]))
-    timer.measure_query("the latest ten swaps", LATEST_SWAPS, partial(has_latest_swaps, simulator))
-    pools = fetch_totals()
-    v3_pools = sorted((pool for pool in pools if pool["source"] == "V3Pool"), key=lambda pool: -pool["count"])
-    for rank in (len(v3_pools) // 2, 9, 0):
-        address, count = v3_pools[rank]["address"], v3_pools[rank]["count"]
+    timer.measure_query("SELECT 1", "SELECT 1")
+    latest_results = timer.measure_query("the latest ten swaps", LATEST_SWAPS)
+    (pools,) = {
+        tuple(map(tuple, result["rows"])) for result in timer.measure_query("pools by rank", RANKED_POOLS)
+    }
+    daily_results = {
+        address: timer.measure_query(
+            f"daily volume of pool {rank}, {count:,} swaps", DAILY_VOLUME.format(address=address)
+        )
+        for rank, address, count in pools
+    }
+    top_results = timer.measure_query("the top ten pools", TOP_POOLS)
+
+    assert all(has_latest_swaps(simulator, result) for result in latest_results), latest_results
+    print("  the latest ten swaps: equal to the ground truth", flush=True)
+    top_pools = sorted(fetch_totals(), key=lambda pool: -int(pool["volume"]))[:10]
+    check_rows(
+        "the top ten pools",
+        top_results,
+        [[pool["address"], pool["count"], pool["volume"]] for pool in top_pools],
+    )
+    for address, results in daily_results.items():
         expected = [
             [str(date(1970, 1, 1) + timedelta(day["day"])), day["count"], day["volume"]]
             for day in fetch_totals(address=address)
         ]
-        label = f"daily volume of pool {rank + 1}, {count:,} swaps"
-        timer.measure_query(label, DAILY_VOLUME.format(address=address), partial(has_rows, expected))
-    top_pools = sorted(pools, key=lambda pool: -int(pool["volume"]))[:10]
-    expected = [[pool["address"], pool["count"], pool["volume"]] for pool in top_pools]
-    label = f"the top ten of {len(pools):,} pools, {sum(pool['count'] for pool in pools):,} swaps"
-    timer.measure_query(label, TOP_POOLS, partial(has_rows, expected))
+        check_rows(f"daily volume of {address}", results, expected)
 
 
 def main():

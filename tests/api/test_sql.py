@@ -335,3 +335,12 @@ async def test_processes_that_run_sql_are_confined_and_hold_no_secret(server, de
         assert not any(search_memory(process, content) for content in secrets)
         targets = [os.readlink(path) for path in Path(f"/proc/{process.pid}/fd").iterdir()]
         assert all(target.startswith(("socket:", "pipe:")) for target in targets)
+
+
+async def test_query_sees_nothing_of_an_earlier_one(server):
+    for query in ("SELECT missing FROM test.Pool_Swap", "SELECT sum(error('private')::INT) FROM Pool_Swap"):
+        await fetch_error(server, query)
+    await fetch_rows(server, "SELECT count(*) FROM test.events")
+    names = "SELECT view_name FROM duckdb_views UNION ALL SELECT table_name FROM duckdb_tables"
+    for _ in range(3):
+        assert await fetch_rows(server, names) == []

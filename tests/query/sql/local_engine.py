@@ -89,7 +89,8 @@ class LocalEngine:
 
     def run_query(self, query, session=None):
         call = session.call if session else lambda _: msgspec.msgpack.encode([])
-        return run_query(self.database, messages.QueryRequest(query), ApiClient(call))
+        with self.database.open_session():
+            return run_query(self.database, messages.QueryRequest(query), ApiClient(call))
 
     def close(self):
         self.database.close()

@@ -78,7 +78,7 @@ def run_both_plans(chains, monkeypatch):
 
     def run_query(query):
         readers.task_count = 0
-        with closing(LocalEngine()) as engine, closing(LocalSession(readers, chains)) as session:
+        with closing(LocalSession(readers, chains)) as session:
             result = engine.run_query(query, session)
         rows = json.loads(result.rows)
         return Outcome(result.columns, rows, session.byte_count, readers.task_count, session.requests)
@@ -104,7 +104,8 @@ def run_both_plans(chains, monkeypatch):
     use_local_fragments(monkeypatch)
     monkeypatch.setattr(partitions, "MIN_PARTITION_ROWS", 100)
     monkeypatch.setattr(group_scan, "MIN_GROUP_ROWS", 1)
-    return run
+    with closing(LocalEngine()) as engine:
+        yield run
 
 
 @pytest.mark.parametrize("seed", range(SEED_COUNT))

@@ -42,13 +42,11 @@ def run_query(tmp_path, monkeypatch):
     use_local_fragments(monkeypatch)
 
     def run(query, *chains):
-        with (
-            closing(LocalEngine()) as engine,
-            closing(LocalSession(LocalReaders(tmp_path), chains)) as session,
-        ):
+        with closing(LocalSession(LocalReaders(tmp_path), chains)) as session:
             return json.loads(engine.run_query(query, session).rows)
 
-    return run
+    with closing(LocalEngine()) as engine:
+        yield run
 
 
 async def store_swaps(directory, definition, row_count):

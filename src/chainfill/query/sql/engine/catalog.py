@@ -21,8 +21,10 @@ _CATALOG_NAMES = frozenset({CATALOG, "temp", "system"})
 class Catalog:
     def __init__(self, database: Database, api: ApiClient, references: References) -> None:
         tables = api.describe_tables(references)
+        self._database = database
         self._connection = database.connection
         self._api = api
+        self._placeholder_names: list[str] = []
         self._references = references
         self._chain_names = {table.chain.lower() for table in tables}
         self.datasets = [
@@ -53,10 +55,12 @@ class Catalog:
 
     def create_placeholders(self) -> None:
         """Create the views that the query names over empty tables, since an Arrow scan has no JSON plan."""
-        references, statements = self._references, []
+        references, statements, drops = self._references, [], []
+        self._database.cleanups.callback(self._drop_placeholders)
         views: dict[tuple[str, str], list[TableDataset]] = defaultdict(list)
         for dataset in self.datasets:
             self._read_no_rows(dataset).create(dataset.internal_name)
+            self._placeholder_names.append(dataset.internal_name)
             chain, name = dataset.table.chain, dataset.table.name.lower()
             qualifiers = {qualifier for qualifier, other_name in references.tables if other_name == name}
             if references.reads_catalog or chain.lower() in qualifiers:
@@ -68,16 +72,21 @@ class Catalog:
             name = f"{CATALOG}.{quote_identifier(schema)}.{quote_identifier(members[0].table.name)}"
             union = format_union({member.internal_name: member for member in members})
             statements.append(f"CREATE VIEW {name} AS {union}")
+            drops.append(f"DROP VIEW IF EXISTS {name}")
         if statements:
+            self._database.cleanups.callback(self._connection.execute, "; ".join(drops))
             self._connection.execute("; ".join(dict.fromkeys(statements)))
 
     def replace_placeholders(self, query: str) -> None:
-        for dataset in self.datasets:
-            self._connection.execute(f"DROP TABLE {dataset.internal_name}")
+        self._drop_placeholders()
         if self._references.may_exclude_chains and len(self._chain_names) > 1:
             self._mark_excluded_tables(query)
         for dataset in self.datasets:
             self._connection.register(dataset.internal_name, dataset)
+
+    def _drop_placeholders(self) -> None:
+        while self._placeholder_names:
+            self._connection.execute(f"DROP TABLE {self._placeholder_names.pop()}")
 
     def _mark_excluded_tables(self, query: str) -> None:
         """Find the scans that the optimizer removes. A plan does not name an Arrow scan, so a filter does."""

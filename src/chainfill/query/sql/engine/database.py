@@ -1,6 +1,8 @@
 """A locked-down DuckDB database."""
 
 import shutil
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
 from functools import cached_property
 from pathlib import Path
 
@@ -23,8 +25,10 @@ UNION_SCHEMA = "all chains"
 class Database:
     def __init__(self, limits: Limits, thread_count: int, spill_directory: Path | None = None) -> None:
         self.limits = limits
-        self.connection = open_connection(thread_count)
+        self._root = self.connection = open_connection(thread_count)
         self.parser = Parser(self.connection)
+        self.cleanups = ExitStack()
+        """They run at the end of the session, and remove the tables of its query."""
         define_exact_functions(self.connection)
         if spill_directory is not None:
             max_spill_bytes = int(shutil.disk_usage(spill_directory).free * MAX_SPILL_SHARE)
@@ -33,7 +37,6 @@ class Database:
         for statement in (
             *(f"CREATE MACRO {name}(value) AS {body}" for name, body in MARKER_MACROS.items()),
             f"CREATE SCHEMA {quote_identifier(UNION_SCHEMA)}",
-            f"SET search_path = '{quote_identifier(UNION_SCHEMA)},main'",
             "SET GLOBAL TimeZone = 'UTC'",
             "SET arrow_lossless_conversion = true",
             f"SET memory_limit = '{limits.memory_mib}MiB'",
@@ -42,6 +45,14 @@ class Database:
             "SET lock_configuration = true",
         ):
             self.connection.execute(statement)
+
+    @contextmanager
+    def open_session(self) -> Iterator[None]:
+        """Give one query a connection of its own. A new database would take longer than a small query."""
+        with self._root.cursor() as self.connection, self.cleanups:
+            self.parser = Parser(self.connection)
+            self.connection.execute(f"SET search_path = '{quote_identifier(UNION_SCHEMA)},main'")
+            yield
 
     @cached_property
     def _monitor(self) -> duckdb.DuckDBPyConnection:
@@ -54,4 +65,4 @@ class Database:
         )
 
     def close(self) -> None:
-        self.connection.close()
+        self._root.close()

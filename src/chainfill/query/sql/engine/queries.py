@@ -51,6 +51,9 @@ def run_query(database: Database, request: QueryRequest, api: ApiClient) -> Resu
     columns = [Column(name, str(type_)) for name, type_ in zip(query.names, query.types, strict=True)]
     if request.file_format is None:
         return Result(columns, fetch_json_rows(query, database.limits.max_rows))
+    # Other programs do not know DuckDB's extension types.
+    database.connection.execute("SET arrow_lossless_conversion = false")
+    database.cleanups.callback(database.connection.execute, "SET arrow_lossless_conversion = true")
     for content in encode_file(query, request.file_format):
         api.send_output(content)
     return Result(columns, b"[]")

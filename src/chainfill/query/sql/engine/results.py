@@ -82,8 +82,6 @@ def fetch_json_rows(query: PreparedQuery, max_rows: int) -> bytes:
 
 def encode_file(query: PreparedQuery, file_format: FileFormat) -> Iterator[bytes]:
     """Yield the file's content as DuckDB produces the rows."""
-    # Other programs do not know DuckDB's extension types.
-    query.connection.execute("SET arrow_lossless_conversion = false")
     encode = {"ndjson": _encode_ndjson, "csv": _encode_csv, "parquet": _encode_parquet}[file_format]
     return encode(query._replace(names=make_names_unique(query.names)))
 
@@ -138,7 +136,7 @@ def _encode_parquet(query: PreparedQuery) -> Iterator[bytes]:
     sink = _Sink()
     batches, byte_count = [], 0
     with pyarrow.parquet.ParquetWriter(
-        sink, reader.schema, compression="zstd", compression_level=1
+        sink, reader.schema, compression="zstd", compression_level=1, use_dictionary=False
     ) as writer:
         for batch in reader:
             batches.append(batch)

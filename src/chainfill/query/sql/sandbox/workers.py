@@ -56,7 +56,7 @@ def run_sandbox(options: SandboxOptions) -> None:
 
 def _load_code(limits: messages.Limits) -> None:
     """Import what the libraries import lazily, since a confined process opens no file. Leaves no thread."""
-    with closing(Database(limits, thread_count=1)) as database:
+    with closing(Database(limits, thread_count=1)) as database, database.open_session():
         for file_format in (None, *get_args(messages.FileFormat)):
             request = messages.QueryRequest("SELECT bignum_multiply(1, 1), '1'", file_format)
             run_query(database, request, ApiClient(lambda _: b""))
@@ -79,12 +79,9 @@ def _serve_exports(options: SandboxOptions, channel: WorkerChannel) -> None:
 
 def _answer_queries(limits: messages.Limits, spill_directory: Path | None, channel: WorkerChannel) -> None:
     channel.exit_with_dispatcher()
+    database = Database(limits, limits.thread_count, spill_directory)
     while True:
-        # Opening a database takes longer than a small query does, so that precedes the query.
-        with (
-            closing(Database(limits, limits.thread_count, spill_directory)) as database,
-            _accept_client(channel) as client,
-        ):
+        with _accept_client(channel) as client, database.open_session():
             request = msgspec.msgpack.decode(receive_frame(client.connection), type=messages.QueryRequest)
             _set_alarm(limits)
             api = ApiClient(partial(client.call, limits))
@@ -169,6 +166,8 @@ def _catch_failure(run: Callable[[], Value]) -> Value | messages.Failure:
         return messages.Failure("The query is nested too deeply.")
     except ConnectionError:
         raise
+    except duckdb.FatalException:
+        raise  # The database can run no further query.
     except (duckdb.Error, pa.ArrowException, OSError) as error:  # An Arrow stream has DuckDB's as OSError.
         return messages.Failure(_format_error(error))
 

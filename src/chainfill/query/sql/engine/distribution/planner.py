@@ -52,7 +52,7 @@ class _Planner:
             and is_row_expression(select["select_list"], source.input_columns)
         ):
             return
-        scans = ScanPlanner(connection.cursor(), source)
+        scans = ScanPlanner(self._database.cleanups.enter_context(connection.cursor()), source)
         try:
             column_names = scans.connection.sql(source.query).columns
         except duckdb.Error:
