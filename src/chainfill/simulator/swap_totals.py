@@ -7,6 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from chainfill.simulator.catalog import EVENTS, Kind
+from chainfill.simulator.chain import Selection
 from chainfill.simulator.columns import CHUNK_DATA_BYTES, CHUNK_ROWS, allocate_columns, fill_columns
 from chainfill.simulator.generator import CONTRACT, EVENT, Rows
 from chainfill.simulator.primitives import kernel
@@ -73,12 +74,15 @@ def _compute_totals(scope: Scope, pool: int | None) -> dict[int, dict[str, Any]]
 
     def add_part(part: Scope) -> None:
         part_totals = np.zeros_like(totals)
-        for rows in part.iterate_events():
+        for rows in map(
+            part.keep_events, part.view.iterate_rows(part.first_block, part.last_block, selection)
+        ):
             _add_swaps(chain.seed, chain.schedule, rows, -1 if pool is None else pool, part_totals)
         with lock:
             np.add(totals, part_totals, out=totals)
 
     chain, lock = scope.view.chain, Lock()
+    selection = chain.everything if pool is None else Selection(np.arange(len(chain.tables.kinds)) == pool)
     group_count = len(chain.tables.kinds) if pool is None else _DAY_COUNT
     totals: Totals = np.zeros((group_count, _LIMB_COUNT + 1), np.uint64)
     scope.map_parts(add_part)

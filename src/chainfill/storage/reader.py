@@ -47,6 +47,8 @@ class SegmentReader:
         self._inline_segments: WeakKeyDictionary[InlineBlob, Segment] = WeakKeyDictionary()
         """An entry is freed with its manifest entry, which a compaction or a reorg soon removes."""
         self._dictionaries: LruCache[bytes] = LruCache(DICTIONARY_CACHE_BYTES)
+        self._last_probe: tuple[Segment, list[bytes], bytes] | None = None
+        """A long scan asks again for each of its batches."""
 
     def open_local_segment(self, blob: Blob) -> Segment | None:
         """Return the segment unless that needs a download."""
@@ -105,7 +107,11 @@ class SegmentReader:
         """Return a byte per row group, which is 1 if it has a key of every clause."""
         if not clauses:
             return b"\1" * (await self.open_segment(blob)).footer.row_group_count
-        return (await self._read_index(await self.open_segment(blob))).probe(clauses)
+        segment = await self.open_segment(blob)
+        keys = [clause.keys.tobytes() for clause in clauses]
+        if self._last_probe is None or self._last_probe[:2] != (segment, keys):
+            self._last_probe = segment, keys, (await self._read_index(segment)).probe(clauses)
+        return self._last_probe[2]
 
     async def read_postings(self, blob: Blob) -> tuple[Postings, int]:
         """Return the postings of a small blob's index, and its number of row groups."""

@@ -92,7 +92,7 @@ def read_words(
         index_bitmap(bitmap, load32(directory + layout.ROW_COUNT_FIELD), ranks)
     # Many rows share the unpacking of each distinct word, and few rows unpack only their own.
     is_dense = has_all_pages(pages) and 4 * count > 3 * load32(directory + layout.ROW_COUNT_FIELD)
-    for code in range(length if is_dense else 0):
+    for code in range(length if has_all_pages(pages) and 8 * count > length else 0):
         prefetch(locate_word(references + REFERENCE_SIZE * code, pages))
     for code in range(length if is_dense else 0):
         read_word(words + WORD_SIZE * code, references + REFERENCE_SIZE * code, pages)

@@ -88,6 +88,16 @@ def split_aggregate(parser: Parser, call: Node, first_index: int) -> SplitAggreg
     return SplitAggregate(partials, parser.parse_expression(merge))
 
 
+def divide_wide_sum(parser: Parser, call: Node) -> Node:
+    """Return an equal of the BIGNUM `sum` that adds the small values as HUGEINT, which is thrice as fast."""
+    # 2**32 of them cannot overflow, and a fragment gets far fewer rows.
+    small = f"TRY_CAST($1 AS HUGEINT) BETWEEN {-(2**94)} AND {2**94}"
+    filters = f"FILTER ($2 AND {small})", f"FILTER ($2 AND ({small}) IS NOT true)"
+    narrow, wide = f"(sum(TRY_CAST($1 AS HUGEINT)) {filters[0]})::BIGNUM", f"sum($1) {filters[1]}"
+    operands = *list_arguments(call), call["filter"] or parser.parse_expression("true")
+    return parser.parse_expression(f"coalesce({narrow} + {wide}, {narrow}, {wide})", *operands)
+
+
 def ignores_duplicates(call: Node) -> bool:
     """Tell whether it is an aggregate whose value depends only on the set of its arguments."""
     name = call["function_name"].lower()

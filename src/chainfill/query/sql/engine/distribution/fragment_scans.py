@@ -54,7 +54,7 @@ class FragmentReader:
         self._api = api
         self._planner = planner
         self._split = split
-        self._fragment_query = fragment_query
+        self.fragment_query = fragment_query
         query = self._format_query(list(split.outputs), "true")
         result = planner.connection.sql(f"{query} LIMIT 0")
         self.types = result.types
@@ -98,7 +98,7 @@ class FragmentReader:
     def _format_query(self, columns: Sequence[str], condition: str) -> str:
         source = f"FROM ({self._planner.source.query}) WHERE {condition}"
         outputs = ", ".join(f"{self._split.outputs[name]} AS {quote_identifier(name)}" for name in columns)
-        select = f"SELECT {outputs} FROM ({self._fragment_query})"
+        select = f"SELECT {outputs} FROM ({self.fragment_query})"
         return f"WITH {SOURCE_NAME} AS NOT MATERIALIZED ({source}) {select}"
 
     def _plan_scans(self, columns: Sequence[str], condition: str, order: ScanOrder) -> dict[str, Scan]:

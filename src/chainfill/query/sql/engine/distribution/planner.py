@@ -7,12 +7,21 @@ from chainfill.query.sql.engine.api_client import ApiClient
 from chainfill.query.sql.engine.batches import BatchDataset
 from chainfill.query.sql.engine.catalog import Catalog
 from chainfill.query.sql.engine.database import Database
+from chainfill.query.sql.engine.distribution.aggregates import divide_wide_sum
 from chainfill.query.sql.engine.distribution.constants import ConstantEvaluator
 from chainfill.query.sql.engine.distribution.fragment_scans import SOURCE_NAME, FragmentReader, ScanPlanner
 from chainfill.query.sql.engine.distribution.row_functions import is_row_expression, load_row_functions
 from chainfill.query.sql.engine.distribution.sources import find_source, is_row_query
 from chainfill.query.sql.engine.distribution.splits import Split, Splitter
-from chainfill.query.sql.engine.syntax import Node, Scope, copy_tree, create_table, get_root, walk_scopes
+from chainfill.query.sql.engine.syntax import (
+    Node,
+    Scope,
+    copy_tree,
+    create_table,
+    get_root,
+    replace_node,
+    walk_scopes,
+)
 
 
 def distribute_query(database: Database, catalog: Catalog, api: ApiClient, tree: Node) -> bool:
@@ -68,11 +77,17 @@ class _Planner:
     def _open_fragment(self, scans: ScanPlanner, split: Split) -> FragmentReader | None:
         """Return None if the fragment does not bind by itself, or if Arrow would change one of its types."""
         table = create_table(SOURCE_NAME, scans.source.alias)
-        select = split.fragment | {"from_table": table, "cte_map": {"map": []}}
+        select, parser = split.fragment | {"from_table": table, "cte_map": {"map": []}}, self._database.parser
         try:
-            reader = FragmentReader(self._api, scans, split, self._database.parser.format_select(select))
+            reader = FragmentReader(self._api, scans, split, parser.format_select(select))
             received_types = scans.connection.from_arrow(pa.Table.from_batches([], reader.schema)).types
         except duckdb.Error:
             return None
+        types = dict(zip(split.outputs.values(), map(str, reader.types), strict=True))
+        sums = [item for item in split.fragment["select_list"] if item.get("function_name") == "sum"]
+        if wide_sums := [call for call in sums if types.get(call["alias"]) == "BIGNUM"]:
+            for call in wide_sums:
+                replace_node(call, divide_wide_sum(parser, call))
+            reader.fragment_query = parser.format_select(select)
         type_pairs = zip(map(str, reader.types), map(str, received_types), strict=True)
         return reader if all(sent in (received, "AGGREGATE_STATE") for sent, received in type_pairs) else None

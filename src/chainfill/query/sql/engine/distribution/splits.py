@@ -107,7 +107,11 @@ class Splitter:
             if not item["alias"] and item != original:
                 item["alias"] = parser.format_expression(original)
         names = [*self._columns.values(), *map(get_partial_name, range(len(partials)))]
-        row = [parser.parse_expression("first($1)", column) for column in self._list_source_columns()]
+        key_columns = self._list_key_columns(fragment)
+        row = [
+            column if name in key_columns else parser.parse_expression("first($1)", column)
+            for name, column in zip(self._columns.values(), self._list_source_columns(), strict=True)
+        ]
         outputs = _add_outputs(fragment, names, [*row, *partials])
         if fragment["aggregate_handling"] == "FORCE_AGGREGATES":
             fragment["select_list"] += distinct_keys
@@ -180,6 +184,13 @@ class Splitter:
         }
         outputs = _add_outputs(fragment, list(self._columns.values()), self._list_source_columns())
         return Split(fragment, outputs, select | {"where_clause": None}, "ascending")
+
+    def _list_key_columns(self, select: Node) -> list[str | None]:
+        items = select["select_list"]
+        if select["aggregate_handling"] != "FORCE_AGGREGATES":
+            ordinals = [(_get_integer(key), key) for key in select["group_expressions"]]
+            items = [items[ordinal - 1] if ordinal else key for ordinal, key in ordinals]
+        return list(map(self._find_column, items))
 
     def _list_source_columns(self) -> list[Node]:
         return [create_column(self._alias, name) for name in self._columns.values()]
