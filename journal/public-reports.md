@@ -58,8 +58,8 @@ which exceeds the audit's budget: 122 calls where 70 were allowed.
 |---|---|---|
 | All log queries lack a fifth of a chain that has a log in every 15th block | Timeout | It is found, but the whole history is then read from receipts |
 | Serves system logs only by block hash | Lost logs | Blooms, receipts and ranges agree |
-| Gives two different logs one position | Stall | An invented index would depend on the filter |
-| Refuses or empties the ranges that span one block boundary | Stall; if empty, in some runs | Not diagnosed |
+| Gives two different logs one position, and its receipts lack one | Stall with the reason | A false copy looks the same. If the receipts have both, they are renumbered from those |
+| Words a limit on addresses or results as HTTP 429 | Timeout in some runs | Probably the refusals lower the learned rate |
 | A head block's only log is malformed and unrelated | Stall at the head | Not diagnosed |
 
 In the last pass 162 of the 172 runs were right, before the [bloom search](bloom-search.md).
