@@ -179,6 +179,8 @@ class SqlSession:
         chain, scan = self._scans[scan_id]
         try:
             async with chain.reader.guard_reads():
-                return await anext(scan, [])
+                async for buffers in scan:
+                    return buffers if any(buffers) else [messages.EMPTY_PARTITION]
+                return []
         except MissingTimestampsError as error:
             raise ChainNotReadyError(chain, error) from None

@@ -11,6 +11,7 @@ from chainfill.query.bulk.launcher import count_reader_processes, get_sql_limits
 from chainfill.query.bulk.reader import serve_partitions
 from chainfill.query.bulk.sockets import Role, create_listener, open_connection, open_socket_directory
 from chainfill.query.sql.sandbox.launcher import Pool, SandboxOptions, start_sandbox
+from chainfill.query.sql.stored_results import ResultStore
 from chainfill.query.sql.tasks import FragmentClient
 from chainfill.settings import ProcessSettings
 
@@ -25,7 +26,11 @@ def _start_fragment_processes(settings: ProcessSettings, config: ApiConfig) -> N
     start_sandbox(
         SandboxOptions(limits, Pool(listener.detach(), count_reader_processes(settings.core_count)))
     )
-    FragmentClient.configure(partial(open_connection, settings, Role.HOLDER_FRAGMENT), limits)
+    FragmentClient.configure(
+        partial(open_connection, settings, Role.HOLDER_FRAGMENT),
+        limits,
+        ResultStore(settings.node, settings.scratch_directory),
+    )
 
 
 def run_task_service(settings: ProcessSettings, config: Config | None = None) -> NoReturn:

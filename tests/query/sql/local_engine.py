@@ -78,9 +78,10 @@ class LocalSession:
             self._scans[message.scan_id] = stream_scan(
                 self._readers, snapshot, snapshot.watermark, table, scan
             )
-        content = b"".join(await anext(self._scans[message.scan_id], []))
-        self.byte_count += len(content)
-        return content
+        async for buffers in self._scans[message.scan_id]:
+            self.byte_count += sum(map(len, buffers))
+            return b"".join(buffers) or messages.EMPTY_PARTITION
+        return b""
 
 
 class LocalEngine:

@@ -12,8 +12,11 @@ import pytest
 from msgspec.structs import replace as replace_struct
 
 from chainfill.query.bulk import partitions
-from chainfill.query.sql import group_scan
+from chainfill.query.errors import InvalidRequestError
+from chainfill.query.sql import group_scan, stored_results
 from chainfill.query.sql.engine import queries
+from chainfill.query.sql.stored_results import ResultStore
+from chainfill.query.sql.tasks import FragmentClient
 from tests.model.abi.generators import encode_log, generate_integer
 from tests.query.bulk.local_readers import LocalReaders
 from tests.query.sql.local_engine import LocalEngine, LocalSession, use_local_fragments
@@ -38,6 +41,14 @@ class Outcome(NamedTuple):
     byte_count: int
     task_count: int
     scans: list
+
+
+class MergingReaders(LocalReaders):
+    async def run_on_node(self, name, task):
+        try:
+            return await self.run_task(task)
+        except InvalidRequestError as error:  # The scan would hide it, by running the groups again.
+            raise AssertionError(error) from error
 
 
 async def store_chain(directory, definition):
@@ -73,7 +84,7 @@ def chains(tmp_path_factory):
 
 
 @pytest.fixture
-def run_both_plans(chains, monkeypatch):
+def run_both_plans(chains, tmp_path, monkeypatch):
     """Its function asserts that the results are equal, and returns the outcome with and without fragments."""
 
     def run_query(query):
@@ -100,7 +111,11 @@ def run_both_plans(chains, monkeypatch):
         ], query
         return actual, expected
 
-    readers = LocalReaders(chains[0].directory)
+    readers = MergingReaders(chains[0].directory)
+    monkeypatch.setattr(FragmentClient, "results", ResultStore("node", tmp_path))
+    monkeypatch.setattr(stored_results, "MIN_STORED_BYTES", 1)
+    monkeypatch.setattr(group_scan, "MERGED_BYTES", 2500)
+    monkeypatch.setattr(group_scan, "MIN_HEDGE_SECONDS", 600)
     use_local_fragments(monkeypatch)
     monkeypatch.setattr(partitions, "MIN_PARTITION_ROWS", 100)
     monkeypatch.setattr(group_scan, "MIN_GROUP_ROWS", 1)
@@ -150,6 +165,16 @@ def test_many_groups_are_sent_in_parts_of_bounded_size(run_both_plans, monkeypat
     monkeypatch.setattr("chainfill.query.sql.engine.fragments.MAX_MEMORY_MIB", 0)
     divided, _ = run_both_plans(query)
     assert divided.task_count > whole.task_count and divided.byte_count > whole.byte_count
+
+
+def test_node_merges_its_results_and_lost_ones_are_computed_again(run_both_plans, monkeypatch):
+    query = "SELECT address, sum(amount), count(*) FROM test.Pool_Swap GROUP BY 1 ORDER BY 1"
+    monkeypatch.setattr(group_scan, "MERGED_BYTES", 1 << 20)
+    merged, _ = run_both_plans(query)
+    monkeypatch.setattr(stored_results, "EXPIRY_SECONDS", -1)
+    repeated, _ = run_both_plans(query)
+    assert (merged.task_count, repeated.task_count) == (6, 11)
+    assert merged.byte_count < repeated.byte_count / 4
 
 
 def test_latest_rows_are_read_from_the_end_of_the_chain(run_both_plans):

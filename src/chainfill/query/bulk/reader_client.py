@@ -105,6 +105,13 @@ class ReaderClient:
         delay = HedgeDelay(HEDGE_POLL_SECONDS, 0) if get_hedge_seconds else self._hedge_delays[type(task)]
         return (await scatter.gather_results(delay, count_work_units(task), should_wait))[0]
 
+    async def run_on_node(self, name: str, task: HolderTask[Result]) -> Result:
+        """Raises `HolderError` if that node does not run the task."""
+        for node in self._directory.nodes if self._directory else ():
+            if node.name == name:
+                return await self._run_on_holder(Holder(node), task, [])
+        raise HolderError(f"{name} is no longer a storage node")
+
     def _count_waiting_tasks(self, holder: Holder) -> float:
         """A further task of this process would be one of them, unless the holder has a free reader."""
         if holder.failover_deadline > time.monotonic():

@@ -12,6 +12,8 @@ MAX_CONCURRENT_QUERIES = 4
 MAX_CONCURRENT_EXPORTS = 4
 """Both per API process. One client gets half of each."""
 MEMORY_LIMIT_MESSAGE = "The query exceeded its memory limit, api.sql_memory_mib."
+EMPTY_PARTITION = b"\xff\xff\xff\xff\0\0\0\0"
+"""The end of an Arrow stream."""
 MAX_RESULT_BYTES = 64 << 20
 
 Bound = Annotated[int, Meta(ge=-(2**63), le=2**63 - 1)]
@@ -74,6 +76,8 @@ class Scan(Struct):
     fragment: bytes | None = None
     """A pickled `engine.fragments.Fragment` to apply to the rows, on the node that reads them."""
     order: ScanOrder = "ascending"
+    merge_fragment: bytes | None = None
+    """Combines several results of `fragment` into one of the same form."""
 
 
 class OpenScan(Struct, tag=True):
@@ -85,7 +89,7 @@ class OpenScan(Struct, tag=True):
 
 
 class ReadScan(Struct, tag=True):
-    """Answered with Arrow IPC messages, one per record batch, or with no bytes at the end of the scan."""
+    """Answered with the Arrow IPC messages of a partition, or with no bytes at the end of the scan."""
 
     scan_id: int
 

@@ -22,7 +22,7 @@ PartitionStream = AsyncGenerator[Sequence[Buffer]]
 def stream_scan(
     readers: ReaderClient, snapshot: Snapshot, last_block: int, table: Table, request: Scan
 ) -> PartitionStream:
-    """Yield the bytes of each partition that has any."""
+    """Yield the bytes of each partition."""
     event_filter, scan_range = plan_lookup(table, snapshot.definition, last_block, request.conditions)
     event_filter = replace(
         event_filter,
@@ -33,7 +33,7 @@ def stream_scan(
     scan_range = scan_range._replace(descending=request.order == "descending")
     task = ScanTask(snapshot, event_filter, scan_range, TableEncoder(table, request.columns))
     if request.order == "any" and request.fragment is not None:
-        return GroupScan(readers, task, request.fragment).stream_results()
+        return GroupScan(readers, task, request.fragment, request.merge_fragment).stream_results()
     return _stream_partitions(readers, task, request.fragment)
 
 
@@ -43,5 +43,4 @@ async def _stream_partitions(
     scan = ParallelScan(task, readers, None if fragment is None else partial(PartitionTask, fragment))
     async with aclosing(scan.stream_partitions(may_stop_early=True)) as partitions:
         async for partition in partitions:
-            if any(partition.buffers):
-                yield partition.buffers
+            yield partition.buffers

@@ -18,6 +18,7 @@ from chainfill.query.errors import InvalidRequestError
 from chainfill.query.scan.scanner import Scanner
 from chainfill.query.sql.messages import Failure, FragmentResult, Limits, TableSchema
 from chainfill.query.sql.sandbox.connection import connect_sandbox
+from chainfill.query.sql.stored_results import ResultStore, StoredResult
 from chainfill.query.sql.tables import Decoder, Table
 
 MIN_BATCH_ROWS = 4096
@@ -31,10 +32,14 @@ class FragmentClient:
 
     _connect: ClassVar[Callable[[], socket.socket]]
     _limits: ClassVar[Limits]
+    results: ClassVar[ResultStore | None] = None
+    """Only on a storage node."""
 
     @classmethod
-    def configure(cls, connect: Callable[[], socket.socket], limits: Limits) -> None:
-        cls._connect, cls._limits = connect, limits
+    def configure(
+        cls, connect: Callable[[], socket.socket], limits: Limits, results: ResultStore | None = None
+    ) -> None:
+        cls._connect, cls._limits, cls.results = connect, limits, results
 
     @classmethod
     async def run_fragment(cls, fragment: bytes, batches: AsyncIterable[Buffer]) -> Buffer:
@@ -93,15 +98,11 @@ class PartitionTask(NamedTuple):
         return self.scan.list_blobs()
 
     async def run(self, scanner: Scanner) -> Partition:
-        async def iterate_batches() -> AsyncIterator[Buffer]:
-            for buffer in partition.buffers:
-                yield buffer
-
         partition = await self.scan.run(scanner)
         if not partition.buffers:
             return partition
         return partition._replace(
-            buffers=[await FragmentClient.run_fragment(self.fragment, iterate_batches())]
+            buffers=[await FragmentClient.run_fragment(self.fragment, _iterate_buffers(partition.buffers))]
         )
 
 
@@ -111,15 +112,19 @@ class GroupTask(NamedTuple):
     fragment: bytes
     group: ScanGroup
     max_result_bytes: int
+    may_store_result: bool
 
     def list_blobs(self) -> list[ObjectBlob]:
         return self.group.task.list_blobs()
 
-    async def run(self, scanner: Scanner) -> Buffer | int:
+    async def run(self, scanner: Scanner) -> Buffer | StoredResult | int:
         """Return the result, or only its size if that exceeds `max_result_bytes`."""
         async with aclosing(self._read_batches(scanner)) as batches:
             result = await FragmentClient.run_fragment(self.fragment, batches)
-        return result if len(result) <= self.max_result_bytes else len(result)
+        if len(result) > self.max_result_bytes:
+            return len(result)
+        store = FragmentClient.results
+        return store.store_result(result) if store and self.may_store_result else result
 
     async def _read_batches(self, scanner: Scanner) -> AsyncGenerator[Buffer]:
         encoder, finalized_block = self.group.task.encoder, self.group.task.finalized_block
@@ -135,3 +140,23 @@ class GroupTask(NamedTuple):
                         pending = []
         for buffer in encoder.encode_logs(LogBatch.concatenate(pending), finalized_block):
             yield buffer
+
+
+class MergeTask(NamedTuple):
+    """Combines results that one node has stored."""
+
+    fragment: bytes
+    results: list[StoredResult]
+
+    def list_blobs(self) -> list[ObjectBlob]:
+        return []
+
+    async def run(self, scanner: Scanner) -> Buffer:
+        assert FragmentClient.results is not None
+        contents = list(map(FragmentClient.results.take_result, self.results))
+        return await FragmentClient.run_fragment(self.fragment, _iterate_buffers(contents))
+
+
+async def _iterate_buffers(buffers: Sequence[Buffer]) -> AsyncIterator[Buffer]:
+    for buffer in buffers:
+        yield buffer

@@ -44,7 +44,7 @@ class ApiClient:
                 active.extend(itertools.islice(waiting, 1))
 
     def read_scan(self, scan: messages.Scan) -> Generator[Buffer]:
-        """Yield each non-empty partition."""
+        """Yield each partition."""
         with self._lock:
             scan_id = next(self._scan_ids)
             closed_scan_ids = [self._closed_scan_ids.pop() for _ in range(len(self._closed_scan_ids))]

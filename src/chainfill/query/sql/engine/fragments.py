@@ -11,6 +11,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from chainfill.query.bulk.frames import Buffer, view_buffer
+from chainfill.query.errors import InvalidRequestError
 from chainfill.query.sql.engine.batches import BatchDataset, filter_batches, read_batches
 from chainfill.query.sql.engine.database import Database
 
@@ -47,6 +48,7 @@ class QueryFragment:
     """
 
     input_schema: pa.Schema
+    output_schema: pa.Schema
     query: str
     input_name: str
     table_schemas: dict[str, pa.Schema]
@@ -76,6 +78,8 @@ class QueryFragment:
                 rows: pa.Table = connection.sql(self.query).to_arrow_table(RESULT_BATCH_ROWS)
                 if stream in unread:
                     return  # The plan has no scan of the table.
+                if rows.schema != self.output_schema:
+                    raise InvalidRequestError(f"A fragment returned {rows.schema}, not {self.output_schema}.")
                 yield from rows.to_batches()
         finally:
             for name in self.table_schemas:

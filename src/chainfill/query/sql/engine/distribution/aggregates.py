@@ -27,6 +27,8 @@ class SplitAggregate(NamedTuple):
     """The aggregates that a fragment computes."""
     merge: Node
     """Reads them as the columns `get_partial_name(index)`."""
+    combiners: list[Node]
+    """Read them too, and give the partial aggregates of the union of their rows."""
 
 
 def get_partial_name(index: int) -> str:
@@ -62,30 +64,35 @@ def split_aggregate(parser: Parser, call: Node, first_index: int) -> SplitAggreg
             for index, order in enumerate(orders, first_index + 1)
         ]
         order_bys = call["order_bys"] | {"orders": merged_orders}
-        return SplitAggregate(
-            partials, parser.parse_expression(f"{name}({first})") | {"order_bys": order_bys}
-        )
+        calls = [f"{name}({get_partial_name(first_index + index)})" for index in range(len(partials))]
+        ordered_calls = [parser.parse_expression(text) | {"order_bys": order_bys} for text in calls]
+        return SplitAggregate(partials, ordered_calls[0], ordered_calls)
+    merge = None
     if name in _SELF_MERGING and len(arguments) == 1:
-        merge = f"{name}({first})"
+        combiners = [f"{name}({first})"]
     elif name in ("count", "count_star"):
-        merge = f"coalesce(sum({first}), 0)::BIGINT"
+        combiners = [f"coalesce(sum({first}), 0)::BIGINT"]
     elif name in ("count_if", "countif"):
-        merge = f"sum({first})"
+        combiners = [f"sum({first})"]
     elif name in ("avg", "mean"):
         partials = [vary_call("sum($1)", *arguments), vary_call("count($1)", *arguments)]
+        combiners = [f"sum({first})", f"sum({second})::BIGINT"]
         merge = f"sum({first})::DOUBLE / sum({second})"
     elif name in _ARGUMENT_OF_EXTREME and len(arguments) == 2:
         # These skip the rows whose first argument is null.
         partials.append(vary_call(f"{name}(CASE WHEN $1 IS NOT NULL THEN $2 END, $2)", *arguments))
-        merge = f"{name}({first}, {second})"
+        combiners = [f"{name}({first}, {second})", f"{name}({second}, {second})"]
     elif name in _STATISTICS:
         partials[0]["export_state"] = True
-        merge = (
-            f"finalize(combine_aggr(to_aggregate_state({first}, '{name}', {['DOUBLE'] * len(arguments)})))"
-        )
+        combiners = [f"combine_aggr(to_aggregate_state({first}, '{name}', {['DOUBLE'] * len(arguments)}))"]
+        merge = f"finalize({combiners[0]})"
     else:
         return None
-    return SplitAggregate(partials, parser.parse_expression(merge))
+    return SplitAggregate(
+        partials,
+        parser.parse_expression(merge or combiners[0]),
+        list(map(parser.parse_expression, combiners)),
+    )
 
 
 def divide_wide_sum(parser: Parser, call: Node) -> Node:

@@ -55,6 +55,7 @@ class FragmentReader:
         self._planner = planner
         self._split = split
         self.fragment_query = fragment_query
+        self.merge_query: str | None = None
         query = self._format_query(list(split.outputs), "true")
         result = planner.connection.sql(f"{query} LIMIT 0")
         self.types = result.types
@@ -72,6 +73,8 @@ class FragmentReader:
         if key is None or self.schema.field(key).type != BLOCK_ORDERED_TYPES.get(key):
             scans = self._plan_scans(columns, condition, split.order).values()
             if split.order == "any":
+                for scan in scans:
+                    scan.merge_fragment = self._create_merge_fragment(columns)
                 yield from read_batches(self._api.read_scans(scans), self._select_schema(columns))
             else:
                 for scan in scans:
@@ -96,10 +99,26 @@ class FragmentReader:
         return f"{key} {operator} {value if values.type == pa.int64() else f'make_timestamp({value})'}"
 
     def _format_query(self, columns: Sequence[str], condition: str) -> str:
-        source = f"FROM ({self._planner.source.query}) WHERE {condition}"
+        return self._select_outputs(
+            self.fragment_query, f"FROM ({self._planner.source.query}) WHERE {condition}", columns
+        )
+
+    def _select_outputs(self, query: str, source: str, columns: Sequence[str]) -> str:
         outputs = ", ".join(f"{self._split.outputs[name]} AS {quote_identifier(name)}" for name in columns)
-        select = f"SELECT {outputs} FROM ({self.fragment_query})"
+        select = f"SELECT {outputs} FROM ({query})"
         return f"WITH {SOURCE_NAME} AS NOT MATERIALIZED ({source}) {select}"
+
+    def _create_merge_fragment(self, columns: Sequence[str]) -> bytes | None:
+        """The columns that the query does not read are not sent, so they are null."""
+        if self.merge_query is None:
+            return None
+        items = [
+            f"CASE WHEN {name in columns} THEN {quote_identifier(name)} END AS {quote_identifier(name)}"
+            for name in self.schema.names
+        ]
+        query = self._select_outputs(self.merge_query, f"SELECT {', '.join(items)} FROM results", columns)
+        schema = self._select_schema(columns)
+        return pickle.dumps(QueryFragment(schema, schema, query, "results", {"results": self.schema}, True))
 
     def _plan_scans(self, columns: Sequence[str], condition: str, order: ScanOrder) -> dict[str, Scan]:
         inputs, query = self._planner.source.inputs, self._format_query(columns, condition)
@@ -107,7 +126,14 @@ class FragmentReader:
         scans = self._planner.plan_scans(query)
         for name, scan in scans.items():
             input_schema = pa.schema(map(schemas[name].field, scan.columns))
-            fragment = QueryFragment(input_schema, query, name, schemas, compresses_result=order == "any")
+            fragment = QueryFragment(
+                input_schema,
+                self._select_schema(columns),
+                query,
+                name,
+                schemas,
+                compresses_result=order == "any",
+            )
             scan.fragment, scan.order = pickle.dumps(fragment), order
         return {name: scan for name, scan in scans.items() if not inputs[name].is_excluded}
 

@@ -76,10 +76,10 @@ class _Planner:
 
     def _open_fragment(self, scans: ScanPlanner, split: Split) -> FragmentReader | None:
         """Return None if the fragment does not bind by itself, or if Arrow would change one of its types."""
-        table = create_table(SOURCE_NAME, scans.source.alias)
-        select, parser = split.fragment | {"from_table": table, "cte_map": {"map": []}}, self._database.parser
+        parser = self._database.parser
+        clauses = {"from_table": create_table(SOURCE_NAME, scans.source.alias), "cte_map": {"map": []}}
         try:
-            reader = FragmentReader(self._api, scans, split, parser.format_select(select))
+            reader = FragmentReader(self._api, scans, split, parser.format_select(split.fragment | clauses))
             received_types = scans.connection.from_arrow(pa.Table.from_batches([], reader.schema)).types
         except duckdb.Error:
             return None
@@ -88,6 +88,8 @@ class _Planner:
         if wide_sums := [call for call in sums if types.get(call["alias"]) == "BIGNUM"]:
             for call in wide_sums:
                 replace_node(call, divide_wide_sum(parser, call))
-            reader.fragment_query = parser.format_select(select)
+            reader.fragment_query = parser.format_select(split.fragment | clauses)
+        if split.merge is not None:
+            reader.merge_query = parser.format_select(split.merge | clauses)
         type_pairs = zip(map(str, reader.types), map(str, received_types), strict=True)
         return reader if all(sent in (received, "AGGREGATE_STATE") for sent, received in type_pairs) else None

@@ -14,6 +14,7 @@ from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, replace
 
 from chainfill.query.sql.engine.distribution.aggregates import (
+    SplitAggregate,
     get_partial_name,
     ignores_duplicates,
     split_aggregate,
@@ -47,6 +48,8 @@ class Split:
     sort_column: str | None = None
     """The column of the source that is the first sort key, with its nulls last."""
     is_descending: bool = False
+    merge: Node | None = None
+    """Like `fragment`, but its source has the results of several runs of `fragment`."""
 
 
 class Splitter:
@@ -96,7 +99,8 @@ class Splitter:
             return None
         if (aggregates := self._replace_aggregates(clauses := copy_tree(clauses))) is None:
             return None
-        partials, distinct_keys = aggregates
+        split_aggregates, distinct_keys = aggregates
+        partials = [partial for aggregate in split_aggregates for partial in aggregate.partials]
         fragment: Node = select | {"modifiers": [], "qualify": None}
         if not (partials or distinct_keys or has_grouping(select)):
             is_distinct = self._modifiers.get("DISTINCT_MODIFIER", {}).get("distinct_on_targets") == []
@@ -112,17 +116,20 @@ class Splitter:
             column if name in key_columns else parser.parse_expression("first($1)", column)
             for name, column in zip(self._columns.values(), self._list_source_columns(), strict=True)
         ]
-        outputs = _add_outputs(fragment, names, [*row, *partials])
-        if fragment["aggregate_handling"] == "FORCE_AGGREGATES":
-            fragment["select_list"] += distinct_keys
-        elif keys := [*keys, *distinct_keys]:
+        is_grouped_by_all = fragment["aggregate_handling"] == "FORCE_AGGREGATES"
+        if not is_grouped_by_all and (keys := [*keys, *distinct_keys]):
             fragment |= {"group_expressions": keys, "group_sets": [list(range(len(keys)))]}
         fragment["having"] = parser.parse_expression("count(*) > 0")
-        return Split(fragment, outputs, select | clauses | {"where_clause": None}, "any")
+        merge: Node = fragment | {"select_list": clauses["select_list"], "where_clause": None}
+        combiners = [combiner for aggregate in split_aggregates for combiner in aggregate.combiners]
+        for node, values in ((fragment, partials), (merge, combiners)):
+            outputs = _add_outputs(node, names, [*row, *values])
+            node["select_list"] += distinct_keys if is_grouped_by_all else []
+        return Split(fragment, outputs, select | clauses | {"where_clause": None}, "any", merge=merge)
 
-    def _replace_aggregates(self, tree: Node) -> tuple[list[Node], list[Node]] | None:
-        """Return the partial aggregates and the further group keys, or None if a call cannot be split."""
-        partials: list[Node] = []
+    def _replace_aggregates(self, tree: Node) -> tuple[list[SplitAggregate], list[Node]] | None:
+        """Return the aggregates and the further group keys, or None if a call cannot be split."""
+        aggregates: list[SplitAggregate] = []
         distinct_keys: list[Node] = []
         pending: list[object] = [tree]
         while pending:
@@ -138,12 +145,14 @@ class Splitter:
                 # A bare constant in GROUP BY would be an ordinal.
                 for operand in filter(None, [*list_arguments(node), node["filter"]]):
                     distinct_keys.append(self._parser.parse_expression("coalesce($1)", operand))
-            elif aggregate := split_aggregate(self._parser, node, len(partials)):
-                partials += aggregate.partials
+            elif aggregate := split_aggregate(
+                self._parser, node, sum(len(item.partials) for item in aggregates)
+            ):
+                aggregates.append(aggregate)
                 replace_node(node, aggregate.merge)
             else:
                 return None
-        return partials, distinct_keys
+        return aggregates, distinct_keys
 
     def _split_limit(self) -> Split | None:
         select, modifiers = self._select, self._modifiers
