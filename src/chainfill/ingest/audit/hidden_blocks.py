@@ -105,7 +105,7 @@ class HiddenBlockSearch:
 
     async def _search_late_contracts(self) -> list[SampledHeader]:
         """Search below the first log of a contract that the oldest windows lack."""
-        if not self._reader.has_exact_blooms:
+        if not self._reader.has_blooms:
             return []
         read_count, log_block_count = sum(map(len, self._windows)), len(np.unique(self.logs.block_number))
         if log_block_count < min(MIN_LOG_BLOCK_COUNT, read_count / 2) and not next(

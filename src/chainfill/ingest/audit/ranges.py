@@ -30,8 +30,9 @@ from chainfill.rpc.endpoints.audit_ledger import SAMPLE_CALL_COUNT
 from chainfill.rpc.log_filter import UNFILTERED, LogFilter
 from chainfill.rpc.reference_logs import build_reference_filter, build_reference_log
 
-MAX_GAP_COUNT = 50
-"""A surprising gap is audited if at most this many of its length fit the history."""
+GAP_SHARE = 0.02
+GAP_SHARE_WITHOUT_CREDIT = 0.04
+LONG_GAP_BLOCK_COUNT = 10_000
 MAX_EDGE_HEADER_COUNT = 32
 NARROW_WINDOW_LOG_COUNT = 12
 
@@ -73,8 +74,9 @@ async def audit_range(client: ChainClient, served: ServedRange) -> bool:
     if sample_count or new_shapes or not served.gaps.has_logs:
         edge_blocks = choose_edge_blocks(served.logs.block_number, served.blocks.start, header_count)
     history_length = client.limits[target.endpoint_index].lowest_head
-    gap = served.gaps.find_gap(served.logs.block_number, served.blocks, history_length // MAX_GAP_COUNT)
-    gap = gap if credit else range(0)
+    gap = served.gaps.find_gap(
+        served.logs.block_number, served.blocks, _get_min_gap_length(history_length, credit)
+    )
     # All range queries may share the hole, so that only the blooms show it.
     edge_blocks = edge_blocks or gap[: count_edge_headers(served.gaps.spacing, header_count)]
     if not (sample_count or new_shapes or edge_blocks or gap):
@@ -92,6 +94,12 @@ async def audit_range(client: ChainClient, served: ServedRange) -> bool:
         report.call_count = sum(reader.client.call_count for reader in {audit.reader, audit.reference_reader})
         client.report(target.endpoint_index, audit=report)
     return report.omission is None and not audit.has_missing_logs
+
+
+def _get_min_gap_length(history_length: int, credit: int) -> int:
+    """Return the length from which a surprising gap is audited. Long ones are few, and may hide much."""
+    length = int(history_length * (GAP_SHARE if credit else GAP_SHARE_WITHOUT_CREDIT))
+    return min(length, LONG_GAP_BLOCK_COUNT) if credit else length
 
 
 async def audit_contradiction(client: EndpointClient, query: Query, known: LogBatch) -> bool:
