@@ -9,6 +9,7 @@ every outcome in FILE. `report` joins the files of one measurement. benchmarks/a
 
 import argparse
 import itertools
+import math
 import os
 import pickle
 import random
@@ -43,6 +44,7 @@ def parse_options():
     add("--processes", type=int, default=os.cpu_count(), help="each sends up to 2,000 lookups a second")
     add("--windows", type=int, default=2000, help="the most block ranges that a process draws keys from")
     add("--checks", type=int, default=200, help="answers that are compared with the ground truth")
+    add("--interval", type=float, nargs=2, default=[0, math.inf], help="report: these seconds of the run")
     return parser.parse_args()
 
 
@@ -66,11 +68,13 @@ def send_lookups(options):
     options.files[0].write_bytes(pickle.dumps((results, checked_count)))
 
 
-def print_report(paths):
+def print_report(paths, start, stop):
     result_lists, checked_counts = zip(*(pickle.loads(path.read_bytes()) for path in paths), strict=True)
-    results = list(itertools.chain(*result_lists))
+    results = [item for item in itertools.chain(*result_lists) if start <= item.start_seconds < stop]
     print_lookups(results)
-    seconds, latencies = np.array([(item.start_seconds // 1, 1000 * item.latency) for item in results]).T
+    seconds, latencies = np.array(
+        [((item.start_seconds - start) // 1, 1000 * item.latency) for item in results]
+    ).T
 
     def list_p99s(length):
         starts = range(max(1, int(seconds.max()) + 2 - length))
@@ -86,7 +90,7 @@ def main():
     try:
         if options.command == "send":
             send_lookups(options)
-        print_report(options.files)
+        print_report(options.files, *options.interval)
     except ChainfillError as error:
         sys.exit(f"error: {error}")
 
