@@ -9,6 +9,8 @@ from chainfill.api.admission import control, early_rejection, usage_saver
 from chainfill.api.auth import access, keys
 from chainfill.api.auth.usage import read_usage
 from chainfill.query.scan.scanner import Scanner
+from chainfill.runtime.fairness.accounts import charge_cpu
+from chainfill.runtime.fairness.errors import OverloadedError
 from tests.api.deployment import LOCAL_API_KEY
 from tests.api.test_access import build_headers
 from tests.harness.waiting import wait_until_async
@@ -124,6 +126,23 @@ async def test_slow_store_gets_few_lookups_and_the_others_are_refused(deployment
     await server.get("events", to_block=10, headers=LOCAL_HEADERS)
     is_warm.set()
     assert [(await result).status for result in results] == [200] * slot_count
+
+
+async def test_client_that_a_holder_rejects_is_refused_on_arrival(deployment, leader, monkeypatch):
+    monkeypatch.setattr(control, "HOLDER_REJECTION_SECONDS", 600)
+    await leader.save_blocks(0, 100)
+    server = await deployment.start_server()
+
+    async def reject_read(*arguments, **options):
+        charge_cpu(1e9)
+        raise OverloadedError
+
+    with monkeypatch.context() as patch:
+        patch.setattr(Scanner, "read_page", reject_read)
+        await server.get_error("events", 503, to_block=9)
+    assert (await server.get_error("events", 503, to_block=9))["message"] == "The server is overloaded."
+    await server.get("")
+    await server.get("events", to_block=9, headers=LOCAL_HEADERS)
 
 
 @pytest.mark.parametrize("order", ["asc", "desc"])
