@@ -256,7 +256,7 @@ class Dispatcher:
                 session.set_error(error)
             case CommitRequest() if message.chain in self._assigners:
                 callback = partial(_send_commit_result, session, message.record.id)
-                self._assigners[message.chain].chain.submit_commit_request(message, callback)
+                self._assigners[message.chain].submit_commit_request(message, callback)
             case TaskFinished(task_id, error) if task_id in session.task_chains:
                 assigner = self._assigners[session.task_chains[task_id]]
                 if error is not None:

@@ -43,6 +43,7 @@ MAX_DISCOVERY_SHARE = 0.08
 CALLS_PER_SPLIT = 32
 FREE_SPLIT_COUNT = 8
 """A split costs two or three calls. Beyond the free ones, each must be earned by `CALLS_PER_SPLIT` calls."""
+MIN_TRANSIENT_SPLIT_CALLS = 250
 MAX_SHARED_FILTER_COUNT = 16
 """A worker has no memory for two tasks with more filters, so the second would only wait."""
 STALLED_SPLIT_SECONDS = 10.0
@@ -255,6 +256,13 @@ class Scheduler:
             and (has_empty_worker or lease.status.calls_per_task <= MAX_SHARED_FILTER_COUNT)
             and self.sizer.is_worth_splitting(lease.status, is_forced)
         ]
+        if self.sizer.is_spare_rate_transient:
+            # A second task fills the rate during the slow responses of the first, which pays for a long one.
+            remaining_calls = [
+                lease.status.remaining_calls for lease in self.leases.values() if lease.status.is_fetching
+            ]
+            if len(remaining_calls) != 1 or remaining_calls[0] < MIN_TRANSIENT_SPLIT_CALLS:
+                return []
         call_count = self.call_count + sum(lease.status.remaining_calls for lease in self.leases.values())
         allowance = FREE_SPLIT_COUNT + int(call_count / CALLS_PER_SPLIT) - self._split_count
         if self.sizer.is_rate_limited:

@@ -2,14 +2,14 @@
 
 import logging
 from collections import Counter
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 
 from chainfill.coordinator.chain_leader import ChainLeader
 from chainfill.coordinator.scheduling.scheduler import Lease
 from chainfill.coordinator.scheduling.sessions import IdleQueue, WorkerSession
 from chainfill.coordinator.scheduling.task_sizer import BackfillLoad
 from chainfill.metastore.manifest import RecordKind
-from chainfill.protocol import AssignTask, CancelTask, ShedTasks, SplitTask, Task, TaskStatus
+from chainfill.protocol import AssignTask, CancelTask, CommitRequest, ShedTasks, SplitTask, Task, TaskStatus
 from chainfill.rpc.endpoints.local_permits import LocalPermitSource
 
 logger = logging.getLogger(__name__)
@@ -42,6 +42,8 @@ class TaskAssigner:
         """By task id."""
         self._save_times: dict[tuple[str, int], float] = {}
         """Since when each task has held a fetched block that the watermark or a frontier waits for."""
+        self._pending_requests: dict[str, CommitRequest] = {}
+        """By record id, those that the leader has yet to answer."""
         self._sent_update_count = self._broadcast_update_count = -1
         self._finished_count = 0
         self._growth_time = 0.0
@@ -58,6 +60,14 @@ class TaskAssigner:
         self._scheduler.update_task(status)
         if not status.is_fetching:
             self._free_slot(self._owners[status.task_id], status.task_id)
+
+    def submit_commit_request(self, request: CommitRequest, callback: Callable[[str | None], None]) -> None:
+        def finish_request(rejection_reason: str | None) -> None:
+            self._pending_requests.pop(request.record.id, None)
+            callback(rejection_reason)
+
+        self._pending_requests[request.record.id] = request
+        self.chain.submit_commit_request(request, finish_request)
 
     def cancel_task(self, task_id: str) -> None:
         self._owners[task_id].channel.send(CancelTask(task_id))
@@ -129,6 +139,7 @@ class TaskAssigner:
             len(scheduler.leases),
             scheduler.count_remaining_blocks(),
             scheduler.call_count,
+            self._permits.has_spare_rate(chain.name),
         )
         scheduler.sizer.observe_load(load, now)
         self._is_paced = load.has_rate_limit or (load.is_paced and not scheduler.sizer.ignores_slow_start)
@@ -207,6 +218,12 @@ class TaskAssigner:
         """Tell whether `block` is fetched, and its record waits for nothing but the worker."""
         fetched_blocks = range(block, lease.status.next_block)
         if not fetched_blocks or lease.task.pending_discovery_mask or self.is_storage_down:
+            return False
+        if any(
+            request.task_id == lease.task.id
+            and request.record.first_block <= block <= request.record.last_block
+            for request in self._pending_requests.values()
+        ):
             return False
         # A record needs the header of its last block.
         return not self._owners[lease.task.id].permits.is_waiting(self.chain.name, fetched_blocks)

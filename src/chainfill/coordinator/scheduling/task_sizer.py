@@ -1,5 +1,6 @@
 """Sizes tasks from the call density that earlier ones have measured nearby. No I/O and no clock."""
 
+import math
 from bisect import bisect_left, insort
 from typing import NamedTuple
 
@@ -19,6 +20,8 @@ MAX_TASK_OVERSIZE = 2.5
 SPAN_GROWTH = 16
 """A task spans at most this many times the longest earlier one, since density and caps can surprise."""
 MIN_SPLIT_CALLS = 4
+LASTING_SPARE_SECONDS = 2.5
+"""One slow response leaves part of a known rate unused for less than this."""
 MIN_BACKLOG_BLOCKS = 10_000
 """This many blocks may need far more calls than their task has estimated so far."""
 HINT_BUCKET_BITS = 10
@@ -41,6 +44,7 @@ class BackfillLoad(NamedTuple):
     """From the watermark to the end of the backfill."""
     call_count: int = 0
     """Made so far."""
+    has_spare_rate: bool = True
 
 
 class Measurements:
@@ -77,6 +81,9 @@ class TaskSizer:
         self.discovery = Measurements()
         self.data = Measurements()
         self.is_rate_limited = False
+        self._busy_time = -math.inf
+        """When the rate was last used up, or not known."""
+        self.is_spare_rate_transient = False
         self.discovery_task_count = self._data_task_count = 1
         """The whole chain is divided among at least this many tasks of each kind."""
         self.ignores_slow_start = False
@@ -102,6 +109,8 @@ class TaskSizer:
         # Otherwise pacing counts as a limit, since the first rejected call can take many seconds to come.
         is_paced = now - self._pacing_time <= RATE_LIMIT_MEMORY_SECONDS
         self.is_rate_limited = has_limit or (is_paced and not self.ignores_slow_start)
+        self._busy_time = self._busy_time if load.has_rate_limit and load.has_spare_rate else now
+        self.is_spare_rate_transient = load.has_rate_limit and now - self._busy_time < LASTING_SPARE_SECONDS
 
     def get_measurements(self, event_mask: int) -> Measurements:
         return self.data if event_mask else self.discovery
