@@ -66,7 +66,9 @@ class HashLinks:
             block_hash
             for block_hash, entry in self._unverified.items()
             if lowest_block <= entry.log.block_number < highest.block_number
-            and has_reference_log(logs, entry.log)
+            and has_reference_log(
+                logs.slice_blocks(entry.log.block_number, entry.log.block_number), entry.log
+            )
         ]
         self._add_block(highest, first_block, ancestors)
         if len(self._linked_hashes) > MAX_LINKED_HASHES:

@@ -28,7 +28,7 @@ def remove_discovery_gate():
     replace("chainfill.coordinator.scheduling.scheduler.Scheduler.lease_task", lease_ungated_task)
     replace("chainfill.metastore.preconditions.records.check_gate", lambda *_: None)
     replace("chainfill.worker.chain_view.ChainView.get_frontier", lambda *_: MAX_BLOCK)
-    replace("chainfill.worker.tasks.runner.TaskRunner._check_discovery", lambda *_: None)
+    replace("chainfill.worker.tasks.discovery_check.DiscoveryCheck.add_rows", lambda *_: None)
 
 
 def keep_read_ahead_in_memory():

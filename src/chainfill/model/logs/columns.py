@@ -1,7 +1,10 @@
 """The memory behind a `LogBatch`, and the descriptors through which kernels read it.
 
-A descriptor is 14 int64s: the address of each column, then the first row and the row count. Passing it costs
-a small part of passing twelve arrays. See journal/worker-interpreter-time.md.
+A descriptor is 15 int64s: the address of each column and of the topic links, the first row and the row count.
+Passing it costs a small part of passing twelve arrays. See journal/worker-interpreter-time.md.
+
+Only parsed rows have topic links, and the address is otherwise 0. A link is the uint32 distance back to a row
+with the same first topic. Following it reads a few cached rows in place of a cache line for each row.
 """
 
 import ctypes
@@ -47,9 +50,10 @@ COLUMN_TYPES: list[ColumnType] = [*ROW_COLUMNS.values(), (np.int64, ()), (np.uin
     SOURCE_MASK,
     DATA_OFFSETS,
     DATA,
+    TOPIC_LINKS,
     FIRST_ROW,
     ROW_COUNT,
-) = range(len(COLUMN_NAMES) + 2)
+) = range(len(COLUMN_NAMES) + 3)
 DESCRIPTOR_SIZE = 8 * (ROW_COUNT + 1)
 
 ROW_SIZES = tuple(np.dtype(dtype).itemsize * math.prod(shape) for dtype, shape in ROW_COLUMNS.values())
@@ -57,7 +61,7 @@ STRIDES = (*ROW_SIZES, 8, 0)
 """Bytes per row of each column. The data of a row is at its offset."""
 ROW_BYTES = sum(STRIDES)
 
-_ADDRESSES = struct.Struct(f"{len(COLUMN_NAMES)}q")
+_ADDRESSES = struct.Struct(f"{FIRST_ROW}q")
 _CACHE_LINE_SIZE = 64
 # The widest column comes first, so that no topic or hash spans two cache lines.
 _ORDER = sorted(range(len(STRIDES)), key=lambda column: -STRIDES[column])
@@ -114,7 +118,7 @@ class ColumnArrays:
         arrays = tuple(map(np.ascontiguousarray, self._arrays))
         # Of two threads, both use the copies that stay referenced.
         arrays = self.__dict__.setdefault("_contiguous_arrays", arrays)
-        addresses = np.empty(len(arrays), np.int64)
+        addresses = np.zeros(FIRST_ROW, np.int64)
         if not import_kernels().describe_arrays(addresses, arrays):
             raise ValueError(f"the columns of a batch of {len(arrays[0])} rows have inconsistent sizes")
         return addresses.tobytes()
@@ -137,15 +141,17 @@ class ColumnBuffer:
         "row_capacity",
     )
 
-    def __init__(self, row_capacity: int, data_capacity: int) -> None:
+    def __init__(self, row_capacity: int, data_capacity: int, has_topic_links: bool = False) -> None:
         self.row_capacity, self.data_capacity = row_capacity, data_capacity
         length = pad_row_count(row_capacity)
-        self.nbytes = length * ROW_BYTES + data_capacity + _CACHE_LINE_SIZE
+        size = length * ROW_BYTES + data_capacity
+        self.nbytes = size + 4 * length * has_topic_links + _CACHE_LINE_SIZE
         self._memory = memory = np.empty(self.nbytes + 7 >> 3, np.int64)
         address = get_buffer_address(memory)
         padding = -address % _CACHE_LINE_SIZE
         self._offsets = offsets = [padding + length * size for size in _PRECEDING_BYTES]
-        self.addresses = _ADDRESSES.pack(*[address + offset for offset in offsets])
+        links = address + padding + size if has_topic_links else 0
+        self.addresses = _ADDRESSES.pack(*[address + offset for offset in offsets], links)
         words = memory.data
         self.block_numbers = words[offsets[BLOCK_NUMBER] >> 3 :]
         self.data_offsets = words[offsets[DATA_OFFSETS] >> 3 :]

@@ -21,15 +21,30 @@ from chainfill.model.logs.columns import (
     ROW_SIZES,
     SOURCE_MASK,
     STRIDES,
+    TOPIC_LINKS,
+    TOPICS,
     TRANSACTION_INDEX,
 )
 from chainfill.runtime.jit import inline_subroutine, kernel, subroutine
-from chainfill.runtime.memory import copy_bytes, get_address, load8, load32, load64, prefetch, store64
+from chainfill.runtime.memory import (
+    compare_words,
+    copy_bytes,
+    fill_bytes,
+    get_address,
+    load8,
+    load32,
+    load64,
+    prefetch,
+    store32,
+    store64,
+)
 
 _STRIDES = np.array(STRIDES)
 _PREFETCH_BYTES = 1024
 _ENTRY_SIZE = 24
 """A block number, a position in the block and a location."""
+_TOPICS_SIZE = STRIDES[TOPICS]
+TOPIC_SLOT_COUNT = 512
 _ROW_MASK = 0xFFFFFFFF
 
 
@@ -42,6 +57,38 @@ def get_column_address(descriptor: int, column: int) -> int:
 @inline_subroutine
 def get_row_count(descriptor: int) -> int:
     return load64(descriptor + 8 * ROW_COUNT)
+
+
+@inline_subroutine
+def link_topics(addresses: int, start: int, stop: int, slots: int) -> None:
+    """Write the topic links of the rows `[start:stop]`. `slots` has room for `TOPIC_SLOT_COUNT` uint32s."""
+    topics, links = load64(addresses + 8 * TOPICS), load64(addresses + 8 * TOPIC_LINKS)
+    fill_bytes(slots, 0, 4 * TOPIC_SLOT_COUNT)
+    for row in range(start, stop):
+        topic = topics + _TOPICS_SIZE * row
+        slot = slots + 4 * (load32(topic) & TOPIC_SLOT_COUNT - 1)
+        if compare_words(topics + _TOPICS_SIZE * load32(slot), topic):
+            store32(slot, row)
+        store32(links + 4 * row, row - load32(slot))
+
+
+@inline_subroutine
+def get_topic_columns(descriptor: int) -> tuple[int, int]:
+    """Return the addresses of the first row's topics and of its topic link, which may be 0."""
+    links = load64(descriptor + 8 * TOPIC_LINKS)
+    return get_column_address(descriptor, TOPICS), links + 4 * load64(descriptor + 8 * FIRST_ROW) * (
+        links != 0
+    )
+
+
+@inline_subroutine
+def locate_first_topic(topic_columns: tuple[int, int], row: int) -> int:
+    """Return the address of a word that equals the first topic of `row`."""
+    topics, links = topic_columns
+    if links:
+        return topics + _TOPICS_SIZE * (row - load32(links + 4 * row))
+    prefetch(topics + _TOPICS_SIZE * row + 3 * _PREFETCH_BYTES)
+    return topics + _TOPICS_SIZE * row
 
 
 @inline_subroutine
@@ -101,6 +148,8 @@ def concatenate_rows(sources: bytes, target: bytes) -> None:
         source, size = get_column_address(descriptor, DATA) + start, load64(offsets + 8 * count) - start
         copy_bytes(load64(output + 8 * DATA) + target_start, source, size)
         row += count
+    if load64(output + 8 * TOPIC_LINKS):
+        fill_bytes(load64(output + 8 * TOPIC_LINKS), 0, 4 * row)
 
 
 @kernel
@@ -331,6 +380,8 @@ def _has_other_data(sources: int, location: int, other_sources: int, other_locat
 @subroutine
 def _is_different(left: int, right: int, size: int) -> bool:
     difference = 0
-    for offset in range(size):
+    for offset in range(0, size - 7, 8):
+        difference |= load64(left + offset) ^ load64(right + offset)
+    for offset in range(size & -8, size):
         difference |= load8(left + offset) ^ load8(right + offset)
     return difference != 0

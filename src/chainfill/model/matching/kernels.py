@@ -3,16 +3,18 @@
 import numpy as np
 from numpy.typing import NDArray
 
-from chainfill.model.logs.columns import ADDRESS, BLOCK_NUMBER, STRIDES, TOPIC_COUNT, TOPICS
-from chainfill.model.logs.gather import get_column_address, get_row_count
+from chainfill.model.logs.columns import ADDRESS, BLOCK_NUMBER, TOPIC_COUNT
+from chainfill.model.logs.gather import (
+    get_column_address,
+    get_row_count,
+    get_topic_columns,
+    locate_first_topic,
+)
 from chainfill.model.matching.address_table import ABSENT, TABLE_DESCRIPTOR_SIZE, find_row_values, read_table
 from chainfill.model.matching.event_table import find_event_sources
 from chainfill.runtime.jit import kernel, subroutine
-from chainfill.runtime.memory import get_address, load8, load64, prefetch, store8, store64
+from chainfill.runtime.memory import get_address, load8, load64, store8, store64
 
-_TOPICS_SIZE = STRIDES[TOPICS]
-_PREFETCH_BYTES = 24 * _TOPICS_SIZE
-"""Topics have left the cache by the time that they are matched."""
 CHUNK_ROWS = 512
 """Each pass over a chunk finds the results of the previous pass in the first-level cache."""
 WORK_LENGTH = 3 * CHUNK_ROWS
@@ -40,11 +42,10 @@ def match_sources(
         row_count, matches = min(CHUNK_ROWS, len(output) - start), get_address(output) + 8 * start
         blocks = get_column_address(descriptor, BLOCK_NUMBER) + 8 * start
         addresses = get_column_address(descriptor, ADDRESS) + 20 * start
-        topics = get_column_address(descriptor, TOPICS) + _TOPICS_SIZE * start
+        topics = get_topic_columns(descriptor)
         topic_counts = get_column_address(descriptor, TOPIC_COUNT) + start
         for row in range(row_count):
-            topic = topics + _TOPICS_SIZE * row
-            prefetch(topic + _PREFETCH_BYTES)
+            topic = locate_first_topic(topics, start + row)
             sources = find_event_sources(get_address(events), topic, load8(topic_counts + row))
             store64(candidates + 8 * row, sources & source_mask)
         _apply_block_ranges(get_address(block_ranges), len(block_ranges), blocks, row_count, candidates)
@@ -99,17 +100,13 @@ def match_filter(
     """
     descriptor, flags, rows = get_address(logs), get_address(output), get_address(work)
     row_count, values = get_row_count(descriptor), rows + 8 * CHUNK_ROWS
-    blocks, topics = get_column_address(descriptor, BLOCK_NUMBER), get_column_address(descriptor, TOPICS)
+    blocks, topics = get_column_address(descriptor, BLOCK_NUMBER), get_topic_columns(descriptor)
     for row in range(row_count):
         block = load64(blocks + 8 * row)
         store8(flags + row, (first_block <= block) & (block <= last_block))
     for row in range(row_count if len(topic_prefixes) else 0):
-        prefetch(topics + _TOPICS_SIZE * row + _PREFETCH_BYTES)
-        prefix, entry, width = (
-            load64(topics + _TOPICS_SIZE * row),
-            get_address(topic_prefixes),
-            len(topic_prefixes) >> 3,
-        )
+        prefix = load64(locate_first_topic(topics, row))
+        entry, width = get_address(topic_prefixes), len(topic_prefixes) >> 3
         while width > 8:
             entry += 8 * (width >> 1) * (load64(entry + 8 * (width >> 1)) <= prefix)
             width -= width >> 1

@@ -177,7 +177,9 @@ class ResponseParser:
         columns, row_count = self._columns, self._cut_row_count
         if columns is _NO_COLUMNS and len(text) >= _MIN_LOG_SIZE:
             capacity = len(text) // _TYPICAL_LOG_SIZE + 1
-            columns = self._columns = ColumnBuffer(capacity, capacity * _TYPICAL_DATA_SIZE)
+            columns = self._columns = ColumnBuffer(
+                capacity, capacity * _TYPICAL_DATA_SIZE, has_topic_links=True
+            )
         elif row_count * self.size > columns.row_capacity * self._cut_size:
             columns = self._grow_columns(0, 0)
         scan = scan_response(
@@ -218,6 +220,7 @@ class ResponseParser:
         self._columns = ColumnBuffer(
             int(_ROW_MARGIN * scale * row_count) + extra_row_count + 1,
             int(_DATA_MARGIN * scale * previous.data_offsets[row_count]) + extra_data_size,
+            has_topic_links=True,
         )
         if row_count:
             self._expected_bytes = 0

@@ -12,6 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from chainfill.model.logs import MAX_TOPIC_COUNT, columns
+from chainfill.model.logs.gather import TOPIC_SLOT_COUNT, link_topics
 from chainfill.rpc.parser import json_syntax as json
 from chainfill.rpc.parser.json_syntax import (
     encode_failure,
@@ -45,7 +46,7 @@ _MAX_INDEX = 0xFFFFFFFF
 _PREFETCH_BYTES = 1024
 
 PREDICTION_COUNT = 32
-STATE_LENGTH = 7
+STATE_LENGTH = 7 + TOPIC_SLOT_COUNT // 2
 _OFFSET, _LENGTH, _KEY = range(3)
 ROW_COUNT, IRREGULAR_COUNT, REPLY_COUNT = range(3)
 CUT_START, CUT_END, CUT_ROW_COUNT, CUT_IRREGULAR_COUNT = range(4)
@@ -374,5 +375,6 @@ def scan_response(
     position = skip_whitespace(text, position)
     if position != len(body):
         position = encode_failure(position, json.INVALID_SYNTAX)
+    link_topics(get_address(addresses), cut_row_count, output.counts[ROW_COUNT], get_address(state[7:]))
     start, end, row_count, irregular_count = output.checkpoint
     return position, output.counts[IRREGULAR_COUNT], start, end, row_count, irregular_count

@@ -8,6 +8,7 @@ See journal/range-sizing.md.
 """
 
 import math
+from array import array
 from bisect import bisect_left
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
@@ -66,8 +67,8 @@ class _LogCurve:
     """A sample of the block numbers of one topic class."""
 
     def __init__(self) -> None:
-        self.blocks: list[int] = []
-        self.totals = [0]
+        self.blocks = array("q")
+        self.totals = array("q", [0])
         """The log count below each of `blocks`, and that of all."""
 
     def count_logs(self, start: float, stop: float) -> int:
@@ -78,9 +79,9 @@ class _LogCurve:
         start = bisect_left(self.blocks, lowest_block)
         del self.blocks[:start], self.totals[:start]
         stride, total = len(blocks) // SAMPLES_PER_CLASS + 1, self.totals[-1]
-        samples = blocks[stride // 2 :: stride].tolist()
-        self.blocks += samples
-        self.totals += range(total + stride, total + stride * len(samples) + 1, stride)
+        samples = blocks[stride // 2 :: stride]
+        self.blocks.frombytes(samples.tobytes())
+        self.totals.frombytes(np.arange(total + stride, total + stride * len(samples) + 1, stride).tobytes())
 
 
 @dataclass(slots=True)

@@ -20,6 +20,8 @@ from chainfill.rpc.log_filter import LogFilter
 MEASUREMENT_LIFETIME = 1_000
 """Ranges after which a plan that was found worse counts as unmeasured, so that it is tried again."""
 SAMPLE_ROW_COUNT = 512
+SAMPLE_INTERVAL = 4
+"""Ranges between samples of the addresses and topics, whose shares change slowly."""
 PRIOR_LOG_COUNT = 25
 """A few logs say little, so earlier knowledge counts as this many."""
 
@@ -148,7 +150,7 @@ class LogMeter:
         # The range between the responses of two filters may be far shorter than the one before.
         log_count = max(len(logs), statistics.total_density * block_count)
         weight = (log_count + 1) / (log_count + self._log_count + PRIOR_LOG_COUNT)
-        self._addresses, self._log_count = logs.address[::stride].copy(), len(logs)
+        self._log_count = len(logs)
         match_share = self._estimate_match_share()
         for source_filter in self._source_filters:
             density = match_share * (_count_rows(masks, source_filter) * stride + 0.01) / block_count
@@ -161,8 +163,12 @@ class LogMeter:
                 false_positive_density / statistics.total_density
             )
         self._scanned_source_filters.clear()
+        if len(self._addresses) >= SAMPLE_ROW_COUNT // 2 and statistics.range_count % SAMPLE_INTERVAL:
+            return
+        sample = logs.take(np.arange(0, len(logs), stride))
+        self._addresses = sample.address.copy()
         if len(masks) >= SAMPLE_ROW_COUNT // 4:
-            for topic, count in _count_topics(logs, self._topics, stride).items():
+            for topic, count in _count_topics(sample, self._topics).items():
                 _update_average(statistics.topic_shares, topic, count / len(masks), weight / 2)
 
     def _estimate_match_share(self) -> float:
@@ -177,9 +183,9 @@ def _count_rows(masks: NDArray[np.uint64], source_filter: SourceFilter) -> int:
     return int(np.count_nonzero(masks & np.uint64(1 << source_filter.source_index)))
 
 
-def _count_topics(logs: LogBatch, topics: Iterable[bytes], stride: int = 1) -> dict[bytes, int]:
-    """Count every `stride`th row by its first topic."""
-    prefixes = logs.topics.reshape(-1, 128).view(np.uint64)[::stride, 0]
+def _count_topics(logs: LogBatch, topics: Iterable[bytes]) -> dict[bytes, int]:
+    """Count the rows by their first topic."""
+    prefixes = logs.topics.reshape(-1, 128).view(np.uint64)[:, 0]
     prefixes, topics = np.sort(prefixes), list(topics)
     keys = np.frombuffer(b"".join(topics), np.uint64)[::4]
     counts = prefixes.searchsorted(keys, "right") - prefixes.searchsorted(keys)

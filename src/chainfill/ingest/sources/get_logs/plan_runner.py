@@ -214,7 +214,7 @@ class PlanRunner:
             self._planner.meter.record_false_positives(
                 state.group, stream.log_filter, logs, masks, block_count
             )
-        if masks.any():
+        if np.count_nonzero(masks):
             # The merge drops the other rows, which saves a copy.
             may_spill = self._response_limit > self._filter_memory
             max_bytes = SPILL_MARGIN * self._filter_memory if may_spill else math.inf
