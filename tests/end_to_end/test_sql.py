@@ -47,7 +47,7 @@ def test_storage_nodes_aggregate_in_confinement_and_replace_each_other(testbed):
     expected = sum_volumes(simulator.chain.list_events(to_block=LAST_BLOCK))
     totals = simulator.chain.get("swaps", to_block=LAST_BLOCK)["totals"]
     assert sorted([pool["address"], pool["count"], pool["volume"]] for pool in totals) == expected
-    wait_until(lambda: (api.get_status()["watermark"] or 0) >= LAST_BLOCK, "the backfill", 300)
+    wait_until(lambda: (api.get_status() or {}).get("state") == "live", "the backfill", 300)
 
     assert fetch_volumes() == expected
     holders = [node for node in cluster.peers if list_fragment_processes(node)]
