@@ -45,8 +45,7 @@ ones and the aggregates with Python, and all of them with their result for `HUGE
 `histogram(a, bins)` dropped the values above the last bin, and `reservoir_quantile` rounded. DuckDB also reads a 49-digit
 integer with underscores as 1e57, so such constants become casts of their digits.
 
-The tables that a query names come from its tree too. The engine process parses it, in a request of its own, so the API
-process loads no SQL parser.
+The tables that a query names come from its tree too. The engine asks the API process for them, so that one loads no SQL parser.
 
 ## Scanning
 
@@ -73,8 +72,8 @@ busiest pool fell from 4.6 s to 0.7-0.8 s.
 ## Isolation
 
 DuckDB's memory limit does not cover every allocation, and an interrupt is only cooperative. A separate process can be
-killed for time, memory or a disconnect. Each query gets a fresh database, which takes 30 to 60 ms to open and is
-therefore opened in advance. [bulk-service.md](bulk-service.md) describes the processes.
+killed for time, memory or a disconnect. [bulk-service.md](bulk-service.md) and
+[sql-confinement.md](sql-confinement.md) describe the processes, and [distributed-sql.md](distributed-sql.md) the later plan.
 
 ## Export
 

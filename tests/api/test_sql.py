@@ -99,6 +99,10 @@ async def test_predicates_that_reach_the_indexes_select_the_right_rows(server, l
         "address = '0x12'": lambda e: False,
         "block_number > 48 AND block_number < 103": lambda e: 48 < e["block_number"] < 103,
         "block_number < 5 OR block_number > 108": lambda e: not 5 <= e["block_number"] <= 108,
+        "block_number < -5": lambda e: False,
+        "block_timestamp < '1960-01-01'": lambda e: False,
+        "block_timestamp > '9999-01-01'": lambda e: False,
+        "block_timestamp BETWEEN '-infinity' AND 'infinity'": lambda e: True,
         "block_number = 500": lambda e: False,
         f"block_timestamp >= '{format_time(GENESIS_TIME + 100)}.5'": lambda e: e["block_number"] > 50,
         f"block_timestamp <= '{format_time(GENESIS_TIME + 100)}'": lambda e: e["block_number"] <= 50,
@@ -107,6 +111,10 @@ async def test_predicates_that_reach_the_indexes_select_the_right_rows(server, l
     for predicate, is_expected in cases.items():
         rows = await fetch_rows(server, f"SELECT block_number, log_index FROM Pool_Swap WHERE {predicate}")
         assert rows == [[e["block_number"], e["log_index"]] for e in swaps if is_expected(e)], predicate
+        assert await fetch_rows(server, f"SELECT count(*) FROM Pool_Swap WHERE {predicate}") == [[len(rows)]]
+    for first_block in (21, 22, 40, 100):
+        query = f"SELECT count(*) FROM Pool_Swap WHERE block_number >= {first_block}"
+        assert await fetch_rows(server, query, to_block=20) == [[0]]
 
 
 async def test_wide_arithmetic_is_exact_or_refused(server, leader):

@@ -19,7 +19,7 @@ from chainfill.query.sql.tasks import PartitionTask, TableEncoder
 PartitionStream = AsyncGenerator[Sequence[Buffer]]
 
 
-def stream_scan(
+async def stream_scan(
     readers: ReaderClient, snapshot: Snapshot, last_block: int, table: Table, request: Scan
 ) -> PartitionStream:
     """Yield the bytes of each partition."""
@@ -32,9 +32,15 @@ def stream_scan(
     scan_range = narrow_by_record_times(snapshot, event_filter, scan_range)
     scan_range = scan_range._replace(descending=request.order == "descending")
     task = ScanTask(snapshot, event_filter, scan_range, TableEncoder(table, request.columns))
+    if scan_range.first_block > scan_range.last_block:
+        return
     if request.order == "any" and request.fragment is not None:
-        return GroupScan(readers, task, request.fragment, request.merge_fragment).stream_results()
-    return _stream_partitions(readers, task, request.fragment)
+        stream = GroupScan(readers, task, request.fragment, request.merge_fragment).stream_results()
+    else:
+        stream = _stream_partitions(readers, task, request.fragment)
+    async with aclosing(stream):
+        async for buffers in stream:
+            yield buffers
 
 
 async def _stream_partitions(
