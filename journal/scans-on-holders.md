@@ -62,7 +62,15 @@ The first version had a p99 of 1 to 4 s on those 8 holders, and 0.2 to 1 s on th
   kernel call that misses the page cache is repeated in a thread.
 - Merging the other chain's index took two cores of each API machine, inside a process that also served. It has its own process now.
 
-They were not measured apart.
+They were not measured apart. What remained was the CPU. On 7 holders of 4 cores, each with 3 workers and their simulator, at 1,200 lookups a second:
+
+| Workers' priority | Typical p99 of a second | Million events a second |
+|---|---|---|
+| Normal | 235 ms | 4.5 |
+| **Niceness 10** | 140 ms | 4.3 |
+| `SCHED_IDLE` | 110 ms | 4.3 |
+
+`SCHED_IDLE` would let SQL queries, or any other program, starve the backfill.
 
 ## The API server is the limit
 

@@ -105,6 +105,7 @@ class ProcessSettings:
     """Of the processes that scan the segments of a storage node."""
     core_count: int = 1
     """This node's share of the machine."""
+    niceness: int = 0
     config_key: bytes | None = field(default=None, repr=False)
     """Decrypts the stored provider URLs. Only for coordinators and workers."""
     local_api_key: str | None = field(default=None, repr=False)

@@ -101,6 +101,7 @@ class _ForkServer:
         self._connection.close()
         gc.enable()
         settings = request.settings
+        os.nice(settings.niceness)
         _configure_logging(self._options, settings.name, self._config)
         try:
             create_directory(settings.cache_directory)

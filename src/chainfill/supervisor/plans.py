@@ -31,6 +31,8 @@ MAX_REPLICATION_FACTOR = 3
 MAX_DEFAULT_LOCAL_WORKER_COUNT = 16
 MAX_LOOKUP_PROCESS_COUNT = 8
 """They answer about 20,000 requests a second, which is more than one disk's share of a cluster's lookups."""
+WORKER_NICENESS = 10
+"""On a machine that also serves lookups, which a backfill would delay. See journal/scans-on-holders.md."""
 MEMORY_BYTES_PER_WORKER = 1 << 30
 CORES_PER_API_PROCESS = 8
 """On a machine that has other roles too. Each process follows the commit log and holds the children."""
@@ -190,6 +192,7 @@ def plan_node(options: CommonOptions, node: NodeOptions) -> Deployment:
         coordinator_port=peer.get_port(Service.COORDINATOR),
         core_count=_count_processes(),
         lookup_process_count=count_lookup_processes(),
+        worker_niceness=WORKER_NICENESS if roles & {Role.STORAGE, Role.API} else 0,
         bind_host=bind_host,
         api_bind_host=_resolve_host("--api-bind", options.api_bind_host),
         metadata_peers=metadata_peers,

@@ -273,6 +273,7 @@ def _create_indexer_spec(
         lookup_port=plan.peer.get_port(Service.LOOKUP),
         task_port=plan.peer.get_port(Service.TASK),
         core_count=plan.core_count,
+        niceness=plan.worker_niceness if role == Role.WORKER else 0,
         config_key=derive_config_key(plan.secret) if role in (Role.COORDINATOR, Role.WORKER) else None,
         local_api_key=local_api_key if role == Role.API else None,
     )

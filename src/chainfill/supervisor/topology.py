@@ -90,6 +90,7 @@ class NodePlan:
     core_count: int = 1
     """The node's share of the machine. A storage node forks up to one reader for each."""
     lookup_process_count: int = 1
+    worker_niceness: int = 0
     bind_host: str = LOOPBACK_HOST
     api_bind_host: str = LOOPBACK_HOST
     metadata_peers: tuple[Peer, ...] = ()

@@ -13,6 +13,8 @@ from chainfill.runtime.fairness.errors import OverloadedError
 HEDGE_LATENCY_FACTOR = 3
 HEDGE_BACKOFF_FACTOR = 4
 """When the next holder is slow too, the cause is load, which further requests only raise."""
+MIN_DOWNLOAD_DELAY_SECONDS = 1.0
+"""After the last holder was asked. A local read costs the same nodes many times the bytes."""
 LATENCY_SAMPLE_WEIGHT = 0.05
 
 Result = TypeVar("Result")
@@ -81,6 +83,8 @@ class Scatter(Generic[Result]):
                     hedge_time = time.monotonic() + interval
                 elif not finished:
                     interval *= HEDGE_BACKOFF_FACTOR
+                    if any(len(self._holder_lists[part]) == 1 for part in self._missing_parts):
+                        interval = max(interval, MIN_DOWNLOAD_DELAY_SECONDS)
                     hedge_time, overdue, retried_parts = (
                         time.monotonic() + interval,
                         pending,
