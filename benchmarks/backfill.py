@@ -25,7 +25,7 @@ from chainfill.testbed.indexer import Indexer
 from chainfill.testbed.resources import ResourceMonitor
 from chainfill.testbed.simulator import Simulator
 from chainfill.testbed.timeline import ChainTimeline, follow_backfill
-from chainfill.testbed.verification import split_blocks, verify_ranges
+from chainfill.testbed.verification import verify_blocks
 from chainfill.testbed.waiting import WaitTimeoutError
 from chainfill.testbed.warm_up import compile_kernels
 
@@ -59,7 +59,7 @@ def parse_options(arguments=None):
     add("--faults", action="store_true", help="kill one node at 40%% of the events, and reorganize at 70%%")
     add("--kill-node", default="node0", help="the node that --faults kills")
     add("--no-warmup", action="store_true", help="skip the untimed backfill that compiles the kernels")
-    add("--verification-threads", type=int, default=6)
+    add("--verification-processes", type=int, default=6)
     add("--timeout", type=float, default=3600, help="seconds")
     add("--directory", type=Path, help="keep data and logs in this new directory")
     add("--json", type=Path, help="also write the figures and the progress samples to this file")
@@ -115,7 +115,7 @@ def set_rate_limit(timeline, floor_seconds):
     chain.post("provider", requests_per_second=rate / len(chain.get_status()["rpc_urls"]))
 
 
-def verify_chain(indexer, timeline, thread_count, timeout):
+def verify_chain(indexer, timeline, process_count, timeout):
     """Return the number of events through the block that was the watermark at the finish."""
     chain = timeline.simulator
     last_block = min(timeline.status["watermark"], indexer.wait_for_paused_head(chain)["watermark"])
@@ -126,8 +126,7 @@ def verify_chain(indexer, timeline, thread_count, timeout):
         timeout,
         chain.chain,
     )
-    block_ranges = split_blocks(0, last_block, 16 * thread_count)
-    return verify_ranges(timeline.clients, [chain], block_ranges, thread_count)
+    return verify_blocks(timeline.clients, chain, last_block, process_count)
 
 
 def sum_calls_by_method(counters):
@@ -206,7 +205,7 @@ def run_benchmark(options, directory):
 
         verification_start = time.time()
         event_count = sum(
-            verify_chain(indexer, timeline, options.verification_threads, options.timeout)
+            verify_chain(indexer, timeline, options.verification_processes, options.timeout)
             for timeline in timelines
         )
         verification_seconds = time.time() - verification_start

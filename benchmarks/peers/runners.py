@@ -23,7 +23,7 @@ from chainfill.testbed.indexer import Indexer
 from chainfill.testbed.processes import BackgroundProcess, ProcessExitedError
 from chainfill.testbed.simulator import Simulator
 from chainfill.testbed.timeline import ChainTimeline, follow_backfill
-from chainfill.testbed.verification import split_blocks, verify_ranges
+from chainfill.testbed.verification import verify_blocks
 from chainfill.testbed.waiting import wait_until
 
 PONDER_PORT = 42069
@@ -82,7 +82,7 @@ def run_chainfill(run):
         with UsageMonitor(start_time, indexer.process) as usage:
             follow_backfill([timeline], start_time, run.timeout, indexer.process.check_running)
         counters = chain.get("counters")
-        verify_ranges(timeline.clients, [chain], split_blocks(0, run.workload.last_block, 96), 6)
+        verify_blocks(timeline.clients, chain, run.workload.last_block, 6)
         return Result(usage, counters, measure_directory_bytes(indexer.data_directory / "objects"), "exact")
 
 

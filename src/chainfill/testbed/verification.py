@@ -1,7 +1,8 @@
 """Compares the events that the API serves with the simulator's ground truth, range by range."""
 
+import multiprocessing
 from collections.abc import Callable, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from dataclasses import dataclass
 from functools import partial
 from itertools import cycle, pairwise
@@ -123,3 +124,15 @@ def verify_ranges(
             f"ground truth, the first being {mismatches[0]}"
         )
     return sum(result.event_count for result in results)
+
+
+def verify_blocks(
+    clients: Sequence[ApiClient], simulator: SimulatorClient, last_block: int, process_count: int
+) -> int:
+    """Like `verify_ranges` from block 0, in processes, since one digests under a million events a second."""
+    block_ranges = split_blocks(0, last_block, 16 * process_count)
+    verify = partial(verify_ranges, clients, [simulator], thread_count=1)
+    with ProcessPoolExecutor(process_count, multiprocessing.get_context("spawn")) as executor:
+        return sum(
+            executor.map(verify, [block_ranges[start::process_count] for start in range(process_count)])
+        )
