@@ -8,6 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from chainfill.ingest.audit.diagnosis import bisect_boundary
+from chainfill.ingest.audit.history import audit_history
 from chainfill.ingest.audit.verdicts import Verdict, find_pruned_block
 from chainfill.rpc.endpoints.audit_findings import Workaround
 from chainfill.rpc.log_filter import build_head_filter
@@ -178,3 +179,17 @@ async def test_range_across_a_migration_that_is_empty_is_split_and_not_narrowed(
     async with open_nodes(node) as (client, permits):
         assert list_batch_keys(await run_backfill(client, permits)) == node.list_keys(0, 30_000)
         assert client.limits[0].audit.workaround == Workaround(boundaries=(17_000,))
+
+
+@pytest.mark.parametrize("transaction_offset", [0, 1])
+async def test_endpoints_are_known_to_number_logs_differently_once_both_are_audited(transaction_offset):
+    nodes = FaultyNode(7, 3), FaultyNode(7, 3)
+    nodes[1].transaction_offset = transaction_offset
+    async with open_nodes(*nodes) as (client, permits):
+        for index in (0, 1):
+            report = await audit_history(
+                client.select_endpoint(index, 0), range(30_000), [], build_head_filter([SOURCE])
+            )
+            client.report(index, audit=report)
+        states = permits.list_trust_states("test")
+    assert [state.has_mixed_numbering for state in states] == [bool(transaction_offset)] * 2

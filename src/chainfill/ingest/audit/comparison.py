@@ -24,6 +24,7 @@ from chainfill.rpc.validation import drop_unrequested_logs
 
 NARROW_WINDOW_LOG_COUNT = 3
 REFERENCE_EVENT_COUNT = 8
+SMALL_SAMPLE_LOG_COUNT = 128
 
 
 @dataclass
@@ -131,7 +132,12 @@ async def check_query_shape(
             candidates = reference.take(reference.block_number == block)
     if not candidates:
         return False
-    logs = choose_reference_logs(candidates, query, REFERENCE_EVENT_COUNT, prefers_own)
+    logs = choose_reference_logs(
+        candidates,
+        query,
+        REFERENCE_EVENT_COUNT * (1 if len(candidates) > SMALL_SAMPLE_LOG_COUNT else 4),
+        prefers_own,
+    )
     log_filter = build_filter_for_logs(query.log_filter, logs, shape.address_count, shape.topic_count)
     query = Query(log_filter, query.blocks)
     reference = query.select_logs(reference)

@@ -242,7 +242,9 @@ class _Diagnosis:
     async def _serves_wider_range(self, first_block: int, block_count: int) -> bool:
         """Tell a limit on the start of a range from one on its width, with a log of a later block."""
         known = self._reader.client.limits.highest_reference_log
-        if known is None or known.block_number - block_count < first_block:
+        if known is None or known.block_number - block_count < (
+            first_block if known.block_number >= first_block else 1
+        ):
             return False
         blocks = range(known.block_number - block_count, known.block_number + 1)
         return await self._has_log(known, blocks)

@@ -22,6 +22,7 @@ from chainfill.ingest.audit.sampling import (
     choose_epoch_block,
     choose_history_windows,
     find_gapped_blocks,
+    sample_positions,
 )
 from chainfill.ingest.audit.verdicts import (
     BlockReading,
@@ -262,6 +263,7 @@ class _HistoryAudit:
             ),
         )
         largest = max((*samples, recent), key=lambda sample: len(sample.logs))
+        self._history.positions = sample_positions(LogBatch.concatenate([sample.logs for sample in samples]))
         if reader.refused_blocks and (omission := await self._check_refusal(max(reader.refused_blocks))):
             return omission
         if omission := await checks.check_scan_cap(largest, (*samples, recent)):
@@ -275,6 +277,7 @@ class _HistoryAudit:
             ),
             *map(checks.check_width, samples[::-1], (0, EDGE_SPACINGS)),
             checks.check_filter(epoch, is_suspect=True),
+            checks.check_all_events(largest),
             checks.check_head_scan(largest),
         )
         logs = LogBatch.concatenate([sample.logs for sample in (*samples, recent)])

@@ -97,7 +97,10 @@ class AuditReader:
         if self._is_sequential and len(inner) and inner[0] < omitted_block < inner[-1]:
             return False
         limits = msgspec.structs.replace(limits, max_log_count=max(limits.max_log_count, self._max_log_count))
-        return any(is_possibly_truncated(len(part), limits) for part in (blocks, later, inner))
+        counts = {len(blocks), len(later), len(inner)}
+        if limits.has_sent_unrequested_logs:
+            counts.update(range(len(inner), len(blocks)))  # It may have added only some of those logs.
+        return any(is_possibly_truncated(count, limits) for count in counts)
 
     async def send_query(self, query: Query) -> CallResult:
         blocks = query.blocks[0], query.blocks[-1]

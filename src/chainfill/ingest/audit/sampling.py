@@ -26,6 +26,7 @@ EPOCH_MULTIPLE = math.prod(EPOCH_FACTORS)
 UNDERFLOW_INDEX = 2**31
 REFERENCE_LOG_COUNT = 10
 SPACING_SAMPLE_COUNT = 16
+POSITION_SAMPLE_COUNT = 16
 GAP_SAMPLE_COUNT = 128
 SURPRISING_GAP_SPACINGS = 10
 """A gap of this many times the distance between the logs after it is not empty by chance."""
@@ -135,6 +136,21 @@ def find_gapped_blocks(logs: LogBatch, indexes: NDArray[np.uint32]) -> set[int]:
     positions = set(zip(logs.block_number.tolist(), indexes.tolist(), strict=True))
     counts = Counter(block for block, index in positions if index < UNDERFLOW_INDEX)
     return {block for block, index in positions if counts[block] <= index < UNDERFLOW_INDEX}
+
+
+def sample_positions(logs: LogBatch) -> dict[bytes, tuple[int, int]]:
+    """Return the first position of the oldest and the newest transactions, by the end of their hash."""
+    rows = sorted(
+        zip(
+            logs.block_number.tolist(),
+            logs.transaction_index.tolist(),
+            logs.log_index.tolist(),
+            map(bytes, logs.transaction_hash[:, -8:]),
+            strict=True,
+        )
+    )
+    positions = list({key: (transaction, log) for _, transaction, log, key in reversed(rows)}.items())
+    return dict(positions[:POSITION_SAMPLE_COUNT] + positions[-POSITION_SAMPLE_COUNT:])
 
 
 def list_suspect_blocks(logs: LogBatch) -> list[int]:

@@ -26,7 +26,7 @@ from chainfill.rpc.reference_logs import build_reference_filter
 TRUSTED_WIDTH = 64
 """Ranges of this many blocks are the reference for wider ones, until a wider shape has passed its audit."""
 MAX_ADDED_WINDOW_COUNT = 4
-TARGET_LOG_BLOCK_COUNT = 12
+TARGET_LOG_BLOCK_COUNT = 20
 MIN_LOG_BLOCK_COUNT = 3
 SAMPLE_ADDRESS_COUNT = 100
 
@@ -62,27 +62,41 @@ class ShapeAudit:
         center = random.choice(own_blocks or served_blocks)
         near = intersect_ranges(served_blocks, range(center + 1 - width, center + width))
         queries = [Query(log_filter, window) for window in {draw_window(near, width), blocks[-width:]}]
-        if own_blocks and (listed := build_listed_filter(sent, self._served_logs, limits)):
-            queries.append(Query(listed, draw_window(served_blocks, reader.get_window_width(own_density))))
-        logs = await self._read_queries(queries)
+        listed = []
+        if own_blocks and (route := build_listed_filter(sent, self._served_logs, limits)):
+            listed.append(Query(route, draw_window(served_blocks, reader.get_window_width(own_density))))
+        logs, listed_logs = await asyncio.gather(self._read_queries(queries), self._read_queries(listed))
 
-        block_count = len(np.unique(logs.block_number))
-        if block_count >= TARGET_LOG_BLOCK_COUNT or 4 * len(logs) >= WINDOW_LOG_COUNT or width == len(blocks):
-            return logs
-        density = (block_count + 1) / (2 * width)
-        total_width = min((TARGET_LOG_BLOCK_COUNT - block_count) / density, len(blocks))
-        width = math.ceil(min(max_width, total_width))
-        count = min(math.ceil(total_width / width), MAX_ADDED_WINDOW_COUNT)
-        if count * width * min(density, max_density) < MIN_LOG_BLOCK_COUNT:
-            # No audited width shows enough logs of this chain, so the narrowest that does has to serve.
-            blocks, width = served_blocks, max(width, math.ceil(MIN_LOG_BLOCK_COUNT / max_density))
-        queries = [Query(log_filter, draw_window(part, width)) for part in divide_blocks(blocks, count)]
-        return unite_logs(logs, await self._read_queries(queries))
+        read_count, window_count = 2 * width, 0
+        while (
+            (block_count := len(np.unique(logs.block_number))) < TARGET_LOG_BLOCK_COUNT
+            and 4 * len(logs) < WINDOW_LOG_COUNT
+            and read_count < len(blocks)
+            and window_count < MAX_ADDED_WINDOW_COUNT
+        ):
+            density = max(block_count, 1) / read_count
+            # Aim high, since a window costs one call whatever its width.
+            total_width = min(4 * TARGET_LOG_BLOCK_COUNT / density, len(blocks))
+            width = math.ceil(min(max_width, total_width))
+            count = min(
+                math.ceil((TARGET_LOG_BLOCK_COUNT - block_count) / density / width),
+                math.ceil(total_width / width),
+                MAX_ADDED_WINDOW_COUNT - window_count,
+            )
+            if not window_count and count * width * min(density, max_density) < MIN_LOG_BLOCK_COUNT:
+                # No audited width shows enough logs of this chain, so the narrowest that does has to serve.
+                blocks, width = served_blocks, max(width, math.ceil(MIN_LOG_BLOCK_COUNT / max_density))
+            queries = [Query(log_filter, draw_window(part, width)) for part in divide_blocks(blocks, count)]
+            logs = unite_logs(logs, await self._read_queries(queries))
+            read_count, window_count = read_count + count * width, window_count + count
+        return unite_logs(logs, listed_logs)
 
     async def _read_queries(self, queries: Sequence[Query]) -> LogBatch:
         reads = (read_checked_window(self._reference_reader, *query, self._served_logs) for query in queries)
         return reduce(
-            unite_logs, [window.logs or LogBatch.empty() for window in await asyncio.gather(*reads)]
+            unite_logs,
+            [window.logs or LogBatch.empty() for window in await asyncio.gather(*reads)],
+            LogBatch.empty(),
         )
 
     async def check(self, reference: LogBatch) -> Omission | bool:

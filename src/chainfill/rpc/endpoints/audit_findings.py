@@ -87,6 +87,8 @@ class HistoryReport(Struct, omit_defaults=True):
     highest_reference_log: ReferenceLog | None = None
     has_state_roots: bool = False
     lacks_logs: bool = False
+    positions: dict[bytes, tuple[int, int]] = {}
+    """By transaction. They show whether two endpoints number logs differently."""
 
 
 class AuditReport(Struct, omit_defaults=True):

@@ -38,6 +38,10 @@ class AuditLedger(Struct, omit_defaults=True):
     suspect_blocks: BlockRange | None = None
     """To be fetched again."""
     sources_checksum: int = 0
+    positions: dict[bytes, tuple[int, int]] = {}
+
+    def has_other_numbering(self, other: "AuditLedger") -> bool:
+        return any(other.positions.get(key, position) != position for key, position in self.positions.items())
 
     def set_sources_checksum(self, checksum: int) -> None:
         """Other contracts may show pruning that the earlier ones did not."""
@@ -102,6 +106,7 @@ class AuditLedger(Struct, omit_defaults=True):
             lacks_logs=history.lacks_logs,
         )
         self.history_start = history.history_start
+        self.positions = history.positions or self.positions
 
     def _record_omission(self, omission: Omission, was_served: bool) -> None:
         findings = replace(self.findings, shapes=(), audited_from=None)

@@ -164,7 +164,10 @@ class EndpointPool:
         state = chain.endpoints[report.endpoint_index]
         was_healthy, history_start = state.is_healthy, state.history_start
         state.record_findings(report, now)
-        for other in chain.endpoints if report.has_mixed_numbering else ():
+        is_mixed = report.audit is not None and any(
+            state.trust.audit.has_other_numbering(other.trust.audit) for other in chain.endpoints
+        )
+        for other in chain.endpoints if is_mixed or report.has_mixed_numbering else ():
             other.trust.has_mixed_numbering = True
         if report.is_probe:
             self._finish_probe(chain, state, report, now)
