@@ -55,6 +55,8 @@ logger = logging.getLogger(__name__)
 QUORUM_TIMEOUT_SECONDS = 1.0
 ELECTION_WAIT_SECONDS = 5.0
 MAX_JOIN_BACKOFF_SECONDS = 0.4
+FOUNDER_TIMEOUT_SECONDS = 0.5
+FOUNDER_POLL_SECONDS = 0.01
 MAINTENANCE_INTERVAL_SECONDS = 20.0
 STOP_TIMEOUT_SECONDS = 1.0
 """Enough to hand over the Raft leadership. etcd keeps trying for seconds if the others stop too."""
@@ -163,9 +165,21 @@ class EtcdMember:
             return await self._start_as_lagging_member(reports, has_timed_out)
         if mode == StartMode.BOOTSTRAP:
             self._discard_disk()
+            await self._wait_for_previous_founder()
         process = await self._launch(None)
         self._state = MemberState.RUNNING
         return process
+
+    async def _wait_for_previous_founder(self) -> None:
+        """A new member asks each peer for the member list, and waits 1 s for one that is starting too."""
+        index = [peer.name for peer in self._plan.metadata_peers].index(self._plan.name)
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(index * FOUNDER_TIMEOUT_SECONDS):
+                while index:
+                    with contextlib.suppress(StartPreconditionError):
+                        await self._fetch_members(self._plan.metadata_peers[index - 1])
+                        return
+                    await asyncio.sleep(FOUNDER_POLL_SECONDS)
 
     async def _collect_reports(self, has_timed_out: bool) -> dict[str, MemberReport]:
         """Return the reports of all members. This one counts as waiting, even while it reports `JOINING`."""
