@@ -204,7 +204,7 @@ def test_rate_limit_that_shows_late_cancels_the_high_tasks_that_have_not_started
     scheduler.update_task(TaskStatus("170", 171, 179))
     found = []
     for has_rate_limit in (False, True, True):
-        scheduler.sizer.observe_load(BackfillLoad(has_rate_limit, True, 300, len(scheduler.leases), 1000), 0)
+        scheduler.sizer.observe_load(BackfillLoad(has_rate_limit, True, 300, len(scheduler.leases), 10**7), 0)
         found.append(scheduler.find_excess_tasks())
     assert found == [[], ["160", "180"], []]
 

@@ -25,13 +25,15 @@ LASTING_SPARE_SECONDS = 2.5
 MIN_BACKLOG_BLOCKS = 10_000
 """This many blocks may need far more calls than their task has estimated so far."""
 HINT_BUCKET_BITS = 10
-MIN_LARGE_BACKFILL_CALLS = 5000
-CALLS_PER_SPECULATIVE_TASK = 100
+MIN_LARGE_BACKFILL_CALLS = 10_000
+CALLS_PER_SPECULATIVE_TASK = 200
 """A larger backfill may run one task for this many further calls while its rate limit is unknown.
 If a limit then shows, the ends of those short tasks have cost a few percent of all calls."""
 SMALL_WORKER_COUNT = 16
 TASKS_PER_ADDITIONAL_WORKER = 2
 """Workers beyond `SMALL_WORKER_COUNT` suggest a provider that can feed them, so they get tasks at once."""
+MIN_SPECULATIVE_TASK_BLOCKS = 50_000
+"""A short chain cut into hundreds of tasks took up to a tenth more calls once its rate limit showed."""
 MAX_DISCOVERY_TASK_COUNT = 16
 
 
@@ -101,7 +103,9 @@ class TaskSizer:
         has_limit = now - self._limit_time <= RATE_LIMIT_MEMORY_SECONDS
         additional_count = 0 if has_limit else max(0, load.worker_count - SMALL_WORKER_COUNT)
         self.discovery_task_count = min(MAX_DISCOVERY_TASK_COUNT, 1 + additional_count // 2)
-        self._data_task_count = TASKS_PER_ADDITIONAL_WORKER * additional_count
+        self._data_task_count = min(
+            TASKS_PER_ADDITIONAL_WORKER * additional_count, load.block_count // MIN_SPECULATIVE_TASK_BLOCKS
+        )
         excess_calls = load.call_count + self.data.estimate_calls(load.block_count) - MIN_LARGE_BACKFILL_CALLS
         self.is_large_backfill = not has_limit and load.call_count > MIN_LARGE_BACKFILL_CALLS
         max_task_count = max(self._data_task_count, excess_calls / CALLS_PER_SPECULATIVE_TASK)
