@@ -173,6 +173,8 @@ class FilterCursor:
 
     def record_refusal(self, query: RangeQuery, failure: Failure) -> None:
         last_block = query.get_suggested_end(failure)
+        if last_block is not None and last_block + 1 < self.proof.next_block:
+            return  # The blocks below the frontier exceed the cap by themselves.
         self.proof.record_refusal(query if last_block is None else query._replace(first_block=last_block + 1))
 
     def record_overdue_batch(self, batch: Batch, overdue_count: int) -> None:
@@ -186,6 +188,7 @@ class FilterCursor:
     def exclude_blocks(self, block_numbers: set[int]) -> None:
         """Leave these blocks out of all ranges, and read them whole."""
         self._bounds.oversized_blocks |= block_numbers
+        self._gaps.prefers_reads = True
         self._sizer.failure_count = 0
 
     def record_failed_read(self) -> None:

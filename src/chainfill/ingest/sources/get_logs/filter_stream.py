@@ -304,6 +304,7 @@ class FilterStream:
             bool(omissions) and all(omissions)
         )
         self._retries.record_batch(batch.is_forward, has_fault, has_result=bool(checks or batch.queries))
+        self._retries.record_confirmations(0 if batch.is_forward else cursor.proof.confirmation_count)
         report.needs_probe = self._retries.backoff_count > 0
         return not report.needs_probe
 

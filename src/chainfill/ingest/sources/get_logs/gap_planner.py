@@ -65,9 +65,9 @@ class GapPlanner:
         """The batches for the gap at the frontier that had only checks, and passed them."""
         self._attempt_count = 0
         """The batches for the gap at the frontier."""
-        self.block_limit = MAX_BLOCK
+        self.block_limit = self._max_margin = MAX_BLOCK
         self.prefers_reads = True
-        """Short gaps are read by block hash, unless that has failed for the gap at the frontier."""
+        """Short gaps and oversized blocks are read by hash, unless a read was the last to fail."""
         self._forward_block = self._checked_block = first_block
         """The end of the window at the last plan, and at the last upper check."""
         self._reference_log: ReferenceLog | None = None
@@ -89,15 +89,23 @@ class GapPlanner:
             self._error_counts[result.target] = MAX_TARGET_ERRORS - MAX_TARGET_ERRORS_AFTER_RESPONSE
 
     def record_failure(self, query: RangeQuery, failure: Failure, is_too_large: bool) -> None:
+        margin = max(
+            self._first_block - query.first_block, query.last_block - self._bounds.task.get_last_block()
+        )
+        if is_too_large and margin > MIN_PADDED_BLOCKS and self._attempt_count <= MAX_MARGIN_ATTEMPTS:
+            self._max_margin = margin // 2  # The blocks beyond the task may be the cause, and not the gap.
+            return
         last_block = query.get_suggested_end(failure)
         self.block_limit = (
             max(1, query.block_count // 2) if last_block is None else last_block + 1 - query.first_block
         )
         self._attempt_count -= is_too_large
+        self.prefers_reads = True
 
     def record_progress(self) -> None:
         self._attempt_count = self._checked_count = 0
         self._error_counts.clear()
+        self._max_margin = MAX_BLOCK
         self.prefers_reads = True
         self.block_limit = min(4 * self.block_limit, MAX_BLOCK)
 
@@ -238,10 +246,8 @@ class GapPlanner:
                     <= limits.required_confirmations
                     and gap.ends_at_log
                 )
-                is_read = (
-                    block in self._bounds.oversized_blocks
-                    or query.last_block < block
-                    or (is_short and self.prefers_reads)
+                is_read = query.last_block < block or (
+                    self.prefers_reads and (is_short or block in self._bounds.oversized_blocks)
                 )
                 if (
                     block == gap.first_block
@@ -270,6 +276,9 @@ class GapPlanner:
         margin = max(self._sizer.get_margin(), last_block - first_block) * MARGIN_GROWTH ** (
             attempt_count + 1
         )
+        margin = min(margin, self._max_margin)
+        if anchor_block is None and gap.first_block > self._first_block:
+            return None  # The guesses have failed for the gap's first part.
         is_guess = anchor_block is None or not gap.ends_at_log
         if free_block_count < 0 or (
             is_guess

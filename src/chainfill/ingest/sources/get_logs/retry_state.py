@@ -15,15 +15,23 @@ class RetryState:
 
     _idle_count: int = 0
     """The batches that covered no new block."""
+    _progress_idle_count: int = 0
+    """`_idle_count` at the last new confirmation, or at the end of the last outage."""
     _fault_count: int = 0
     """The last batches in a row in which all responses, or all checks of a kind, were wrong."""
+    _confirmation_count: int = 0
+    """The most that the gap at the frontier has had."""
     _audit_counts: dict[str, int] = field(default_factory=dict)
     """`_idle_count` at the last audit of each subject."""
 
     @property
     def backoff_count(self) -> int:
         """The batches beyond those that may follow each other at once."""
-        return max(0, self._fault_count - MAX_PROMPT_RETRIES, self._idle_count - MAX_PROMPT_BATCHES)
+        return max(
+            0,
+            self._fault_count - MAX_PROMPT_RETRIES,
+            self._idle_count - self._progress_idle_count - MAX_PROMPT_BATCHES,
+        )
 
     def record_batch(self, is_forward: bool, has_fault: bool, has_result: bool) -> None:
         self._idle_count += has_fault or not is_forward
@@ -31,8 +39,13 @@ class RetryState:
         if has_result and not has_fault:
             if self._fault_count > MAX_PROMPT_RETRIES:
                 # An outage has ended. The gap's many confirmations must not inherit its backoff.
-                self._idle_count, self._audit_counts = 0, {}
+                self._progress_idle_count = self._idle_count
             self._fault_count = 0
+
+    def record_confirmations(self, confirmation_count: int) -> None:
+        """A gap that gains confirmations is being proven, however many batches each of them takes."""
+        if confirmation_count > self._confirmation_count:
+            self._confirmation_count, self._progress_idle_count = confirmation_count, self._idle_count
 
     def start_audit(self, subject: Literal["check", "response"]) -> bool:
         """Return whether the current fault is to be audited, which one of every few batches is."""
