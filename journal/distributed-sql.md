@@ -19,8 +19,9 @@ A fragment is the original `SELECT` with more outputs: any one row of each group
 nothing, and DuckDB prunes the unused columns. A fragment that does not bind by itself, or whose types Arrow would change, is dropped.
 Running it over empty tables tells which columns and predicates each scan gets.
 
-Generated queries and a list of unusual ones compare the two plans. The list found the one difference: a column that is named by its
-expression, such as `sum(tick)`, showed its new text in `to_json` and `SUMMARIZE`.
+Generated queries and a list of unusual ones compare the two plans. They found two differences. A column that is named by its
+expression, such as `sum(tick)`, showed its new text in `to_json` and `SUMMARIZE`. And `last(a ORDER BY b) FILTER (...)` was null if the
+filter left one part no row; that took about 900 queries, so every aggregate is now also tested with such parts.
 
 For `ORDER BY block_timestamp LIMIT n` I first stopped an ordered scan at the first later key. That is wrong on a chain whose timestamps
 decrease. Now one pass reads only the key from that end of the chain. Any n rows give a valid bound, and a second pass applies it.

@@ -206,7 +206,8 @@ async def test_overloaded_holders_refuse_the_lookup_without_a_download(cluster, 
 
 @pytest.mark.usefixtures("no_hedges")
 async def test_groups_cover_the_range_once_and_each_is_read_from_one_disk(cluster, chain, entries):
-    groups = await cluster.readers.split_by_holder(create_task(chain, ScanRange(33, 570)), 3000)
+    by_node = await cluster.readers.split_by_holder(create_task(chain, ScanRange(33, 570)), 3000)
+    groups = [group for node_groups in by_node.values() for group in node_groups]
     assert max(len(group.ranges) for group in groups) > 1
     tasks = sorted(
         (task for group in groups for task in group.list_tasks()), key=lambda task: task.scan_range[:2]

@@ -68,8 +68,8 @@ AGGREGATES = [
         "count(DISTINCT 2)",
     ],
     "approx_count_distinct(sender)",
-    "arg_max(amount, (log_index, chain))",
-    "min_by(sender, (block_number, log_index, chain))",
+    "arg_max(amount, log_index * 10 + length(chain))",
+    "min_by(sender, [block_number, log_index, length(chain)])",
     "first(amount ORDER BY tick DESC NULLS FIRST, log_index, chain)",
     "last(tick ORDER BY log_index DESC, chain)",
 ]
@@ -89,7 +89,8 @@ def generate_query(random):
 
 def generate_aggregate(random):
     aggregate = random.choice(AGGREGATES if random.random() < 0.95 else UNSPLIT_AGGREGATES)
-    return f"{aggregate} FILTER ({random.choice(PREDICATES)})" if random.random() < 0.2 else aggregate
+    clause = f" FILTER ({random.choice(PREDICATES)})" if random.random() < 0.2 else ""
+    return aggregate if aggregate.startswith("geomean") else aggregate + clause  # A macro takes no FILTER.
 
 
 def generate_aggregation(random, source):

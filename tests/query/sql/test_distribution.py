@@ -20,7 +20,7 @@ from chainfill.query.sql.tasks import FragmentClient
 from tests.model.abi.generators import encode_log, generate_integer
 from tests.query.bulk.local_readers import LocalReaders
 from tests.query.sql.local_engine import LocalEngine, LocalSession, use_local_fragments
-from tests.query.sql.query_generator import LAST_BLOCK, POOLS, SENDERS, START_TIME, generate_query
+from tests.query.sql.query_generator import AGGREGATES, LAST_BLOCK, POOLS, SENDERS, START_TIME, generate_query
 from tests.query.stored_chain import StoredChain, parse_definition
 
 SOURCES = """
@@ -158,6 +158,7 @@ def test_fragments_send_a_small_part_of_the_bytes(run_both_plans, query):
 
 def test_many_groups_are_sent_in_parts_of_bounded_size(run_both_plans, monkeypatch):
     query = "SELECT log_index // 2, sum(amount) FROM test.Pool_Swap GROUP BY 1 ORDER BY 1"
+    monkeypatch.setattr(FragmentClient, "results", None)  # A merge would join the parts again.
     whole, _ = run_both_plans(query)
     monkeypatch.setattr(group_scan, "MAX_PENDING_BYTES", 100)
     monkeypatch.setattr("chainfill.query.scan.scanner.BATCH_ROWS", 10)
@@ -175,6 +176,13 @@ def test_node_merges_its_results_and_lost_ones_are_computed_again(run_both_plans
     repeated, _ = run_both_plans(query)
     assert (merged.task_count, repeated.task_count) == (6, 11)
     assert merged.byte_count < repeated.byte_count / 4
+
+
+@pytest.mark.parametrize("predicate", ["true", "block_number BETWEEN 90 AND 100", "amount IS NULL", "false"])
+def test_each_aggregate_merges_parts_that_have_no_row_or_only_nulls(run_both_plans, predicate):
+    aggregates = ", ".join(f"{aggregate} FILTER ({predicate})" for aggregate in AGGREGATES)
+    actual, _ = run_both_plans(f"SELECT {aggregates} FROM test.Pool_Swap")
+    assert [scan.order for scan in actual.scans] == ["any"]
 
 
 def test_latest_rows_are_read_from_the_end_of_the_chain(run_both_plans):

@@ -6,10 +6,12 @@ from dataclasses import replace
 from random import Random
 
 import duckdb
+import numpy as np
 import pytest
 from msgspec.structs import replace as replace_struct
 
 from chainfill.model.abi import parse_signature
+from chainfill.model.abi.columns import ColumnDecoder
 from chainfill.query.bulk import partitions
 from chainfill.query.sql.tables import EventTable, TableDecoder, create_chain_table, list_tables
 from chainfill.query.sql.tasks import TableEncoder
@@ -194,3 +196,23 @@ async def test_each_column_alone_has_the_values_that_it_has_among_all(tmp_path, 
         columns = zip(*run_query(f"FROM {table.name}", chain), strict=True)
         for name, expected in zip(table.column_names, columns, strict=True):
             assert run_query(f"SELECT {name} FROM {table.name}", chain) == [[value] for value in expected]
+
+
+def test_reading_words_in_place_equals_decoding_them():
+    random, regular_count = Random(8), 0
+    for _ in range(600):
+        event = generate_event(random)
+        logs = [generate_event_log(random, event) for _ in range(4)]
+        data, topics = logs[2].data, logs[2].topics
+        irregular_fields = [
+            {"data": data + bytes(32)},
+            {"data": random.randbytes(len(data))},
+            {"topics": topics[:-1]},
+            {"topics": (*topics[:-1], random.randbytes(32))},
+        ]
+        logs[2] = replace(logs[2], **random.choice([{}, {}, *irregular_fields]))
+        decoder, batch = ColumnDecoder([event], event, None, random.random() < 0.5), build_batch(logs)
+        if (columns := decoder.decode_regular_logs(batch)) is not None:
+            assert columns == decoder.decode(batch, np.arange(4)).columns, event
+            regular_count += bool(columns)
+    assert regular_count > 20

@@ -15,6 +15,7 @@ from chainfill.model.abi.decoder import (
     Bytes,
     Integers,
     Tokens,
+    are_regular_logs,
     decode_rows,
     get_writable,
 )
@@ -22,7 +23,7 @@ from chainfill.model.abi.model import Event, Parameter
 from chainfill.model.abi.program import compile_events
 from chainfill.model.abi.text import MAX_WORD_TEXT_SIZE, OUTPUT_SLACK, write_hex, write_value
 from chainfill.model.abi.types import WORD_SIZE, get_integer_format, is_hashed, split_array
-from chainfill.model.logs import LogBatch
+from chainfill.model.logs import MAX_TOPIC_COUNT, LogBatch
 from chainfill.runtime.jit import kernel
 from chainfill.runtime.memory import get_address
 
@@ -57,6 +58,33 @@ class ColumnDecoder:
         }
         self._use_bignum = use_bignum
         self.program = compile_events(candidates, tuple((position,) for position in self._parameters))
+        steps = self.program.steps
+        self._is_flat = len(candidates) == 1 and bool((steps[1:-1, layout.KIND] <= layout.HEX).all())
+        """Each parameter is one word."""
+        self._data_words = np.cumsum(steps[:, layout.TOPIC] < 0) - 2
+        """By step of a flat event, the index of its word in the data."""
+        checked = np.flatnonzero(
+            (steps[:, layout.KIND] < layout.HEX) & steps[:, layout.PADDING_MASK :].any(1)
+        )
+        self._checked_words = np.column_stack([checked, WORD_SIZE * self._data_words[checked]])
+
+    def decode_regular_logs(self, logs: LogBatch) -> dict[str, pa.Array] | None:
+        """Read the words in place, without tokens. None unless every log is a flat event that decodes."""
+        data, steps, rows = get_writable(logs.data), self.program.steps, np.arange(len(logs))
+        columns = logs.topic_count, logs.topics, logs.data_offsets, data
+        if not (
+            self._is_flat and are_regular_logs((steps, self.program.events), self._checked_words, columns)
+        ):
+            return None
+        arrays = {}
+        for position, parameter in self._parameters.items():
+            step = self.program.parameter_steps[0, position]
+            if (topic := steps[step, layout.TOPIC]) >= 0:
+                words, indexes = logs.topics.reshape(-1), rows * MAX_TOPIC_COUNT + topic
+            else:
+                words, indexes = data, rows * self._data_words[-1] + self._data_words[step]
+            arrays[parameter.name] = self._build_values(words, indexes, data, parameter, step)
+        return arrays
 
     def decode(self, logs: LogBatch, rows: Integers) -> DecodedRows:
         """Decode those of `rows` that the API labels with the event."""
@@ -97,6 +125,14 @@ class ColumnDecoder:
         if not is_hashed(parameter) and (array := split_array(parameter)):
             offsets = np.concatenate([[0], np.cumsum(limbs[token_indexes, 1])])
             return pa.LargeListArray.from_arrays(offsets, self._build_array(tokens, data, array[0], step + 1))
+        return self._build_values(tokens.words, token_indexes, data, parameter, step)
+
+    def _build_values(
+        self, words: Bytes, token_indexes: Integers, data: Bytes, parameter: Parameter, step: int
+    ) -> pa.Array:
+        steps = self.program.steps
+        kind = steps[step, layout.KIND]
+        limbs = words[: len(words) // WORD_SIZE * WORD_SIZE].view(np.int64).reshape(-1, 4)
         if kind == layout.BOOLEAN:
             return pa.array(limbs[token_indexes, 3] != 0)
         signed, bits, decimals = get_integer_format(parameter.type) or (False, 0, 0)
@@ -105,12 +141,12 @@ class ColumnDecoder:
                 values = limbs[token_indexes, 3].byteswap()
                 return pa.array(values.view(np.uint64) if parameter.type == "uint64" else values)
             if self._use_bignum:
-                return build_bignum_array(tokens.words, token_indexes, signed)
+                return build_bignum_array(words, token_indexes, signed)
         size = len(token_indexes) * MAX_WORD_TEXT_SIZE + OUTPUT_SLACK
         if kind >= layout.BYTES:
             size += 3 * int(limbs[token_indexes, 1].sum())
         text, offsets = np.empty(size, np.uint8), np.zeros(len(token_indexes) + 1, np.int64)
-        _write_values(text, offsets, steps, step, token_indexes, tokens.words, data)
+        _write_values(text, offsets, steps, step, token_indexes, words, data)
         return build_text_array(offsets, text[: offsets[-1]])
 
 

@@ -157,6 +157,35 @@ def _decode_rows(
     return len(rows)
 
 
+@kernel
+def are_regular_logs(
+    tables: tuple[Integers, Integers], checked_words: Integers, columns: tuple[Bytes, Bytes, Integers, Bytes]
+) -> bool:
+    """Tell whether all logs have exactly the topics and the data size of the program's only event.
+
+    `checked_words` has the step and the data offset of each word whose padding must be clean too.
+    """
+    steps, events = tables
+    topic_counts, all_topics, data_offsets, data = columns
+    data_size = steps[events[0, layout.FIRST_STEP], layout.ELEMENT_SIZE]
+    for row in range(len(topic_counts)):
+        topics = get_address(all_topics) + row * MAX_TOPIC_COUNT * WORD_SIZE
+        start, stop = data_offsets[row], data_offsets[row + 1]
+        if (
+            _rank_event(events, 0, topic_counts[row], topics)
+            or start != row * data_size
+            or stop - start != data_size
+        ):
+            return False
+        for index in range(len(checked_words)):
+            step, offset = checked_words[index, 0], checked_words[index, 1]
+            topic = steps[step, layout.TOPIC]
+            word = topics + topic * WORD_SIZE if topic >= 0 else get_address(data) + start + offset
+            if _has_dirty_padding(steps, step, word):
+                return False
+    return True
+
+
 @inline_subroutine
 def _rank_event(events: Integers, event: int, topic_count: int, topics: Address) -> int:
     """Return 0 if topic0 and the topic count match, 1 if an anonymous event's count does, 2 for topic0."""

@@ -7,9 +7,9 @@ import socket
 import time
 from collections import Counter, defaultdict
 from collections.abc import Callable
-from itertools import chain, zip_longest
 from typing import TypeVar, cast
 
+from chainfill.metastore.storage_nodes import StorageNode
 from chainfill.query.bulk.partitions import PartitionPlanner
 from chainfill.query.bulk.sockets import Role
 from chainfill.query.bulk.task_connection import TaskConnection, TaskReply, TaskRequest
@@ -26,6 +26,8 @@ logger = logging.getLogger(__name__)
 
 TASKS_PER_READER = 2
 """In flight, so that a reader finds its next task waiting."""
+FULL_LOAD = 1.5
+"""Tasks per core. More than one fill the time in which another waits for the disk."""
 MIN_HEDGE_SECONDS = 0.5
 HEDGE_POLL_SECONDS = 0.25
 WORK_UNIT_BYTES = 16 << 20
@@ -100,7 +102,7 @@ class ReaderClient:
 
         connections: list[TaskConnection] = []
         start_times: list[float] = []
-        holders = sorted(self._rank_holders(task), key=self._count_waiting_tasks)
+        holders = sorted(self._rank_holders(task), key=self._get_excess_load)
         scatter = Scatter([holders], start_attempt, lambda _: self._run_locally(task))
         delay = HedgeDelay(HEDGE_POLL_SECONDS, 0) if get_hedge_seconds else self._hedge_delays[type(task)]
         return (await scatter.gather_results(delay, count_work_units(task), should_wait))[0]
@@ -112,16 +114,21 @@ class ReaderClient:
                 return await self._run_on_holder(Holder(node), task, [])
         raise HolderError(f"{name} is no longer a storage node")
 
-    def _count_waiting_tasks(self, holder: Holder) -> float:
-        """A further task of this process would be one of them, unless the holder has a free reader."""
-        if holder.failover_deadline > time.monotonic():
-            return math.inf
-        return max(0, self._task_counts[holder.node.name] + 1 - holder.node.core_count)
+    def get_load(self, node: StorageNode) -> float:
+        """Return the tasks of this process that each of its cores would have with one more."""
+        return (self._task_counts[node.name] + 1) / max(node.core_count, 1)
 
-    async def split_by_holder(self, task: ScanTask, max_rows: float) -> list[ScanGroup]:
+    def _get_excess_load(self, holder: Holder) -> float:
+        """The first holder may have the segments in memory, so it keeps its rank until it is full."""
+        is_failing = holder.failover_deadline > time.monotonic()
+        return math.inf if is_failing else max(self.get_load(holder.node) - FULL_LOAD, 0)
+
+    async def split_by_holder(
+        self, task: ScanTask, max_rows: float
+    ) -> dict[StorageNode | None, list[ScanGroup]]:
         """Divide the range into groups of at most about `max_rows` stored rows, each with the same holders.
 
-        Successive groups go to different holders.
+        They are listed by their first holder, which is None for the local readers.
         """
         task = task.narrow_range(task.scan_range.narrow_blocks())
         ranges = PartitionPlanner(task, self.reader_count).split_at_records(task.scan_range)
@@ -131,11 +138,13 @@ class ReaderClient:
             ranges_by_holders[*holders[:1], *sorted(holders[1:], key=id)].append((scan_range, row_count))
             if count % RANGES_PER_TIME_SLICE == 0:
                 await asyncio.sleep(0)
-        groups: dict[tuple[Holder, ...], list[ScanGroup]] = defaultdict(list)
+        groups: dict[StorageNode | None, list[ScanGroup]] = defaultdict(list)
         for key, sized_ranges in ranges_by_holders.items():
-            groups[key[:1]] += (task.select_ranges(part) for part in _divide_evenly(sized_ranges, max_rows))
+            groups[key[0].node if key else None] += map(
+                task.select_ranges, _divide_evenly(sized_ranges, max_rows)
+            )
             await asyncio.sleep(0)
-        return [group for group in chain(*zip_longest(*groups.values())) if group]
+        return dict(groups)
 
     def _rank_holders(self, task: HolderTask[Result]) -> list[Holder]:
         """Return the nodes that hold most of the task's bytes. They ask other holders for the rest."""

@@ -7,13 +7,14 @@ If a merge fails, its groups wait again. So each group's rows are delivered once
 import asyncio
 import time
 from bisect import insort
-from collections import defaultdict, deque
+from collections import Counter, defaultdict
 from collections.abc import AsyncGenerator, Coroutine, Sequence
 from typing import Any
 
 from chainfill.metastore.manifest import RecordKind
+from chainfill.metastore.storage_nodes import StorageNode
 from chainfill.query.bulk.frames import Buffer
-from chainfill.query.bulk.reader_client import MIN_HEDGE_SECONDS, ReaderClient, count_work_units
+from chainfill.query.bulk.reader_client import FULL_LOAD, MIN_HEDGE_SECONDS, ReaderClient, count_work_units
 from chainfill.query.bulk.tasks import ScanGroup, ScanTask
 from chainfill.query.sql.stored_results import StoredResult
 from chainfill.query.sql.tasks import GroupTask, MergeTask
@@ -22,33 +23,43 @@ from chainfill.runtime.errors import ChainfillError
 MIN_GROUP_ROWS = 200_000
 MAX_GROUP_ROWS = 6_000_000
 """Stored rows. A larger group gives fewer partial results, and keeps a reader longer from other queries."""
-GROUPS_PER_READER = 1.25
+MAX_LOOKUP_GROUP_ROWS = 32_000_000
+"""For a scan by an indexed key, where the 4 ms that each task takes to send would dominate."""
 MAX_PENDING_BYTES = 1 << 30
 """Of all results that a process has asked for and not yet passed on."""
 MERGED_BYTES = 24 << 20
 """A node merges its stored results when they reach this size, and at the end."""
 MAX_USEFUL_MERGE_RATIO = 0.8
 HEDGE_FACTOR = 3
+FINAL_HEDGE_FACTOR = 1.3
+"""When half of the readers are idle, a hedge costs little."""
 INITIAL_HEDGE_SECONDS = 5.0
 
 
 class GroupScan:
     def __init__(
-        self, readers: ReaderClient, task: ScanTask, fragment: bytes, merge_fragment: bytes | None
+        self,
+        readers: ReaderClient,
+        task: ScanTask,
+        fragment: bytes,
+        merge_fragment: bytes | None,
+        is_selective: bool,
     ) -> None:
         self._readers = readers
         self._task = task
+        self._is_selective = is_selective
         self._fragment = fragment
         self._merge_fragment = merge_fragment or b""
         self._should_store = merge_fragment is not None
-        self._window = round(GROUPS_PER_READER * (readers.reader_count + readers.remote_reader_count))
+        self._window = round(FULL_LOAD * (readers.reader_count + readers.remote_reader_count))
         self._max_group_bytes = MAX_PENDING_BYTES // self._window
         """Rises when a result exceeds it, so that fewer groups run at once."""
         self._unit_seconds: list[float] = []
         """Of each finished group, sorted. The cost of a byte differs a hundredfold between queries."""
-        self._waiting: deque[ScanGroup] = deque()
+        self._waiting: dict[StorageNode | None, list[ScanGroup]] = {}
         self._stored: dict[str, dict[StoredResult, ScanGroup]] = defaultdict(dict)
-        self._running_group_count = 0
+        self._group_counts: Counter[StorageNode | None] = Counter()
+        """The running groups, by first holder."""
         self._running: set[asyncio.Task[Buffer]] = set()
         self._finished: asyncio.Queue[asyncio.Task[Buffer]] = asyncio.Queue()
 
@@ -56,8 +67,10 @@ class GroupScan:
         """A result is empty if its group had no rows, or if they follow in a merged one."""
         records = self._task.snapshot.get_records(RecordKind.EVENTS, *self._task.scan_range[:2])
         share = sum(record.row_count for record in records) / self._window
-        group_rows = min(max(share, MIN_GROUP_ROWS), MAX_GROUP_ROWS)
-        self._waiting += await self._readers.split_by_holder(self._task, group_rows)
+        max_rows = MAX_LOOKUP_GROUP_ROWS if self._is_selective else MAX_GROUP_ROWS
+        self._waiting = await self._readers.split_by_holder(
+            self._task, min(max(share, MIN_GROUP_ROWS), max_rows)
+        )
         self._readers.group_counts[self] = 0
         try:
             while self._waiting or self._stored or self._running or not self._finished.empty():
@@ -87,14 +100,28 @@ class GroupScan:
             asyncio.get_running_loop().call_soon(self._start_tasks)
 
     def _take_next_task(self) -> Coroutine[Any, Any, Buffer] | None:
-        is_at_end = not self._waiting and not self._running_group_count
-        for node, results in self._stored.items():
+        is_at_end = not self._waiting and not self._group_counts.total()
+        for name, results in self._stored.items():
             if is_at_end or sum(result.size for result in results) >= MERGED_BYTES:
-                return self._merge_results(node, self._stored.pop(node))
+                return self._merge_results(name, self._stored.pop(name))
         if not self._waiting:
             return None
-        self._running_group_count += 1
-        return self._run_group(self._waiting.popleft())
+        node = min(self._waiting, key=self._get_load)
+        if not self._has_idle_node() and self._get_load(node) > FULL_LOAD and self._running:
+            return None
+        group = self._waiting[node].pop()
+        if not self._waiting[node]:
+            del self._waiting[node]
+        self._group_counts[node] += 1
+        return self._run_group(node, group)
+
+    def _get_load(self, node: StorageNode | None) -> float:
+        local_load = (self._group_counts[None] + 1) / self._readers.reader_count
+        return self._readers.get_load(node) if node else local_load
+
+    def _has_idle_node(self) -> bool:
+        """A full node's group may then go to another of its holders."""
+        return any(self._waiting) and any(node and self._get_load(node) <= 1 for node in self._group_counts)
 
     def _finish_task(self, future: asyncio.Task[Buffer]) -> None:
         if self in self._readers.group_counts:
@@ -106,19 +133,23 @@ class GroupScan:
     def _get_hedge_seconds(self, unit_count: float) -> float:
         if not (samples := self._unit_seconds):
             return INITIAL_HEDGE_SECONDS
-        return MIN_HEDGE_SECONDS + HEDGE_FACTOR * samples[len(samples) // 2] * unit_count
+        is_idle = (
+            not self._waiting and 2 * sum(self._readers.group_counts.values()) < self._window / FULL_LOAD
+        )
+        factor = FINAL_HEDGE_FACTOR if is_idle else HEDGE_FACTOR
+        return MIN_HEDGE_SECONDS + factor * samples[len(samples) // 2] * unit_count
 
-    async def _run_group(self, group: ScanGroup) -> Buffer:
+    async def _run_group(self, node: StorageNode | None, group: ScanGroup) -> Buffer:
         task = GroupTask(self._fragment, group, self._max_group_bytes, self._should_store)
         unit_count, start_time = count_work_units(task), time.monotonic()
         result = await self._readers.run_task(task, lambda: self._get_hedge_seconds(unit_count))
         insort(self._unit_seconds, (time.monotonic() - start_time) / unit_count)
-        self._running_group_count -= 1
+        self._group_counts[node] -= 1
         if isinstance(result, StoredResult):
             self._stored[result.node][result] = group
         elif isinstance(result, int):
             self._max_group_bytes = max(self._max_group_bytes, result * 3 // 2)
-            self._waiting.append(group)
+            self._waiting.setdefault(node, []).append(group)
         else:
             return result
         return b""
@@ -127,11 +158,11 @@ class GroupScan:
         """No other node has them, so the hedge is to compute them again."""
         unit_count = max(count_work_units(group.task) for group in groups.values())
         try:
-            async with asyncio.timeout(MIN_HEDGE_SECONDS + self._get_hedge_seconds(unit_count)):
+            async with asyncio.timeout(2 * self._get_hedge_seconds(unit_count)):
                 content = await self._readers.run_on_node(node, MergeTask(self._merge_fragment, list(groups)))
         except (ChainfillError, TimeoutError):
             self._should_store = False
-            self._waiting += groups.values()
+            self._waiting.setdefault(None, []).extend(groups.values())
             return b""
         if len(content) > MAX_USEFUL_MERGE_RATIO * sum(result.size for result in groups):
             self._should_store = False

@@ -15,6 +15,7 @@ from chainfill.query.sql.lookups import narrow_by_record_times, plan_lookup
 from chainfill.query.sql.messages import Scan
 from chainfill.query.sql.tables import Table
 from chainfill.query.sql.tasks import PartitionTask, TableEncoder
+from chainfill.storage.format import layout
 
 PartitionStream = AsyncGenerator[Sequence[Buffer]]
 
@@ -35,7 +36,10 @@ async def stream_scan(
     if scan_range.first_block > scan_range.last_block:
         return
     if request.order == "any" and request.fragment is not None:
-        stream = GroupScan(readers, task, request.fragment, request.merge_fragment).stream_results()
+        is_selective = any(clause.column_mask != 1 << layout.TOPIC0 for clause in event_filter.clauses)
+        stream = GroupScan(
+            readers, task, request.fragment, request.merge_fragment, is_selective
+        ).stream_results()
     else:
         stream = _stream_partitions(readers, task, request.fragment)
     async with aclosing(stream):

@@ -19,7 +19,7 @@ from chainfill.model.abi.columns import (
     build_hex_array,
     build_validity,
 )
-from chainfill.model.abi.decoder import LOSSY, Integers
+from chainfill.model.abi.decoder import EXACT, LOSSY, Integers
 from chainfill.model.config.model import ChainDefinition
 from chainfill.model.logs import MAX_TOPIC_COUNT, LogBatch
 from chainfill.query.sql.identifiers import make_names_unique, quote_identifier
@@ -187,6 +187,8 @@ def warm_up_tables() -> None:
     event = parse_signature("Sample(uint256 number, string text)")
     for table in (EventTable("chain", "table", "source", (event,), event), ChainTable("chain", "table", ())):
         table.create_decoder(table.column_names).build_batch(LogBatch.empty(), -1)
+    flat_event = parse_signature("Sample(uint8 number)")
+    ColumnDecoder([flat_event], flat_event, None).decode_regular_logs(LogBatch.empty())
 
 
 class TableDecoder:
@@ -211,7 +213,13 @@ class TableDecoder:
 
     def build_batch(self, logs: LogBatch, finalized_block: int) -> pa.RecordBatch:
         """Return the rows of `logs` that are the table's event. All of `logs` must be of its source."""
-        decoded = self._arguments.decode(logs, np.arange(len(logs)))
+        rows = np.arange(len(logs))
+        # Only these columns tell a log with dirty padding from a clean one.
+        needs_statuses = "raw_topics" in self._column_names or "raw_data" in self._column_names
+        if needs_statuses or (arrays := self._arguments.decode_regular_logs(logs)) is None:
+            decoded = self._arguments.decode(logs, rows)
+        else:
+            decoded = DecodedRows(rows, np.full(len(rows), EXACT), arrays)
         columns = [self._build_column(name, logs, decoded, finalized_block) for name in self._column_names]
         return pa.RecordBatch.from_arrays(columns, self._column_names)
 

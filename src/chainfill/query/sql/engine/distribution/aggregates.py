@@ -59,13 +59,18 @@ def split_aggregate(parser: Parser, call: Node, first_index: int) -> SplitAggreg
         if name not in ("first", "last"):
             return None
         partials += [vary_call(f"{name}($1)", order["expression"]) for order in orders]
+        # FILTER may leave a part no row, and its null sort keys must then not compete.
+        has_row = parser.parse_expression(get_partial_name(first_index + len(partials)))
+        partials.append(vary_call(f"{name}(true)"))
         merged_orders = [
             order | {"expression": parser.parse_expression(get_partial_name(index))}
             for index, order in enumerate(orders, first_index + 1)
         ]
         order_bys = call["order_bys"] | {"orders": merged_orders}
         calls = [f"{name}({get_partial_name(first_index + index)})" for index in range(len(partials))]
-        ordered_calls = [parser.parse_expression(text) | {"order_bys": order_bys} for text in calls]
+        ordered_calls = [
+            parser.parse_expression(text) | {"order_bys": order_bys, "filter": has_row} for text in calls
+        ]
         return SplitAggregate(partials, ordered_calls[0], ordered_calls)
     merge = None
     if name in _SELF_MERGING and len(arguments) == 1:
