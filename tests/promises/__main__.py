@@ -19,6 +19,7 @@ app = typer.Typer(add_completion=False, pretty_exceptions_enable=False)
 SettingsOption = Annotated[str, typer.Option(help='JSON, such as {"provider.latency_ms": 600}.')]
 EndpointOptions = Annotated[list[str] | None, typer.Option(help="As for `chainfill simulate`.")]
 NodeOptions = Annotated[list[str] | None, typer.Option(help="Added to `chainfill node`. Repeatable.")]
+NodeCountOption = Annotated[int, typer.Option(min=3, help="All store segments; the first three run etcd.")]
 
 
 @app.command("run")
@@ -30,8 +31,9 @@ def run_locally(
     endpoint: EndpointOptions = None,
     settings: SettingsOption = "{}",
     node_option: NodeOptions = None,
+    node_count: NodeCountOption = 5,
 ):
-    """Start a simulator and three nodes, inject faults, record and check.
+    """Start a simulator and the nodes, inject faults, record and check.
 
     --isolate adds partitions and full disks. It needs `unshare --net --mount` around the command.
     """
@@ -46,6 +48,7 @@ def run_locally(
             is_isolated=isolate,
             endpoints=endpoint or (),
             node_options=node_option or (),
+            node_count=node_count,
         )
     )
     check_directory(directory)
@@ -60,6 +63,7 @@ def run_operations(
     endpoint: EndpointOptions = None,
     settings: SettingsOption = "{}",
     node_option: NodeOptions = None,
+    node_count: NodeCountOption = 5,
 ):
     """Like `run`, with repairs, restores, config changes, a rerouted provider and disk replacements."""
     from tests.promises.operations import run_random_operations
@@ -73,6 +77,7 @@ def run_operations(
             json.loads(settings),
             endpoints=endpoint or (),
             node_options=node_option or (),
+            node_count=node_count,
         )
     )
     check_directory(directory)
@@ -101,7 +106,7 @@ def record_remotely(
         stop = asyncio.Event()
         for signal_number in (signal.SIGINT, signal.SIGTERM):
             asyncio.get_running_loop().add_signal_handler(signal_number, stop.set)
-        workload = Workload(seed, action_interval=action_interval or None, chain=chain)
+        workload = Workload(seed, action_interval=action_interval or None, has_sink=True, chain=chain)
         async with (
             record_history(directory, api_urls, simulator_url, workload) as recorder,
             asyncio.TaskGroup() as group,
@@ -169,6 +174,7 @@ def inject_faults(
     interval: float = 4,
     seconds: float = 900,
     delay: float = 0,
+    node_count: NodeCountOption = 5,
 ):
     """Inject the faults and config changes of node `index`. Start it on all nodes at once with one --seed.
 
@@ -179,7 +185,7 @@ def inject_faults(
     if not path.exists():
         path.write_text(json.dumps(ScheduleClock(time.time() + delay, time.monotonic() + delay)))
     clock = ScheduleClock(*json.loads(path.read_text()))
-    run_schedule(Node(state_directory.resolve()), index, seed, interval, clock, seconds)
+    run_schedule(Node(state_directory.resolve()), index, node_count, seed, interval, clock, seconds)
 
 
 app()

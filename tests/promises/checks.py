@@ -7,7 +7,7 @@ checks narrow the set: by the earlier pages of the session, by the finalized lab
 
 import math
 import statistics
-from collections import Counter
+from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 
 import msgspec
@@ -15,6 +15,7 @@ import msgspec
 from tests.promises.config_timeline import ConfigTimeline
 from tests.promises.filters import parse_conditions
 from tests.promises.history import (
+    AGGREGATE_INTERFACES,
     COMMAND_TIMEOUT_FAILURE,
     ROW_FORMATS,
     Audit,
@@ -26,13 +27,16 @@ from tests.promises.history import (
     LogFault,
     Operation,
     ProviderSample,
+    SinkSnapshot,
     create_aggregate_rows,
+    create_group_row,
     get_address_id,
     read_history,
 )
 from tests.promises.log_faults import AffectedRows
 from tests.promises.phases import PHASES, count_faults
 from tests.promises.promises import STALENESS_LIMIT_SECONDS, Promise, Violation
+from tests.promises.sink_checks import SinkChecker
 from tests.promises.truth import REDUCED_CONFIG_CONDITION, TRUTH_FILE_NAME, BlockTree, ProviderTimeline, Truth
 
 REFUSALS = {(409, "reorg"), (503, "incomplete_range"), (503, "stale_head"), (503, "unavailable")}
@@ -55,6 +59,9 @@ class Report:
     rollback_counts: Counter = field(default_factory=Counter)
     """By (kind of consumer, reason)."""
     copy_count: int = 0
+    sink_snapshot_count: int = 0
+    sink_copy_count: int = 0
+    """The snapshots of audits, which have all rows."""
     null_count_total: int = 0
     """Statuses without `event_count`, which docs/api.md allows only after a config change."""
     row_count: int = 0
@@ -81,6 +88,7 @@ class Report:
             f"operations: {self.operation_counts.total()} {dict(self.operation_counts)}",
             f"statuses without an event count: {self.null_count_total}",
             f"consumer copies: {self.copy_count}",
+            f"sink snapshots: {self.sink_snapshot_count}; whole copies: {self.sink_copy_count}",
             f"consumer rollbacks: {dict(sorted(self.rollback_counts.items()))}",
             f"refusals: {dict(self.refusal_counts)}",
             f"audits: {dict(self.audit_counts)}",
@@ -133,7 +141,21 @@ def get_last_block(stop):
     return stop[0] - 1 if len(stop) == 1 else stop[0]
 
 
+def create_expected_groups(items, argument):
+    groups, rows = defaultdict(list), []
+    for item in items:
+        groups[item.values["address"]].append(item)
+    for address, group in groups.items():
+        values = [int(item.values[argument]) for item in group]
+        transaction_count = len({item.values["transaction_hash"] for item in group})
+        aggregates = len(values), sum(values), min(values), values[-1], transaction_count
+        rows.append(create_group_row(address, group[-1].position[0], *aggregates))
+    return sorted(rows)
+
+
 def create_expected_rows(exchange, items):
+    if exchange.interface == "sql groups":
+        return create_expected_groups(items, exchange.request["sum"])
     if exchange.interface != "sql aggregate":
         row_format = ROW_FORMATS[exchange.interface]
         return [item.rows[row_format] for item in items]
@@ -150,6 +172,7 @@ class Checker:
         self._tree = tree
         self._provider = provider
         self._report = report
+        self._sink_checker = SinkChecker(tree, provider, configs, log_faults)
         self._sessions = {}
         self._failed_sessions = set()
         self._progress_by_server = {}
@@ -199,17 +222,26 @@ class Checker:
             detail = f"{copy.consumer} after {copy.operation}: {copy.collection} {copy.request}: {difference}"
             self._report.violations.append(Violation(Promise.COPY, copy.time, detail))
 
+    def check_snapshot(self, snapshot):
+        self._report.sink_snapshot_count += 1
+        self._report.sink_copy_count += bool(snapshot.operation)
+        if failure := self._sink_checker.find_violation(snapshot):
+            detail = f"sink under config {snapshot.config_version} after {snapshot.operation}: {failure}"
+            self._report.violations.append(Violation(Promise.SINK, snapshot.time, detail))
+
     def _has_operation(self, kinds, start, end):
         return any(
             item.kind in kinds and item.start <= end and start <= item.end for item in self._operations
         )
 
     def _list_log_faults(self, exchange):
-        return [fault for fault in self._log_faults if fault.is_visible_to(exchange)]
+        return [fault for fault in self._log_faults if fault.overlaps(exchange.sent, exchange.received)]
 
     def _check_reason(self, exchange, rollback):
         reason = rollback.get("reason")
         require(reason in ROLLBACK_REASONS, Promise.REFUSALS, "undocumented reason")
+        has_cause = reason != "restore" or self._has_operation(["restore"], 0, exchange.received)
+        require(has_cause, Promise.REFUSALS, "nothing was restored")
         if exchange.reader.endswith("consumer"):
             self._report.rollback_counts[exchange.reader, reason] += 1
 
@@ -227,6 +259,7 @@ class Checker:
             failure = exchange.response["failure"]
             is_documented = "Traceback" not in failure and failure != COMMAND_TIMEOUT_FAILURE
         require(is_documented, Promise.REFUSALS, "undocumented refusal")
+        require("lacks_retry_after" not in exchange.response, Promise.REFUSALS, "no Retry-After header")
         if code != "reorg":
             return
         self._check_reason(exchange, error)
@@ -287,7 +320,9 @@ class Checker:
             ]
             require(blocks, Promise.COUNTS, "watermark_hash is not a hash of the block at the watermark")
         counts = [self._tree.count_events(block, self._configs.is_reduced(version)) for block in blocks]
-        is_right = status["event_count"] in counts or self._list_log_faults(exchange)
+        is_right = status["event_count"] in counts or any(
+            fault.affects_range(0, status["watermark"]) for fault in self._list_log_faults(exchange)
+        )
         if status["event_count"] is None:
             self._report.null_count_total += 1
             is_right = len(self._config_versions) > 1
@@ -417,8 +452,10 @@ class Checker:
         require(expected_rows, Promise.RANGE, f"block {get_last_block(stop)} did not exist yet")
         for fault in self._list_log_faults(exchange):
             require(rows == sorted(set(rows)), Promise.COMPLETE, "rows repeat or are out of order")
+            if not fault.affects_range(start[0], get_last_block(stop)):
+                continue
             # An aggregate cannot be split into affected and other rows.
-            remove_rows = (lambda _: []) if exchange.interface == "sql aggregate" else fault.remove_from
+            remove_rows = (lambda _: []) if exchange.interface in AGGREGATE_INTERFACES else fault.remove_from
             rows = remove_rows(rows)
             expected_rows = {key: remove_rows(expected) for key, expected in expected_rows.items()}
         matches = [key for key, expected in expected_rows.items() if expected == rows]
@@ -534,4 +571,6 @@ def check_history(directory):
             checker.check_exchange(entry)
         elif isinstance(entry, ConsumerCopy):
             checker.check_copy(entry)
+        elif isinstance(entry, SinkSnapshot):
+            checker.check_snapshot(entry)
     return report

@@ -13,8 +13,9 @@ from pathlib import Path
 import aiohttp
 import msgspec
 
-from tests.promises.filters import format_column, format_predicate
+from tests.promises.filters import format_query
 from tests.promises.formats import (
+    convert_events_row,
     convert_log,
     convert_table_row,
     read_arrow_events,
@@ -29,6 +30,7 @@ from tests.promises.history import (
     Exchange,
     InitialConfig,
     create_aggregate_rows,
+    create_group_row,
     create_row,
 )
 
@@ -56,9 +58,11 @@ def is_false_log(item):
     return item["log_index"] >= FIRST_FALSE_LOG_INDEX
 
 
-def decode_body(body):
+async def read_body(response):
+    body = await response.read()
+    lacks_retry_after = response.status in (429, 503) and "Retry-After" not in response.headers
     try:
-        return msgspec.json.decode(body)
+        return msgspec.json.decode(body) | ({"lacks_retry_after": True} if lacks_retry_after else {})
     except msgspec.DecodeError:
         return {"error": {"message": body[:200].decode(errors="replace")}}
 
@@ -113,7 +117,7 @@ class RecordingClient:
     async def _send(self, exchange, method, url, **options):
         try:
             async with self._http.request(method, url, timeout=REQUEST_TIMEOUT, **options) as response:
-                exchange.response = decode_body(await response.read())
+                exchange.response = await read_body(response)
                 exchange.status = response.status
         except TRANSPORT_ERRORS as error:
             exchange.response = {"failure": type(error).__name__}
@@ -158,7 +162,7 @@ class RecordingClient:
         try:
             async with self._http.get(url, params=parameters, timeout=REQUEST_TIMEOUT) as response:
                 if response.status != 200:
-                    exchange.response, exchange.status = decode_body(await response.read()), response.status
+                    exchange.response, exchange.status = await read_body(response), response.status
                     return self._record(exchange)
                 exchange.status = 200
                 exchange.response = {
@@ -246,29 +250,27 @@ class RecordingClient:
             exchange.response = {"to_block": request["to_block"]}
         self._record(exchange)
 
-    async def run_sql(self, server, request):
-        """Select all columns, or with `sum` in `request` aggregate that argument."""
-        table = f"{self._chain}.{request['source']}_{request['event']} WHERE {format_predicate(request)}"
-        if "sum" in request:
-            interface = "sql aggregate"
-            query = f"SELECT max(block_number), count(*), sum({format_column(request['sum'])}) FROM {table}"
-        else:
-            interface, query = (
-                "sql",
-                f"SELECT * FROM {table} ORDER BY block_number, transaction_index, log_index",
-            )
+    async def run_sql(self, server, interface, request):
+        """`interface` selects the query's shape. An aggregate is over the argument `request["sum"]`."""
         exchange = Exchange("sql", interface, server, request, time.time())
-        body = {"query": query, "to_block": request["to_block"]}
+        body = {"query": format_query(self._chain, interface, request), "to_block": request["to_block"]}
         if await self._send(exchange, "POST", f"{self.api_urls[server]}/v1/sql", json=body):
             result = exchange.response
-            if "sum" in request:
+            names = [column["name"] for column in result["columns"]]
+            rows = (dict(zip(names, row, strict=True)) for row in result["rows"])
+            if interface == "sql aggregate":
                 exchange.rows = create_aggregate_rows(*result["rows"][0])
+            elif interface == "sql groups":
+                exchange.rows = sorted(itertools.starmap(create_group_row, result["rows"]))
+            elif interface == "sql events":
+                self._add_rows(exchange, map(convert_events_row, rows))
             else:
-                names = [column["name"] for column in result["columns"]]
-                self._add_table_rows(exchange, (dict(zip(names, row, strict=True)) for row in result["rows"]))
+                self._add_table_rows(exchange, rows)
             exchange.response = {
                 name: result[name][self._chain] for name in ("to_block", "finalized_block", "config_version")
             }
+            # A result that reaches its LIMIT claims only the positions through its last row.
+            exchange.response["aborted"] = len(exchange.rows) == request.get("limit")
         self._record(exchange)
 
     async def read_stream(
@@ -285,7 +287,7 @@ class RecordingClient:
                 read_bufsize=MAX_MESSAGE_BYTES,
             ) as response:
                 if response.status != 200:
-                    exchange.response, exchange.status = decode_body(await response.read()), response.status
+                    exchange.response, exchange.status = await read_body(response), response.status
                     self._record(exchange)
                     return last_event_id
                 while time.time() < deadline and (text := await response.content.readuntil(b"\n\n")):

@@ -1,4 +1,4 @@
-"""A simulator and three `chainfill node` commands on this machine."""
+"""A simulator and several `chainfill node` commands on this machine."""
 
 import contextlib
 import itertools
@@ -12,7 +12,7 @@ from pathlib import Path
 from chainfill.testbed.ports import PortRange
 from chainfill.testbed.simulator import Simulator
 from chainfill.testbed.waiting import wait_until
-from tests.promises.node import CLUSTER_SIZE, Node
+from tests.promises.node import METADATA_NODE_COUNT, Node
 
 PLANTED_BUGS_DIRECTORY = Path(__file__).with_name("planted_bugs")
 REPOSITORY_DIRECTORY = Path(__file__).parents[2]
@@ -30,17 +30,17 @@ def run_command(command):
 class IsolatedMachines:
     """A network namespace and a small file system for each node, inside the caller's own namespaces."""
 
-    def __init__(self, cleanups):
+    def __init__(self, cleanups, node_count):
         links = [link["ifname"] for link in json.loads(run_command("ip -json link")) if "UP" in link["flags"]]
         assert not links, f"run this under `unshare --net --mount`; found the active interfaces {links}"
         self._cleanups = cleanups
         self.client_host = f"{SUBNET}.254"
-        self.hosts = [f"{SUBNET}.{index + 1}" for index in range(CLUSTER_SIZE)]
+        self.hosts = [f"{SUBNET}.{index + 1}" for index in range(node_count)]
         run_command("ip link set lo up")
         run_command("ip link add bridge0 type bridge")
         run_command(f"ip address add {self.client_host}/24 dev bridge0")
         run_command("ip link set bridge0 up")
-        self.prefixes = [self._create_namespace(index) for index in range(CLUSTER_SIZE)]
+        self.prefixes = [self._create_namespace(index) for index in range(node_count)]
 
     def _create_namespace(self, index):
         holder = self._cleanups.enter_context(
@@ -91,13 +91,14 @@ class Deployment:
         is_public=True,
         collection_interval=None,
         node_options=(),
+        node_count=METADATA_NODE_COUNT,
     ):
         """`settings` and `endpoints` are the simulator's.
 
         planted_bugs/sitecustomize.py applies `planted_bug`, and `collection_interval` in seconds.
         """
         self.directory = directory
-        self.machines = IsolatedMachines(cleanups) if is_isolated else None
+        self.machines = IsolatedMachines(cleanups, node_count) if is_isolated else None
         host = self.machines.client_host if self.machines else "127.0.0.1"
         arguments = ["--host", host, *(f"--endpoint={profiles}" for profiles in endpoints)]
         self.simulator = cleanups.enter_context(
@@ -108,10 +109,10 @@ class Deployment:
         ports = cleanups.enter_context(contextlib.ExitStack())
         port_range = PortRange()
         ports.callback(port_range.release)
-        hosts = self.machines.hosts if self.machines else [host] * CLUSTER_SIZE
+        hosts = self.machines.hosts if self.machines else [host] * node_count
         addresses = [f"{host}:{port_range.first_port + index}" for index, host in enumerate(hosts)]
         self.api_urls = [f"http://{address}" for address in addresses]
-        peers = ",".join(f"n{index}={address}" for index, address in enumerate(addresses))
+        peers = [f"n{index}={address}" for index, address in enumerate(addresses)]
         environment = {"CHAINFILL_SECRET": SECRET}
         self.marker_path = directory / "patches-are-applied"
         self.is_patched = bool(planted_bug or collection_interval)
@@ -125,13 +126,15 @@ class Deployment:
             environment["PLANTED_BUG"] = planted_bug or ""
             environment["COLLECTION_INTERVAL_SECONDS"] = str(collection_interval or "")
             environment["PLANTED_BUG_MARKER"] = str(self.marker_path)
+        self.indexes = list(range(node_count))
         self.nodes = []
         for index, host in enumerate(hosts):
             name, command = (
                 f"n{index}",
                 [sys.executable, "-m", "chainfill", "node", str(self.simulator.config_path)],
             )
-            command += ["--peers", peers, "--bind", host, "--workers", "1", *node_options]
+            command += ["--peers", ",".join(peers[:METADATA_NODE_COUNT]), "--storage-peers", ",".join(peers)]
+            command += ["--bind", host, "--workers", "1", *node_options]
             disk_directory = directory / name / "disk"
             if self.machines:
                 self.machines.mount_disk(disk_directory)

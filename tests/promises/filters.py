@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 EQUALITY_FIELDS = ("transaction_hash", "block_hash", "address", "parent", "event", "source")
 """The most selective comes first."""
+POSITION_COLUMNS = ("block_number", "transaction_index", "log_index")
 COMPARISONS = {">=": operator.ge, "<=": operator.le}
 EVENT_FILTER_KINDS = ("source", "event", "address", "transaction_hash", "argument", "comparison", "time")
 CHILD_FILTER_KINDS = ("source", "address", "parent", "argument", "comparison", "time")
@@ -89,16 +90,34 @@ def format_column(field):
     return f'"{field.removeprefix("args.")}"'
 
 
-def format_predicate(request):
-    """The WHERE clause for the table of the request's source and event."""
+def format_predicate(request, implied_fields):
+    """The WHERE clause. `implied_fields` are those that the table's name selects."""
     predicates = [f"block_number >= {request['from_block']}"]
     for field, comparison, operand in parse_conditions(request):
         if field == "block_timestamp":
             predicates.append(f"block_timestamp {comparison} '{format_time(operand)}'")
-        elif field not in ("source", "event"):
+        elif field not in implied_fields:
             constants = ", ".join(f"'{value}'" for value in (operand if comparison == "IN" else [operand]))
             predicates.append(f"{format_column(field)} {comparison} ({constants})")
     return " AND ".join(predicates)
+
+
+def format_query(chain, interface, request):
+    order = ", ".join(f"{column} {request.get('order', 'asc')}" for column in POSITION_COLUMNS)
+    if interface == "sql events":
+        table = f"{chain}.events WHERE {format_predicate(request, ())}"
+    else:
+        predicate = format_predicate(request, ("source", "event"))
+        table = f"{chain}.{request['source']}_{request['event']} WHERE {predicate}"
+    if "sum" not in request:
+        limit = f" LIMIT {request['limit']}" if "limit" in request else ""
+        return f"SELECT * FROM {table} ORDER BY {order}{limit}"
+    column = format_column(request["sum"])
+    aggregates = f"max(block_number), count(*), sum({column})"
+    if interface == "sql aggregate":
+        return f"SELECT {aggregates} FROM {table}"
+    aggregates += f", min({column}), last({column} ORDER BY {order}), count(DISTINCT transaction_hash)"
+    return f"SELECT address, {aggregates} FROM {table} GROUP BY address"
 
 
 def draw_filter(generator, kind, item, other_item):

@@ -7,10 +7,9 @@ import msgspec
 import pyarrow
 import pyarrow.parquet
 
-from tests.promises.filters import parse_time
+from tests.promises.filters import POSITION_COLUMNS, parse_time
 from tests.promises.history import IDENTITY_FIELDS
 
-POSITION_COLUMNS = ("block_number", "transaction_index", "log_index")
 COMMON_COLUMNS = {
     *(*POSITION_COLUMNS, "block_timestamp", *IDENTITY_FIELDS),
     *("chain", "finalized", "decode_error", "raw_topics", "raw_data"),
@@ -35,6 +34,14 @@ def convert_table_row(row):
         if name not in COMMON_COLUMNS
     }
     return row | {"args": arguments, "block_timestamp": parse_time(row["block_timestamp"])}
+
+
+def convert_events_row(row):
+    """A row of the SQL table `CHAIN.events`."""
+    return row | {
+        "args": msgspec.json.decode(row["args"]),
+        "block_timestamp": parse_time(row["block_timestamp"]),
+    }
 
 
 def read_parquet_rows(path):

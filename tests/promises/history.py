@@ -110,6 +110,28 @@ class ConsumerCopy(msgspec.Struct, tag=True):
     rows: list[Row]
 
 
+class SinkTable(msgspec.Struct):
+    watermark: int
+    """-1 for null."""
+    row_count: int
+    """Of all blocks."""
+    rows: list[Row]
+
+
+class SinkSnapshot(msgspec.Struct, tag=True):
+    """The PostgreSQL copy in one transaction, with the rows from `from_block`."""
+
+    time: float
+    update_time: float
+    config_version: str
+    watermark: int
+    finalized_block: int | None
+    from_block: int
+    tables: dict[str, SinkTable]
+    operation: str | None = None
+    """Set in the audit after an operation."""
+
+
 class InitialConfig(msgspec.Struct, tag=True):
     """The config of the first start. Every other version must have all events of the simulator."""
 
@@ -132,6 +154,7 @@ Entry = (
     | Operation
     | LogFault
     | ConsumerCopy
+    | SinkSnapshot
 )
 
 
@@ -174,11 +197,18 @@ def create_aggregate_rows(last_block, event_count, total):
     return [(last_block, 0, 0, compute_checksum([event_count, str(total)]), 0)] if event_count else []
 
 
+def create_group_row(address, last_block, *aggregates):
+    """One row that stands for the events of one address in a SQL `GROUP BY`."""
+    return last_block, 0, 0, compute_checksum(list(map(str, aggregates))), get_address_id(address)
+
+
+AGGREGATE_INTERFACES = ("sql aggregate", "sql groups")
 IDENTITY_FIELDS = ("block_hash", "transaction_hash", "address")
 ROW_FIELDS = {
     "decoded": (*IDENTITY_FIELDS, "block_timestamp", "source", "event", "args"),
     "raw": (*IDENTITY_FIELDS, "topics", "data"),
     "decoded and raw": (*IDENTITY_FIELDS, "block_timestamp", "source", "event", "args", "topics", "data"),
+    "postgres": (*IDENTITY_FIELDS, "block_timestamp", "lower_case_args"),
     "child": (
         *IDENTITY_FIELDS,
         "block_timestamp",
@@ -191,7 +221,7 @@ ROW_FIELDS = {
 }
 """The fields in a row's checksum, by row format."""
 ROW_FORMATS = {
-    **dict.fromkeys(("events", "stream", "ndjson", "sql"), "decoded"),
+    **dict.fromkeys(("events", "stream", "ndjson", "sql", "sql events"), "decoded"),
     **dict.fromkeys(("ndjson file", "parquet file", "csv file"), "decoded"),
     **dict.fromkeys(("rpc", "raw arrow"), "raw"),
     "arrow": "decoded and raw",

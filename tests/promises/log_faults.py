@@ -18,8 +18,14 @@ class AffectedRows:
             }
         self._address_ids = set(map(get_address_id, addresses))
 
-    def is_visible_to(self, exchange):
-        return self._fault.start <= exchange.received and exchange.sent <= self._fault.end
+    def overlaps(self, start_time, end_time):
+        return self._fault.start <= end_time and start_time <= self._fault.end
+
+    def affects_range(self, first_block, last_block):
+        """Whether a count or a sum over these blocks can include an affected row."""
+        return last_block >= self._fault.first_block and (
+            first_block <= self._fault.last_block or bool(self._address_ids)
+        )
 
     def contains_block(self, number):
         return self._fault.first_block <= number <= self._fault.last_block

@@ -18,10 +18,10 @@ import psutil
 
 from tests.promises.configs import create_config
 
-CLUSTER_SIZE = 3
-ALL_NODES = list(range(CLUSTER_SIZE))
+METADATA_NODE_COUNT = 3
+"""The first nodes are the etcd members. All nodes have every other role."""
 FAULT_SECONDS = (2, 4, 7)
-ROLES = ("metadata", "storage", "coordinator", "worker", "api")
+ROLES = ("metadata", "storage", "coordinator", "worker", "api", "lookup", "task", "index")
 DISK_ROLES = ("metadata", "storage", "api")
 FILLER_FILE_NAME = "filler"
 APPLY_TIMEOUT_SECONDS = 20
@@ -259,7 +259,8 @@ class Node:
             # Readers would otherwise never ask the store for the damaged objects.
             for path in self._list_files("api", "objects/*"):
                 path.unlink(missing_ok=True)
-            self.kill("api")
+            for reader_role in ("api", "lookup", "task"):
+                self.kill(reader_role)
         return flip_count > 0
 
     def inject_fault(self, kind, role, seconds, seed):
@@ -304,9 +305,13 @@ def list_node_faults():
     for kind in ("kill", "pause"):
         faults += [(kind, role, "leader") for role in (None, "coordinator")]
         faults += [(kind, role, "majority") for role in (None, "metadata", "storage")]
+        faults += [(kind, role, "all") for role in ("lookup", "task")]
     faults += [("kill", None, "all"), ("pause", "coordinator", "all"), ("flip-bits", "storage", "all")]
     return [*faults, ("full-disk", None, "leader"), ("full-disk", None, "all")]
 
 
-def draw_nodes(generator, target):
-    return generator.sample(ALL_NODES, {"majority": 2, "all": CLUSTER_SIZE}.get(target, 1))
+def draw_nodes(generator, role, target, node_count):
+    """A majority is two etcd members, or two storage nodes, which share the copies of some segments."""
+    needs_metadata = role == "metadata" or (role is None and target == "majority")
+    indexes = range(METADATA_NODE_COUNT if needs_metadata else node_count)
+    return generator.sample(indexes, {"majority": 2, "all": len(indexes)}.get(target, 1))

@@ -9,7 +9,6 @@ import time
 
 from tests.promises.configs import UNCHANGED_SOURCES
 from tests.promises.history import LogFault, Operation
-from tests.promises.node import ALL_NODES
 from tests.promises.promises import Promise
 from tests.promises.recorder import Workload
 from tests.promises.scenarios import start_scenario
@@ -32,6 +31,7 @@ class Operator:
         self._scenario = scenario
         self.recorder = scenario.recorder
         self._chain = scenario.chain
+        self._indexes = scenario.deployment.indexes
         self._nodes = scenario.deployment.nodes
         self._generator = random.Random(scenario.generator.getrandbits(32))
         self._variant = "initial" if self.recorder.client.initial_config.is_reduced else "full"
@@ -189,7 +189,7 @@ class Operator:
         await self._audit_copies("repair")
 
     def _kill_nodes(self):
-        with self._scenario.record_fault("kill node", ALL_NODES):
+        with self._scenario.record_fault("kill node", self._indexes):
             self._scenario.kill_nodes()
 
     async def _restore_metadata(self, path):
@@ -284,7 +284,7 @@ class Operator:
         """Wait until any one server reports every replica as healthy."""
         deadline = time.monotonic() + self.recorder.recovery_timeout
         while time.monotonic() < deadline:
-            replicas = await self.recorder.client.list_replicas(self._generator.choice(ALL_NODES))
+            replicas = await self.recorder.client.list_replicas(self._generator.choice(self._indexes))
             if replicas and all(replica["healthy"] for replica in replicas):
                 return
             await asyncio.sleep(0.05)
@@ -298,7 +298,7 @@ class Operator:
             saved_block = self._scenario.get_finalized_block()
             async with self._chain.hold_outage("http"):
                 await self.wait_for_replicas()
-                for index in self._generator.sample(ALL_NODES, len(ALL_NODES)):
+                for index in self._generator.sample(self._indexes, len(self._indexes)):
                     await self._scenario.inject_fault("empty-disk", role, [index])
                     # A report from before the node's restart says nothing of its new disk.
                     await self._wait_for_restart(index)
@@ -365,7 +365,7 @@ async def run_random_operations(directory, seed, operation_count, name_pattern, 
     operations = [operation for operation in list_operations() if name_pattern in operation[0].__name__]
     rounds = (generator.sample(operations, len(operations)) for _ in itertools.count())
     async with start_operations(
-        directory, Workload(seed), OPERATION_SETTINGS | settings, is_public=False, **options
+        directory, Workload(seed, has_sink=True), OPERATION_SETTINGS | settings, is_public=False, **options
     ) as operator:
         for run_operation, arguments, allows_faults in itertools.islice(
             itertools.chain.from_iterable(rounds), operation_count

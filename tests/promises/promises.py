@@ -4,6 +4,9 @@ from dataclasses import dataclass
 from enum import Enum
 
 STALENESS_LIMIT_SECONDS = 5
+SINK_PAUSE_SECONDS = 2
+SINK_STALENESS_LIMIT_SECONDS = STALENESS_LIMIT_SECONDS + 10 + SINK_PAUSE_SECONDS
+"""`updated_at` is taken after a response, for which the sink waits up to 10 seconds."""
 
 
 class Promise(Enum):
@@ -21,6 +24,9 @@ class Promise(Enum):
     COLLECTED = "P2: garbage collection deletes replaced segments, and no others"
     REPLICATED = "P2: no event is lost if a disk is replaced whenever all replicas are healthy"
     COPY = "P1: a consumer that follows docs/api.md has exactly the chain's events after each operation"
+    SINK = (
+        "P1, P4: each snapshot of the PostgreSQL copy has exactly one branch's events through its watermarks"
+    )
     CONTINUES = "P1: a repair or a config change rolls back no consumer below the first changed block"
     LABELED = "P4: only blocks that the provider has finalized are labeled finalized"
     FRESH = "P4: no unfinalized block is returned more than 5 seconds after a reorg abandoned it"

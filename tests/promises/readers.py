@@ -1,6 +1,7 @@
 """The workload: clients of every interface. Sessions move between servers from page to page."""
 
 import asyncio
+import itertools
 import time
 
 from tests.promises.client import EXPORT_PARAMETERS, TABLE_READERS
@@ -11,11 +12,13 @@ from tests.promises.filters import (
     list_integer_arguments,
     parse_conditions,
 )
+from tests.promises.history import AGGREGATE_INTERFACES
 
 PROBE_INTERVAL_SECONDS = 0.1
 MAX_PAGE_COUNT = 12
 ANCHORED_BLOCK_COUNT = 20
 FOLLOWER_FILTER_KINDS = ("source", "event", "address", "argument", "comparison")
+EVENTS_TABLE_FILTER_KINDS = ("source", "event", "address", "transaction_hash", "time")
 TABLE_FILTER_KINDS = ("address", "transaction_hash", "argument", "comparison", "time")
 
 
@@ -235,14 +238,25 @@ class Readers:
             await self._pause(generator, 4)
 
     async def run_sql(self, server, generator):
-        while True:
+        """Each shape is split differently between the storage nodes and the API server."""
+        for interface in itertools.cycle(("sql", "sql aggregate", "sql events", "sql", "sql groups")):
             event = await self._draw_event(generator)
-            filters = self._draw_filters(generator, event, TABLE_FILTER_KINDS)
-            request = filters | {"source": event["source"], "event": event["event"]}
-            if (names := list_integer_arguments(event)) and generator.random() < 0.4:
+            if interface == "sql events":
+                filters = self._draw_filters(generator, event, EVENTS_TABLE_FILTER_KINDS)
+                request = dict(filters)
+            else:
+                filters = self._draw_filters(generator, event, TABLE_FILTER_KINDS)
+                request = filters | {"source": event["source"], "event": event["event"]}
+            if interface in AGGREGATE_INTERFACES:
+                if not (names := list_integer_arguments(event)):
+                    continue
                 request["sum"] = generator.choice(names)
-            request |= self._draw_item_range(
-                generator, filters and event, self._chain.head_block if "sum" in request else 300
-            )
-            await self._client.run_sql(server, request)
+            elif generator.random() < 0.4:
+                request |= {"order": generator.choice(["asc", "desc"]), "limit": generator.choice([7, 400])}
+            has_small_result = "sum" in request or "limit" in request
+            max_block_count = self._chain.head_block if has_small_result else 300
+            request |= self._draw_item_range(generator, filters and event, max_block_count)
+            if has_small_result and generator.random() < 0.3:
+                request["from_block"] = 0
+            await self._client.run_sql(server, interface, request)
             await self._pause(generator, 10)

@@ -16,6 +16,7 @@ from tests.promises.consumers import create_consumers
 from tests.promises.history import Audit, HistoryWriter
 from tests.promises.promises import Promise
 from tests.promises.readers import Readers
+from tests.promises.sink import SinkConsumer
 from tests.promises.truth import TRUTH_FILE_NAME, download_truth
 
 
@@ -30,6 +31,7 @@ class Workload:
     export_timeout: float | None = None
     """Replaces `recovery_timeout` in the audits of exports, for a run in which one is expected to fail."""
     has_final_audit: bool = True
+    has_sink: bool = False
     chain: str = "sim"
 
 
@@ -44,6 +46,7 @@ class Recorder:
         self.recovery_timeout = workload.recovery_timeout
         self._export_timeout = workload.export_timeout or workload.recovery_timeout
         self.consumers = []
+        self.sink = None
         self.has_failed_audit = False
         """Whether one has failed after which later audits may only time out."""
 
@@ -109,6 +112,8 @@ class Recorder:
 
     async def audit_copies(self, operation, is_reduced=None, added_block_count=2):
         """Record each consumer's copy. `is_reduced` tells whether the initial config must be active."""
+        await self.chain.take_sample()
+        target_block = self.chain.highest_head_block + added_block_count
         if not await self.wait_for_consumers(added_block_count):
             return
         version = self.client.statuses[0]["config_version"]
@@ -116,6 +121,9 @@ class Recorder:
             self.record_audit(Promise.CONFIG, f"config {version} after {operation}, with {is_reduced=}")
         for consumer in self.consumers:
             self.history.append(consumer.create_copy(operation, version))
+        if self.sink:
+            failure = await self.sink.audit_copy(operation, target_block, version, self.recovery_timeout)
+            self.record_audit(Promise.RECOVERS, failure)
 
     def audit_rollbacks(self, operation, first_changed_block, unchanged_sources=()):
         """Check the rollbacks since the previous call."""
@@ -187,13 +195,23 @@ async def record_history(directory, api_urls, simulator_url, workload, api_key=N
     async with aiohttp.ClientSession(
         connector=aiohttp.TCPConnector(limit=0), headers=get_headers(api_key)
     ) as http:
-        with contextlib.closing(HistoryWriter(directory)) as history:
+        with contextlib.closing(HistoryWriter(directory)) as history, contextlib.ExitStack() as cleanups:
             recorder = Recorder(http, history, api_urls, simulator_url, workload, api_key)
+            if workload.has_sink:
+                generator = random.Random(f"{workload.seed} sink")
+                recorder.sink = SinkConsumer(
+                    directory / "sink", history, api_urls, api_key, workload.chain, generator
+                )
+                cleanups.callback(recorder.sink.close)
             await recorder.chain.take_sample()
             readers = Readers(recorder.client, recorder.chain, workload.pause_seconds)
             async with asyncio.TaskGroup() as group, recorder.run_consumers():
                 tasks = [group.create_task(recorder.chain.run_sampler())]
                 tasks.append(group.create_task(recorder.read_initial_config()))
+                if sink := recorder.sink:
+                    tasks += map(
+                        group.create_task, (sink.run_supervisor(), sink.run_faults(), sink.run_reader())
+                    )
                 for server in range(len(api_urls)):
                     for run_reader in readers.list_probes() + readers.list_clients():
                         generator = random.Random(f"{workload.seed} {server} {run_reader.__name__}")

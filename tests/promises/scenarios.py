@@ -12,7 +12,7 @@ from tests.promises.client import get_headers
 from tests.promises.configs import CONFIG_VARIANTS
 from tests.promises.deployment import START_TIMEOUT_SECONDS, Deployment
 from tests.promises.history import Fault
-from tests.promises.node import ALL_NODES, FAULT_SECONDS, draw_nodes, list_node_faults
+from tests.promises.node import FAULT_SECONDS, draw_nodes, list_node_faults
 from tests.promises.promises import STALENESS_LIMIT_SECONDS, Promise
 from tests.promises.recorder import Workload, record_history
 
@@ -56,7 +56,7 @@ class Scenario:
                 with contextlib.suppress(aiohttp.ClientError, TimeoutError, KeyError, ValueError):
                     async with http.get(f"{url}/v1/cluster") as response:
                         leaders.append(names.index((await response.json())["leader"]))
-        return max(leaders, key=leaders.count, default=self.generator.choice(ALL_NODES))
+        return max(leaders, key=leaders.count, default=self.generator.choice(self.deployment.indexes))
 
     async def inject_fault(self, kind, role, indexes, seconds=0):
         seed = self.generator.getrandbits(32)
@@ -68,14 +68,14 @@ class Scenario:
             fault.nodes = [index for index, is_injected in zip(indexes, results, strict=True) if is_injected]
 
     async def partition_node(self, direction, index, seconds):
-        others = [other for other in ALL_NODES if other != index]
+        others = [other for other in self.deployment.indexes if other != index]
         outbound, inbound = [(index, other) for other in others], [(other, index) for other in others]
         links = {
             "both": outbound + inbound,
             "outbound": outbound,
             "inbound": inbound,
             "one link": [outbound[0], inbound[0]],
-            "all": [*outbound, *inbound, tuple(others), tuple(reversed(others))],
+            "all": list(itertools.permutations(self.deployment.indexes, 2)),
         }[direction]
         with (
             self.record_fault(f"partition {direction}", [index]),
@@ -131,7 +131,7 @@ class Scenario:
     async def audit_durability(self, promise=Promise.DURABLE, clears_caches=False):
         """Kill every node, and demand what was reported as saved while the provider is down."""
         saved_block = self.get_finalized_block()
-        with self.record_fault("kill node", ALL_NODES):
+        with self.record_fault("kill node", self.deployment.indexes):
             self.kill_nodes()
         async with self.chain.hold_outage("http"):
             for node in self.deployment.nodes:
@@ -152,7 +152,7 @@ class Scenario:
 
     async def inject_drawn_fault(self, kind, role, target):
         seconds = self.generator.choice(FAULT_SECONDS)
-        indexes = draw_nodes(self.generator, target)
+        indexes = draw_nodes(self.generator, role, target, len(self.deployment.nodes))
         if target == "leader":
             indexes = [await self.find_leader()]
         print(f"{time.time():.3f} {kind} {role or 'node'} on {indexes} for {seconds} s", flush=True)
@@ -179,7 +179,7 @@ async def crash_after_backfill(scenario):
 async def pause_all_coordinators(scenario):
     """Nobody can roll the reorg back, so the API servers must stop answering by themselves."""
     await scenario.wait_for_head()
-    with scenario.record_fault("pause coordinator", ALL_NODES):
+    with scenario.record_fault("pause coordinator", scenario.deployment.indexes):
         for node in scenario.deployment.nodes:
             assert node.pause("coordinator")
         await scenario.chain.apply_action("deep")
@@ -199,7 +199,7 @@ async def resume_deposed_leader(scenario):
             await scenario.wait_for_head()
         scenario.deployment.nodes[leader].resume("coordinator")
     await asyncio.sleep(2)
-    await scenario.inject_fault("kill", "api", ALL_NODES)
+    await scenario.inject_fault("kill", "api", scenario.deployment.indexes)
     await scenario.wait_for_head()
 
 
@@ -258,7 +258,7 @@ async def run_random_faults(directory, seed, fault_count, settings, **options):
     """A rate limit stretches the backfill. It ends after a third of the faults."""
     settings = {"chain.event_count": 5_000 * fault_count, "provider.requests_per_second": 30} | settings
     async with start_scenario(
-        directory, Workload(seed), settings, changes_config=True, is_public=False, **options
+        directory, Workload(seed, has_sink=True), settings, changes_config=True, is_public=False, **options
     ) as scenario:
         faults, stop = [], asyncio.Event()
         config_changes = asyncio.create_task(

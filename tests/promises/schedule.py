@@ -14,7 +14,7 @@ import msgspec
 
 from tests.promises.configs import CONFIG_VARIANTS
 from tests.promises.history import Audit, Fault
-from tests.promises.node import CLUSTER_SIZE, FAULT_SECONDS, draw_nodes, list_node_faults
+from tests.promises.node import FAULT_SECONDS, METADATA_NODE_COUNT, draw_nodes, list_node_faults
 from tests.promises.promises import Promise
 
 QUIET_SECONDS = 15
@@ -41,7 +41,7 @@ class ScheduleClock(NamedTuple):
         return self.unix_start + time.monotonic() - self.monotonic_start
 
 
-def generate_faults(seed, interval):
+def generate_faults(seed, interval, node_count):
     """Each round has every fault once.
 
     Losing the metadata disks of a majority may lose commits. So only one node loses its own in a round,
@@ -51,7 +51,9 @@ def generate_faults(seed, interval):
     for round_index in itertools.count():
         for kind, role, target in generator.sample(faults, len(faults)):
             loses_metadata = kind in ("empty-disk", "old-disk") and role in (None, "metadata")
-            indexes = [round_index % CLUSTER_SIZE] if loses_metadata else draw_nodes(generator, target)
+            indexes = draw_nodes(generator, role, target, node_count)
+            if loses_metadata and indexes[0] < METADATA_NODE_COUNT:
+                indexes = [(seed + round_index) % METADATA_NODE_COUNT]
             offset += interval
             seconds = generator.choice(FAULT_SECONDS)
             yield ScheduledFault(offset, kind, role, target, indexes, seconds, generator.getrandbits(32))
@@ -71,10 +73,10 @@ def print_entry(entry):
     print(msgspec.json.encode(entry).decode(), flush=True)
 
 
-def run_schedule(node, index, seed, interval, clock, duration):
+def run_schedule(node, index, node_count, seed, interval, clock, duration):
     """Print each fault that found something to act on, as an entry of the history."""
     with ThreadPoolExecutor(1) as executor:
-        for number, fault in enumerate(generate_faults(seed, interval), 1):
+        for number, fault in enumerate(generate_faults(seed, interval, node_count), 1):
             delay = clock.unix_start + fault.offset - clock.get_time()
             if fault.offset > duration:
                 return
@@ -84,7 +86,8 @@ def run_schedule(node, index, seed, interval, clock, duration):
             if not node.list_processes():
                 print_entry(Audit(Promise.RECOVERS.name, clock.get_time(), f"{node.name} has exited"))
                 node.start()
-            if number % FAULTS_PER_CONFIG_CHANGE == 0 and number % CLUSTER_SIZE == index:
+            change_number, remainder = divmod(number, FAULTS_PER_CONFIG_CHANGE)
+            if remainder == 0 and change_number % node_count == index:
                 executor.submit(
                     node.apply_config, random.Random(fault.seed).choice(CONFIG_VARIANTS), fault.seed
                 )

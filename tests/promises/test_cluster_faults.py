@@ -4,7 +4,6 @@ import pytest
 
 from tests.promises import scenarios
 from tests.promises.checks import check_history
-from tests.promises.node import ALL_NODES
 from tests.promises.promises import Promise
 from tests.promises.recorder import Workload
 
@@ -13,7 +12,7 @@ pytestmark = pytest.mark.xdist_group("promises")
 
 HTTP_INTERFACES = {
     *("status", "events", "children", "stream", "rpc"),
-    *("ndjson", "arrow", "raw arrow", "sql", "sql aggregate"),
+    *("ndjson", "arrow", "raw arrow", "sql", "sql aggregate", "sql groups", "sql events"),
 }
 HELD_DISCOVERY = {
     "chain.pinned_creation_block": 12_000,
@@ -24,7 +23,7 @@ HELD_DISCOVERY = {
 
 
 async def test_promises_hold_under_faults(directory):
-    workload = Workload(seed=1, pause_seconds=0.15, action_interval=None)
+    workload = Workload(seed=1, pause_seconds=0.15, action_interval=None, has_sink=True)
     async with scenarios.start_scenario(directory, workload, HELD_DISCOVERY) as scenario:
         await scenarios.fail_during_discovery(scenario)
         await scenario.run_with_reorg(scenario.inject_fault("kill", "metadata", [0]), "deep")
@@ -35,7 +34,7 @@ async def test_promises_hold_under_faults(directory):
             ("same height", ("old-disk", None, [1], 2)),
             ("shorter", ("flip-bits", "api", [0])),
             ("A-B-A", ("empty-disk", None, [2])),
-            ("below finality", ("flip-bits", "storage", ALL_NODES)),
+            ("below finality", ("flip-bits", "storage", scenario.deployment.indexes)),
             ("burst", ("kill", None, [0, 1], 2)),
         ]:
             await scenario.run_with_reorg(scenario.inject_fault(*fault), reorg_kind)
@@ -44,6 +43,7 @@ async def test_promises_hold_under_faults(directory):
         await scenarios.wait_for_answers(scenario, HTTP_INTERFACES)
     report = check_history(directory)
     assert not report.violations, report.format()
+    assert report.sink_copy_count == 1
     assert report.answer_counts.keys() >= HTTP_INTERFACES
     assert report.refusal_counts.keys() >= {"incomplete_range", "stale_head", "reorg"}
 
@@ -54,7 +54,7 @@ async def test_promises_hold_while_sources_are_added(directory):
         await scenarios.add_sources(scenario)
     report = check_history(directory)
     assert not report.violations, report.format()
-    assert report.config_switch_counts == dict.fromkeys(ALL_NODES, 1)
+    assert report.config_switch_counts == dict.fromkeys(scenario.deployment.indexes, 1)
 
 
 @pytest.mark.parametrize(

@@ -16,6 +16,7 @@ from tests.promises.history import ROW_FIELDS, Row, create_row
 
 TRUTH_FILE_NAME = "truth.msgpack"
 EVENTS_PER_DOWNLOAD = 20_000
+EVENT_ROW_FORMATS = ("decoded", "raw", "decoded and raw", "postgres")
 REDUCED_CONFIG_CONDITION = Condition("config", "IN", ("initial",))
 
 
@@ -40,9 +41,13 @@ get_position = operator.attrgetter("position")
 
 
 def create_item(fields, row_formats, early_addresses):
+    fields = fields | {"lower_case_args": {name.lower(): value for name, value in fields["args"].items()}}
     rows = {row_format: create_row(fields, ROW_FIELDS[row_format]) for row_format in row_formats}
     config = "initial" if is_in_initial_config(fields, early_addresses) else "full"
-    return Item(rows[row_formats[0]][:3], rows, get_filter_values(fields) | {"config": config})
+    table = f"{fields['source']}_{fields['event']}".lower()
+    return Item(
+        rows[row_formats[0]][:3], rows, get_filter_values(fields) | {"config": config, "table": table}
+    )
 
 
 class Branch(msgspec.Struct):
@@ -108,7 +113,7 @@ async def _download_items(control, early_addresses, branch, branch_index, first_
     logs = (await control.get("/events", raw="true", **scope))["events"]
     children = {child["address"]: child for child in (await control.get("/children", **scope))["children"]}
     for event, log in zip(events, logs, strict=True):
-        branch.events.append(create_item(log | event, ("decoded", "raw", "decoded and raw"), early_addresses))
+        branch.events.append(create_item(log | event, EVENT_ROW_FORMATS, early_addresses))
         for value in event["args"].values():
             child = children.get(value)
             if child and (child["parent"], child["creation_block"]) == (
@@ -127,6 +132,7 @@ class BlockTree:
         self._get_lineage = functools.cache(self._build_lineage)
         self.list_blocks = functools.cache(self._list_blocks)
         self.count_events = functools.cache(self._count_events)
+        self.list_table_names = functools.cache(self._list_table_names)
         self._get_index = functools.cache(self._build_index)
         # The candidate chains of one answer share all but their last branches.
         self._list_branch_items = functools.lru_cache(len(truth.branches))(self._filter_branch)
@@ -192,6 +198,11 @@ class BlockTree:
         for block in reversed(list(self.list_last_blocks(last_block, start[0]))):
             items += self._list_branch_items(block, collection, tuple(conditions), start, stop)
         return items
+
+    def _list_table_names(self, is_reduced):
+        """The PostgreSQL tables that have an event on any branch."""
+        events = (event.values for branch in self._branches.values() for event in branch.events)
+        return {values["table"] for values in events if not is_reduced or values["config"] == "initial"}
 
     def _count_events(self, last_block, is_reduced):
         field, _, (value,) = REDUCED_CONFIG_CONDITION if is_reduced else (None, "IN", [None])
