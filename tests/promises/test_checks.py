@@ -23,7 +23,10 @@ from tests.promises.history import (
     LogFault,
     Operation,
     ProviderSample,
+    SinkSnapshot,
+    SinkTable,
     create_aggregate_rows,
+    create_group_row,
 )
 from tests.promises.log_faults import AffectedRows
 from tests.promises.phases import count_faults
@@ -40,15 +43,19 @@ def create_event(row):
     values = {
         "source": "Added" if number % 2 else "Pool",
         "config": "full" if number % 2 else "initial",
+        "table": "added_swap" if number % 2 else "pool_swap",
         "address": f"0xa{number}",
+        "transaction_hash": f"0xb{number}",
         "block_timestamp": 60 * number,
         "args.amount": str(number),
         "args.id": "0xd",
     }
-    return Item(row[:3], {"decoded": row, "raw": row}, values)
+    return Item(row[:3], {"decoded": row, "raw": row, "postgres": row}, values)
 
 
-def find_broken_promises(exchanges, finality_time=math.inf, operations=(), log_faults=(), copies=()):
+def find_broken_promises(
+    exchanges, finality_time=math.inf, operations=(), log_faults=(), copies=(), snapshots=()
+):
     def create_branch(index, parent, fork_block, head_block):
         events = list(map(create_event, create_rows(fork_block + 1, head_block, index)))
         return Branch(parent, fork_block, head_block, events)
@@ -72,6 +79,8 @@ def find_broken_promises(exchanges, finality_time=math.inf, operations=(), log_f
     )
     for copy in copies:
         checker.check_copy(copy)
+    for snapshot in snapshots:
+        checker.check_snapshot(snapshot)
     for exchange in exchanges:
         checker.check_exchange(exchange)
     return report.broken_promises
@@ -102,6 +111,22 @@ def create_refusal(status, request=(), **error):
 def create_aggregate(event_count, total):
     rows = create_aggregate_rows(10, event_count, total)
     return create_page(99, rows, 10, {"sum": "args.amount"}, interface="sql aggregate")
+
+
+def create_groups(total):
+    rows = [create_group_row("0xa6", 6, 1, total, 6, 6, 1)]
+    return create_page(99, rows, 6, {"sum": "args.amount"}, interface="sql groups")
+
+
+def create_snapshot(pool_rows, added_rows, watermarks=(10, 10), **fields):
+    """Each table gets the rows of its own source from its list."""
+    tables = {}
+    for index, (name, rows) in enumerate([("pool_swap", pool_rows), ("added_swap", added_rows)]):
+        table_rows = [row for row in rows if row[0] % 2 == index]
+        tables[name] = SinkTable(
+            watermarks[index], len(table_rows), [row for row in table_rows if row[0] >= 6]
+        )
+    return replace(SinkSnapshot(150, 101, "full", min(watermarks), 5, 6, tables), **fields)
 
 
 OLD, NEW = create_rows(6, 10), create_rows(6, 7) + create_rows(8, 11, branch=1)
@@ -196,6 +221,21 @@ CASES = {
     "comparison with a hash": ([create_page(99, [], 10, {"args.id.gte": "0"})], None),
     "right sum": ([create_aggregate(5, 40)], None),
     "wrong sum": ([create_aggregate(5, 41)], Promise.COMPLETE),
+    "right group": ([create_groups(6)], None),
+    "wrong group": ([create_groups(12)], Promise.COMPLETE),
+    "overload": ([create_refusal(503, code="unavailable")], None),
+    "overload without Retry-After": (
+        [
+            replace(
+                create_refusal(503), response={"error": {"code": "unavailable"}, "lacks_retry_after": True}
+            )
+        ],
+        Promise.REFUSALS,
+    ),
+    "rollback without its restore": (
+        [create_refusal(409, code="reorg", reason="restore", ancestor_block=7)],
+        Promise.REFUSALS,
+    ),
     "initial config": ([create_page(99, OLD[::2], 10, config_version="initial")], None),
     "initial config after the switch": (
         [FULL_STATUS, create_page(101, OLD[::2], 10, config_version="initial"), FULL_STATUS],
@@ -332,3 +372,32 @@ def test_fault_counts_once_in_the_phase_of_its_start():
         ("kill api", "switch"): 1,
         ("pause node", "live"): 1,
     }
+
+
+@pytest.mark.parametrize(
+    ("block", "expected_promises"), [(5, {Promise.COMPLETE}), (8, set()), (11, {Promise.COMPLETE})]
+)
+def test_log_fault_excuses_only_an_aggregate_over_its_blocks(block, expected_promises):
+    fault = LogFault("add", block, block, start=0, end=200)
+    assert find_broken_promises([create_aggregate(5, 41)], log_faults=[fault]) == expected_promises
+
+
+OLD_CHAIN, NEW_CHAIN = create_rows(0, 10), create_rows(0, 7) + create_rows(8, 10, branch=1)
+SNAPSHOTS = {
+    "one branch": (create_snapshot(NEW_CHAIN, NEW_CHAIN), True),
+    "one table is loading": (create_snapshot(NEW_CHAIN, NEW_CHAIN[:4], (10, 3)), True),
+    "two branches": (create_snapshot(NEW_CHAIN, OLD_CHAIN), False),
+    "early row is missing": (create_snapshot(NEW_CHAIN[1:], NEW_CHAIN), False),
+    "last row is missing": (create_snapshot(NEW_CHAIN[:-1], NEW_CHAIN), False),
+    "row above the watermark": (create_snapshot(NEW_CHAIN, NEW_CHAIN, (10, 8)), False),
+    "table is missing": (create_snapshot([], [], tables={"other": SinkTable(10, 0, [])}), False),
+    "removed source": (create_snapshot(NEW_CHAIN, NEW_CHAIN, config_version="initial"), False),
+    "early finalized_block": (create_snapshot(NEW_CHAIN, NEW_CHAIN, finalized_block=6), False),
+    "abandoned after updated_at": (create_snapshot(OLD_CHAIN, OLD_CHAIN, update_time=99), True),
+    "abandoned before updated_at": (create_snapshot(OLD_CHAIN, OLD_CHAIN, update_time=120), False),
+}
+
+
+@pytest.mark.parametrize(("snapshot", "is_valid"), SNAPSHOTS.values(), ids=SNAPSHOTS)
+def test_sink_snapshot_must_be_one_chain_through_its_watermarks(snapshot, is_valid):
+    assert find_broken_promises([], snapshots=[snapshot]) == (set() if is_valid else {Promise.SINK})
