@@ -9,7 +9,8 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 
-from chainfill.sinks.feed_client import FeedClient
+from chainfill.metastore.replica import MAX_REPORT_AGE_SECONDS
+from chainfill.sinks.feed_client import POLL_SECONDS, FeedClient
 from chainfill.sinks.postgres import follower
 from tests.end_to_end.test_apply import apply_config, remove_tables
 from tests.end_to_end.test_repair import run_repair
@@ -203,3 +204,16 @@ def test_long_load_commits_whole_blocks(testbed, copy, monkeypatch):
     assert len(watermarks) > 4
     row_count = sum(len(rows) for _, rows in copy.read_snapshot("sim")[1].values())
     assert row_count == simulator.chain.get("truth")["event_count"]
+
+
+def test_updated_at_stops_while_the_copied_blocks_are_unconfirmed(testbed, copy):
+    simulator = testbed.start_simulator("small", scale=0.05)
+    indexer = testbed.start_indexer(simulator.config_path)
+    status = indexer.wait_for_paused_head(simulator.chain)
+    copy.start_sink(indexer.api_urls[0])
+    copy.wait_for_status(status)
+    simulator.chain.post("provider", outage="http")
+    expiry_time = time.time() + MAX_REPORT_AGE_SECONDS
+    time.sleep(MAX_REPORT_AGE_SECONDS + 3 * POLL_SECONDS)
+    row, _ = copy.read_snapshot("sim", status["watermark"])
+    assert row["updated_at"].timestamp() < expiry_time + POLL_SECONDS

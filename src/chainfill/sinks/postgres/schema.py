@@ -178,10 +178,13 @@ class ChainSchema:
         }
 
     def save_cursor(self, update: ChainUpdate) -> None:
+        """`updated_at` stays while the copy has blocks above `to_block`, which may have been abandoned."""
+        confirmed_block = NO_WATERMARK if update.to_block is None else update.to_block
+        is_confirmed = all(table.watermark <= confirmed_block for table in self._tables.values())
         self._connection.execute(
             "UPDATE chainfill.cursors SET finalized_block = %s, config_version = %s, cursor = %s,"
-            " updated_at = now() WHERE chain = %s",
-            [update.finalized_block, update.config_version, update.cursor, self._chain],
+            " updated_at = CASE WHEN %s THEN now() ELSE updated_at END WHERE chain = %s",
+            [update.finalized_block, update.config_version, update.cursor, is_confirmed, self._chain],
         )
         self.cursor = update.cursor
 
