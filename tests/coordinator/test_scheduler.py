@@ -215,3 +215,20 @@ def test_forced_split_leaves_the_task_what_its_filters_have_read_ahead(remaining
     task = scheduler.lease_task(ProviderLimits(range_cap=4), 1 << 30)
     scheduler.update_task(TaskStatus(task.id, 1, task.last_block, remaining_calls, calls_per_task=30))
     assert scheduler.choose_splits(1, True, is_forced=True) == [task.id] * is_split
+
+
+@pytest.mark.parametrize(
+    ("scanned_block", "busy_until", "expected_ids"), [(5, 0, ["all"]), (6, 0, []), (5, 19, [])]
+)
+def test_a_task_that_scans_or_waits_for_the_rate_is_not_stalled(scanned_block, busy_until, expected_ids):
+    _, scheduler = create_scheduler()
+    assert scheduler.adopt_task(Task("all", "test", DEFINITION.version, 0, 0, 900_000, 0b111, 0b110))
+    scheduler.update_task(TaskStatus("all", 1, 900_000, scanned_block=5))
+    assert scheduler.choose_stalled_tasks(0) == []
+
+    scheduler.update_task(TaskStatus("all", 1, 900_000, scanned_block=scanned_block))
+    load = BackfillLoad(has_rate_limit=True, is_paced=True, worker_count=2, task_count=1, block_count=900_000)
+    scheduler.sizer.observe_load(load._replace(has_spare_rate=False), busy_until)
+    scheduler.sizer.observe_load(load, 20)
+
+    assert scheduler.choose_stalled_tasks(20) == expected_ids

@@ -180,6 +180,8 @@ class Scheduler:
         # A refused split is not requested again until the task has moved.
         if status.next_block != lease.status.next_block or status.last_block != lease.status.last_block:
             lease.is_splitting, lease.stall_time = False, None
+        if status.scanned_block > lease.status.scanned_block:
+            lease.stall_time = None
         lease.status = status
         if status.hint is not None:
             self.sizer.get_measurements(lease.task.event_mask).add(status)
@@ -257,11 +259,11 @@ class Scheduler:
             and self.sizer.is_worth_splitting(lease.status, is_forced)
         ]
         if self.sizer.is_spare_rate_transient:
-            # A second task fills the rate during the slow responses of the first, which pays for a long one.
-            remaining_calls = [
+            # One slow response explains it if there are few tasks. A second task pays only beside a long one.
+            calls = [
                 lease.status.remaining_calls for lease in self.leases.values() if lease.status.is_fetching
             ]
-            if len(remaining_calls) != 1 or remaining_calls[0] < MIN_TRANSIENT_SPLIT_CALLS:
+            if len(calls) == 2 or (len(calls) == 1 and calls[0] < MIN_TRANSIENT_SPLIT_CALLS):
                 return []
         call_count = self.call_count + sum(lease.status.remaining_calls for lease in self.leases.values())
         allowance = FREE_SPLIT_COUNT + int(call_count / CALLS_PER_SPLIT) - self._split_count
@@ -280,7 +282,8 @@ class Scheduler:
             block_count = lease.status.last_block - lease.status.next_block + 1
             if block_count <= lease.definition.chunk_size or lease.task.replaces:
                 continue
-            if lease.stall_time is None:
+            # While the rate was used up, the task may only have waited for lower ones.
+            if lease.stall_time is None or self.sizer.is_spare_rate_transient:
                 lease.stall_time = now
             elif now - lease.stall_time >= STALLED_SPLIT_SECONDS:
                 lease.stall_time = now

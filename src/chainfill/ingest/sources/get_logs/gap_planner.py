@@ -89,13 +89,12 @@ class GapPlanner:
             self._error_counts[result.target] = MAX_TARGET_ERRORS - MAX_TARGET_ERRORS_AFTER_RESPONSE
 
     def record_failure(self, query: RangeQuery, failure: Failure, is_too_large: bool) -> None:
-        margin = max(
-            self._first_block - query.first_block, query.last_block - self._bounds.task.get_last_block()
-        )
+        last_block, task_end = query.get_suggested_end(failure), self._bounds.task.get_last_block()
+        margin = max(self._first_block - query.first_block, query.last_block - task_end)
         if is_too_large and margin > MIN_PADDED_BLOCKS and self._attempt_count <= MAX_MARGIN_ATTEMPTS:
-            self._max_margin = margin // 2  # The blocks beyond the task may be the cause, and not the gap.
+            # The blocks beyond the task may be the cause, and not the gap.
+            self._max_margin = last_block - task_end if last_block and last_block > task_end else margin // 2
             return
-        last_block = query.get_suggested_end(failure)
         self.block_limit = (
             max(1, query.block_count // 2) if last_block is None else last_block + 1 - query.first_block
         )
