@@ -25,9 +25,5 @@ Samples are read by routes that share as little as possible with the task's quer
 | 81 events lost, seed 409465721 | A range was cut at a shard boundary, and an added log of its last block made the response look whole | The log after a gap is not in the bridging query's last block |
 | System logs lost, seed 536040666 | An outage during a diagnosis made every range query look faulty, and receipts lack those logs | The original query must still return its other logs. Blocks from receipts are fetched again once ranges work |
 
-## What became worse
-
-The probes read up to 280,000 headers, and found pruning with a log in 1 block of 10,000 on a node without state
-([pruned-history.md](pruned-history.md)). The audit stops at 4,096, and missed 8 of 8 runs at 1 in 15,000. With state roots it found all 8.
-
 The probes had 556 lines and 20 numeric constants. The audit had 1,777 and 39 when it replaced them.
+[audit-budget.md](audit-budget.md) tells how its cost was bounded.

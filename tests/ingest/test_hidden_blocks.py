@@ -150,3 +150,12 @@ async def test_contract_that_is_pruned_only_within_the_oldest_window_stalls(seed
     async with open_nodes(node) as (client, permits):
         with pytest.raises(StalledError, match="the bloom of block"):
             await run_backfill(client, permits, 3_000)
+
+
+async def test_long_gap_of_one_contract_is_searched_without_credit(seed):
+    node = FaultyNode(5, 3, seed)
+    node.omits = lambda log, _: log["address"] == OWN_ADDRESS and 12_000 < get_block(log) < 15_000
+    async with open_nodes(node) as (client, permits):
+        permits.list_trust_states("test")[0].audit.credit = 0
+        with pytest.raises(StalledError, match=r"the bloom of block 1[234]"):
+            await run_backfill(client, permits)
