@@ -8,7 +8,9 @@ from pathlib import Path
 
 import pytest
 
+from chainfill.api.auth import keys
 from chainfill.query.sql.engine.statement import find_references, parse_statement
+from chainfill.query.sql.sandbox.connection import MAX_NICENESS
 from tests.api.deployment import find_bulk_service, list_confined_processes
 from tests.api.scripted_leader import (
     GENESIS_TIME,
@@ -19,6 +21,7 @@ from tests.api.scripted_leader import (
     WALLETS,
     build_config,
 )
+from tests.api.test_access import build_headers, wait_for_response
 from tests.harness.waiting import wait_until_async
 from tests.model.logs.builders import format_hex
 from tests.query.sql.local_engine import LocalEngine
@@ -352,3 +355,24 @@ async def test_query_sees_nothing_of_an_earlier_one(server):
     names = "SELECT view_name FROM duckdb_views UNION ALL SELECT table_name FROM duckdb_tables"
     for _ in range(3):
         assert await fetch_rows(server, names) == []
+
+
+async def test_endless_queries_of_one_key_neither_block_nor_outrank_those_of_another(server, deployment):
+    async def post_with_key(token, query):
+        async with server.request("/v1/sql", "POST", build_headers(token), {"query": query}) as response:
+            return (await response.json()).get("rows")
+
+    async def has_two_demoted_engines():
+        return sum(process.nice() == MAX_NICENESS for process in list_confined_processes()) >= 2
+
+    heavy, light = [await keys.create_key(deployment.store, name, 1000, max_streams=1) for name in "ab"]
+    await wait_for_response(server, 401, "unknown")
+    await wait_until_async(lambda: post_with_key(light, "SELECT 1"), timeout=120)
+    requests = [asyncio.create_task(post_with_key(heavy, ENDLESS_QUERY)) for _ in range(6)]
+    try:
+        await wait_until_async(has_two_demoted_engines, timeout=25)
+        assert await post_with_key(light, "SELECT 1") == [[1]]
+        assert await has_two_demoted_engines()
+    finally:
+        for request in requests:
+            request.cancel()

@@ -101,7 +101,8 @@ def _serve_fragments(options: SandboxOptions, channel: WorkerChannel) -> None:
             for _ in frames:  # A LIMIT or an error has left them unread.
                 pass
             if isinstance(outcome, messages.Failure):
-                client.send_outcome(outcome)
+                # The quoted line would be one of the fragment, which the user has not written.
+                client.send_outcome(messages.Failure(outcome.message.partition("\n\nLINE ")[0]))
             else:
                 client.send_outcome(messages.FragmentResult())
                 send_frame(client.connection, *outcome)
