@@ -9,9 +9,9 @@ from typing import Generic, TypeVar
 LEVEL_COUNT = 24
 MIN_LOAD = 2.0**-10
 """Lower loads are all at level 0. Each further level doubles the load."""
-BURST_SECONDS = 0.25
-"""A backlog that has not been empty for this long is an overload, not a burst."""
-MAX_BURST_WEIGHT = 1024
+BURST_SECONDS = 1.0
+"""A backlog that has not been empty for this long is an overload, not a burst or the end of a pause."""
+MAX_BURST_WEIGHT = 512
 MAX_OVERLOAD_WEIGHT = 128
 MIN_OVERLOAD_WEIGHT = 32
 TARGET_DELAY_SECONDS = 0.1
