@@ -16,6 +16,7 @@ from chainfill.protocol import WORKER_PATH
 from chainfill.supervisor.plans import count_lookup_processes
 from chainfill.supervisor.topology import Service
 from chainfill.testbed.api_client import ApiClient
+from chainfill.testbed.http import request_json
 from chainfill.testbed.verification import split_blocks, verify_ranges
 from chainfill.testbed.waiting import wait_until
 from tests.storage.garage import run_garage
@@ -93,6 +94,17 @@ async def test_existing_etcd_with_a_login_and_existing_bucket(testbed, bucket):
         "AWS_SECRET_ACCESS_KEY": bucket.secret_access_key,
     }
     assert_indexes_chain(node.start(), simulator.chain)
+    holder = cluster.add_node("storage")
+    holder.environment = node.environment
+    wait_for_lookup_processes(holder.start())
+    cache_directory = Path(holder.list_processes()[0]["data_directory"])
+
+    def is_read_on_holder():
+        assert_indexes_chain(node, simulator.chain)
+        assert request_json(f"http://127.0.0.1:{node.port}/v1/chains/sim/events")["events"]
+        return any(cache_directory.glob("objects/*"))
+
+    wait_until(is_read_on_holder, "a segment in the storage node's cache")
     async with create_metadata_store(dataclasses.replace(node.stores.metadata, key_prefix="")) as store:
         assert await store.get("indexer/format_version") is not None
         store._client._tokens[url] = "expired.1"
