@@ -37,6 +37,8 @@ REPLY_TIMEOUT_SECONDS = 300
 RANGES_PER_TIME_SLICE = 32
 
 Result = TypeVar("Result")
+HolderNodes = tuple[StorageNode, ...]
+"""The preferred one is first. Empty for segments that the local readers read."""
 
 
 def count_work_units(task: HolderTask[Result]) -> float:
@@ -123,12 +125,10 @@ class ReaderClient:
         is_failing = holder.failover_deadline > time.monotonic()
         return math.inf if is_failing else max(self.get_load(holder.node) - FULL_LOAD, 0)
 
-    async def split_by_holder(
-        self, task: ScanTask, max_rows: float
-    ) -> dict[StorageNode | None, list[ScanGroup]]:
+    async def split_by_holder(self, task: ScanTask, max_rows: float) -> dict[HolderNodes, list[ScanGroup]]:
         """Divide the range into groups of at most about `max_rows` stored rows, each with the same holders.
 
-        They are listed by their first holder, which is None for the local readers.
+        They are listed by those holders.
         """
         task = task.narrow_range(task.scan_range.narrow_blocks())
         ranges = PartitionPlanner(task, self.reader_count).split_at_records(task.scan_range)
@@ -138,9 +138,9 @@ class ReaderClient:
             ranges_by_holders[*holders[:1], *sorted(holders[1:], key=id)].append((scan_range, row_count))
             if count % RANGES_PER_TIME_SLICE == 0:
                 await asyncio.sleep(0)
-        groups: dict[StorageNode | None, list[ScanGroup]] = defaultdict(list)
+        groups: dict[HolderNodes, list[ScanGroup]] = defaultdict(list)
         for key, sized_ranges in ranges_by_holders.items():
-            groups[key[0].node if key else None] += map(
+            groups[tuple(holder.node for holder in key)] += map(
                 task.select_ranges, _divide_evenly(sized_ranges, max_rows)
             )
             await asyncio.sleep(0)

@@ -12,9 +12,14 @@ from collections.abc import AsyncGenerator, Coroutine, Sequence
 from typing import Any
 
 from chainfill.metastore.manifest import RecordKind
-from chainfill.metastore.storage_nodes import StorageNode
 from chainfill.query.bulk.frames import Buffer
-from chainfill.query.bulk.reader_client import FULL_LOAD, MIN_HEDGE_SECONDS, ReaderClient, count_work_units
+from chainfill.query.bulk.reader_client import (
+    FULL_LOAD,
+    MIN_HEDGE_SECONDS,
+    HolderNodes,
+    ReaderClient,
+    count_work_units,
+)
 from chainfill.query.bulk.tasks import ScanGroup, ScanTask
 from chainfill.query.sql.stored_results import StoredResult
 from chainfill.query.sql.tasks import GroupTask, MergeTask
@@ -23,8 +28,10 @@ from chainfill.runtime.errors import ChainfillError
 MIN_GROUP_ROWS = 200_000
 MAX_GROUP_ROWS = 6_000_000
 """Stored rows. A larger group gives fewer partial results, and keeps a reader longer from other queries."""
-MAX_LOOKUP_GROUP_ROWS = 32_000_000
+MAX_LOOKUP_GROUP_ROWS = 12_000_000
 """For a scan by an indexed key, where the 4 ms that each task takes to send would dominate."""
+MIN_GROUPS_PER_SLOT = 1.5
+"""So that a fast node can take over some groups of a slow one."""
 MAX_PENDING_BYTES = 1 << 30
 """Of all results that a process has asked for and not yet passed on."""
 MERGED_BYTES = 24 << 20
@@ -56,17 +63,17 @@ class GroupScan:
         """Rises when a result exceeds it, so that fewer groups run at once."""
         self._unit_seconds: list[float] = []
         """Of each finished group, sorted. The cost of a byte differs a hundredfold between queries."""
-        self._waiting: dict[StorageNode | None, list[ScanGroup]] = {}
+        self._waiting: dict[HolderNodes, list[ScanGroup]] = {}
         self._stored: dict[str, dict[StoredResult, ScanGroup]] = defaultdict(dict)
-        self._group_counts: Counter[StorageNode | None] = Counter()
-        """The running groups, by first holder."""
+        self._group_counts: Counter[HolderNodes] = Counter()
+        """Of the running groups."""
         self._running: set[asyncio.Task[Buffer]] = set()
         self._finished: asyncio.Queue[asyncio.Task[Buffer]] = asyncio.Queue()
 
     async def stream_results(self) -> AsyncGenerator[Sequence[Buffer]]:
         """A result is empty if its group had no rows, or if they follow in a merged one."""
         records = self._task.snapshot.get_records(RecordKind.EVENTS, *self._task.scan_range[:2])
-        share = sum(record.row_count for record in records) / self._window
+        share = sum(record.row_count for record in records) / self._window / MIN_GROUPS_PER_SLOT
         max_rows = MAX_LOOKUP_GROUP_ROWS if self._is_selective else MAX_GROUP_ROWS
         self._waiting = await self._readers.split_by_holder(
             self._task, min(max(share, MIN_GROUP_ROWS), max_rows)
@@ -106,22 +113,26 @@ class GroupScan:
                 return self._merge_results(name, self._stored.pop(name))
         if not self._waiting:
             return None
-        node = min(self._waiting, key=self._get_load)
-        if not self._has_idle_node() and self._get_load(node) > FULL_LOAD and self._running:
-            return None
-        group = self._waiting[node].pop()
-        if not self._waiting[node]:
-            del self._waiting[node]
-        self._group_counts[node] += 1
-        return self._run_group(node, group)
+        holders = min(self._waiting, key=self._get_load)
+        if self._get_load(holders) > FULL_LOAD and self._running:
+            # A node that has an idle core and no groups of its own takes one from the longest queue.
+            stealable = [
+                key for key in self._waiting if any(self._readers.get_load(node) <= 1 for node in key)
+            ]
+            if not stealable:
+                return None
+            holders = max(stealable, key=lambda key: len(self._waiting[key]))
+        group = self._waiting[holders].pop()
+        # Moving the queue to the end makes a node take from its queues in turn.
+        if remaining := self._waiting.pop(holders):
+            self._waiting[holders] = remaining
+        self._group_counts[holders] += 1
+        return self._run_group(holders, group)
 
-    def _get_load(self, node: StorageNode | None) -> float:
-        local_load = (self._group_counts[None] + 1) / self._readers.reader_count
-        return self._readers.get_load(node) if node else local_load
-
-    def _has_idle_node(self) -> bool:
-        """A full node's group may then go to another of its holders."""
-        return any(self._waiting) and any(node and self._get_load(node) <= 1 for node in self._group_counts)
+    def _get_load(self, holders: HolderNodes) -> float:
+        if holders:
+            return self._readers.get_load(holders[0])
+        return (self._group_counts[holders] + 1) / self._readers.reader_count
 
     def _finish_task(self, future: asyncio.Task[Buffer]) -> None:
         if self in self._readers.group_counts:
@@ -139,17 +150,17 @@ class GroupScan:
         factor = FINAL_HEDGE_FACTOR if is_idle else HEDGE_FACTOR
         return MIN_HEDGE_SECONDS + factor * samples[len(samples) // 2] * unit_count
 
-    async def _run_group(self, node: StorageNode | None, group: ScanGroup) -> Buffer:
+    async def _run_group(self, holders: HolderNodes, group: ScanGroup) -> Buffer:
         task = GroupTask(self._fragment, group, self._max_group_bytes, self._should_store)
         unit_count, start_time = count_work_units(task), time.monotonic()
         result = await self._readers.run_task(task, lambda: self._get_hedge_seconds(unit_count))
         insort(self._unit_seconds, (time.monotonic() - start_time) / unit_count)
-        self._group_counts[node] -= 1
+        self._group_counts[holders] -= 1
         if isinstance(result, StoredResult):
             self._stored[result.node][result] = group
         elif isinstance(result, int):
             self._max_group_bytes = max(self._max_group_bytes, result * 3 // 2)
-            self._waiting.setdefault(node, []).append(group)
+            self._waiting.setdefault(holders, []).append(group)
         else:
             return result
         return b""
@@ -162,7 +173,7 @@ class GroupScan:
                 content = await self._readers.run_on_node(node, MergeTask(self._merge_fragment, list(groups)))
         except (ChainfillError, TimeoutError):
             self._should_store = False
-            self._waiting.setdefault(None, []).extend(groups.values())
+            self._waiting.setdefault((), []).extend(groups.values())
             return b""
         if len(content) > MAX_USEFUL_MERGE_RATIO * sum(result.size for result in groups):
             self._should_store = False
