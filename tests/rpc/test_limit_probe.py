@@ -149,3 +149,12 @@ async def test_a_limit_is_withdrawn_once_the_endpoint_lifts_it():
         async with asyncio.timeout(60):
             while get_learned_limits(permits):
                 await asyncio.sleep(0.05)
+
+
+async def test_limit_of_one_address_that_is_worded_as_a_rate_limit_is_learned():
+    provider = LimitedProvider(lambda query, _: len(query.get("address", [])) != 1, 429, "Too many requests")
+    source = msgspec.structs.replace(SOURCE, addresses=WIDE_SOURCE.addresses[:3])
+    definition = msgspec.structs.replace(DEFINITION, sources=(source,))
+    async with open_client(provider, definition=definition) as (client, permits), asyncio.timeout(120):
+        assert await fetch_keys(client, 0, 300, definition) == provider.list_keys(0, 300)
+        assert get_learned_limits(permits)["max_addresses"] == 1

@@ -158,6 +158,9 @@ class EndpointClient:
         self, calls: Sequence[Call], timeout: float, is_final: Callable[[CallResult], bool]
     ) -> tuple[list[CallResult], Outcome]:
         """The results are complete only if the outcome is `SUCCESS`."""
+        # The first request may only be waiting for that search, which needs the rate.
+        if calls[0].method in _LOG_METHODS:
+            await self._transport.limit_probes[self.endpoint].wait_for_search()
         results: list[CallResult] = []
         outcome = Outcome.SUCCESS
         while (pending := calls[len(results) :]) and outcome is Outcome.SUCCESS:

@@ -20,6 +20,7 @@ FIRST_RETEST_DELAY = 1.0
 MAX_RETEST_DELAY = INFERRED_LIMIT_LIFETIME / 2
 MAX_OVERSIZED_BLOCKS = 64
 
+NO_RESPONSE = Failure(Outcome.TIMEOUT, "no response")
 _RANGE_OUTCOMES = (Outcome.RANGE_TOO_WIDE, Outcome.TOO_MANY_RESULTS, Outcome.QUERY_TOO_SLOW)
 _ADDRESS_TEXT_SIZE = len('"0x",') + 40
 
@@ -82,12 +83,13 @@ class LimitProbe:
         if self._streaks[call.method].record_failure(shape, request.start_time, time.monotonic()):
             self._search = self._start_task(self._run_search(request, shape))
 
-    async def wait_for_search(self, failure: Failure) -> bool:
-        """Return whether a search was examining `failure`. Retries would take the rate that it needs."""
-        if self._search is None or failure.signature != self._suspect_signature:
-            return False
-        await asyncio.wait([self._search])
-        return True
+    def find_search(self, failure: Failure) -> asyncio.Task[None] | None:
+        """Return the search that is examining `failure`."""
+        return self._search if failure.signature == self._suspect_signature else None
+
+    async def wait_for_search(self) -> None:
+        if self._search is not None and self._suspect_signature not in (None, NO_RESPONSE.signature):
+            await asyncio.wait([self._search])
 
     async def _run_search(self, request: FailedRequest, shape: RequestShape) -> None:
         try:

@@ -13,6 +13,7 @@ from chainfill.model.config.model import ChainDefinition, Endpoint, Source
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.calls import Call, CallResult
 from chainfill.rpc.endpoints.permits import (
+    HEAD_PRIORITY,
     CallReport,
     Outcome,
     Permit,
@@ -23,7 +24,7 @@ from chainfill.rpc.endpoints.permits import (
 )
 from chainfill.rpc.failures import MAX_MESSAGE_LENGTH, Failure, classify_error, classify_http_error
 from chainfill.rpc.invalid_logs import check_invalid_logs
-from chainfill.rpc.limit_probe import FailedRequest, measure_shape
+from chainfill.rpc.limit_probe import NO_RESPONSE, FailedRequest, measure_shape
 from chainfill.rpc.parser.responses import Reply
 from chainfill.rpc.transport.http import Response, RpcTransport, TransportError
 
@@ -33,8 +34,6 @@ MAX_BACKOFF = 2.0
 MAX_OWN_RETRY_AFTER = 1.0
 """The pool enforces longer delays, per endpoint, so that the retry can go to another one."""
 PROBE_TIMEOUT_HEDGE_DELAYS = 2
-
-_NO_RESPONSE = Failure(Outcome.TIMEOUT, "no response")
 
 
 class RequestContext:
@@ -87,7 +86,9 @@ class RequestContext:
         if failures:
             self.record_failure(failures[0])
             report.retry_after = max(failure.retry_after for failure in failures)
-            self._was_searched = await self._probe.wait_for_search(failures[0])
+            if search := self._probe.find_search(failures[0]):
+                self._was_searched = True  # Before the wait, which a hedge may cancel.
+                await asyncio.wait([search])  # Retries would take the rate that the search needs.
         return results
 
     def record_failure(self, failure: Failure) -> None:
@@ -103,7 +104,7 @@ class RequestContext:
             results = await self._post_calls(calls, timeout)
         except asyncio.CancelledError:
             if time.monotonic() - start_time > self.limits.hedge_delay:
-                self._notify_probe(calls, calls[0], _NO_RESPONSE, start_time)
+                self._notify_probe(calls, calls[0], NO_RESPONSE, start_time)
             raise
         failures = [self._redact_failure(result.failure) for result in results if result.failure]
         if len(failures) == len(calls) > 1 and any(map(self._probe.is_oversized, calls, failures)):
@@ -150,11 +151,17 @@ class RequestContext:
             Outcome.UNKNOWN_BLOCK,
         ):
             return Failure(Outcome.TOO_MANY_RESULTS, failure.message)
+        shape = measure_shape(call, 1)
         max_block_count = dict(self.limits.range_errors).get(failure.signature)
-        if max_block_count is not None and measure_shape(call, 1).block_count > max_block_count:
+        if max_block_count is not None and shape.block_count > max_block_count:
             return Failure(Outcome.RANGE_TOO_WIDE, failure.message)
-        if self.limits.requires_address and measure_shape(call, 1).is_topic_scan:
+        if self.limits.requires_address and shape.is_topic_scan:
             return Failure(Outcome.ADDRESS_REQUIRED, failure.message)
+        # A retry of a filter that was built before its limit was found.
+        if self.report.query is None and (
+            shape.address_count > self.limits.max_addresses or shape.topic_count > self.limits.max_topics
+        ):
+            return Failure(Outcome.TOO_MANY_ADDRESSES, failure.message)
         if is_batch_suspect:
             # Callers retry this class, and draw no conclusion about the method from it.
             return replace(failure, outcome=Outcome.UNAVAILABLE)
@@ -171,7 +178,10 @@ class RequestContext:
     async def _send_trial(self, calls: Sequence[Call]) -> bool:
         """Its failure is expected, so it counts against neither the endpoint's health nor its rate."""
         chain = self.report.chain
-        permit = await self._permits.acquire(PermitRequest(chain, 0, len(calls), self.permit.endpoint_index))
+        # At a lower priority, the retries of a refused head call would starve its search.
+        permit = await self._permits.acquire(
+            PermitRequest(chain, HEAD_PRIORITY, len(calls), self.permit.endpoint_index)
+        )
         report, start_time = build_release_report(chain, permit), time.monotonic()
         report.call_count = len(calls)
         try:
