@@ -29,6 +29,7 @@ from chainfill.protocol import (
     AcquirePermit,
     CancelTask,
     ChainUpdate,
+    CommitRequest,
     GrantPermit,
     Heartbeat,
     Hello,
@@ -123,6 +124,17 @@ def connect_fetching_worker(leader, event_mask, *messages, replaces=()):
     """Its task has fetched blocks 0 to 499, for which the watermark waits."""
     task = Task(str(event_mask), DEFINITION.key, DEFINITION.version, 0, 0, 999, event_mask, replaces=replaces)
     return leader.connect_worker(TaskStatus(task.id, 500, 999), *messages, running_tasks=[task])
+
+
+async def test_unsaved_task_is_not_moved_while_the_leader_holds_its_record(leader, monkeypatch):
+    monkeypatch.setattr(ChainLeader, "submit_commit_request", Mock())
+    request = CommitRequest(DEFINITION.key, "1", Mock(), build_record(RecordKind.EVENTS, 0b001))
+    waiting = connect_fetching_worker(leader, 0b001, request)
+    unsaved = connect_fetching_worker(leader, 0b010)
+
+    await unsaved.wait_for_message(CancelTask)
+
+    assert not waiting.list_messages(CancelTask)
 
 
 async def test_unsaved_task_is_not_moved_while_its_header_waits_for_a_permit(leader):

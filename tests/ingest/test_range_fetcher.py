@@ -85,7 +85,7 @@ async def test_backfill_is_exact(provider, profiles):
         driver.check_digest(await driver.backfill(task_blocks=2_500))
 
 
-async def test_stray_logs_in_every_truncated_response_neither_witness_nor_stall(provider):
+async def test_unrequested_logs_in_every_truncated_response_neither_prove_a_range_nor_stall(provider):
     provider.configure(hidden_result_cap=1_000, stray_share=1)
     async with provider.open_driver() as driver:
         driver.check_digest(await driver.backfill(task_blocks=2_500))
@@ -318,7 +318,9 @@ async def test_a_task_gives_its_memory_to_a_lower_one_although_it_advances(provi
 
 
 @pytest.mark.parametrize(("decoy_share", "ends_early"), [(0.8, True), (0, False)])
-async def test_an_ungated_scan_ends_where_decoys_cost_more_than_discovery(testbed, decoy_share, ends_early):
+async def test_an_ungated_scan_ends_where_false_positives_cost_more_than_discovery(
+    testbed, decoy_share, ends_early
+):
     settings = {"chain.event_count": 40_000, "chain.decoy_share": decoy_share, "chain.density_ratio": 1}
     settings |= {"provider.max_block_range": 500, "provider.max_results": 1_000}
     async with open_driver(testbed.start_simulator("small,random-empty", settings)) as driver:

@@ -1,4 +1,4 @@
-"""Faults that begin after many right answers, on chains where no log witnesses most gaps."""
+"""Faults that begin after many right answers, on chains where no response spans most gaps."""
 
 import asyncio
 import itertools
@@ -98,7 +98,7 @@ async def test_blocks_beyond_the_task_that_empty_every_answer_lose_no_log():
 
 
 @pytest.mark.parametrize("cap", [137, 291])
-async def test_stray_logs_do_not_bridge_the_cut_of_a_new_hidden_cap(cap):
+async def test_unrequested_logs_do_not_bridge_the_cut_of_a_new_hidden_cap(cap):
     provider = FakeProvider([*range(1, 1_000), *list(range(1_100, 1_160)) * 5], HEAD_BLOCK)
     [stray_log] = provider._list_logs(1, 1)
 
@@ -112,7 +112,7 @@ async def test_stray_logs_do_not_bridge_the_cut_of_a_new_hidden_cap(cap):
         assert await fetch_keys(client, 1_100, 1_199) == provider.list_keys(1_100, 1_199)
 
 
-async def test_empty_answers_do_not_outvote_refusals_for_too_many_results():
+async def test_empty_answers_do_not_override_refusals_for_too_many_results():
     def refuse_or_omit(logs, *_):
         if len(logs) > 20 and next(is_refused):
             raise RefusalError("query returned more than 20 results")
@@ -145,7 +145,7 @@ async def test_refusal_of_a_later_query_of_a_batch_discards_its_confirmations(de
 
 
 @pytest.mark.parametrize("message", ["query returned more than 20 results", "internal error"])
-async def test_canary_whose_block_is_always_refused_does_not_stall(message):
+async def test_reference_log_whose_block_is_always_refused_does_not_stall(message):
     provider = FakeProvider([1, *[500] * 30, 1_500], HEAD_BLOCK)
     provider.max_range = MAX_RANGE
 
@@ -164,7 +164,7 @@ async def test_canary_whose_block_is_always_refused_does_not_stall(message):
 
 @pytest.mark.parametrize("logs_per_block", [1, 60])
 @pytest.mark.parametrize("kept_rows", [slice(37), slice(-37, None)], ids=["prefix", "suffix"])
-async def test_repeated_response_at_a_new_hidden_cap_is_no_vote(kept_rows, logs_per_block):
+async def test_repeated_response_at_a_new_hidden_cap_is_no_confirmation(kept_rows, logs_per_block):
     blocks = [2_930 + row // logs_per_block for row in range(60)]
     provider = FakeProvider([1, *blocks, HEAD_BLOCK - 50], HEAD_BLOCK)
     provider.max_range = MAX_RANGE
@@ -179,7 +179,7 @@ async def test_repeated_response_at_a_new_hidden_cap_is_no_vote(kept_rows, logs_
 
 
 @pytest.mark.parametrize("unrequested_count", [0, 1])
-async def test_stray_logs_of_both_ends_do_not_span_an_omitted_range(unrequested_count):
+async def test_unrequested_logs_of_both_ends_do_not_span_an_omitted_range(unrequested_count):
     def omit_inner_blocks(logs, first_block, last_block):
         if provider.random.random() < 0.4:
             logs = [log for log in logs if int(log["blockNumber"], 16) in (first_block, last_block)]
@@ -195,7 +195,7 @@ async def test_stray_logs_of_both_ends_do_not_span_an_omitted_range(unrequested_
         )
 
 
-async def test_reorg_that_removes_the_recent_canary_is_no_omission():
+async def test_reorg_that_removes_the_recent_reference_log_is_no_omission():
     provider = create_provider(0.3, seed=1)
     async with open_client(provider) as (client, permits):
         await report_clean_answers(client, permits)
@@ -208,7 +208,7 @@ async def test_reorg_that_removes_the_recent_canary_is_no_omission():
         assert permits.describe_endpoints("test")[0].omission_count == 0
 
 
-async def test_new_probe_keeps_a_recent_canary_that_the_endpoint_omits(monkeypatch):
+async def test_new_probe_keeps_a_recent_reference_log_that_the_endpoint_omits(monkeypatch):
     monkeypatch.setattr("chainfill.rpc.endpoints.pool.HISTORY_PROBE_INTERVAL", 0)
     monkeypatch.setattr("chainfill.ingest.sources.get_logs.retry_state.MAX_PROMPT_RETRIES", 12)
     await test_fault_of_all_backends_is_waited_out("index lag", 0.3)

@@ -96,7 +96,7 @@ class EndpointLimits(Struct, frozen=True, omit_defaults=True):
     has_rate_limit: bool = False
 
     required_confirmations: int = 20
-    """Agreeing answers that prove a range empty when no log witnesses it."""
+    """Agreeing responses that prove a range empty when no response has logs on both sides of it."""
     is_new: bool = True
     """Too few of its responses have had logs to rule out a fault that it has always had."""
     has_omitted_logs: bool = False

@@ -44,8 +44,8 @@ STALL_MEMORY_SECONDS = 30.0
 STALE_HEAD_BLOCKS = 64
 PACING_MEMORY_SECONDS = 0.4
 MIN_SPARE_SHARE = 0.12
-SPARE_PERMIT_SECONDS = 0.01
-"""The spares of one permit take at most this much of the rate, so the slow start keeps its pace."""
+PREFETCH_SECONDS = 0.01
+"""The permits prefetched with one take at most this much of the rate, so the slow start keeps its pace."""
 
 
 class _Lease(NamedTuple):
@@ -386,7 +386,9 @@ class EndpointPool:
         call_count = min(
             request.call_count, state.caps.values.max_batch_size, max(2, int(state.limiter.rate / 4))
         )
-        prefetched_ids = list(itertools.islice(self._tickets, self._count_spares(chain, state, request)))
+        prefetched_ids = list(
+            itertools.islice(self._tickets, self._count_prefetched_permits(chain, state, request))
+        )
         grant = state.grant(call_count + len(prefetched_ids), key.is_head, key.is_pinned, now)
         state.in_flight_count += len(prefetched_ids)
         self._leases.update(dict.fromkeys(prefetched_ids, _Lease(state, grant, 1)))
@@ -410,7 +412,7 @@ class EndpointPool:
             prefetched_ids=prefetched_ids,
         )
 
-    def _count_spares(self, chain: _Chain, state: EndpointState, request: PermitRequest) -> int:
+    def _count_prefetched_permits(self, chain: _Chain, state: EndpointState, request: PermitRequest) -> int:
         """Under a rate limit there are none, since each call has to wait for those of lower blocks."""
         if not request.prefetch_count or state.limiter.has_limit or not state.is_healthy:
             return 0
@@ -419,7 +421,7 @@ class EndpointPool:
         )
         if self._get_ineligibility(chain, state, widest_request):
             return 0
-        return min(request.prefetch_count, int(state.limiter.rate * SPARE_PERMIT_SECONDS))
+        return min(request.prefetch_count, int(state.limiter.rate * PREFETCH_SECONDS))
 
     def _start_probes(self, chain: _Chain, now: float) -> list[Permit]:
         """Answer waiting backfill requests with the probes that are due. Their callers then ask again."""
