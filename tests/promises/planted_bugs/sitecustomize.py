@@ -96,8 +96,10 @@ def report_empty_replicas_healthy():
     )
 
 
-if interval := os.environ["COLLECTION_INTERVAL_SECONDS"]:
+# The sandboxed SQL processes start without these variables.
+if interval := os.environ.get("COLLECTION_INTERVAL_SECONDS"):
     replace("chainfill.metastore.object_keys.MAX_SNAPSHOT_AGE_SECONDS", float(interval))
-if bug_name := os.environ["PLANTED_BUG"]:
+if bug_name := os.environ.get("PLANTED_BUG"):
     globals()[bug_name]()
-Path(os.environ["PLANTED_BUG_MARKER"]).touch()
+if marker_path := os.environ.get("PLANTED_BUG_MARKER"):
+    Path(marker_path).touch()
