@@ -77,10 +77,13 @@ async def audit_range(client: ChainClient, served: ServedRange) -> bool:
     gap = served.gaps.find_gap(
         served.logs.block_number, served.blocks, _get_min_gap_length(history_length, credit)
     )
-    if len(gap) >= GAP_SHARE_WITHOUT_CREDIT * history_length:
-        header_count = (
-            MAX_EDGE_HEADER_COUNT if served.gaps.spacing <= MAX_EDGE_HEADER_COUNT / 2 else header_count
-        )
+    if (
+        len(gap) >= GAP_SHARE_WITHOUT_CREDIT * history_length
+        and 2 * served.gaps.spacing <= MAX_EDGE_HEADER_COUNT
+    ):
+        edge_blocks = gap[
+            : min(math.ceil(SURPRISING_GAP_SPACINGS * served.gaps.spacing), MAX_EDGE_HEADER_COUNT)
+        ]
     # All range queries may share the hole, so that only the blooms show it.
     edge_blocks = edge_blocks or gap[: count_edge_headers(served.gaps.spacing, header_count)]
     if not (sample_count or new_shapes or edge_blocks or gap):

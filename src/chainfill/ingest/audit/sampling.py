@@ -115,7 +115,7 @@ class GapTracker:
             return range(0)
         gap = find_widest_gap(log_blocks, range(start, blocks.stop))
         before = np.unique(
-            np.append(self._recent_blocks, log_blocks[log_blocks < gap.start][-GAP_SAMPLE_COUNT:])
+            np.append(self._recent_blocks, log_blocks[log_blocks < gap.start])[-GAP_SAMPLE_COUNT:]
         )
         if len(gap) < min_length or len(before) < 4 or gap.start <= self._reported_block:
             return range(0)
