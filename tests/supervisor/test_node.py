@@ -96,7 +96,9 @@ async def test_existing_etcd_with_a_login_and_existing_bucket(testbed, bucket):
     assert_indexes_chain(node.start(), simulator.chain)
     holder = cluster.add_node("storage")
     holder.environment = node.environment
-    wait_for_lookup_processes(holder.start())
+    holder.start().wait_for_log("Data directory")
+    wait_until((holder.directory / "processes.json").exists, "a first process", START_TIMEOUT)
+    wait_for_lookup_processes(holder)
     cache_directory = Path(holder.list_processes()[0]["data_directory"])
 
     def is_read_on_holder():
