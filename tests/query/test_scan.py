@@ -6,6 +6,7 @@ from itertools import pairwise
 from pathlib import Path
 from random import Random
 from typing import NamedTuple
+from unittest.mock import create_autospec
 
 import pytest
 
@@ -14,6 +15,7 @@ from chainfill.model.logs import LogBatch
 from chainfill.query.errors import MissingTimestampsError
 from chainfill.query.filters import InvalidFilterError, build_event_filter
 from chainfill.query.planning import merged_index
+from chainfill.query.planning.index_runs import RunProber
 from chainfill.query.positions import ScanRange
 from chainfill.query.scan import scanner as scan
 from chainfill.query.scan import segment_reads
@@ -307,6 +309,20 @@ async def test_value_outside_the_type_of_one_event_hides_none_of_its_rows(
         log for log, _, arguments in entries if "amount" in arguments and is_match(arguments["amount"])
     ]
     assert await chain.read_logs(event_filter, ScanRange(0, LAST_BLOCK)) == build_batch(expected)
+
+
+async def test_new_run_keeps_the_cached_probes_of_the_others(tmp_path, entries, monkeypatch):
+    monkeypatch.setattr("chainfill.query.planning.spans.MIN_CACHED_MATCHES", 1)
+    probe = create_autospec(RunProber.mark_row_groups, side_effect=RunProber.mark_row_groups)
+    monkeypatch.setattr(RunProber, "mark_row_groups", probe)
+    chain = StoredChain(tmp_path, DEFINITION, LAST_BLOCK)
+    event_filter = build_event_filter(DEFINITION, addresses=[format_hex(STABLE)])
+    for run_count, start in enumerate(range(0, 180, 60), 1):
+        await chain.add_record(select_logs(entries, start, start + 59), start, start + 59)
+        await chain.merge_indexes()
+        logs = [log for log in select_logs(entries, 0, start + 59) if log.address == STABLE]
+        assert await chain.read_logs(event_filter, ScanRange(0, start + 59)) == build_batch(logs)
+        assert probe.call_count == run_count
 
 
 async def test_last_full_page_has_no_resume(chain, entries):

@@ -10,7 +10,8 @@ from typing import TypeVar
 
 from chainfill.metastore.manifest import Blob, InlineBlob, ObjectBlob
 from chainfill.model.logs import LogBatch
-from chainfill.runtime.fairness.accounts import run_in_thread
+from chainfill.runtime.fairness.accounts import get_ticket, run_in_thread
+from chainfill.runtime.fairness.fair_queue import FairQueue
 from chainfill.storage.cache.disk import DiskCache
 from chainfill.storage.cache.fills import CacheFills
 from chainfill.storage.format.layout import Footer, Part, RowGroup, compute_checksum
@@ -24,6 +25,9 @@ Result = TypeVar("Result")
 MAX_COALESCED_GAP = 512 << 10
 """Parts this close are fetched in one request, which costs the store more than the bytes between them."""
 CONCURRENT_DOWNLOADS = 32
+CONCURRENT_DISK_READS = 8
+MAX_DISK_DELAY_SECONDS = 1.0
+"""A lookup that would wait longer for a cold disk is refused."""
 MAX_OPEN_FILES = 64
 MIN_DENSE_SCAN_MISSES = 8
 """A scan that misses this many parts at once will read most of the object, in several processes."""
@@ -79,6 +83,7 @@ class BlobStore:
         self.cache = DiskCache(cache_directory, cache_bytes)
         self.fills = CacheFills(objects, self.cache)
         self._download_slots = asyncio.Semaphore(CONCURRENT_DOWNLOADS)
+        self._disk_queue = FairQueue(CONCURRENT_DISK_READS, MAX_DISK_DELAY_SECONDS)
         self._descriptors: dict[str, int] = {}
 
     async def put_segment(self, key: str, segment: EncodedSegment) -> ObjectBlob:
@@ -148,7 +153,8 @@ class BlobStore:
                 return read(file.fileno())
             return None
 
-        return await run_in_thread(open_and_read)
+        async with self._disk_queue.acquire(get_ticket()):
+            return await run_in_thread(open_and_read)
 
     def prefetch_local_range(self, blob: ObjectBlob, offset: int, size: int) -> None:
         """Have the kernel read the range in the background."""

@@ -1,6 +1,7 @@
 """Chooses, lazily and in a scan's order, the segments of a partition that each round of reads covers."""
 
 import heapq
+import math
 from collections import deque
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
@@ -66,6 +67,9 @@ class CandidateStream:
 
     async def plan_round(self, row_target: int, max_group_count: int) -> list[SegmentRead]:
         """The result is empty only if no candidate is left."""
+        if self._round:
+            # Two standard deviations more, since each further round adds to the slowest lookups.
+            row_target += 2 * math.isqrt(2 * row_target)
         target_weights = [density.get_weight(row_target) for density in self._densities]
         planned = self._round = []
         share = 0.0

@@ -65,10 +65,12 @@ class PartitionCatalog:
                 self._partition_stops[span] = start = stop
         # Of the others, those that come out the same keep what they have cached.
         old_spans = {span.first_block: span for span in previous.spans} if previous else {}
+        changed_spans = [span for span in old_spans.values() if span not in self._partition_stops]
+        old_parts = {part.first_block: part for span in changed_spans for part in span.parts}
         for span, stop in _build_spans(partition, start, locations).items():
-            old_span = old_spans.get(span.first_block, span)
-            is_same = old_span.records == span.records and old_span.locations == span.locations
-            self._partition_stops[old_span if is_same else span] = stop
+            if isinstance(span, MergedSpan):
+                span.keep_parts(old_parts)
+            self._partition_stops[span.choose_cached(old_spans)] = stop
         self.spans: list[Span] = list(self._partition_stops)
 
     @cached_property

@@ -5,7 +5,7 @@ A span numbers its row groups from 0. A probe returns one byte per row group, wh
 
 import asyncio
 from bisect import bisect_left, bisect_right
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from functools import cached_property
 
 import numpy as np
@@ -51,6 +51,11 @@ class Span:
     def parts(self) -> Sequence["Span"]:
         """The spans that are probed for its records. Their block ranges may overlap."""
         return (self,)
+
+    def choose_cached(self, old_spans: Mapping[int, "Span"]) -> "Span":
+        """Return the equal one of `old_spans`, which are by first block, or else this span."""
+        old_span = old_spans.get(self.first_block, self)
+        return old_span if old_span.records == self.records and old_span.locations == self.locations else self
 
     def find_records(self, first_block: int, last_block: int) -> range:
         return range(
@@ -125,6 +130,10 @@ class MergedSpan(Span):
                 parts[location.run] = RunSpan(record.first_block)
             parts[location.run].append(record, location)
         return list(parts.values())
+
+    def keep_parts(self, old_parts: Mapping[int, Span]) -> None:
+        """Take the unchanged parts from `old_parts`. Losing all caches at a new run stalls a server."""
+        self.parts = [part.choose_cached(old_parts) for part in self.parts]
 
 
 class RunSpan(Span):

@@ -34,6 +34,7 @@ def _read_file_ahead(path: str) -> None:
 class Readahead:
     def __init__(self) -> None:
         self._read_counts: Counter[str] = Counter()
+        self._pending_paths: set[str] = set()
         self._reset_time = 0.0
         self._executor = ThreadPoolExecutor(1, "readahead")
 
@@ -42,8 +43,15 @@ class Readahead:
             self._read_counts.clear()
             self._reset_time = time.monotonic() + COUNT_INTERVAL_SECONDS
         self._read_counts[path] += 1
-        if self._read_counts[path] == READS_BEFORE_READAHEAD:
-            self._executor.submit(_read_file_ahead, path)
+        if self._read_counts[path] == READS_BEFORE_READAHEAD and path not in self._pending_paths:
+            self._pending_paths.add(path)
+            self._executor.submit(self._read_busiest_file)
+
+    def _read_busiest_file(self) -> None:
+        """A cold cluster hedges often, and the copies that only hedges need must not delay the others."""
+        path = max(self._pending_paths.copy(), key=self._read_counts.__getitem__)
+        self._pending_paths.remove(path)
+        _read_file_ahead(path)
 
     def close(self) -> None:
         self._executor.shutdown(wait=False, cancel_futures=True)
