@@ -46,12 +46,6 @@ class PreparedQuery(NamedTuple):
     def format_select(self, expressions: list[str]) -> str:
         return f"SELECT {', '.join(expressions)} FROM query({quote_string(self.text)})"
 
-    def fetch_rows(self, clause: str = "") -> Iterator[list[tuple[Any, ...]]]:
-        """Yield batches of rows of JSON values."""
-        self.connection.execute(f"{self.format_select(self.list_casts(_JSON_TYPES))} {clause}")
-        while rows := self.connection.fetchmany(_FETCH_ROWS):
-            yield rows
-
     def open_reader(self, expressions: list[str]) -> pa.RecordBatchReader:
         return self.connection.sql(self.format_select(expressions)).to_arrow_reader(_BATCH_ROWS)
 
@@ -69,7 +63,8 @@ class PreparedQuery(NamedTuple):
 def fetch_json_rows(query: PreparedQuery, max_rows: int) -> bytes:
     parts = []
     row_count = byte_count = 0
-    for rows in query.fetch_rows(f"LIMIT {max_rows + 1}"):
+    query.connection.execute(f"{query.format_select(query.list_casts(_JSON_TYPES))} LIMIT {max_rows + 1}")
+    while rows := query.connection.fetchmany(_FETCH_ROWS):
         parts.append(msgspec.json.encode(rows)[1:-1])
         row_count, byte_count = row_count + len(rows), byte_count + len(parts[-1])
         if row_count > max_rows or byte_count > MAX_RESULT_BYTES:
@@ -88,7 +83,8 @@ def encode_file(query: PreparedQuery, file_format: FileFormat) -> Iterator[bytes
 
 def _encode_ndjson(query: PreparedQuery) -> Iterator[bytes]:
     encoder = msgspec.json.Encoder()
-    for rows in query.fetch_rows():
+    for batch in query.open_reader(query.list_casts(_JSON_TYPES)):
+        rows = zip(*(column.to_pylist() for column in batch.columns), strict=True)
         yield encoder.encode_lines([dict(zip(query.names, row, strict=True)) for row in rows])
 
 
