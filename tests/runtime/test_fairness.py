@@ -108,6 +108,8 @@ async def test_request_is_charged_for_its_cpu_time_and_not_for_that_of_others():
     assert 1.04 <= account.cpu_seconds < 1.13
     assert 2.04 <= ticket.load * accounts.LOAD_WINDOW_SECONDS < 2.13
     assert accounts.get_ticket() == Ticket()
+    remote_account = Account.from_ticket(ticket)
+    assert (remote_account.cpu_seconds, remote_account.total_cpu_seconds >= 1.04) == (0, True)
 
 
 @pytest.mark.parametrize("iteration_count", range(1, 14, 2))

@@ -26,6 +26,8 @@ class Ticket(Struct, frozen=True, array_like=True):
 
     client: str = ""
     load: float = 0.0
+    cpu_seconds: float = 0.0
+    """Of the request so far, so that each part of a long scan is not taken for a short request."""
 
 
 def compute_cost(cpu_seconds: float, byte_count: int) -> float:
@@ -35,14 +37,20 @@ def compute_cost(cpu_seconds: float, byte_count: int) -> float:
 class Account:
     """The usage of one request in one process."""
 
-    def __init__(self, client: str, load: float) -> None:
+    def __init__(self, client: str, load: float, prior_cpu_seconds: float = 0.0) -> None:
         self.client = client
         self.load = load
         self.cpu_seconds = 0.0
+        self._prior_cpu_seconds = prior_cpu_seconds
+
+    @property
+    def total_cpu_seconds(self) -> float:
+        """With what the request had used before it reached this process."""
+        return self._prior_cpu_seconds + self.cpu_seconds
 
     @staticmethod
     def from_ticket(ticket: Ticket) -> "Account":
-        return Account(ticket.client, ticket.load)
+        return Account(ticket.client, ticket.load, ticket.cpu_seconds)
 
     def charge(self, cpu_seconds: float, byte_count: int = 0) -> None:
         self.cpu_seconds += cpu_seconds
@@ -55,7 +63,7 @@ current_account: ContextVar[Account | None] = ContextVar("current_account", defa
 
 def get_ticket() -> Ticket:
     account = current_account.get()
-    return Ticket() if account is None else Ticket(account.client, account.load)
+    return Ticket() if account is None else Ticket(account.client, account.load, account.total_cpu_seconds)
 
 
 def charge_cpu(cpu_seconds: float) -> None:

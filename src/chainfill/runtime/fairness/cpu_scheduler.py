@@ -100,7 +100,7 @@ class CpuScheduler:
             used_seconds += seconds
             try:
                 yield awaited
-                if used_seconds >= TIME_SLICE_SECONDS and account.cpu_seconds >= SHORT_REQUEST_SECONDS:
+                if used_seconds >= TIME_SLICE_SECONDS and account.total_cpu_seconds >= SHORT_REQUEST_SECONDS:
                     used_seconds = 0.0
                     yield from self._request_slice(account, can_reject=False)
             except (Exception, asyncio.CancelledError) as raised:
@@ -109,7 +109,7 @@ class CpuScheduler:
     def _request_slice(self, account: Account, can_reject: bool) -> asyncio.Future[bool]:
         waiter = _Waiter(account.client, asyncio.get_running_loop().create_future(), can_reject)
         level = get_level(account.load)
-        demotion = min(int(account.cpu_seconds / SHORT_REQUEST_SECONDS).bit_length(), MAX_DEMOTION)
+        demotion = min(int(account.total_cpu_seconds / SHORT_REQUEST_SECONDS).bit_length(), MAX_DEMOTION)
         self._backlog.add(Entry(waiter, level, level + demotion, time.monotonic()))
         self._schedule_dispatch()
         return waiter.grant
