@@ -25,6 +25,7 @@ EPOCH_MULTIPLE = math.prod(EPOCH_FACTORS)
 """System logs are emitted at the start of a sprint or an epoch, whose length is a round number."""
 UNDERFLOW_INDEX = 2**31
 REFERENCE_LOG_COUNT = 10
+MIN_COMPARED_LOG_COUNT = 64
 SPACING_SAMPLE_COUNT = 16
 POSITION_SAMPLE_COUNT = 16
 GAP_SAMPLE_COUNT = 128
@@ -190,7 +191,8 @@ def choose_reference_logs(logs: LogBatch, query: Query, count: int, prefers_own:
     Those with logs in both halves of the range show a cut at either end. Among them come the filter's own if
     `prefers_own`, and then those with enough logs to show a partial loss, but not to overflow a wide range.
     """
-    keys = [row.tobytes() for row in np.hstack([logs.address, logs.topics[:, 0]])]
+    columns = [logs.topics[:, 0], *([] if query.log_filter.addresses is None else [logs.address])]
+    keys = [row.tobytes() for row in np.hstack(columns)]
     is_upper = logs.block_number >= query.blocks[len(query.blocks) // 2]
     upper, lower, own = (
         set(compress(keys, mask)) for mask in (is_upper, ~is_upper, query.log_filter.match(logs))
@@ -206,12 +208,12 @@ def choose_reference_logs(logs: LogBatch, query: Query, count: int, prefers_own:
             abs(math.log(counts[key] / REFERENCE_LOG_COUNT)),
         ),
     )
-    return logs.take(
-        np.array(
-            [rows[key] for key in ranked[:count] if prefers_own or counts[key] <= 4 * counts[ranked[0]]]
-            or [0]
-        )
-    )
+    chosen, log_count = [], 0
+    for key in ranked[:count]:
+        if prefers_own or log_count < MIN_COMPARED_LOG_COUNT:
+            chosen.append(rows[key])
+            log_count += counts[key]
+    return logs.take(np.array(chosen or [0]))
 
 
 def build_filter_for_logs(
