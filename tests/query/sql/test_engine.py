@@ -216,3 +216,19 @@ def test_reading_words_in_place_equals_decoding_them():
             assert columns == decoder.decode(batch, np.arange(4)).columns, event
             regular_count += bool(columns)
     assert regular_count > 20
+
+
+async def test_copies_of_a_log_in_two_partitions_merge_without_their_unused_columns(tmp_path, run_query):
+    source = 'events = ["Paid(uint8 amount)"]\nchains.test = {{ addresses = "*", start_block = {} }}\n'
+    definition = parse_definition(f"[sources.A]\n{source.format(0)}[sources.B]\n{source.format(1)}")
+    event, random = definition.sources[0].events[0], Random(4)
+    logs = [
+        encode_log(event, [1], block_number=block, block_hash=random.randbytes(32), source_mask=3)
+        for block in range(1, 500)
+    ]
+    chain = StoredChain(tmp_path, definition, 499)
+    await chain.add_record(logs, 0, 499, [0])
+    await chain.add_record(logs[::2], 0, 499, [1])
+    # The first query leaves hashes in the memory that the second one reuses.
+    for expression in ("count(block_hash)", "count(*)") * 3:
+        assert run_query(f"SELECT {expression} FROM events", chain) == [[499]]

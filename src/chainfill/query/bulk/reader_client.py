@@ -30,6 +30,9 @@ FULL_LOAD = 1.5
 """Tasks per core. More than one fill the time in which another waits for the disk."""
 MIN_HEDGE_SECONDS = 0.5
 HEDGE_POLL_SECONDS = 0.25
+ACCEPT_SECONDS = 1.5
+"""A node that takes longer to accept a task is paused, cut off or full, whatever the task costs."""
+AVOIDANCE_SECONDS = 15.0
 WORK_UNIT_BYTES = 16 << 20
 """Of segments. A task is expected to take `WORK_UNIT_SECONDS` for each, until some have been timed."""
 WORK_UNIT_SECONDS = 0.1
@@ -70,6 +73,7 @@ class ReaderClient:
         self._connect = connect
         self._directory = directory
         self._task_counts: Counter[str] = Counter()
+        self._avoidance_deadlines: dict[str, float] = {}
         self._hedge_delays: dict[type, HedgeDelay] = defaultdict(
             lambda: HedgeDelay(MIN_HEDGE_SECONDS, WORK_UNIT_SECONDS)
         )
@@ -99,12 +103,18 @@ class ReaderClient:
             return attempt
 
         def should_wait() -> bool:
+            if get_hedge_seconds and len(start_times) == 1 < holder_count:
+                if not connections and time.monotonic() - start_times[0] > ACCEPT_SECONDS:
+                    self._avoid_node(first_name)
+                if self.is_avoided(first_name):
+                    return False
             is_early = get_hedge_seconds and time.monotonic() - start_times[-1] < get_hedge_seconds()
             return is_early or any(item.is_receiving for item in connections)
 
         connections: list[TaskConnection] = []
         start_times: list[float] = []
         holders = sorted(self._rank_holders(task), key=self._get_excess_load)
+        holder_count, first_name = len(holders), holders[0].node.name if holders else ""
         scatter = Scatter([holders], start_attempt, lambda _: self._run_locally(task))
         delay = HedgeDelay(HEDGE_POLL_SECONDS, 0) if get_hedge_seconds else self._hedge_delays[type(task)]
         return (await scatter.gather_results(delay, count_work_units(task), should_wait))[0]
@@ -116,8 +126,17 @@ class ReaderClient:
                 return await self._run_on_holder(Holder(node), task, [])
         raise HolderError(f"{name} is no longer a storage node")
 
+    def _avoid_node(self, name: str) -> None:
+        self._avoidance_deadlines[name] = time.monotonic() + AVOIDANCE_SECONDS
+
+    def is_avoided(self, name: str) -> bool:
+        """Tell whether the node has lately left a task unaccepted, and has accepted none since."""
+        return self._avoidance_deadlines.get(name, 0.0) > time.monotonic()
+
     def get_load(self, node: StorageNode) -> float:
         """Return the tasks of this process that each of its cores would have with one more."""
+        if self.is_avoided(node.name):
+            return math.inf
         return (self._task_counts[node.name] + 1) / max(node.core_count, 1)
 
     def _get_excess_load(self, holder: Holder) -> float:
@@ -165,6 +184,7 @@ class ReaderClient:
                 TaskConnection, holder.host, holder.node.task_port, ssl=self._directory.tls_context
             )
             connections.append(connection)
+            self._avoidance_deadlines.pop(holder.node.name, None)
             return await self._request_result(connection, task)
         except (EOFError, OSError, ObjectStoreError, UnavailableError) as error:
             raise HolderError(f"{holder.node.name} did not run a task: {error!r}") from None

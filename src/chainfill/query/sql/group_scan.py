@@ -5,6 +5,7 @@ If a merge fails, its groups wait again. So each group's rows are delivered once
 """
 
 import asyncio
+import math
 import time
 from bisect import insort
 from collections import Counter, defaultdict
@@ -14,6 +15,7 @@ from typing import Any
 from chainfill.metastore.manifest import RecordKind
 from chainfill.query.bulk.frames import Buffer
 from chainfill.query.bulk.reader_client import (
+    ACCEPT_SECONDS,
     FULL_LOAD,
     MIN_HEDGE_SECONDS,
     HolderNodes,
@@ -42,6 +44,8 @@ FINAL_HEDGE_FACTOR = 1.3
 """When half of the readers are idle, a hedge costs little."""
 INITIAL_HEDGE_SECONDS = 5.0
 
+StoredGroups = dict[StoredResult, tuple[HolderNodes, ScanGroup]]
+
 
 class GroupScan:
     def __init__(
@@ -64,7 +68,8 @@ class GroupScan:
         self._unit_seconds: list[float] = []
         """Of each finished group, sorted. The cost of a byte differs a hundredfold between queries."""
         self._waiting: dict[HolderNodes, list[ScanGroup]] = {}
-        self._stored: dict[str, dict[StoredResult, ScanGroup]] = defaultdict(dict)
+        self._stored: dict[str, StoredGroups] = defaultdict(dict)
+        self._repeated_group_ids: set[int] = set()
         self._group_counts: Counter[HolderNodes] = Counter()
         """Of the running groups."""
         self._running: set[asyncio.Task[Buffer]] = set()
@@ -107,6 +112,8 @@ class GroupScan:
             asyncio.get_running_loop().call_soon(self._start_tasks)
 
     def _take_next_task(self) -> Coroutine[Any, Any, Buffer] | None:
+        for name in list(filter(self._readers.is_avoided, self._stored)):
+            self._requeue_groups(self._stored.pop(name))
         is_at_end = not self._waiting and not self._group_counts.total()
         for name, results in self._stored.items():
             if is_at_end or sum(result.size for result in results) >= MERGED_BYTES:
@@ -129,9 +136,14 @@ class GroupScan:
         self._group_counts[holders] += 1
         return self._run_group(holders, group)
 
+    def _requeue_groups(self, groups: StoredGroups) -> None:
+        for holders, group in groups.values():
+            self._waiting.setdefault(holders, []).append(group)
+            self._repeated_group_ids.add(id(group))
+
     def _get_load(self, holders: HolderNodes) -> float:
         if holders:
-            return self._readers.get_load(holders[0])
+            return next(filter(math.isfinite, map(self._readers.get_load, holders)), math.inf)
         return (self._group_counts[holders] + 1) / self._readers.reader_count
 
     def _finish_task(self, future: asyncio.Task[Buffer]) -> None:
@@ -151,13 +163,14 @@ class GroupScan:
         return MIN_HEDGE_SECONDS + factor * samples[len(samples) // 2] * unit_count
 
     async def _run_group(self, holders: HolderNodes, group: ScanGroup) -> Buffer:
-        task = GroupTask(self._fragment, group, self._max_group_bytes, self._should_store)
+        may_store = self._should_store and id(group) not in self._repeated_group_ids
+        task = GroupTask(self._fragment, group, self._max_group_bytes, may_store)
         unit_count, start_time = count_work_units(task), time.monotonic()
         result = await self._readers.run_task(task, lambda: self._get_hedge_seconds(unit_count))
         insort(self._unit_seconds, (time.monotonic() - start_time) / unit_count)
         self._group_counts[holders] -= 1
         if isinstance(result, StoredResult):
-            self._stored[result.node][result] = group
+            self._stored[result.node][result] = holders, group
         elif isinstance(result, int):
             self._max_group_bytes = max(self._max_group_bytes, result * 3 // 2)
             self._waiting.setdefault(holders, []).append(group)
@@ -165,15 +178,15 @@ class GroupScan:
             return result
         return b""
 
-    async def _merge_results(self, node: str, groups: dict[StoredResult, ScanGroup]) -> Buffer:
+    async def _merge_results(self, node: str, groups: StoredGroups) -> Buffer:
         """No other node has them, so the hedge is to compute them again."""
-        unit_count = max(count_work_units(group.task) for group in groups.values())
+        unit_count = max(count_work_units(group.task) for _, group in groups.values())
         try:
-            async with asyncio.timeout(2 * self._get_hedge_seconds(unit_count)):
+            async with asyncio.timeout(ACCEPT_SECONDS + self._get_hedge_seconds(unit_count)):
                 content = await self._readers.run_on_node(node, MergeTask(self._merge_fragment, list(groups)))
         except (ChainfillError, TimeoutError):
             self._should_store = False
-            self._waiting.setdefault((), []).extend(groups.values())
+            self._requeue_groups(groups)
             return b""
         if len(content) > MAX_USEFUL_MERGE_RATIO * sum(result.size for result in groups):
             self._should_store = False

@@ -189,6 +189,8 @@ def _read_columns(
         if skipped_columns >> column & 1:
             if column >= layout.TOPIC0:
                 count_topics(group, directory, column, rows, count, topic_counts)
+            else:
+                fill_bytes(output, 0, count * _OUTPUT_SIZES[column])  # A merge compares two copies of a log.
         elif column < layout.SOURCE_MASK:
             read_plain_column(group, directory, column, rows, count, output, _OUTPUT_SIZES[column], work)
         elif column == layout.SOURCE_MASK:
@@ -328,7 +330,7 @@ class RowDecoder:
         """Select the rows that follow `after`, satisfy all `clauses` and have a bit of `source_mask`.
 
         Row groups outside the inclusive `times` are skipped. Of the columns with a bit in `skipped_columns`,
-        a topic is zero, the data is empty, and the others are undefined.
+        the data is empty and the others are zero.
         """
         self._sign = sign = -1 if descending else 1
         self._clauses = encode_clauses(clauses)
