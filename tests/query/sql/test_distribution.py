@@ -44,6 +44,9 @@ class Outcome(NamedTuple):
 
 
 class MergingReaders(LocalReaders):
+    def is_idle(self, name):
+        return not any(self.group_counts.values())
+
     async def run_on_node(self, name, task):
         try:
             return await self.run_task(task)

@@ -133,6 +133,9 @@ class ReaderClient:
         """Tell whether the node has lately left a task unaccepted, and has accepted none since."""
         return self._avoidance_deadlines.get(name, 0.0) > time.monotonic()
 
+    def is_idle(self, name: str) -> bool:
+        return not self._task_counts[name]
+
     def get_load(self, node: StorageNode) -> float:
         """Return the tasks of this process that each of its cores would have with one more."""
         if self.is_avoided(node.name):

@@ -37,7 +37,7 @@ MIN_GROUPS_PER_SLOT = 1.5
 MAX_PENDING_BYTES = 1 << 30
 """Of all results that a process has asked for and not yet passed on."""
 MERGED_BYTES = 24 << 20
-"""A node merges its stored results when they reach this size, and at the end."""
+"""A node merges its stored results when they reach this size, and when it has no further group."""
 MAX_USEFUL_MERGE_RATIO = 0.8
 HEDGE_FACTOR = 3
 FINAL_HEDGE_FACTOR = 1.3
@@ -114,9 +114,9 @@ class GroupScan:
     def _take_next_task(self) -> Coroutine[Any, Any, Buffer] | None:
         for name in list(filter(self._readers.is_avoided, self._stored)):
             self._requeue_groups(self._stored.pop(name))
-        is_at_end = not self._waiting and not self._group_counts.total()
         for name, results in self._stored.items():
-            if is_at_end or sum(result.size for result in results) >= MERGED_BYTES:
+            is_done = not self._waiting and (self._readers.is_idle(name) or not self._group_counts.total())
+            if is_done or sum(result.size for result in results) >= MERGED_BYTES:
                 return self._merge_results(name, self._stored.pop(name))
         if not self._waiting:
             return None
