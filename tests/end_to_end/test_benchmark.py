@@ -28,7 +28,7 @@ def test_backfill_reports_the_figures_of_a_verified_run(testbed):
     assert figures["calls"] >= figures["floor_calls"] > 0
     assert figures["wall_seconds"] >= figures["first_commit_seconds"] > 0
     assert figures["stored_bytes"] > figures["event_count"]
-    assert figures["roles"].keys() == {"api", "coordinator", "supervisor", "worker"}
+    assert figures["roles"].keys() == {"api", "coordinator", "index", "supervisor", "worker"}
 
 
 def test_shards_cover_every_event_and_detect_dropped_logs(testbed):

@@ -81,6 +81,17 @@ def encode_row_filter(event_filter: EventFilter, sources: SourceMap) -> bytes:
 _decode_row_filter = lru_cache(maxsize=64)(pickle.loads)
 
 
+async def _apply_row_filter(logs: LogBatch, row_filter: bytes) -> LogBatch:
+    event_filter, sources = _decode_row_filter(row_filter)
+    translated = sources.translate(replace(logs, source_mask=logs.source_mask.copy()))
+    masks = []
+    for start in range(0, len(logs), ROWS_PER_CALL):
+        await asyncio.sleep(0)
+        masks.append(match_logs(translated.slice(start, start + ROWS_PER_CALL), event_filter))
+    is_match = np.concatenate(masks) != 0
+    return logs if is_match.all() else logs.take(is_match)
+
+
 def estimate_rows_per_group(row_group_bitmap: bytes) -> float:
     """Return the mean of a Poisson distribution, without its zeros, that marks this share of row groups."""
     share = max(1, row_group_bitmap.count(1)) / (len(row_group_bitmap) + 1)
@@ -113,12 +124,7 @@ class _SegmentScan:
         position = await self._decode_rows()
         logs = decoder.take_batch()
         if self._query.row_filter is not None and len(logs):
-            if len(logs) > ROWS_PER_CALL:
-                await asyncio.sleep(0)
-            event_filter, sources = _decode_row_filter(self._query.row_filter)
-            translated = sources.translate(replace(logs, source_mask=logs.source_mask.copy()))
-            is_match = match_logs(translated, event_filter) != 0
-            logs = logs if is_match.all() else logs.take(is_match)
+            logs = await _apply_row_filter(logs, self._query.row_filter)
         return ReadResult(
             logs, position, decoder.total_row_count, decoder.total_group_count, self._probe_count
         )
