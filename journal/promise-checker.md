@@ -205,3 +205,43 @@ Garbage collection waits an hour. The checker replaces that constant with 3 s in
 | b71d538, seed 51 | 50 | 74 | 237 | 119,601 | 368 | None |
 
 After the switch of 0.2 s, the first response was to make each switch last 1 s. Seed 42 ran that way and failed all the same.
+
+Two runs of `operate` and one of `run --isolate`, with three nodes on one machine, then had no violation twice:
+
+| Commit, seeds | Operations | Faults | Reorgs | Answers | Copies | Objects collected |
+|---|---|---|---|---|---|---|
+| dc98560, 61 to 63 | 48 | 97 | 271 | 136,358 | 360 | 334 |
+| 57b040b, 71 to 73 | 30 | 68 | 175 | 94,796 | 248 | 97 |
+
+## The sink, and five nodes
+
+With three storage nodes each has every segment, so no query or repair depended on which nodes hold one. Deployments now have five,
+of which three run etcd. The `lookup`, `task` and `index` processes are killed and paused like the other roles. SQL readers also
+use `CHAIN.events`, `ORDER BY` with `LIMIT`, and a `GROUP BY` with `last` and `count(DISTINCT)`, since each is split differently.
+
+| Check of the PostgreSQL copy | Verdict |
+|---|---|
+| Only at the end | Misses a mixed snapshot, and a later config change heals a wrong table. Not built. |
+| All rows of every snapshot | The recorder's one core would checksum 60,000 rows or more twice a second. Not built. |
+| The rows of the last 300 blocks and each table's count; all rows in an audit | Chosen. |
+
+The sink restarts on a random server. Its faults are suspended during an audit, because a restart would hide a sink that is stuck.
+
+| Finding | Outcome |
+|---|---|
+| The sink advanced `updated_at` while its server could not confirm the head, so it declared abandoned rows current. Found while writing the check, and reproduced by a provider outage | `updated_at` stops until the blocks are confirmed |
+| A SQL aggregate over an empty range got a 500 (`operate`, seed 81) | Already fixed in ce22dac |
+| In that run one `repair` did not return in 120 s, with a fault every 8 s, two changes of leader, and a load average of 240 on 32 cores. The 379 wrong answers, counts and copies all came after that timeout | Not solved. Its 16 blocks lay in a record of 28,000, which has to be fetched twice, and each new leader starts the repair again. The checker's 3 s of garbage collection also made slow uploads too old to commit |
+
+### Review of the exemptions
+
+A model that had written neither the checker nor the product read each exemption for repairs and restores.
+
+| Exemption | Verdict |
+|---|---|
+| No count or SQL sum is checked during a log fault | Too wide. Now only if its range can have an affected row |
+| A rollback may give any documented reason | Too wide. `restore` now needs an earlier restore. `repair` also follows damaged segments, so it needs no command |
+| The ancestor of a rollback is checked only for reorgs | Sound. One that is too high leaves a wrong copy, and one that is too low breaks `CONTINUES` |
+| A cursor's `to_block` may move during a repair or a restore | The new end is still checked. The manual promised this only for reorgs, and was corrected |
+| The finalized block may fall during a repair, if `last_error` is set | Kept. An old `last_error` is enough, so a commit that is lost during a repair shows only in other checks |
+| False children are learned from the indexer's own answers, and stay exempt in later log faults | Kept. Only the simulator's false logs have such an index, and copies get no allowance |
