@@ -221,3 +221,14 @@ async def test_padded_overlap_leaves_room_for_the_first_block_of_the_task():
         await report_clean_answers(client, permits)
         client.report(has_unrequested_logs=True)
         assert await fetch_keys(client, FIRST_BLOCK, 1_999) == provider.list_keys(FIRST_BLOCK, 1_999)
+
+
+async def test_a_log_from_another_network_is_dropped_once_responses_keep_lacking_it():
+    provider = FakeProvider([1, *range(FIRST_BLOCK + 7, 2_000, 7)], HEAD_BLOCK)
+    provider.max_range = MAX_RANGE
+    [log] = provider._list_logs(1, 1)
+    foreign_responses = [[log | {"blockNumber": hex(FIRST_BLOCK), "blockHash": format_hash(1 << 99)}]]
+    async with open_client(provider) as (client, permits), asyncio.timeout(60):
+        await report_clean_answers(client, permits)
+        provider.corrupt = lambda logs, *_: foreign_responses.pop() if foreign_responses else logs
+        assert await fetch_keys(client, FIRST_BLOCK, 1_999) == provider.list_keys(FIRST_BLOCK, 1_999)

@@ -1,13 +1,14 @@
 """Reads blocks by their hash and from their receipts, where no range query can prove them."""
 
 import asyncio
+import contextlib
 
 from chainfill.ingest.sources.get_logs.numbering import Numbering
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.block_logs import fetch_whole_block
 from chainfill.rpc.block_query import fetch_receipt_logs
 from chainfill.rpc.endpoint_client import EndpointClient
-from chainfill.rpc.errors import InvalidResponseError
+from chainfill.rpc.errors import InvalidResponseError, RpcError
 from chainfill.rpc.headers import BlockHeader
 from chainfill.rpc.log_filter import LogFilter
 from chainfill.rpc.other_log_hashes import detect_other_log_hashes
@@ -32,3 +33,11 @@ async def read_whole_blocks(
     for header in headers if numbering.is_shared and len(logs) >= suspect_count else ():
         numbering.record_receipts(await fetch_receipt_logs(client, header), logs)
     return headers, logs
+
+
+async def is_from_other_network(client: EndpointClient, logs: LogBatch) -> bool:
+    """Return whether the endpoint has another hash for the block of the first of `logs`."""
+    with contextlib.suppress(RpcError):
+        if logs and (header := (await client.get_headers([logs.block_number.item(0)]))[0]):
+            return has_other_branch(logs.slice(0, 1), [header]) and not await detect_other_log_hashes(client)
+    return False

@@ -12,7 +12,7 @@ from chainfill.ingest.audit.ranges import (
 )
 from chainfill.ingest.audit.sampling import GapTracker, Query
 from chainfill.ingest.sources.get_logs.batch import Batch, CheckResult, read_response
-from chainfill.ingest.sources.get_logs.block_reads import read_whole_blocks
+from chainfill.ingest.sources.get_logs.block_reads import is_from_other_network, read_whole_blocks
 from chainfill.ingest.sources.get_logs.check_targets import CheckTargets
 from chainfill.ingest.sources.get_logs.filter_cursor import FilterCursor
 from chainfill.ingest.sources.get_logs.log_buffer import Insertion
@@ -31,6 +31,7 @@ from chainfill.rpc.endpoints.limits import MAX_RESULTS
 from chainfill.rpc.endpoints.permits import EndpointLimits, Outcome, QueryShape
 from chainfill.rpc.errors import InvalidResponseError, OversizedBlockError, PositionConflictError, RpcError
 from chainfill.rpc.failures import Failure
+from chainfill.rpc.log_comparison import subtract_logs
 from chainfill.rpc.log_filter import LogFilter
 from chainfill.rpc.request_context import RequestContext, wait_before_retry
 from chainfill.rpc.stall_tracker import StallTracker
@@ -384,15 +385,16 @@ class FilterStream:
             is_urgent = claim.is_span and not (claim.response.may_be_truncated or self._has_audited_span)
             if is_urgent or (has_fault and self._retries.start_audit("response")):
                 self._has_audited_span |= is_urgent
-                await self._audit_contradiction(claim.response.endpoint_index, claim.response.query)
+                await self._audit_contradiction(claim.response.endpoint_index, claim.response.query, logs)
         return has_fault
 
-    async def _audit_contradiction(self, endpoint_index: int, query: RangeQuery) -> None:
+    async def _audit_contradiction(self, endpoint_index: int, query: RangeQuery, latest: LogBatch) -> None:
+        """Either `query` has a persistent fault, or the known logs that `latest` lacks may be false."""
         self._attempts.set_hedge_delay(None)
+        client, known = self._select_endpoint(endpoint_index), self._cursor.buffer.get_logs(*query[:2])
         sent = Query(self._query_filter, range(query.first_block, query.last_block + 1))
-        if await audit_contradiction(
-            self._select_endpoint(endpoint_index), sent, self._cursor.buffer.get_logs(*query[:2])
-        ):
+        has_fault = await audit_contradiction(client, sent, known)
+        if has_fault or await is_from_other_network(client, subtract_logs(known, latest)):
             self._restart()
 
     def _record_insertion(self, insertion: Insertion, endpoint_index: int) -> None:
