@@ -214,3 +214,13 @@ async def test_transfer_waits_only_for_the_lookups_of_a_lighter_client(monkeypat
         await asyncio.sleep(0.1)
         assert not heavy_transfers.done()
     assert await heavy_transfers == [message, message]
+
+
+async def test_transfer_in_progress_notices_a_new_client(monkeypatch):
+    monkeypatch.setattr(transfer_pacer, "CONTENTION_SECONDS", 60)
+    transfer_pacer.current_pacer.set(pacer := transfer_pacer.TransferPacer())
+    waiter = asyncio.create_task(transfer_pacer.wait_for_contention(asyncio.Future()))
+    await asyncio.sleep(0.05)
+    assert not waiter.done()
+    with pacer.track_lookup(LIGHT):
+        assert await waiter is pacer

@@ -20,6 +20,7 @@ from chainfill.query.holders.scatter import HedgeDelay, HolderError, Scatter
 from chainfill.query.positions import ScanRange
 from chainfill.runtime.fairness.accounts import charge_cpu, get_ticket
 from chainfill.runtime.fairness.fair_queue import decrement_count
+from chainfill.runtime.fairness.transfer_pacer import find_contended_pacer
 from chainfill.storage import ObjectStoreError
 
 logger = logging.getLogger(__name__)
@@ -181,6 +182,8 @@ class ReaderClient:
     async def _run_on_holder(
         self, holder: Holder, task: HolderTask[Result], connections: list[TaskConnection]
     ) -> Result:
+        if (pacer := find_contended_pacer()) is not None:
+            await pacer.wait_to_connect()
         assert self._directory is not None
         try:
             _, connection = await asyncio.get_running_loop().create_connection(

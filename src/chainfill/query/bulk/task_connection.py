@@ -17,7 +17,7 @@ from chainfill.metastore.storage_nodes import StorageNode
 from chainfill.query.bulk.tasks import HolderTask
 from chainfill.query.holders.framing import FrameProtocol
 from chainfill.runtime.fairness.accounts import Ticket, get_ticket
-from chainfill.runtime.fairness.transfer_pacer import CHUNK_BYTES, find_contended_pacer
+from chainfill.runtime.fairness.transfer_pacer import CHUNK_BYTES, wait_for_contention
 
 _ALIGNMENT = 16
 MAX_SILENCE_SECONDS = 0.5
@@ -75,7 +75,7 @@ class TaskConnection(FrameProtocol):
 
     async def receive_message(self) -> Any:
         """Raises `EOFError` if the peer has closed the connection."""
-        if (pacer := find_contended_pacer()) is not None and not self._received_frame.done():
+        if (pacer := await wait_for_contention(self._received_frame)) is not None:
             # The receive window bounds the bytes that can queue up in the network. Linux doubles the size.
             self.transport.get_extra_info("socket").setsockopt(
                 socket.SOL_SOCKET, socket.SO_RCVBUF, CHUNK_BYTES // 2

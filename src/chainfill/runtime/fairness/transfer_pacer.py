@@ -11,6 +11,7 @@ import time
 from collections import Counter
 from collections.abc import Awaitable, Callable, Iterator
 from contextvars import ContextVar
+from typing import Any
 
 from chainfill.runtime.fairness.accounts import Ticket, get_ticket
 from chainfill.runtime.fairness.backlog import get_level
@@ -21,6 +22,9 @@ MAX_CHUNK_DELAY_SECONDS = 0.02
 MAX_TURN_SECONDS = 0.1
 """Then the next transfer goes on, so that a paused sender stops no other."""
 CONTENTION_SECONDS = 1.0
+CONTENTION_POLL_SECONDS = 0.02
+CONNECTION_INTERVAL_SECONDS = 0.005
+"""A task's TLS handshake and request take the event loop about half of this."""
 MIN_TRANSFER_LOAD = 1.0
 """What a transfer uses unless it is paced. Its client is charged only as partitions arrive."""
 
@@ -37,6 +41,7 @@ class TransferPacer:
         """By level, the client and the time of the last one, and the last time of any other client."""
         self._lookup_ended = asyncio.Event()
         self._turn = asyncio.Lock()
+        self._connection_turn = asyncio.Lock()
 
     @contextlib.contextmanager
     def track_lookup(self, ticket: Ticket) -> Iterator[None]:
@@ -53,6 +58,11 @@ class TransferPacer:
         """Return whether another client with at most this load has recently made a lookup."""
         start_time, levels = time.monotonic() - CONTENTION_SECONDS, range(_get_transfer_level(ticket) + 1)
         return any(self._get_last_time(level, ticket.client) > start_time for level in levels)
+
+    async def wait_to_connect(self) -> None:
+        """Spread the connections of a scan, which opens dozens at once."""
+        async with self._connection_turn:
+            await asyncio.sleep(CONNECTION_INTERVAL_SECONDS)
 
     async def run_transfer(self, ticket: Ticket, receive_chunk: Callable[[], Awaitable[bool]]) -> None:
         """Call `receive_chunk`, which may be cancelled and called again, until it returns True."""
@@ -83,3 +93,12 @@ def find_contended_pacer() -> TransferPacer | None:
     """Return the pacer if the transfers of the current request have to yield."""
     pacer = current_pacer.get()
     return pacer if pacer is not None and pacer.is_contended(get_ticket()) else None
+
+
+async def wait_for_contention(transfer: asyncio.Future[Any]) -> TransferPacer | None:
+    """Return the pacer once the current request's `transfer` has to yield, or None if it never will."""
+    while current_pacer.get() is not None and not transfer.done():
+        if (pacer := find_contended_pacer()) is not None:
+            return pacer
+        await asyncio.wait([transfer], timeout=CONTENTION_POLL_SECONDS)
+    return None
