@@ -30,6 +30,9 @@ CALLS_PER_SPECULATIVE_TASK = 200
 """A larger backfill may run one task for this many further calls while its rate limit is unknown.
 If a limit then shows, the ends of those short tasks have cost a few percent of all calls."""
 SMALL_WORKER_COUNT = 16
+MIN_ACCEPTED_CALLS = 100
+ACCEPTED_CALLS_PER_TASK = 15
+"""A low rate limit shows within `MIN_ACCEPTED_CALLS`. Without one, further calls earn the first few tasks."""
 TASKS_PER_ADDITIONAL_WORKER = 2
 """Workers beyond `SMALL_WORKER_COUNT` suggest a provider that can feed them, so they get tasks at once."""
 MIN_SPECULATIVE_TASK_BLOCKS = 50_000
@@ -109,6 +112,9 @@ class TaskSizer:
         excess_calls = load.call_count + self.data.estimate_calls(load.block_count) - MIN_LARGE_BACKFILL_CALLS
         self.is_large_backfill = not has_limit and load.call_count > MIN_LARGE_BACKFILL_CALLS
         max_task_count = max(self._data_task_count, excess_calls / CALLS_PER_SPECULATIVE_TASK)
+        if self._limit_time == -math.inf and load.call_count >= MIN_ACCEPTED_CALLS:
+            earned_count = min(SMALL_WORKER_COUNT, load.call_count / ACCEPTED_CALLS_PER_TASK)
+            max_task_count = max(max_task_count, earned_count)
         self.ignores_slow_start = not has_limit and load.task_count < max_task_count
         # Otherwise pacing counts as a limit, since the first rejected call can take many seconds to come.
         is_paced = now - self._pacing_time <= RATE_LIMIT_MEMORY_SECONDS
