@@ -187,13 +187,13 @@ class _HistoryAudit:
             return await self._has_log(log, first_block=omission.block_number) and await self._has_log(
                 log, wider
             )
-        if await self._check_refusal(omission.block_number):
+        if await self._check_pruning_error(omission.block_number):
             return False
         headers = await self.reader.read_headers([omission.block_number])
         verdicts = [await self.reader.judge_repeatedly(sampled, LogBatch.empty()) for sampled in headers]
         return Verdict.COMPLETE in verdicts or Verdict.UNKNOWN in verdicts
 
-    async def _check_refusal(self, number: int) -> Omission | None:
+    async def _check_pruning_error(self, number: int) -> Omission | None:
         """Return an omission if every backend reports the logs of block `number` as pruned."""
         for _ in range(CONFIRMATION_COUNT):
             failure = (
@@ -264,7 +264,9 @@ class _HistoryAudit:
         )
         largest = max((*samples, recent), key=lambda sample: len(sample.logs))
         self._history.positions = sample_positions(LogBatch.concatenate([sample.logs for sample in samples]))
-        if reader.refused_blocks and (omission := await self._check_refusal(max(reader.refused_blocks))):
+        if reader.refused_blocks and (
+            omission := await self._check_pruning_error(max(reader.refused_blocks))
+        ):
             return omission
         if omission := await checks.check_scan_cap(largest, (*samples, recent)):
             return omission
@@ -277,7 +279,6 @@ class _HistoryAudit:
             ),
             *map(checks.check_width, samples[::-1], (0, EDGE_SPACINGS)),
             checks.check_filter(epoch, is_suspect=True),
-            checks.check_all_events(largest),
             checks.check_head_scan(largest),
         )
         logs = LogBatch.concatenate([sample.logs for sample in (*samples, recent)])

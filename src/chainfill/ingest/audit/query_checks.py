@@ -27,7 +27,6 @@ from chainfill.rpc.reference_logs import build_reference_log
 from chainfill.rpc.validation import MIN_HIDDEN_CAP
 
 NARROW_WINDOW_WIDTH = 64
-COMPARED_LOG_COUNT = 100
 LISTED_ADDRESS_COUNT = 5
 
 
@@ -51,21 +50,6 @@ class QueryChecks:
             return None
         is_futile = result.workaround is not None and workaround.combine(result.workaround) == workaround
         return replace(result, workaround=Workaround(reads_blocks=True)) if is_futile else result
-
-    async def check_all_events(self, sample: Sample) -> Omission | None:
-        """Test the filter of all sources, which later tasks may send only where logs are sparse."""
-        client = self._reader.client
-        log_filter = build_head_filter(client.sources).apply_workaround(self._reader.workaround)
-        log_filter = log_filter.partition(client.limits)[0]
-        if log_filter.checksum == self._log_filter.checksum or (
-            log_filter.addresses is None and client.limits.requires_address
-        ):
-            return None
-        log_blocks = np.sort(Query(log_filter, sample.blocks).select_logs(sample.logs).block_number)
-        blocks = range(
-            int(log_blocks[-COMPARED_LOG_COUNT:].min(initial=sample.blocks[-1])), sample.blocks.stop
-        )
-        return await QueryChecks(self._reader, log_filter).check_filter(Sample(blocks, sample.logs, []))
 
     async def check_width(self, sample: Sample, min_log_count: int) -> Omission | None:
         """Read a few blocks between the logs of a wide window, where no hidden cap would cut it."""
