@@ -4,7 +4,7 @@
 
 The responses imitate Uniswap V2 pairs, with a few pairs far busier than the rest. Each step's result is
 checked against the generated values. The exit status is 0 if all results are right and all targets are
-met, 1 if a step misses its target, and 2 if a result is wrong.
+met, 1 if a step misses its target, and 2 if a result is wrong. See docs/performance.md.
 """
 
 import argparse

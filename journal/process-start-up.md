@@ -68,6 +68,20 @@ discovery and of the first task. The first commit went from 1.9 s to 2.9 s, agai
   0.07 each. Starting the fork server before Typer is imported, and the coordinator before the kernels load, would save an estimated 0.4 s.
   Neither was built. The target also needs the audit to overlap the first fetches.
 
+### Overlapping the imports
+
+| Change | Before | After |
+|---|---|---|
+| The fork server is launched before Typer is imported, and imports Numba meanwhile; its start, s | 0.26 | 0.05 |
+| Cached kernels omit their bitcode and their empty environments; CPU s to load a worker's, and then the API's | 0.22, 0.08 | 0.12, 0.04 |
+| Both: the first fork, in one trace each, s | 1.19 | 0.87 |
+
+Not taken: repaying the probes that ran ahead of the slow start at the new rate. One trace showed no clear gain, and a fixed-window limit then
+rejected 2.6% of the calls, where the test allows 2%.
+
+The first commit still misses 1.5 s. After the fork come the leader's four calls, the audit of the endpoint, the first discovery task with the
+audit of its filter, and the same for the first data task, all in a row.
+
 The first start after an installation is in [kernel-compilation.md](kernel-compilation.md).
 
 ## Installing etcd and Garage

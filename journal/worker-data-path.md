@@ -3,6 +3,8 @@
 The targets were 900,000 events per CPU-second under `run`, and 1.5 times release 0.1.0 over TLS with gzip. **Both are missed.** The other
 processes take 5 CPU-seconds of a run of 40 million events, so the first leaves a worker 980 ns an event.
 
+[worker-interpreter-time.md](worker-interpreter-time.md) has the next pass.
+
 ## Result
 
 Commit ff1d115, which also has the audit, direct writes and the new planner, alternating with 182fc0e on an idle 32-core AMD EPYC virtual
