@@ -41,8 +41,8 @@ def parse_options():
 def measure_commands(url, directory, repeat_count):
     commands = {"chainfill sql, 10 rows": ["sql", FIRST_ROWS]}
     for suffix in ("parquet", "csv", "ndjson"):
-        arguments = ["export", str(directory / f"swaps.{suffix}"), "--overwrite", "--sql", EXPORTED_ROWS]
-        commands[f"chainfill export --sql, 2,000,000 rows of {suffix}"] = arguments
+        arguments = ["export", str(directory / f"result.{suffix}"), "--overwrite", "--sql", EXPORTED_ROWS]
+        commands[f"chainfill export --sql, up to 2,000,000 rows of {suffix}"] = arguments
     for label, arguments in commands.items():
         times = [f"{time_command(url, *arguments):.3f}" for _ in range(repeat_count)]
         print(f"  {label}: {', '.join(times)} s", flush=True)
