@@ -10,11 +10,12 @@ from msgspec.structs import replace
 from chainfill.ingest.audit.diagnosis import bisect_boundary
 from chainfill.ingest.audit.history import audit_history
 from chainfill.ingest.audit.verdicts import Verdict, find_pruned_block
-from chainfill.rpc.endpoints.audit_findings import Workaround
+from chainfill.rpc.endpoints.audit_findings import AuditReport, Omission, ReferenceLog, Workaround
 from chainfill.rpc.log_filter import build_head_filter
 from tests.ingest.faulty_node import (
     FaultyNode,
     StalledError,
+    fetch_logs,
     get_block,
     get_index,
     get_range,
@@ -23,7 +24,7 @@ from tests.ingest.faulty_node import (
     run_backfill,
 )
 from tests.ingest.test_wrong_answers import wait_for_stall_reason
-from tests.rpc.fake_provider import DEFINITION, SOURCE, list_batch_keys
+from tests.rpc.fake_provider import ADDRESS, DEFINITION, EVENT, SOURCE, list_batch_keys
 
 
 @pytest.fixture(autouse=True)
@@ -193,3 +194,13 @@ async def test_endpoints_are_known_to_number_logs_differently_once_both_are_audi
             client.report(index, audit=report)
         states = permits.list_trust_states("test")
     assert [state.has_mixed_numbering for state in states] == [bool(transaction_offset)] * 2
+
+
+async def test_shard_boundary_that_was_taken_for_pruning_is_cured_by_logs_below_it():
+    node = FaultyNode(7, 3)
+    node.omits = lambda log, query: get_block(log) >= 12_000 and 11_999 in get_range(query)
+    block = next(block for block in node.blocks if block > 12_000)
+    log = ReferenceLog(block, ADDRESS, EVENT.topic0, block.to_bytes(32))
+    async with open_nodes(node) as (client, _), asyncio.timeout(60):
+        client.report(audit=AuditReport(omission=Omission(11_999, "the logs below were absent", log)))
+        assert list_batch_keys(await fetch_logs(client, 0, 5_000)) == node.list_keys(0, 5_000)

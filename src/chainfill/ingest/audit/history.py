@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import math
 from collections.abc import Sequence
 
 import numpy as np
@@ -182,6 +183,10 @@ class _HistoryAudit:
                 for item in await self.reader.read_headers([log.block_number])
             ):
                 return True  # The log was from another network, or from an abandoned branch.
+            if omission.block_number < log.block_number and await self._has_logs_below(
+                omission.block_number + 1
+            ):
+                return True  # Only ranges across that block omit the log.
             # The log may be omitted only if the query has other topics too.
             wider = LogFilter(None, build_reference_filter(log).addresses)
             return await self._has_log(log, first_block=omission.block_number) and await self._has_log(
@@ -192,6 +197,14 @@ class _HistoryAudit:
         headers = await self.reader.read_headers([omission.block_number])
         verdicts = [await self.reader.judge_repeatedly(sampled, LogBatch.empty()) for sampled in headers]
         return Verdict.COMPLETE in verdicts or Verdict.UNKNOWN in verdicts
+
+    async def _has_logs_below(self, stop: int) -> bool:
+        width = math.ceil(self.reader.get_window_width(self._previous.audit.log_density))
+        if not (blocks := range(self._blocks.start, stop)[-max(width, RECENT_WINDOW_WIDTHS[1]) :]):
+            return False
+        blocks, logs = await self.reader.read_window(self._window_filter, blocks, keeps_end=True)
+        # A pruned node may still add the logs of a range's first and last block.
+        return logs is not None and any(number in blocks[1:-1] for number in logs.block_number.tolist())
 
     async def _check_pruning_error(self, number: int) -> Omission | None:
         """Return an omission if every backend reports the logs of block `number` as pruned."""
