@@ -47,6 +47,11 @@ Another key's lookups, 100 a second, on the small cluster. Alone they had a p50 
 - Pacing made a holder look slow, so its task was hedged to the others and finally run locally, with unpaced downloads.
 - The last p99 was one stall of half a second. A join is charged as its partitions arrive, so at its start it counted as
   lighter than the key that it delayed. A transfer now counts as a load of at least one core.
+- All three abusive keys together then gave a p50 of 63-70 and a p99 of 245-394 ms. On a holder, each part of a scan counted as
+  a new, short request. With the request's CPU time in its ticket, it was 42 and 207 ms.
+- Pacing transfers that had begun on an idle process, and spacing a scan's TLS handshakes by 5 ms, gave 23-32 and 130-235 ms
+  (not timed apart). That is 2.8 to 4.2 times the p99 alone. The scans fill the storage machines' only core, and a lookup takes
+  several round trips, each behind a step. Not tried: keeping a share of each process idle.
 - Smaller scan batches under contention shortened the steps, but took five times the round trips, and the API process went
   from 0.65 to 0.76 cores. Yielding within the holder's read does the same for nothing.
 - The price: on one machine an export kept 550-650 MB/s beside 100 lookups a second. On a process that always has another
@@ -57,7 +62,7 @@ Another key's lookups, 100 a second, on the small cluster. Alone they had a p50 
 If a rejection costs the share r of an answer, goodput at five times capacity is (1 - 5r) / (1 - r). For 80%, r must be
 under 0.048, or about 60 µs. aiohttp alone takes 160 µs. So for a second after any rejection, a protocol in front of aiohttp
 matches plain lookups with two regular expressions and writes a prepared response. That took about 75 µs on a busy machine,
-over a third of it in system calls. With local reads at 1.2 ms a lookup, goodput stayed at 55-80% there.
+over a third of it in system calls. With local reads at 1.1 ms a lookup, the one run at five times the peak kept 55%.
 
 - With reads on storage nodes, a lookup outlasted one time slice, so 400 were half done at a time and an answer took
   630-730 ms (p50). Not preempting short requests, and bounding the backlog by 0.1 s of delay as well as by count, gave 250-270 ms.

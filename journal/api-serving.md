@@ -6,6 +6,8 @@ alternately. Only large differences mean anything.
 
 ## Overload
 
+The queue of this section has been replaced: see admission.md.
+
 Four API processes answer 1,500-1,900 lookups a second. A heavy client sent 4,000 a second and a light one 50.
 
 | Version | Light client, p50 and p99 |
