@@ -51,7 +51,7 @@ class SinkChecker:
 
     def _compare_table(self, snapshot, name, block):
         table, conditions = snapshot.tables[name], [Condition("table", "IN", (name,))]
-        if self._configs.is_reduced(snapshot.config_version):
+        if is_reduced := self._configs.is_reduced(snapshot.config_version):
             conditions.append(REDUCED_CONFIG_CONDITION)
         stop = (table.watermark + 1,)
         items = self._tree.list_items(block, "events", conditions, (snapshot.from_block,), stop)
@@ -70,5 +70,7 @@ class SinkChecker:
             return f"{len(missing)} missing {missing[:2]}, {len(unexpected)} unexpected {unexpected[:2]}"
         if any(fault.affects_range(0, table.watermark) for fault in faults):
             return None
-        expected_count = len(self._tree.list_items(block, "events", conditions, (0,), stop))
+        expected_count = self._tree.count_events(
+            self._tree.get_ancestor(block, table.watermark), is_reduced, name
+        )
         return None if table.row_count == expected_count else f"{table.row_count} of {expected_count} rows"

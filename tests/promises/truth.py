@@ -133,6 +133,7 @@ class BlockTree:
         self.list_blocks = functools.cache(self._list_blocks)
         self.count_events = functools.cache(self._count_events)
         self.list_table_names = functools.cache(self._list_table_names)
+        self._get_block_numbers = functools.cache(self._build_block_numbers)
         self._get_index = functools.cache(self._build_index)
         # The candidate chains of one answer share all but their last branches.
         self._list_branch_items = functools.lru_cache(len(truth.branches))(self._filter_branch)
@@ -204,14 +205,15 @@ class BlockTree:
         events = (event.values for branch in self._branches.values() for event in branch.events)
         return {values["table"] for values in events if not is_reduced or values["config"] == "initial"}
 
-    def _count_events(self, last_block, is_reduced):
-        field, _, (value,) = REDUCED_CONFIG_CONDITION if is_reduced else (None, "IN", [None])
+    def _build_block_numbers(self, branch, is_reduced, table):
+        """The block number of each event that `branch` produced."""
+        items = self._get_index(branch, "events", table and "table").get(table, [])
+        items = apply_condition(items, REDUCED_CONFIG_CONDITION) if is_reduced else items
+        return [item.position[0] for item in items]
+
+    def _count_events(self, last_block, is_reduced, table=None):
         return sum(
-            bisect.bisect_left(
-                self._get_index(block.branch, "events", field).get(value, []),
-                (block.number + 1,),
-                key=get_position,
-            )
+            bisect.bisect_right(self._get_block_numbers(block.branch, is_reduced, table), block.number)
             for block in self.list_last_blocks(last_block)
         )
 
