@@ -267,7 +267,7 @@ async def run_worker(settings: ProcessSettings, config: Config) -> None:
     async with (
         await open_metadata_store(settings.metadata) as store,
         RpcTransport() as transport,
-        contextlib.aclosing(ObjectStore.open(settings.objects, store)) as objects,
+        contextlib.aclosing(ObjectStore.open(settings.objects)) as objects,
     ):
         blobs = BlobStore(objects, settings.cache_directory, settings.cache_bytes)
         active = await ActiveConfig.open(store, settings, config)

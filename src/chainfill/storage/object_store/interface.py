@@ -4,7 +4,6 @@ from abc import ABC, abstractmethod
 from collections.abc import Callable, Sequence
 
 from chainfill.metastore.manifest import ObjectBlob
-from chainfill.metastore.store import MetadataStore
 from chainfill.settings import DirectoryLocation, ObjectStoreLocation, ReplicatedLocation
 from chainfill.storage.errors import CorruptObjectError
 from chainfill.storage.format.layout import compute_checksum
@@ -26,8 +25,7 @@ class ObjectStore(ABC):
         return not self.is_local
 
     @staticmethod
-    def open(location: ObjectStoreLocation, metadata: MetadataStore | None = None) -> "ObjectStore":
-        """Direct replication uses `metadata`, if it is given, in place of a connection of its own."""
+    def open(location: ObjectStoreLocation) -> "ObjectStore":
         # Deferred: the implementations import this module, and only one of them needs obstore.
         if isinstance(location, DirectoryLocation):
             from chainfill.storage.object_store.local import DirectoryStore
@@ -36,7 +34,7 @@ class ObjectStore(ABC):
         if isinstance(location, ReplicatedLocation):
             from chainfill.storage.object_store.replicated.store import ReplicatedStore
 
-            return ReplicatedStore(location, metadata)
+            return ReplicatedStore(location)
         from chainfill.storage.object_store.s3 import S3Store
 
         return S3Store(location)

@@ -6,15 +6,16 @@ import time
 
 from chainfill.metastore.connect import create_metadata_store
 from chainfill.metastore.storage_nodes import MAX_MEMBERSHIP_AGE_SECONDS, StorageNode, list_storage_nodes
-from chainfill.metastore.store import MetadataStore, MetadataUnavailableError
+from chainfill.metastore.store import MetadataUnavailableError
 from chainfill.settings import ReplicatedLocation
 from chainfill.storage.errors import ObjectStoreError
 
 
 class Membership:
-    def __init__(self, location: ReplicatedLocation, store: MetadataStore | None = None) -> None:
-        self.store = store or create_metadata_store(location.metadata)
-        self._owns_store = store is None
+    def __init__(self, location: ReplicatedLocation) -> None:
+        # A connection of its own: these reads are slow in a busy worker, and would raise the hedge delay
+        # of the reads that find a new leader.
+        self.store = create_metadata_store(location.metadata)
         self._first_addresses = location.addresses
         self.nodes: tuple[StorageNode, ...] = ()
         self._read_time = 0.0
@@ -23,8 +24,7 @@ class Membership:
     async def close(self) -> None:
         if self._background_read is not None:
             self._background_read.cancel()
-        if self._owns_store:
-            await self.store.close()
+        await self.store.close()
 
     def list_unregistered_nodes(self) -> dict[str, str]:
         """Return the address by name of each of the first storage nodes that has never started."""

@@ -9,7 +9,6 @@ import msgspec
 
 from chainfill.metastore.manifest import ObjectBlob
 from chainfill.metastore.storage_nodes import StorageNode
-from chainfill.metastore.store import MetadataStore
 from chainfill.settings import ReplicatedLocation
 from chainfill.storage.errors import ObjectStoreError
 from chainfill.storage.format.layout import compute_checksum
@@ -33,10 +32,10 @@ MAX_DELETION_KEY_COUNT = 1000
 
 
 class ReplicatedStore(ObjectStore):
-    def __init__(self, location: ReplicatedLocation, metadata: MetadataStore | None = None) -> None:
+    def __init__(self, location: ReplicatedLocation) -> None:
         self.replication_factor = location.replication_factor
         self.client = StorageClient(location)
-        self.membership = Membership(location, metadata)
+        self.membership = Membership(location)
         self._location = location
         self._majority = location.replication_factor // 2 + 1
         self._reader = ReplicaReader(self.client, self.membership, location.local_node)
