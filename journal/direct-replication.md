@@ -95,6 +95,8 @@ A node reached 3.7 GB under 47 readers. Each response held several copies of a 4
 | Blocks of 4 MiB | 1,864 | 137 |
 | A budget of 128 MiB, blocks of 1 MiB, writes of 256 KiB | 411 | 247 |
 
+At full scale, the largest of 45 nodes then peaked at 693 MiB through a backfill, a repair and a whole digest.
+
 The same benchmark reproduced uvloop's "Fatal error on SSL protocol". The first guess had been a connection closed while its reading was
 paused. It is one closed as its handshake ends, so a cancelled request now leaves its handshake to finish.
 
