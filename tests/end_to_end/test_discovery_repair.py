@@ -2,7 +2,6 @@
 
 import threading
 import time
-from collections import Counter
 
 import pytest
 
@@ -86,14 +85,16 @@ def test_late_child_keeps_the_rows_of_other_sources(testbed):
     config = chain.format_config("main") + ROOT_SOURCES
     indexer = testbed.start_indexer(testbed.write_config(config[: config.index("[sources.Factory]")]))
     indexer.wait_for_watermark(HEAD_BLOCK)
-    get_logs, served_counts = chain._eth_getlogs, Counter()
+    get_logs, served_blocks = chain._eth_getlogs, set()
     [ping_topic] = build_log(CHILD, "Ping()")["topics"]
 
     def get_logs_with_late_creation(log_filter):
         if ping_topic in str(log_filter) and not get_logs({"fromBlock": hex(101), "toBlock": hex(101)}):
             add_creation(chain)
         logs = get_logs(log_filter)
-        served_counts.update(log["address"] for log in logs if log_filter.get("topics"))
+        if log_filter.get("topics"):
+            # Distinct blocks, since every check of a gap repeats the same two logs.
+            served_blocks.update(log["blockNumber"] for log in logs if log["address"] == TOKEN)
         return logs
 
     chain._eth_getlogs = get_logs_with_late_creation
@@ -101,7 +102,7 @@ def test_late_child_keeps_the_rows_of_other_sources(testbed):
 
     assert_has_events(indexer, has_other_child=True)
     assert OTHER_CHILD in indexer.api.get_status()["last_error"]
-    assert served_counts[TOKEN] < 50
+    assert len(served_blocks) < 30
 
 
 def test_repair_of_unfinalized_blocks_does_not_lower_the_watermark(testbed):
