@@ -6,6 +6,8 @@ logs filled the ranges. Every gap cost 10 to 15 calls, and one burst misled the 
 `FilterCursor` now decides every call of a filter without I/O. It goes forward first and closes the gaps afterwards, when the logs on
 both sides are known. The forecast weights each other filter as a predictor by its measured error, and aims by the observed residuals.
 
+[Topic tiers and a sliding window](topic-tiers.md) have since replaced parts of both.
+
 ## Each heuristic alone
 
 Calls over the floor for the fetcher alone against the simulator (`tests/ingest/fetch_driver.py`): six long tasks, known children,
