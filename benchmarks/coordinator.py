@@ -1,6 +1,6 @@
 """Load a real coordinator and etcd with SIMULATED workers and the metadata of 20 billion events.
 
-The workers speak the real protocol, but fetch nothing: their records name event objects that do not exist.
+The workers speak the real protocol, but fetch nothing: their records name event objects that are empty files.
 The child lists are real objects. They first fill most of the store at once, and then take a permit for each
 call at a fixed pace while the leader's CPU time is measured. Last, the leader is paused to time a failover.
 
@@ -14,6 +14,7 @@ import multiprocessing
 import signal
 import tempfile
 import time
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -46,6 +47,7 @@ from chainfill.storage.record_builder import create_id, list_fingerprints
 from chainfill.supervisor.data_directory import read_store_locations
 from chainfill.testbed.indexer import Indexer
 from chainfill.testbed.simulator import Simulator
+from chainfill.testbed.waiting import wait_until
 from chainfill.worker.coordinator_client import LeaderLink
 from chainfill.worker.tasks.sinks import SEGMENT_AGE_SECONDS
 
@@ -62,15 +64,18 @@ PROCESS_COUNT = 8
 ETCD_THREADS = {"GOMAXPROCS": "4"}
 """As under `chainfill node`."""
 CHAIN_KEY = "sim-424242"
+READER_ROLES = ("api", "index")
 
 
 class SimulatedWorker:
-    def __init__(self, name, store, tls_context, blobs, call_seconds, call_counts):
+    def __init__(self, name, store, tls_context, blobs, directories, call_seconds, call_counts):
+        """`directories` are those of the storage nodes' copies, by disk id."""
+        self.directories = directories
         self.name, self.blobs, self.call_seconds, self.call_counts = name, blobs, call_seconds, call_counts
         self.link = LeaderLink(
             store, tls_context, self.start_session, self.handle_message, lambda: asyncio.sleep(0)
         )
-        self.definition = None
+        self.definition = self.namespace = None
         self.tasks, self.frontiers = {}, {}
 
     def start_session(self):
@@ -83,6 +88,7 @@ class SimulatedWorker:
     def handle_message(self, message):
         if isinstance(message, ChainUpdate):
             self.definition = self.definition or message.definitions[0]
+            self.namespace = message.object_namespace
             for record in message.child_records[-1:]:
                 self.frontiers.update((source, record.last_block) for source in record.sources if source)
         elif isinstance(message, AssignTask):
@@ -149,7 +155,13 @@ class SimulatedWorker:
             count = round(block_count * CHILD_COUNT / BLOCK_COUNT)
             addresses = np.random.default_rng().integers(0, 256, (count, 20), np.uint8)
             data = Children(addresses, np.full(count, first_block), np.ones(count, np.uint8)).to_bytes()
-            children = await self.blobs.put_bytes(build_object_key(CHAIN_KEY, 0, record_id, "children"), data)
+            children = await self.blobs.put_bytes(
+                build_object_key(self.namespace, 0, record_id, "children"), data
+            )
+        key = build_object_key(self.namespace, 0, record_id, "parquet")
+        for directory in self.directories.values():
+            (directory / key).parent.mkdir(parents=True, exist_ok=True)
+            (directory / key).touch()
         row_count = block_count * EVENTS_PER_BLOCK // 6
         return ManifestEntry(
             record_id,
@@ -158,9 +170,7 @@ class SimulatedWorker:
             last_block,
             bytes(32),
             list_fingerprints(self.definition, mask),
-            ObjectBlob(
-                build_object_key(CHAIN_KEY, 0, record_id, "parquet"), 14_000_000, 1 << 63, 9_000, 1 << 63
-            ),
+            ObjectBlob(key, 14_000_000, 1 << 63, 9_000, 1 << 63, disk_ids=tuple(self.directories)),
             children,
             tuple(RowCount(last_block, 1 << index, row_count) for index in range(6)),
             first_timestamp=1_700_000_000,
@@ -172,10 +182,12 @@ async def run_workers(data_directory, names, call_seconds, call_counts):
     locations = read_store_locations(data_directory)
     tls_context = ClusterTls(next(data_directory.glob("**/runtime"))).create_client_context()
     blobs = BlobStore(ObjectStore.open(locations.objects), data_directory / "benchmark-cache", 1 << 28)
+    nodes = await blobs.objects.membership.read_nodes("")
+    directories = {node.disk_id: data_directory / node.name / "storage" / "segments" for node in nodes}
     async with asyncio.TaskGroup() as group:
         for name in names:
             store = await open_metadata_store(locations.metadata)
-            worker = SimulatedWorker(name, store, tls_context, blobs, call_seconds, call_counts)
+            worker = SimulatedWorker(name, store, tls_context, blobs, directories, call_seconds, call_counts)
             group.create_task(worker.link.run())
             group.create_task(worker.send_heartbeats())
             await asyncio.sleep(0.02)
@@ -242,8 +254,10 @@ def main():
             simulator.config_path, Path(directory), "cluster", worker_count=0, environment=ETCD_THREADS
         ).start() as indexer,
     ):
-        # The API servers would find the event objects missing and ask for their repair.
-        indexer.signal_processes("api", signal_number=signal.SIGSTOP)
+        # They would find the event objects damaged and ask for their repair.
+        for role in READER_ROLES:
+            wait_until(partial(indexer.list_processes, role), f"the {role} processes")
+            indexer.signal_processes(role, signal_number=signal.SIGSTOP)
         counters = [context.RawArray("q", 1) for _ in range(PROCESS_COUNT)]
         names = [f"worker{index}" for index in range(options.workers)]
         for index, counter in enumerate(counters):
@@ -254,7 +268,8 @@ def main():
         finally:
             for child in multiprocessing.active_children():
                 child.kill()
-            indexer.signal_processes("api")
+            for role in READER_ROLES:
+                indexer.signal_processes(role)
 
 
 if __name__ == "__main__":
