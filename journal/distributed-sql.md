@@ -72,6 +72,10 @@ The last change gained nothing here, probably because a group that is taken over
 de4f446 were idle for about 40% of the query. One wave of large tasks for a pool's daily volume was slower than several small ones
 (1.7 s against 1.4 s), but each task costs the API process 4 ms, half of it for the TLS handshake. The size is now between the two.
 
+On the full store, de4f446 with 24 nodes took 13.7-14.1 s for the top pools and 2.8-3.9 s for the busiest pool's days. With the later
+changes together and 22 nodes (1ffb5d3), they took 12.0-13.3 s and 2.1-2.8 s. The top pools need about 800 CPU-seconds, extrapolated from
+two nodes, which is 9 s on those 88 cores.
+
 Two faults showed only there:
 
 - Skipped columns were left undefined. After a hedge, a merge compared two copies of a row and failed. They are now zero.
