@@ -72,7 +72,7 @@ They were not measured apart. What remained was the CPU. On 7 holders of 4 cores
 
 `SCHED_IDLE` would let SQL queries, or any other program, starve the backfill.
 
-## The API server is the limit
+## The first limit was the API server
 
 I expected the holders to be. On 200 million events a lookup took 2.6 ms there and 2.7 ms on the holders, so I gave the API 64 of 200 cores. On 2 billion
 it took 4.1 ms, and 17% of 10,000 a second were refused. That run's index cache was also full, which left the newest segments unmerged.
@@ -86,3 +86,20 @@ it took 4.1 ms, and 17% of 10,000 a second were refused. That run's index cache 
 
 Runs interleave, so each span of 32,000 row groups had read the buckets of several. Now each run is read once, when its first segment is next, and a heap
 merges the candidates. A reply is one buffer instead of twelve arrays.
+
+## The full store
+
+docs/performance.md has two runs at 10,000 a second. Between them, these changed together:
+
+- A new run at the head had dropped every cached bitmap, in all API processes at once. That fits a spike of 900 ms with no reorg. Unchanged runs now keep theirs.
+- Cold holders had queued reads until clients timed out. The queue is now bounded to a second, and the cold start has no timeout.
+- Further rounds plan two standard deviations more rows. The slowest kind, wallets, did not get faster.
+- The second chain's simulator got the lowest priority.
+- I moved cores from 24 storage machines to 12 API machines, leaving 22. That was wrong: the holders were then the busier side.
+
+Refusals in the steady state fell from 985 to 8, but failover got far worse: 6% refused during a pause, against 7 requests. The paused machine's peers had 0.2 of
+their 4 cores idle, and made 2,000 small reads a second. Their copies took about all of their memory, so the readahead had probably stopped. The pause
+cost as much at 7,000 a second, so load alone does not explain it. Other suspects, not separated: the new bound on the disk queue, whose refusal makes the API
+server refuse other lookups for 20 ms, and the few machines that share copies with any one.
+
+Not tried: reading ahead by displacing idle pages; wider copysets; answering `latest` from the ancestor during a reorg; and a holder's request in one kernel call.
