@@ -232,6 +232,7 @@ The sink restarts on a random server. Its faults are suspended during an audit, 
 | The sink advanced `updated_at` while its server could not confirm the head, so it declared abandoned rows current. Found while writing the check, and reproduced by a provider outage | `updated_at` stops until the blocks are confirmed |
 | A SQL aggregate over an empty range got a 500 (`operate`, seed 81) | Already fixed in ce22dac |
 | In that run one `repair` did not return in 120 s, with a fault every 8 s, two changes of leader, and a load average of 240 on 32 cores. The 379 wrong answers, counts and copies all came after that timeout | Not solved. Its 16 blocks lay in a record of 28,000, which has to be fetched twice, and each new leader starts the repair again. The checker's 3 s of garbage collection also made slow uploads too old to commit |
+| `ORDER BY` with `LIMIT` on `CHAIN.events` got a 500 while all `lookup` processes were paused (`operate`, seed 84, once in 210,442 answers) | The error named two block hashes for one log, which suggested a stored abandoned block. But the query's first pass skips the hashes, and a merge of two copies compared their undefined bytes. Already fixed in 6a5e4fd |
 
 ### Review of the exemptions
 
@@ -245,3 +246,38 @@ A model that had written neither the checker nor the product read each exemption
 | A cursor's `to_block` may move during a repair or a restore | The new end is still checked. The manual promised this only for reorgs, and was corrected |
 | The finalized block may fall during a repair, if `last_error` is set | Kept. An old `last_error` is enough, so a commit that is lost during a repair shows only in other checks |
 | False children are learned from the indexer's own answers, and stay exempt in later log faults | Kept. Only the simulator's false logs have such an index, and copies get no allowance |
+
+### The run at 26a4eea
+
+**No violation** in 1,196 faults of nodes, 528 of the sink or its database, 2,356 reorgs and 93 config switches.
+
+Fifteen deployments ran side by side with seeds 1000 to 1014, and had faults for 7.5 minutes from their first start. Each had five 2-core
+virtual machines and a 3-core client machine. A chain had 60,000 events, or 200,000 where the backfill was held. Process and disk faults
+followed each deployment's seed. All shared one schedule of 11 power losses, 8 partitions and 10 clock jumps.
+
+| Deployments | Faults of nodes | Reorgs | Answers checked | Sink snapshots | Head reads answered |
+|---|---|---|---|---|---|
+| 2 live, with a process or disk fault every 10 s | 141 | 302 | 179,174 | 1,492 | 66% |
+| 1 with two faulty providers | 71 | 151 | 61,512 | 560 | 47% |
+| 1 with 300,000 events | 71 | 142 | 77,704 | 658 | 61% |
+| 2 with a burst of blocks every 10 s | 138 | 401 | 152,061 | 1,345 | 53% |
+| 2 held in the backfill by 8 calls a second | 138 | 315 | 148,171 | 1,466 | 4% |
+| 3 with a fault every 4 s | 346 | 442 | 164,703 | 2,266 | 36% |
+| 2 with a fault every 4 s and faulty providers | 233 | 303 | 121,652 | 1,474 | 39% |
+| 2 with `--audit-crashes`, under the shared schedule only | 58 | 300 | 196,510 | 1,537 | 68% |
+
+| Fault | Backfill | Switch | Live |
+|---|---|---|---|
+| SIGKILL | 28 | 55 | 181 |
+| SIGSTOP | 25 | 52 | 173 |
+| Empty or old disk | 13 | 27 | 101 |
+| Full disk | 4 | 10 | 35 |
+| Flipped bits | 7 | 9 | 41 |
+| Two-way partition | 13 | 7 | 85 |
+| One-way partition | 2 | 4 | 9 |
+| Clock jump | 20 | 23 | 107 |
+| Power loss of one node | 12 | 17 | 61 |
+| Power loss of all nodes | 10 | 18 | 47 |
+
+The latest request to get an abandoned block was sent 3.9 s after its reorg. The crash audit ran 4 times for the 10 power losses of all nodes
+in its two deployments; why not more often was not examined. `operate` ran with seeds 1020 to 1023, 1025 to 1027, 1030 and 1031.
