@@ -74,6 +74,10 @@ topic filter from 8 to 5 ns a row, but a merge from 38-45 to 48-58. Without any 
 
 ## What remains
 
+Alternating with 182fc0e, commit 26a4eea gained 1.24 times (822 against 665 thousand), and 1.25 times where the simulator shared its cores. That is
+no more than the 1.26 of 0a1dd35, although the later commits are faster in every series of their own: 182fc0e ranges from 474 to 691. So the rows above
+do not add up across machines. Over TLS with gzip it gained 1.17 times, and nothing with shared cores, for a reason that was not found.
+
 A worker takes about 1,150 ns an event, and the target needs 970. Reading the socket takes 110, the scanner 165 (110 with its columns in the
 cache), the encoder's kernel 130 and the other kernels about 220. The rest is still the interpreter, in about 3,000 calls a response, of which no
 function has 2%. Over TLS with gzip, ISA-L adds 650 ns and OpenSSL 130, socket reads included.
