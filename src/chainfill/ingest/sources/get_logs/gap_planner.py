@@ -41,6 +41,8 @@ PROBED_GAP_SPACINGS = 3
 MAX_BATCH_QUERIES = 32
 MAX_READ_GAP_BLOCKS = 3
 """Reading these by their hash takes fewer calls than confirming them."""
+ATTEMPTS_PER_READ = 16
+"""A failed read is tried again after this many batches, since no range may be able to prove its block."""
 MAX_TARGET_ERRORS = 3
 MAX_TARGET_ERRORS_AFTER_RESPONSE = 16
 """In a row. Random errors must not replace a reference log that shows a fault."""
@@ -81,6 +83,7 @@ class GapPlanner:
         self._checked_count += not batch.queries and sum(result.has_passed for result in results) == len(
             batch.checks
         )
+        self.prefers_reads |= bool(batch.queries) and self._attempt_count % ATTEMPTS_PER_READ == 0
         if not is_rate_limited:
             self._error_counts.update({target for _, target in batch.checks})
         for result in results:
