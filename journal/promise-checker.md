@@ -281,3 +281,12 @@ followed each deployment's seed. All shared one schedule of 11 power losses, 8 p
 
 The latest request to get an abandoned block was sent 3.9 s after its reorg. The crash audit ran 4 times for the 10 power losses of all nodes
 in its two deployments; why not more often was not examined. `operate` ran with seeds 1020 to 1023, 1025 to 1027, 1030 and 1031.
+
+### The run at 1d27589
+
+The source then changed by three lines, so the run was repeated with seeds 1100 to 1117: 18 deployments for 5 minutes. Ten had a fault
+every 4 s, one was held in a backfill of 100,000 events, and none had the large chain. All shared 6 power losses, 8 partitions and 7 clock jumps.
+
+**No violation** in 1,100 faults of nodes, 423 of the sink or its database, 1,928 reorgs, 841,230 answers and 8,801 sink snapshots.
+Only 45 of the nodes' faults fell in a backfill, and 227 at a switch. Three runs of `operate` on one machine (seeds 1120 to 1122: repairs,
+other networks and restores) had no violation in 32 operations and 112,496 answers.
