@@ -57,19 +57,26 @@ async def _wait_until_empty(store: "MetadataStore", node: "StorageNode") -> None
 
     from chainfill.metastore.commit_log import list_log_names
     from chainfill.metastore.replica import ChainReplica
-    from chainfill.metastore.storage_nodes import MAX_MEMBERSHIP_AGE_SECONDS
+    from chainfill.metastore.storage_nodes import MAX_MEMBERSHIP_AGE_SECONDS, list_storage_nodes
 
-    replicas = [ChainReplica(store, key) for key in await list_log_names(store)]
+    replicas: dict[str, ChainReplica] = {}
     # Until then, writers may still choose the node.
     await asyncio.sleep(MAX_MEMBERSHIP_AGE_SECONDS)
     previous_count, progress_time = 0, time.monotonic()
     while True:
-        copy_count = 0
-        for replica in replicas:
+        copy_count, is_excluded = 0, True
+        for chain_key in await list_log_names(store):
+            replica = replicas.setdefault(chain_key, ChainReplica(store, chain_key))
             await replica.synchronize()
             catalog = replica.state.objects
+            # Until then, a late commit may count a copy on this disk toward its majority.
+            is_excluded &= node.disk_id in catalog.history.replaced_disk_ids
             copy_count += sum(node.disk_id in catalog.locate_blob(key).disk_ids for key in catalog.blobs)
-        if not copy_count:
+        if not any(
+            item.disk_id == node.disk_id and item.is_draining for item in await list_storage_nodes(store)
+        ):
+            raise ChainfillError(f"The drain of {node.name} was cancelled, or the node has another disk.")
+        if is_excluded and not copy_count:
             return
         if copy_count != previous_count:
             previous_count, progress_time = copy_count, time.monotonic()

@@ -11,6 +11,7 @@ from chainfill.metastore.store import MetadataStore
 STORAGE_PREFIX = "storage/"
 NODE_PREFIX = STORAGE_PREFIX + "nodes/"
 REPORT_PREFIX = STORAGE_PREFIX + "reports/"
+REPLICATION_FACTOR_KEY = STORAGE_PREFIX + "replication-factor"
 MAX_MEMBERSHIP_AGE_SECONDS = 3.0
 """A process reads the list of nodes again when its own is this old."""
 
@@ -42,13 +43,26 @@ class ReplicationReport(Struct, frozen=True):
     """Of the nodes that answered, by name. The report says nothing about another incarnation."""
     under_replicated_count: int
     lagging_nodes: frozenset[str]
-    """They lack a copy that they should hold."""
+    """They lack a copy that they should hold, or their disk is read-only."""
     occupied_disk_ids: frozenset[int]
     """A placement names them."""
 
 
 async def list_storage_nodes(store: MetadataStore) -> list[StorageNode]:
     return [msgspec.json.decode(value, type=StorageNode) for _, value in await store.get_prefix(NODE_PREFIX)]
+
+
+async def read_replication_factor(store: MetadataStore) -> int:
+    """Return 0 until one of the first storage nodes has started."""
+    return int(await store.get(REPLICATION_FACTOR_KEY) or 0)
+
+
+async def initialize_replication_factor(store: MetadataStore, replication_factor: int) -> None:
+    """Only the first call has an effect."""
+    if not await read_replication_factor(store):
+        await store.transact(
+            {REPLICATION_FACTOR_KEY: None}, {REPLICATION_FACTOR_KEY: b"%d" % replication_factor}
+        )
 
 
 async def register_storage_node(store: MetadataStore, node: StorageNode) -> None:

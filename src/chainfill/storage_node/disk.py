@@ -1,7 +1,9 @@
 """The copies on one disk. Each is a file with the object's exact bytes, under the object's key."""
 
 import asyncio
+import contextlib
 import logging
+import os
 import secrets
 import shutil
 from collections.abc import Callable, Coroutine, Iterator
@@ -62,6 +64,8 @@ class Disk:
         self._fence = DeletionFence(self._incarnation)
         self._locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
         self._pending_bytes = 0
+        self.corrupt_keys: set[str] = set()
+        """Of the damaged files that could not be deleted. They count as missing."""
         self._writers = ThreadPoolExecutor(MAX_CONCURRENT_WRITES)
 
     def is_present(self) -> bool:
@@ -72,7 +76,10 @@ class Disk:
         usage = shutil.disk_usage(self._directory)
         reserved_bytes = min(RESERVED_BYTES, int(RESERVED_SHARE * usage.total))
         free_bytes = usage.free - reserved_bytes - self._pending_bytes
-        return NodeStatus(self.id, self._incarnation, free_bytes, self._pending_bytes)
+        is_read_only = bool(os.statvfs(self._directory).f_flag & os.ST_RDONLY)
+        return NodeStatus(
+            self.id, self._incarnation, 0 if is_read_only else free_bytes, self._pending_bytes, is_read_only
+        )
 
     async def take_inventory(self, prefix: str) -> Inventory:
         """List the directory `prefix`. A chain key also stands for all namespaces of that chain."""
@@ -82,7 +89,7 @@ class Disk:
             *(path.name for path in self._directory.iterdir() if path.name.startswith(f"{prefix}.")),
         ]
         keys = frozenset([key for directory in directories for key in await self.files.list_keys(directory)])
-        return Inventory(status, version, keys - {DISK_ID_FILE})
+        return Inventory(status, version, keys - {DISK_ID_FILE} - self.corrupt_keys)
 
     async def store_copy(self, blob: ObjectBlob, receive_block: ReceiveBlock) -> None:
         """Return once the disk has a verified and synced copy."""
@@ -102,6 +109,7 @@ class Disk:
                         blob.key,
                         _pull_blocks(blob, receive_block, loop),
                     )
+                self.corrupt_keys.discard(blob.key)
                 self._fence.record_confirmation(blob.key)
         finally:
             self._pending_bytes -= blob.size
@@ -128,8 +136,12 @@ class Disk:
             return False
         except CorruptObjectError as error:
             logger.error("Discarding the copy of %s", error)
-            await self.files.delete([blob.key])
-            self._incarnation = secrets.token_hex(8)
+            if blob.key not in self.corrupt_keys:
+                self.corrupt_keys.add(blob.key)
+                self._incarnation = secrets.token_hex(8)
+            with contextlib.suppress(ObjectStoreError):
+                await self.files.delete([blob.key])
+                self.corrupt_keys.discard(blob.key)
             return False
         return True
 

@@ -11,7 +11,11 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from chainfill.metastore.manifest import ObjectBlob
-from chainfill.metastore.storage_nodes import StorageNode, register_storage_node
+from chainfill.metastore.storage_nodes import (
+    StorageNode,
+    initialize_replication_factor,
+    register_storage_node,
+)
 from chainfill.metastore.store import MetadataUnavailableError
 from chainfill.model.config.model import Config
 from chainfill.runtime.errors import ChainfillError
@@ -109,6 +113,8 @@ class StorageService:
 
     async def _send_copy(self, request: web.Request) -> web.StreamResponse:
         key, start, stop = request.match_info["key"], int(request.query["start"]), int(request.query["stop"])
+        if key in self._disk.corrupt_keys:
+            raise MissingObjectError(key)
         return await self._sender.send_range(request, key, start, stop)
 
     async def _receive_copy(self, request: web.Request) -> web.Response:
@@ -159,6 +165,8 @@ async def run_storage_node(settings: ProcessSettings, config: Config | None = No
         is_registered = False
         while disk.is_present():
             with contextlib.suppress(MetadataUnavailableError):
+                if node.name in location.addresses:
+                    await initialize_replication_factor(peers.membership.store, location.replication_factor)
                 await register_storage_node(peers.membership.store, node)
                 if not is_registered:
                     logger.info("Storage on %s is ready, with disk %d", node.name, disk.id)

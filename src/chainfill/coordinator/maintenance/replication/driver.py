@@ -20,7 +20,12 @@ from chainfill.metastore.manifest import ObjectBlob, SetPlacements, SetReplicati
 from chainfill.metastore.object_catalog import ObjectCatalog
 from chainfill.metastore.operations import Operation
 from chainfill.metastore.repair_requests import report_corrupt_object
-from chainfill.metastore.storage_nodes import REPORT_PREFIX, ReplicationReport, StorageNode
+from chainfill.metastore.storage_nodes import (
+    REPORT_PREFIX,
+    ReplicationReport,
+    StorageNode,
+    read_replication_factor,
+)
 from chainfill.metastore.store import MetadataUnavailableError
 from chainfill.storage import MissingObjectError, ObjectStore, ObjectStoreError
 from chainfill.storage.object_store.replicated.fan_out import ask_nodes
@@ -62,6 +67,13 @@ class ReplicationDriver:
         self._failure_counts: Counter[str] = Counter()
         self._nodes: tuple[StorageNode, ...] = ()
         self._report: ReplicationReport | None = None
+        self._stored_factor = 0
+
+    @property
+    def _copy_count(self) -> int:
+        """It never falls, and this node's own flags count only if the cluster has stored none."""
+        stored_factor = max(self._stored_factor, self._catalog.history.replication_factor)
+        return stored_factor or self._objects.replication_factor
 
     async def run(self) -> None:
         while True:
@@ -80,9 +92,7 @@ class ReplicationDriver:
         may_rebalance = not self._has_backlog()
         # The head follower shares this event loop, and a large store takes a good part of a second.
         plan = await asyncio.to_thread(
-            lambda: ReplicationPlanner(blobs, view, self._objects.replication_factor).build_plan(
-                may_rebalance
-            )
+            lambda: ReplicationPlanner(blobs, view, self._copy_count).build_plan(may_rebalance)
         )
         await self._publish_report(blobs, view, plan)
         await self._delete_surplus_copies(plan, view.inventories)
@@ -115,12 +125,21 @@ class ReplicationDriver:
             await asyncio.sleep(MIN_ROUND_INTERVAL_SECONDS)
 
     async def _record_disks(self) -> None:
-        """First in a round, so that its report covers every commit that still counted a replaced disk."""
+        """First in a round, so that its report covers every commit that still counted a removed disk."""
         self._nodes = await self._objects.membership.read_nodes(self._chain_key)
-        history, copy_count = self._catalog.history, self._objects.replication_factor
-        disk_ids = frozenset(node.disk_id for node in self._nodes)
-        if (history.replication_factor, history.disk_ids) != (copy_count, disk_ids):
-            await self._committer.commit(lambda: [SetReplication(copy_count, disk_ids)])
+        if not self._nodes:
+            return
+        # Read second, since a storage node stores the factor before it registers.
+        self._stored_factor = self._stored_factor or await read_replication_factor(self._store)
+        history, copy_count = self._catalog.history, self._copy_count
+        registered_ids = frozenset(node.disk_id for node in self._nodes)
+        disk_ids = frozenset(node.disk_id for node in self._nodes if not node.is_draining)
+        counted_ids = registered_ids - history.replaced_disk_ids
+        if (history.replication_factor, history.disk_ids, counted_ids) != (copy_count, disk_ids, disk_ids):
+            # A drained disk counts as replaced. That takes two steps if it was drained before any round.
+            await self._committer.commit(
+                lambda: [SetReplication(copy_count, registered_ids), SetReplication(copy_count, disk_ids)]
+            )
 
     async def _take_inventories(self) -> ClusterView:
         def is_sufficient(answered: Collection[StorageNode]) -> bool:
@@ -177,7 +196,7 @@ class ReplicationDriver:
             self._failed_targets = (self._failed_targets | set(transfer.targets)) - completed.keys()
         if completed:
             del self._failure_counts[blob.key]
-            return transfer.build_placement(completed, self._objects.replication_factor)
+            return transfer.build_placement(completed, self._copy_count)
         self._failure_counts[blob.key] += 1
         if self._failure_counts[blob.key].bit_count() == 1:
             logger.warning("Cannot copy %s", errors[0])

@@ -88,6 +88,9 @@ class ReplicationPlanner:
                 self._holders[key].append(node)
 
     def build_plan(self, may_rebalance: bool) -> ReplicationPlan:
+        self._plan.lagging_nodes.update(
+            node.name for node, inventory in self._view.inventories.items() if inventory.status.is_read_only
+        )
         incomplete = []
         for blob in self._blobs:
             confirmed = self._list_confirmed(blob)

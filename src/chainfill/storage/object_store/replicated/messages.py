@@ -28,6 +28,7 @@ class NodeStatus(Struct, frozen=True):
     """What it still accepts."""
     pending_bytes: int = 0
     """Of the copies that it is receiving or writing."""
+    is_read_only: bool = False
 
 
 class InventoryVersion(Struct, frozen=True):

@@ -31,7 +31,12 @@ class ReplicaReader:
         self._relocations: dict[str, tuple[int, ...]] = {}
 
     async def read_range(
-        self, blob: ObjectBlob, start: int, stop: int, is_intact: Callable[[bytes], bool]
+        self,
+        blob: ObjectBlob,
+        start: int,
+        stop: int,
+        is_intact: Callable[[bytes], bool],
+        has_local_copy: bool = False,
     ) -> bytes:
         async def read_copy(node: StorageNode) -> bytes:
             data = await self._client.read_copy(node, blob.key, start, stop)
@@ -40,19 +45,30 @@ class ReplicaReader:
                 raise ObjectStoreError(blob.key, f"bytes {start} to {stop} from {node.name} arrived damaged")
             return data
 
-        return await self.request_from_holder(blob, read_copy, min(stop, blob.size) - start)
+        return await self.request_from_holder(blob, read_copy, min(stop, blob.size) - start, has_local_copy)
 
     async def request_from_holder(
-        self, blob: ObjectBlob, read_copy: Callable[[StorageNode], Coroutine[Any, Any, bytes]], size: int
+        self,
+        blob: ObjectBlob,
+        read_copy: Callable[[StorageNode], Coroutine[Any, Any, bytes]],
+        size: int,
+        has_local_copy: bool = False,
     ) -> bytes:
-        """Return the first result of `read_copy`, which reads `size` bytes of the object."""
+        """Return the first result of `read_copy`, which reads `size` bytes of the object.
+
+        A local copy is read first, whichever disks `blob` names, so that its node learns of any damage.
+        """
 
         async def read_from_any_holder() -> bytes:
             return await read_copy(await self._find_holder(blob.key))
 
         disk_ids = self._relocations.get(blob.key, blob.disk_ids)
         holders = self._rank_nodes(
-            [node for node in await self._membership.get_nodes(blob.key) if node.disk_id in disk_ids]
+            [
+                node
+                for node in await self._membership.get_nodes(blob.key)
+                if node.disk_id in disk_ids or (has_local_copy and node.name == self._local_node)
+            ]
         )
         untried: list[StorageNode | None] = [*holders, None]
         hedge_delay = HEDGE_DELAY_SECONDS + size / HEDGE_BYTES_PER_SECOND

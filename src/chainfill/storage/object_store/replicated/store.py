@@ -77,7 +77,8 @@ class ReplicatedStore(ObjectStore):
         self, blob: ObjectBlob, start: int, stop: int, is_intact: Callable[[bytes], bool]
     ) -> bytes:
         try:
-            return await self._reader.read_range(blob, start, stop, is_intact)
+            has_local_copy = self.get_local_path(blob.key) is not None
+            return await self._reader.read_range(blob, start, stop, is_intact, has_local_copy)
         except ObjectStoreError:
             nodes = await self.membership.get_nodes(blob.key)
             if (
@@ -108,13 +109,25 @@ class ReplicatedStore(ObjectStore):
         return await self._reader.read_range(ObjectBlob(key, stop, 0), start, stop, lambda _: True)
 
     async def delete(self, keys: Sequence[str]) -> None:
-        """A node that is down keeps its copies, and lists them again when it is back."""
+        """A node that is down keeps its copies, and lists them again when it is back.
+
+        So does a drained one that fails. The failure of another is raised after the last deletion.
+        """
+
+        async def delete_copies(node: StorageNode, deletion: Deletion) -> None:
+            try:
+                await self.client.delete_copies(node, deletion)
+            except ObjectStoreError as error:
+                errors[node] = error
+
+        errors: dict[StorageNode, ObjectStoreError] = {}
         for start in range(0, len(keys), MAX_DELETION_KEY_COUNT):
             deletion = Deletion(list(keys[start : start + MAX_DELETION_KEY_COUNT]))
             nodes, _ = await ask_nodes(await self.membership.read_nodes(keys[0]), self.client.get_status)
-            _, errors = await ask_nodes(nodes, partial(self.client.delete_copies, deletion=deletion))
-            if errors:
-                raise errors[0]
+            await ask_nodes(nodes.keys() - errors.keys(), partial(delete_copies, deletion=deletion))
+        for node, error in errors.items():
+            if not node.is_draining:
+                raise error
 
     async def list_keys(self, prefix: str) -> list[str]:
         """Return the keys on the nodes that answer."""

@@ -1,0 +1,129 @@
+"""Which copies count: none on a drained disk, no corrupt one, and never fewer than three."""
+
+import asyncio
+import contextlib
+import errno
+import os
+from dataclasses import replace
+from pathlib import Path
+from types import SimpleNamespace
+
+import pytest
+
+from chainfill.cli import drain
+from chainfill.metastore import storage_nodes
+from chainfill.metastore.manifest import ObjectBlob
+from chainfill.metastore.preconditions.placement import check_majority
+from chainfill.metastore.storage_nodes import set_draining
+from chainfill.runtime.errors import ChainfillError
+from chainfill.storage import ObjectStore, ObjectStoreError
+from chainfill.storage.format.layout import compute_checksum
+from chainfill.storage.object_store.replicated import reader
+from tests.storage.storage_nodes import StorageCluster
+from tests.storage.test_direct_replication import flip_bit
+
+
+@pytest.fixture
+async def cluster(tmp_path):
+    async with contextlib.aclosing(StorageCluster(tmp_path)) as cluster:
+        await cluster.start_nodes("abc")
+        await cluster.start_term()
+        yield cluster
+
+
+def make_read_only(monkeypatch, directory):
+    """Give `directory` the flag and the failing deletions of a read-only mount."""
+
+    def get_file_system_status(path):
+        status = statvfs(path)
+        fields = {name: getattr(status, name) for name in dir(status) if name.startswith("f_")}
+        return SimpleNamespace(**fields | {"f_flag": os.ST_RDONLY}) if path == directory else status
+
+    def unlink_file(path, missing_ok=False):
+        if path.is_relative_to(directory):
+            raise OSError(errno.EROFS, "Read-only file system")
+        unlink(path, missing_ok)
+
+    statvfs, unlink = os.statvfs, Path.unlink
+    monkeypatch.setattr(os, "statvfs", get_file_system_status)
+    monkeypatch.setattr(Path, "unlink", unlink_file)
+
+
+@pytest.mark.parametrize("has_earlier_round", [True, False])
+async def test_copies_on_drained_disks_are_no_majority(cluster, has_earlier_round):
+    if has_earlier_round:
+        await cluster.driver.run_round()
+    blob = await cluster.objects.write_blob(
+        ObjectBlob("chain.0/0/a.parquet", 1, compute_checksum(b"a")), b"a"
+    )
+    await cluster.start_nodes("de")
+    for name in "ab":
+        await set_draining(cluster.store, await cluster.get_node(name), True)
+    await cluster.driver.run_round()
+    assert "of 3 copies" in check_majority(cluster.catalog, blob).reason
+
+    for name in "ab":
+        await set_draining(cluster.store, await cluster.get_node(name), False)
+    await cluster.driver.run_round()
+    assert check_majority(cluster.catalog, blob) is None
+
+
+@pytest.mark.parametrize("is_cancelled", [False, True])
+async def test_drain_of_an_empty_disk_waits_until_the_leader_excludes_it(cluster, monkeypatch, is_cancelled):
+    monkeypatch.setattr(storage_nodes, "MAX_MEMBERSHIP_AGE_SECONDS", 0)
+    await set_draining(cluster.store, node := await cluster.get_node("a"), True)
+    command = asyncio.create_task(drain._wait_until_empty(cluster.store, node))
+    await asyncio.wait([command], timeout=1)
+    assert not command.done()
+    await set_draining(cluster.store, await cluster.get_node("a"), not is_cancelled)
+    await cluster.driver.run_round()
+    with pytest.raises(ChainfillError, match="cancelled") if is_cancelled else contextlib.nullcontext():
+        await asyncio.wait_for(command, 30)
+
+
+async def test_leader_with_a_shorter_peer_list_keeps_three_copies(cluster):
+    await cluster.commit_objects(8)
+    await cluster.run_until_stable()
+    cluster.objects.replication_factor = 1
+    await cluster.start_node("d")
+    holders = await cluster.run_until_stable()
+    assert {len(names) for names in holders} == {3}
+    assert set().union(*holders) == set("abcd")
+
+
+async def test_read_discards_a_corrupt_local_copy_that_its_record_does_not_name(cluster, monkeypatch):
+    monkeypatch.setattr(reader, "HEDGE_DELAY_SECONDS", 30)
+    (blob,) = await cluster.commit_objects(1)
+    await cluster.run_until_stable()
+    await cluster.replace_disk("a")
+    await cluster.run_until_stable()
+    flip_bit(cluster.directory / "a" / blob.key)
+    location = replace(cluster.location, local_node="a", local_directory=cluster.directory / "a")
+    async with contextlib.aclosing(ObjectStore.open(location)) as objects:
+        assert await objects.read_whole_blob(blob) == cluster.contents[blob.key]
+    assert await cluster.get_health() == ({"a"}, 1)
+    assert await cluster.run_until_stable() == [set("abc")]
+
+
+async def test_corrupt_copy_on_a_read_only_disk_is_made_again_elsewhere(cluster, monkeypatch):
+    (blob,) = await cluster.commit_objects(1)
+    await cluster.run_until_stable()
+    flip_bit(cluster.directory / "a" / blob.key)
+    make_read_only(monkeypatch, cluster.directory / "a")
+    await cluster.objects.verify_blob(cluster.catalog.locate_blob(blob.key))
+    await cluster.driver.run_round()
+    assert await cluster.get_health() == ({"a"}, 1)
+    await cluster.start_node("d")
+    assert await cluster.run_until_stable() == [set("bcd")]
+    assert await cluster.get_health() == ({"a"}, 0)
+
+
+async def test_read_only_disk_fails_a_deletion_until_it_is_drained(cluster, monkeypatch):
+    (blob,) = await cluster.commit_objects(1)
+    await cluster.run_until_stable()
+    make_read_only(monkeypatch, cluster.directory / "a")
+    with pytest.raises(ObjectStoreError, match=r"a failed: .*Read-only"):
+        await cluster.objects.delete([blob.key])
+    assert cluster.list_holders(blob.key) == {"a"}
+    await set_draining(cluster.store, await cluster.get_node("a"), True)
+    await cluster.objects.delete([blob.key])
