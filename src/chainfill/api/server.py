@@ -143,6 +143,7 @@ async def run_api(settings: ProcessSettings, config: Config) -> None:
         try:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(_follow_config(context, active, is_loaded))
+                tasks.create_task(store.monitor_store_id())
                 tasks.create_task(context.access.run(store))
                 tasks.create_task(context.holders.follow_nodes(store))
                 tasks.create_task(

@@ -110,6 +110,7 @@ class Coordinator:
     async def _lead(self, leadership: Leadership) -> None:
         """Run until the term ends, which raises an exception group."""
         await self._active.refresh()
+        await self._store.check_store_id()
         node, chains = self._settings.node, self._active.config.chains
         try:
             async with RpcTransport() as transport, asyncio.TaskGroup() as group:
@@ -139,4 +140,6 @@ async def run_coordinator(settings: ProcessSettings, config: Config) -> None:
     ):
         active = await ActiveConfig.open(store, settings, config)
         active.warn_if_file_is_overridden()
-        await Coordinator(settings, active, store, election, objects).run()
+        async with asyncio.TaskGroup() as group:
+            group.create_task(store.monitor_store_id())
+            await Coordinator(settings, active, store, election, objects).run()

@@ -7,12 +7,12 @@ import zlib
 import msgspec
 
 from chainfill.metastore.commit_log import LOG_PREFIX, CommitLog, list_log_names
-from chainfill.metastore.connect import FORMAT_VERSION_KEY, RESTORING
+from chainfill.metastore.connect import FORMAT_VERSION_KEY, RESTORED_KEY, RESTORING
 from chainfill.metastore.coordinators import COORDINATOR_PREFIX
 from chainfill.metastore.election import ELECTION_PREFIX
 from chainfill.metastore.manifest import FORMAT_VERSION, MarkRestored
 from chainfill.metastore.storage_nodes import STORAGE_PREFIX, list_storage_nodes
-from chainfill.metastore.store import MetadataStore, get_prefix_range
+from chainfill.metastore.store import STORE_ID_KEY, MetadataStore, create_store_id, get_prefix_range
 from chainfill.runtime.errors import ChainfillError
 
 BATCH_BYTES = 1 << 20
@@ -66,7 +66,9 @@ def _mark_restored(store: MetadataStore, backup: Backup) -> dict[str, bytes]:
     """Return the items of `backup`, with an entry in each log that tells its consumers of the restore."""
     # No change feed gains an epoch per millisecond, so the time exceeds every epoch after the backup.
     payload = msgspec.msgpack.encode([MarkRestored(time.time_ns() // 1_000_000)])
-    items = dict(backup.items)
+    # The id is written first, so a process that outlived the previous store applies no restored entry.
+    store_id = {STORE_ID_KEY: create_store_id()}
+    items = {**store_id, **backup.items, **store_id, RESTORED_KEY: b"1"}
     for name in {key.split("/")[1] for key in backup.items if key.startswith(LOG_PREFIX)}:
         CommitLog(store, name).append_to_items(items, payload)
     return items

@@ -2,12 +2,14 @@
 
 from chainfill.metastore.backends.sqlite import SqliteStore
 from chainfill.metastore.manifest import FORMAT_VERSION
-from chainfill.metastore.store import MetadataStore
+from chainfill.metastore.store import STORE_ID_KEY, MetadataStore, create_store_id
 from chainfill.runtime.errors import ChainfillError
 from chainfill.settings import MetadataLocation, SqliteLocation
 
 FORMAT_VERSION_KEY = "format_version"
 RESTORING = b"restoring"
+RESTORED_KEY = "restored"
+"""Present in a store that was restored. Its consumers may have read logs that the backup lacks."""
 READABLE_FORMAT_VERSIONS = [b"%d" % version for version in range(1, FORMAT_VERSION + 1)]
 
 
@@ -35,7 +37,8 @@ async def open_metadata_store(location: MetadataLocation, must_exist: bool = Fal
                 raise FormatVersionError(
                     "The metadata store is empty. Start chainfill first, or run `chainfill restore`."
                 )
-            await store.transact({FORMAT_VERSION_KEY: None}, {FORMAT_VERSION_KEY: expected})
+            puts = {FORMAT_VERSION_KEY: expected, STORE_ID_KEY: create_store_id()}
+            await store.transact({FORMAT_VERSION_KEY: None}, puts)
         if found == RESTORING:
             raise FormatVersionError(
                 "A restore of the metadata is incomplete. Run `chainfill restore` again."
@@ -45,6 +48,7 @@ async def open_metadata_store(location: MetadataLocation, must_exist: bool = Fal
                 f"The metadata store has format version {found.decode(errors='replace')}, "
                 f"and this version of chainfill reads only format versions 1 to {FORMAT_VERSION}"
             )
+        await store.check_store_id()
     except BaseException:
         await store.close()
         raise

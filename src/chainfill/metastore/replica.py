@@ -18,7 +18,7 @@ from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.commit_log import CommitLog
 from chainfill.metastore.manifest import Mutation, ReportHead
 from chainfill.metastore.repair_requests import report_corrupt_object
-from chainfill.metastore.store import MetadataStore, MetadataUnavailableError
+from chainfill.metastore.store import MetadataStore, MetadataUnavailableError, StoreReplacedError
 from chainfill.model.config.model import ChainDefinition
 
 logger = logging.getLogger(__name__)
@@ -62,6 +62,11 @@ class ChainReplica:
         start_time = time.monotonic()
         start_sequence = self.state.sequence
         tail = await self.log.read(start_sequence)
+        try:
+            await self.store.check_store_id()
+        except StoreReplacedError:
+            self._discard_state()
+            raise
         if self.state.sequence < start_sequence:
             raise MetadataUnavailableError(f"The state of chain {self.chain_key} is being loaded again")
         previous_sequence = self.state.sequence
@@ -85,9 +90,12 @@ class ChainReplica:
             self.state.apply(sequence, entry)
         except Exception:
             # The process outlives this exception, and must not answer from a partly applied entry.
-            self.state = ChainState()
-            self._reads.clear()
+            self._discard_state()
             raise
+
+    def _discard_state(self) -> None:
+        self.state = ChainState()
+        self._reads.clear()
 
     async def wait_for_change(self, timeout: float) -> None:
         """Return after the next log entry is applied, or after `timeout` seconds."""

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import secrets
 from abc import ABC, abstractmethod
 from collections.abc import AsyncGenerator, Callable, Mapping, Sequence
 from typing import Self
@@ -9,6 +10,9 @@ from typing import Self
 from chainfill.runtime.errors import ChainfillError
 
 WATCH_RETRY_SECONDS = 0.1
+STORE_ID_KEY = "store_id"
+"""Random, and new after each restore. Absent in a store that format 1 or 2 created."""
+STORE_ID_CHECK_SECONDS = 15.0
 
 
 class MetadataUnavailableError(ChainfillError):
@@ -19,9 +23,17 @@ class OutcomeUnknownError(MetadataUnavailableError):
     """A write may have been applied, or may still be applied later."""
 
 
+class StoreReplacedError(MetadataUnavailableError):
+    """The location now has another store, whose sequence numbers, terms and epochs are unrelated."""
+
+
 def get_prefix_range(prefix: str) -> tuple[str, str]:
     """Return the half-open range of the keys that start with the non-empty `prefix`."""
     return prefix, prefix[:-1] + chr(ord(prefix[-1]) + 1)
+
+
+def create_store_id() -> bytes:
+    return secrets.token_hex(8).encode()
 
 
 def get_key_range(key: str) -> tuple[str, str]:
@@ -54,6 +66,8 @@ class MetadataStore(ABC):
 
     def __init__(self) -> None:
         self._watches: dict[str, _Watch] = {}
+        self.store_id: bytes | None = None
+        """The result of the first `check_store_id`."""
 
     @abstractmethod
     async def get_range(self, start: str, end: str, limit: int = 0) -> list[tuple[str, bytes]]:
@@ -82,6 +96,30 @@ class MetadataStore(ABC):
 
     async def get_prefix(self, prefix: str) -> list[tuple[str, bytes]]:
         return await self.get_range(*get_prefix_range(prefix))
+
+    async def check_store_id(self) -> None:
+        """Raise unless all reads since the first call were answered by the same store."""
+        found = await self.get(STORE_ID_KEY) or b""
+        if self.store_id is None:
+            self.store_id = found
+        elif found != self.store_id:
+            if not found:
+                raise MetadataUnavailableError("The metadata store is empty")
+            raise StoreReplacedError("The metadata store was restored or replaced while this process ran")
+
+    async def monitor_store_id(self) -> None:
+        """Raise `StoreReplacedError`, which must end the process, since all of its caches are outdated."""
+        while True:
+            await self.wait_for_value(
+                STORE_ID_KEY, lambda value: value != self.store_id, STORE_ID_CHECK_SECONDS
+            )
+            try:
+                await self.check_store_id()
+            except StoreReplacedError:
+                raise
+            except MetadataUnavailableError:
+                pass
+            await asyncio.sleep(WATCH_RETRY_SECONDS)
 
     async def wait_for_value(self, key: str, predicate: Callable[[bytes], bool], timeout: float) -> None:
         """Return once `key` has a value that satisfies `predicate`, or after `timeout` seconds.

@@ -272,4 +272,5 @@ async def run_worker(settings: ProcessSettings, config: Config) -> None:
         blobs = BlobStore(objects, settings.cache_directory, settings.cache_bytes)
         active = await ActiveConfig.open(store, settings, config)
         async with asyncio.TaskGroup() as group:
+            group.create_task(store.monitor_store_id())
             await Worker(settings, active, store, blobs, transport, group).run()

@@ -43,6 +43,7 @@ async def run_index_service(settings: ProcessSettings, config: Config) -> None:
     ):
         blobs = BlobStore(objects, settings.cache_directory, settings.cache_bytes)
         active = await ActiveConfig.open(store, settings, config)
+        tasks.create_task(store.monitor_store_id())
         running: dict[str, asyncio.Task[None]] = {}
         while True:
             names = {chain.definition.key: name for name, chain in active.config.chains.items()}
