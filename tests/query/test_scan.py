@@ -8,15 +8,23 @@ from random import Random
 from typing import NamedTuple
 from unittest.mock import create_autospec
 
+import msgspec
 import pytest
 
-from chainfill.metastore.manifest import RecordKind, RemoveRecords
+from chainfill.metastore.manifest import (
+    InlineBlob,
+    RecordKind,
+    RemoveRecords,
+    SaveTimestampPage,
+    TimestampPage,
+)
 from chainfill.model.logs import LogBatch
+from chainfill.model.logs.block_timestamps import BlockTimestamps
 from chainfill.query.errors import MissingTimestampsError
 from chainfill.query.filters import InvalidFilterError, build_event_filter
 from chainfill.query.planning import merged_index
 from chainfill.query.planning.index_runs import RunProber
-from chainfill.query.positions import ScanRange
+from chainfill.query.positions import ScanRange, get_block_end, get_block_start
 from chainfill.query.scan import scanner as scan
 from chainfill.query.scan import segment_reads
 from chainfill.query.scan.scanner import Scanner
@@ -512,6 +520,39 @@ async def test_time_bounds_are_exact_where_timestamps_decrease(tmp_path, entries
         event_filter = build_event_filter(DEFINITION, from_time=from_time, to_time=from_time + 20)
         expected = [log for log in logs if from_time <= log.block_timestamp <= from_time + 20]
         assert await chain.read_logs(event_filter, ScanRange(0, LAST_BLOCK)) == build_batch(expected)
+
+
+@pytest.mark.parametrize("form", ["segment", "inline"])
+async def test_time_bounds_are_exact_in_records_with_only_some_timestamps(tmp_path, entries, form):
+    definition = msgspec.structs.replace(DEFINITION, chain_id=77)  # Not in `ORDERED_CHAIN_IDS`.
+    chain, logs = StoredChain(tmp_path, definition, 199), select_logs(entries, 0, 199)
+    untimed = {log.block_number: log.block_timestamp for log in logs if log.block_number % 100 < 20}
+    stored = [replace(log, block_timestamp=0) if log.block_number in untimed else log for log in logs]
+    for first_block in range(0, 200, 50):
+        rows = [log for log in stored if first_block <= log.block_number < first_block + 50]
+        await chain.add_record(rows, first_block, first_block + 49, form=form)
+    blob = InlineBlob(BlockTimestamps.from_pairs(untimed.items()).to_bytes())
+    page = TimestampPage(0, 199, blob, min(untimed.values()), max(untimed.values()), True)
+    chain.commit(SaveTimestampPage(page, (0, 199)))
+
+    for from_time in range(1000, 2000, 50):
+        event_filter = build_event_filter(definition, from_time=from_time, to_time=from_time + 40)
+        expected = [log for log in logs if from_time <= log.block_timestamp <= from_time + 40]
+        assert await chain.read_logs(event_filter, ScanRange(0, 199)) == build_batch(expected)
+
+
+@pytest.mark.parametrize("descending", [False, True])
+async def test_page_that_exhausts_its_budget_resumes_inside_the_range(
+    tmp_path, entries, monkeypatch, descending
+):
+    monkeypatch.setattr(scan, "PAGE_BUDGET", 1)
+    chain = StoredChain(tmp_path, DEFINITION, LAST_BLOCK)
+    for source_indexes in ([0], [1, 2]):
+        await chain.add_record(select_logs(entries, 0, LAST_BLOCK), 0, LAST_BLOCK, source_indexes)
+    event_filter = build_event_filter(DEFINITION, arguments={"amount.gte": ["5000"]})
+    scan_range = ScanRange(100, 500, descending)
+    _, resume = await chain.scanner.read_page(chain.snapshot, event_filter, scan_range, 1)
+    assert get_block_start(100) < resume < get_block_end(500)
 
 
 async def test_time_bounds_are_refused_over_blocks_without_timestamps(tmp_path, entries):

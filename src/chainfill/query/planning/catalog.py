@@ -84,6 +84,11 @@ class PartitionCatalog:
         return [record for record in self.records if record.first_timestamp]
 
     @cached_property
+    def partly_timed_records(self) -> list[ManifestEntry]:
+        """Those in which only some rows are stored with their timestamps, as after a merge."""
+        return [record for record in self.records if record.last_timestamp and not record.first_timestamp]
+
+    @cached_property
     def time_bounds(self) -> tuple[list[int], list[int]]:
         """For each of `timed_records`, the highest timestamp through it and the lowest from it on.
 

@@ -71,7 +71,9 @@ class PartitionScan:
         """All matching rows up to here have been read. None once all in the range have."""
         if (span := self._candidates.first_span) and scan_range.first_block <= scan_range.last_block:
             self.progress = (
-                get_block_end(span.last_block) if scan_range.descending else get_block_start(span.first_block)
+                get_block_end(min(span.last_block, scan_range.last_block))
+                if scan_range.descending
+                else get_block_start(max(span.first_block, scan_range.first_block))
             )
 
     def take_rows(self, position: Position | None) -> LogBatch:

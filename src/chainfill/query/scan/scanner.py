@@ -21,7 +21,14 @@ from chainfill.query.holders.lookup_client import LookupClient
 from chainfill.query.planning.catalog import PartitionCatalog
 from chainfill.query.planning.merged_index import POLL_INTERVAL_SECONDS, MergedIndex
 from chainfill.query.planning.spans import InlineSpan
-from chainfill.query.positions import Position, ScanRange, get_position, merge_logs
+from chainfill.query.positions import (
+    Position,
+    ScanRange,
+    get_block_end,
+    get_block_start,
+    get_position,
+    merge_logs,
+)
 from chainfill.query.scan.block_reads import read_blocks
 from chainfill.query.scan.partition_scan import NO_LOGS, READ_COST, PartitionScan
 from chainfill.query.scan.source_map import SourceMap
@@ -77,10 +84,12 @@ class _MergedScan:
 
     @property
     def has_passed_start(self) -> bool:
-        after, progress = self._range.after, self.progress
-        if after is None or progress is None:
+        first_block, last_block, descending, after = self._range
+        if (progress := self.progress) is None:
             return True
-        return progress[:3] < after[:3] if self._range.descending else progress[:3] > after[:3]
+        if descending:
+            return progress[:3] < min(get_block_end(last_block), after or get_block_end(last_block))[:3]
+        return progress[:3] > max(get_block_start(first_block), after or get_block_start(first_block))[:3]
 
     async def read_batch(self, row_target: int, cost_limit: int) -> LogBatch:
         """Advance the partition that is furthest behind. The result may be empty, or exceed `row_target`."""

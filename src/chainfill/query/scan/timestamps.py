@@ -41,6 +41,12 @@ async def narrow_by_time(
             if not timeline.pages:
                 return scan_range
             ranges.append(await reader.find_unordered_range(timeline, from_time, to_time))
+            # The timeline lacks the rows that have their own timestamps, and the lowest of those is unknown.
+            ranges += [
+                (record.first_block, record.last_block)
+                for record in catalog.partly_timed_records
+                if record.last_timestamp >= (from_time or 0)
+            ]
         first_block, last_block = span_ranges(ranges)
     return scan_range._replace(
         first_block=max(first_block, scan_range.first_block),
