@@ -1,6 +1,7 @@
 from dataclasses import replace
 from random import Random
 
+import msgspec
 import numpy as np
 import pytest
 
@@ -8,6 +9,7 @@ from chainfill.metastore.manifest import InlineBlob, RecordKind
 from chainfill.model.logs import LogBatch
 from chainfill.model.matching import Children
 from chainfill.query.children import ChildLister, build_child_filter
+from chainfill.query.errors import UnavailableError
 from chainfill.query.filters import InvalidFilterError
 from chainfill.query.positions import ScanRange
 from chainfill.storage.child_index import ChildIndex
@@ -138,6 +140,38 @@ async def test_pages_list_each_first_creation_once(tmp_path, monkeypatch, seed, 
             )
             expected_logs = build_batch([replace(log, source_mask=1) for log, _, _ in expected])
             assert LogBatch.concatenate([page.logs for page in pages]) == expected_logs
+
+
+async def test_page_is_refused_if_the_children_are_reset_while_it_is_read(tmp_path, monkeypatch):
+    logs, announcements = generate_creations(Random(0))
+    chain = StoredChain(tmp_path, DEFINITION, 99)
+    for source_index in (1, 2):
+        await store_creations(chain, logs, announcements, source_index, 10)
+    index, read_blocks = ChildIndex(chain.blobs), chain.scanner.read_blocks
+
+    async def read_blocks_during_reset(*arguments):
+        index.roll_back(index.branch_epoch + 1, 0)  # As a request with a newer snapshot does.
+        return await read_blocks(*arguments)
+
+    monkeypatch.setattr(chain.scanner, "read_blocks", read_blocks_during_reset)
+    with pytest.raises(UnavailableError):
+        await ChildLister(chain.scanner).read_page(
+            chain.snapshot, build_child_filter(DEFINITION), ScanRange(0, 99), 1000, index
+        )
+
+
+async def test_child_count_ends_at_end_block(tmp_path):
+    logs, announcements = generate_creations(Random(0))
+    chain, definition = (
+        StoredChain(tmp_path, DEFINITION, 99),
+        msgspec.structs.replace(DEFINITION, end_block=54),
+    )
+    for source_index in (1, 2):
+        await store_creations(chain, logs, announcements, source_index, 10)
+    index = ChildIndex(chain.blobs)
+    await index.synchronize(chain.snapshot)
+    expected = {(source, child) for log, source, child in announcements if log.block_number <= 54}
+    assert index.count_children(definition) == len(expected) < index.count_children(DEFINITION)
 
 
 async def test_chain_without_factories_has_no_children(tmp_path):

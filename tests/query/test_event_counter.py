@@ -126,3 +126,20 @@ async def test_repair_that_adds_rows_is_counted_again(tmp_path):
     await chain.replace_records(incomplete)
 
     assert await chain.count_events() == chain.count_true_events(LAST_BLOCK)
+
+
+async def test_flipped_bit_in_the_cached_counts_never_changes_the_count(tmp_path):
+    chain = OverlappingChain(tmp_path)
+    for mask in (0b001, 0b110):
+        builder = RecordBuilder(RecordKind.EVENTS, list_fingerprints(chain.definition, mask), 0, 0, False)
+        logs = build_batch(chain.logs)
+        builder.append(logs.select(Matcher(chain.definition, {}).match(logs, mask)), LAST_BLOCK, bytes(32))
+        builder.finish()
+        chain.commit(AddRecord(await builder.save(chain.blobs, chain.definition.key, 0)))
+    expected = await chain.count_events()
+    [path] = tmp_path.glob("*.counts")
+    content = path.read_bytes()
+
+    for offset, byte in enumerate(content):
+        path.write_bytes(content[:offset] + bytes([byte ^ 1]) + content[offset + 1 :])
+        assert await chain.count_events() == expected

@@ -162,6 +162,13 @@ def _get_creation_position(logs: LogBatch, creation: np.void) -> Position:
     return get_position(logs, int(creation["row"]))._replace(ordinal=int(creation["ordinal"]))
 
 
+async def load_children(index: ChildIndex, snapshot: Snapshot, last_block: int) -> None:
+    """`index` has the children through `last_block` only until the next await: another request may cut it."""
+    await index.synchronize(snapshot)
+    if index.coverage.get_frontier(snapshot.definition.parts, -1) < last_block:
+        raise UnavailableError("the children are being loaded again after a rollback")
+
+
 class ChildLister:
     def __init__(self, scanner: Scanner) -> None:
         self._scanner = scanner
@@ -178,7 +185,6 @@ class ChildLister:
         allows_short_page: bool = False,
     ) -> ChildPage:
         """Return up to `limit` children, ordered by their first creation logs. See `Scanner.read_page`."""
-        matcher = await self._get_matcher(snapshot, scan_range.last_block, index)
         descending, after = scan_range.descending, scan_range.after
         get_block_entry, get_block_exit = (get_block_start, get_block_end)[:: -1 if descending else 1]
         resume = after
@@ -202,6 +208,7 @@ class ChildLister:
                 resume = get_block_exit(resume.block_number)
             if len(blocks):
                 logs = await self._scanner.read_blocks(snapshot, RecordKind.CHILDREN, blocks)
+                matcher = await self._get_matcher(snapshot, scan_range.last_block, index)
                 creations = _find_creations(logs, child_filter, matcher)[:: -1 if descending else 1]
                 if after is not None:
                     creations = creations[_count_creations_through(logs, creations, after, descending) :]
@@ -226,9 +233,7 @@ class ChildLister:
         return ChildPage(logs, _get_addresses(creations), creations["source"].copy(), resume)
 
     async def _get_matcher(self, snapshot: Snapshot, last_block: int, index: ChildIndex) -> Matcher:
-        await index.synchronize(snapshot)
-        if index.coverage.get_frontier(snapshot.definition.parts, -1) < last_block:
-            raise UnavailableError("the children are being loaded again after a rollback")
+        await load_children(index, snapshot, last_block)
         key = index, snapshot.definition.version
         if key not in self._matchers:
             self._matchers[key] = index.create_matcher(snapshot.definition)

@@ -29,6 +29,7 @@ from chainfill.storage import BlobStore
 from chainfill.storage.child_index import ChildIndex
 
 RECORDS_PER_TIME_SLICE = 256
+CHECKSUM_BYTES = 8
 
 
 class OutdatedSnapshotError(ChainfillError):
@@ -133,16 +134,23 @@ class EventCounter:
                     await asyncio.sleep(0)
         self._record_counts = used_counts
         if has_cache_miss:
+            content = msgspec.msgpack.encode(used_counts)
             with contextlib.suppress(OSError):
-                await asyncio.to_thread(write_file, self._cache_path, msgspec.msgpack.encode(used_counts))
+                await asyncio.to_thread(
+                    write_file, self._cache_path, xxhash.xxh3_64_digest(content) + content
+                )
         return EventCount(row_count, duplicate_count)
 
     def _read_cache_file(self) -> dict[int, EventCount]:
         """Return what another process of the node has counted, or this one before a restart."""
         try:
-            return msgspec.msgpack.decode(self._cache_path.read_bytes(), type=dict[int, EventCount])
-        except (OSError, msgspec.DecodeError):
+            data = self._cache_path.read_bytes()
+        except OSError:
             return {}
+        checksum, content = data[:CHECKSUM_BYTES], data[CHECKSUM_BYTES:]
+        if xxhash.xxh3_64_digest(content) != checksum:
+            return {}
+        return msgspec.msgpack.decode(content, type=dict[int, EventCount])
 
     def _list_partitions(self, snapshot: Snapshot, last_block: int) -> list[_Partition]:
         """Return the partitions that have records through `last_block`, by ascending row count."""

@@ -34,7 +34,8 @@ class ChildIndex:
 
     def count_children(self, definition: ChainDefinition) -> int:
         fingerprints = {source.fingerprint for source in definition.sources if source.factories}
-        return sum(len(self.child_sets[fingerprint]) for fingerprint in fingerprints)
+        last_block = MAX_BLOCK if definition.end_block is None else definition.end_block
+        return sum(self.child_sets[fingerprint].count_children(last_block) for fingerprint in fingerprints)
 
     def truncate(self, last_block: int) -> None:
         self.coverage.truncate(last_block)

@@ -14,6 +14,7 @@ from chainfill.api.jsonrpc.objects import decode_alternatives, decode_filter_obj
 from chainfill.api.responses import RateLimitedError, create_json_response, encode_in_slices
 from chainfill.metastore.snapshot import Snapshot
 from chainfill.model.logs import LogBatch
+from chainfill.query.children import load_children
 from chainfill.query.errors import IncompleteRangeError, InvalidRequestError, QueryError, UnavailableError
 from chainfill.query.filters import EventFilter, build_event_filter
 from chainfill.query.positions import ScanRange
@@ -165,7 +166,7 @@ class _Batch:
             if first_block > last_block:
                 raise InvalidRequestError(f"fromBlock ({first_block}) is above toBlock ({last_block}).")
             async with self._context.admission.admit_lookup():
-                await self._chain.children.synchronize(snapshot)
+                await load_children(self._chain.children, snapshot, first_block)
                 check_coverage(snapshot.definition, self._chain.children.child_sets, log_filter, first_block)
                 event_filter = selection.get_filter(snapshot.definition)
                 logs = await self._scan_logs(snapshot, event_filter, ScanRange(first_block, last_block))
