@@ -82,6 +82,23 @@ async def test_aborted_response_leaves_no_file(tmp_path):
     assert not list(tmp_path.iterdir())
 
 
+async def test_file_that_appears_during_an_export_is_kept(tmp_path):
+    def answer_request():
+        with listener.accept()[0] as connection:
+            connection.recv(1 << 16)
+            path.write_text("other export")
+            headers = b"Chainfill-To-Block: 5\r\nChainfill-Config-Version: 1\r\nContent-Length: 3"
+            connection.sendall(b"HTTP/1.1 200 OK\r\n%b\r\n\r\n{}\n" % headers)
+
+    path = tmp_path / "events.ndjson"
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        Thread(target=answer_request, daemon=True).start()
+        url = f"http://127.0.0.1:{listener.getsockname()[1]}"
+        with pytest.raises(ChainfillError, match="--overwrite"):
+            await run_command(url, "export", path, "--chain", "test")
+    assert {item: item.read_text() for item in tmp_path.iterdir()} == {path: "other export"}
+
+
 async def test_sql_prints_a_table_or_the_refusal(server):
     query = "SELECT block_number AS block, amount FROM Pool_Swap LIMIT 1"
     result = await run_command(server.url, "sql", query, "--to-block", 20)

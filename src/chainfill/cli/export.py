@@ -52,7 +52,7 @@ def export_events(
     url, api_key = resolve_api_access(url, api_key, data_directory)
     file_format = file_format or _infer_format(output)
     if output.exists() and not (overwrite and output.is_file()):
-        raise ChainfillError(f"{output} exists. Choose another name, or pass --overwrite to replace a file.")
+        raise _create_exists_error(output)
     filters = {
         "source": sources or [],
         "event": events or [],
@@ -61,7 +61,7 @@ def export_events(
     }
     if query is not None and any(filters.values()):
         raise ChainfillError("With --sql, write --source, --event, --address and --from-block in the query.")
-    with _create_atomically(output) as file:
+    with _create_atomically(output, overwrite) as file:
         if query is not None:
             body = create_query_body(query, to_block) | {"chain": chain, "format": file_format}
             scope = _download_result(url, api_key, body, file)
@@ -72,8 +72,12 @@ def export_events(
     print(f"Wrote {scope} to {output}, {output.stat().st_size:,} bytes", file=sys.stderr)
 
 
+def _create_exists_error(output: Path) -> ChainfillError:
+    return ChainfillError(f"{output} exists. Choose another name, or pass --overwrite to replace a file.")
+
+
 @contextmanager
-def _create_atomically(output: Path) -> Iterator[BinaryIO]:
+def _create_atomically(output: Path, overwrite: bool) -> Iterator[BinaryIO]:
     """The file gets its name only when it is complete."""
     from tempfile import TemporaryDirectory
 
@@ -83,7 +87,11 @@ def _create_atomically(output: Path) -> Iterator[BinaryIO]:
         with TemporaryDirectory(prefix=".chainfill-export-", dir=output.parent) as directory:
             with (path := Path(directory) / "partial").open("w+b") as file:
                 yield file
+            if not overwrite:
+                output.touch(exist_ok=False)  # Unlike a hard link, this works on every file system.
             path.replace(output)
+    except FileExistsError:
+        raise _create_exists_error(output) from None
     except OSError as error:
         raise ChainfillError(f"Cannot write {output}: {error.strerror or error}") from None
 
