@@ -110,6 +110,7 @@ async def test_bad_parameters_are_named(server):
         ({"timeout": "nan"}, "timeout"),
         ({"order": "up"}, "order"),
         ({"from_time": "yesterday"}, "from_time"),
+        ({"to_time": "20231115"}, "2023-11-15"),
         ({"source": "Pools"}, "Pools"),
         ({"event": "Mint"}, "Mint"),
         ({"address": "0x12"}, "address"),

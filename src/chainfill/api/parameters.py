@@ -1,9 +1,10 @@
 """Query parameters: one table for validation and for the OpenAPI description."""
 
+import contextlib
 import math
 from collections.abc import Collection
 from dataclasses import dataclass
-from datetime import UTC, datetime
+from datetime import UTC, date, datetime
 from typing import Any, get_args
 
 import xxhash
@@ -180,6 +181,12 @@ class Query:
             return None
         text = self._values[name][0]
         if text.isdigit():
+            with contextlib.suppress(ValueError):
+                if len(text) == len("YYYYMMDD"):
+                    raise InvalidRequestError(
+                        f"{name}={text} could be a date or Unix seconds. "
+                        f"Write the date as {date.fromisoformat(text)}, or the seconds as 0{text}."
+                    )
             return self._get_integer(name, 0, 0, MAX_UNIX_TIME, " (Unix seconds)")
         try:
             date_time = datetime.fromisoformat(text)
