@@ -1,5 +1,6 @@
 """Blocking requests to an API server."""
 
+import io
 import json
 import re
 import socket
@@ -8,7 +9,7 @@ import time
 from collections.abc import Iterator
 from contextlib import closing, contextmanager
 from http import HTTPStatus
-from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection
+from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection, IncompleteRead
 from typing import Any
 from urllib.parse import urlsplit
 
@@ -29,6 +30,21 @@ class ApiRequestError(ChainfillError):
         """`code` is the API's error code, or None if the server sent none."""
         super().__init__(message)
         self.code = code
+
+
+class ExactReader(io.BufferedIOBase):
+    """For an Arrow stream, which pyarrow accepts without its end marker."""
+
+    def __init__(self, response: HTTPResponse) -> None:
+        self._response = response
+
+    def readable(self) -> bool:
+        return True
+
+    def read(self, size: int | None = None) -> bytes:
+        if len(data := self._response.read(size)) < (size or 0):
+            raise IncompleteRead(data)
+        return data
 
 
 def _check_url(api_url: str) -> None:

@@ -12,7 +12,14 @@ from aiohttp import web
 from chainfill.api.admission.unsent_data import UnsentData
 from chainfill.api.context import CONTEXT, Chain, Context
 from chainfill.api.parameters import Query
-from chainfill.api.responses import WRITE_TIMEOUT_SECONDS, drain_connection, reset_connection, write_chunk
+from chainfill.api.responses import (
+    WRITE_TIMEOUT_SECONDS,
+    begin_body,
+    drain_connection,
+    end_body,
+    reset_connection,
+    write_chunk,
+)
 from chainfill.metastore.object_keys import MAX_SNAPSHOT_AGE_SECONDS
 from chainfill.query.bulk.frames import Buffer
 from chainfill.query.bulk.launcher import is_large_chain
@@ -97,6 +104,8 @@ class _Export:
         self._last_sent: tuple[PinnedRange, Position] | None = None
         self._highest_block = -1
         """Of the partition that is being sent."""
+        self._has_unsent_rows = False
+        """`_last_sent` is ahead of the response, so the export cannot continue from there."""
 
     async def send_events(self, pinned: PinnedRange) -> None:
         """Send the range. After a reorg above the last sent event, continue on the new branch."""
@@ -105,20 +114,9 @@ class _Export:
             try:
                 if await self._send_range(pinned):
                     return
-            except MissingTimestampsError:
-                if self._timestamp_deadline is None:
-                    timeout = max(self._range_request.timeout, WRITE_TIMEOUT_SECONDS)
-                    self._timestamp_deadline = time.monotonic() + timeout
-                if not await self._chain.reader.wait_for_timestamps(
-                    pinned.snapshot, self._timestamp_deadline
-                ):
+            except (MissingTimestampsError, OverloadedError, ReorgError) as error:
+                if self._has_unsent_rows or not await self._wait_for_retry(pinned, error):
                     raise
-            except OverloadedError:
-                if not self.response.prepared:
-                    raise
-                await asyncio.sleep(OVERLOAD_RETRY_SECONDS)
-            except ReorgError:
-                pass
             range_request = dataclasses.replace(self._range_request, start_time=time.monotonic())
             if self._last_sent is not None:
                 sent_range, position = self._last_sent
@@ -128,6 +126,19 @@ class _Export:
                 range_request = dataclasses.replace(range_request, to_block=pinned.last_block)
             pinned = await self._chain.reader.pin(range_request, self._selection)
         raise UnavailableError("The config changed during the export.")
+
+    async def _wait_for_retry(self, pinned: PinnedRange, error: Exception) -> bool:
+        """Return False if `error` ends the export."""
+        if isinstance(error, MissingTimestampsError):
+            if self._timestamp_deadline is None:
+                timeout = max(self._range_request.timeout, WRITE_TIMEOUT_SECONDS)
+                self._timestamp_deadline = time.monotonic() + timeout
+            return await self._chain.reader.wait_for_timestamps(pinned.snapshot, self._timestamp_deadline)
+        if isinstance(error, OverloadedError):
+            if not self.response.prepared:
+                return False
+            await asyncio.sleep(OVERLOAD_RETRY_SECONDS)
+        return True
 
     async def _send_range(self, pinned: PinnedRange) -> bool:
         """Return False if the rest needs a newer snapshot, because this one's objects may be deleted."""
@@ -157,7 +168,7 @@ class _Export:
         # A complete response also states that the rest of the range has no events.
         await self._confirm_block(pinned, pinned.last_block)
         await self._write(pinned, self._format.build_suffix())
-        await drain_connection(self._request)
+        await end_body(self._request)
         return True
 
     async def _send_partitions(
@@ -177,6 +188,7 @@ class _Export:
                 await self._confirm_block(pinned, self._highest_block)
                 # From here on, a reorg of the partition's blocks aborts the response.
                 self._last_sent = pinned, partition.positions[1]
+                self._has_unsent_rows = True
                 unsent.append_buffers(self._format.append_partition(partition.buffers))
                 deadline = time.monotonic() + SLOW_CLIENT_SECONDS
                 is_fast_client = await self._send_chunks(pinned, unsent, deadline, is_fast_client)
@@ -202,6 +214,7 @@ class _Export:
                     return False
                 self.drain_task.result()
             if not (chunk := await unsent.take_chunk()):
+                self._has_unsent_rows = False
                 return True
             await self._confirm_block(pinned, self._highest_block)
             # A view would keep its whole partition in memory for as long as a slow client takes for it.
@@ -219,7 +232,7 @@ class _Export:
             self.response.headers["Chainfill-To-Block"] = str(pinned.last_block)
             self.response.headers["Chainfill-Watermark"] = str(snapshot.watermark)
             self.response.headers["Chainfill-Config-Version"] = snapshot.definition.version
-            await self.response.prepare(self._request)
+            await begin_body(self._request, self.response)
             await self.response.write(self._format.prefix)
         write_chunk(self._request, data)
         # A response that has begun can no longer be refused, so it goes on while timestamps arrive.

@@ -135,12 +135,35 @@ async def drain_connection(request: web.Request) -> None:
             await request.writer.drain()
 
 
-def reset_connection(request: web.Request) -> None:
-    """HTTP/1.0, which proxies use, has no final chunk. Only a TCP reset shows that the body is incomplete."""
+def _set_reset_on_close(request: web.Request, is_enabled: bool) -> None:
     if request.transport is not None and not request.transport.is_closing():
-        with contextlib.suppress(OSError):
-            connection = request.transport.get_extra_info("socket")
-            connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        connection = request.transport.get_extra_info("socket")
+        connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", is_enabled, 0))
+
+
+async def begin_body(request: web.Request, response: web.StreamResponse) -> None:
+    """Send the headers of a response of unknown length, which is complete only after `end_body`.
+
+    HTTP/1.0, which proxies use, has no final chunk, so only a TCP reset shows that a body is incomplete.
+    The kernel sends it however the connection ends, even if this process is killed.
+    """
+    if request.version < HttpVersion11:
+        _set_reset_on_close(request, True)
+        response.force_close()
+    await response.prepare(request)
+
+
+async def end_body(request: web.Request) -> None:
+    if request.version < HttpVersion11 and request.transport is not None:
+        request.transport.set_write_buffer_limits(0)  # The drain then lasts until the kernel has all bytes.
+    await drain_connection(request)
+    _set_reset_on_close(request, False)
+
+
+def reset_connection(request: web.Request) -> None:
+    """Also discard what the kernel has not sent yet."""
+    with contextlib.suppress(OSError):
+        _set_reset_on_close(request, True)
     abort_connection(request)
 
 

@@ -7,7 +7,7 @@ from collections.abc import Iterator
 import msgspec
 from aiohttp import HttpVersion11, web
 
-from chainfill.api.responses import drain_connection, reset_connection, write_chunk
+from chainfill.api.responses import begin_body, drain_connection, end_body, reset_connection, write_chunk
 from chainfill.api.sql_session import SqlSession
 from chainfill.query.errors import QueryError
 
@@ -30,9 +30,13 @@ class SqlExport:
             if not self.response.prepared:
                 ranges = (f"{chain.name}={pinned.last_block}" for chain, pinned in session.pins.items())
                 self.response.headers["Chainfill-To-Blocks"] = ", ".join(ranges)
-                await self.response.prepare(self._request)
+                await begin_body(self._request, self.response)
             write_chunk(self._request, memoryview(content)[start : start + MAX_WRITE_BYTES])
             await drain_connection(self._request)
+
+    async def finish_response(self, session: SqlSession) -> None:
+        await self.send_content(session, b"")
+        await end_body(self._request)
 
     @contextlib.contextmanager
     def abort_on_error(self) -> Iterator[None]:

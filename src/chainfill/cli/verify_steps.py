@@ -13,7 +13,7 @@ import pyarrow as pa
 from rich.console import Console
 from rich.progress import Progress
 
-from chainfill.api_requests import open_response, request_json
+from chainfill.api_requests import ExactReader, open_response, request_json
 from chainfill.ingest.verification import VerificationReport, Verifier
 from chainfill.model.abi.renderer import restore_logs
 from chainfill.model.config import load_config
@@ -86,8 +86,8 @@ class StoredChain:
             {"from_block": first_block, "to_block": last_block, "format": "arrow", "decode": "false"}
         )
         with open_response(*self._server, f"{self._path}/events?{query}") as response:
-            body = response.read()
-        return LogBatch.concatenate([restore_logs(batch) for batch in pa.ipc.open_stream(body) if len(batch)])
+            batches = list(pa.ipc.open_stream(ExactReader(response)))
+        return LogBatch.concatenate([restore_logs(batch) for batch in batches if len(batch)])
 
 
 def load_reference_chain(config_path: Path, chain_name: str | None, rpc_url: str | None) -> ChainConfig:

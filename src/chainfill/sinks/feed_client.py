@@ -8,7 +8,7 @@ from urllib.parse import quote, urlencode
 import msgspec
 import pyarrow as pa
 
-from chainfill.api_requests import ApiRequestError, open_response, request_json
+from chainfill.api_requests import ApiRequestError, ExactReader, open_response, request_json
 from chainfill.table_feed import ChainUpdate, TableUpdate
 
 POLL_SECONDS = 2
@@ -59,7 +59,7 @@ class FeedClient:
         with open_response(*self._access, path, timeout=EXPORT_SILENCE_TIMEOUT_SECONDS) as response:
             if response.headers["Chainfill-Config-Version"] != update.config_version:
                 raise ApiRequestError("The config has changed.", "reorg")
-            messages = iter(pa.ipc.open_stream(response))
+            messages = iter(pa.ipc.open_stream(ExactReader(response)))
             # The next batch is downloaded while the database parses this one.
             with ThreadPoolExecutor(1) as executor:
                 download = executor.submit(next, messages, None)
@@ -68,7 +68,7 @@ class FeedClient:
                     items = zip(message["table"].to_pylist(), message["rows"], strict=True)
                     rows = {name: memoryview(text.as_buffer()) for name, text in items if name in names}
                     yield RowBatch(rows, message["last_block"][0].as_py())
-            response.read()  # Raises if the response was aborted between two batches.
+            response.read()
 
     def _build_path(self, resource: str, query: str) -> str:
         return f"/v1/chains/{quote(self.chain, safe='')}/{resource}?{query}"

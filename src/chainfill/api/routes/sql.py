@@ -77,7 +77,7 @@ class SqlService:
         export = SqlExport(request, CONTENT_TYPES[body.format])
         with export.abort_on_error():
             session, _ = await self._run_until_confirmed(body, export)
-            await export.send_content(session, b"")
+            await export.finish_response(session)
         return export.response
 
     async def _run_until_confirmed(
