@@ -1,6 +1,7 @@
 """An endpoint that cuts the start of a response, and adds logs of the first block."""
 
 import asyncio
+import random
 
 import numpy as np
 import pytest
@@ -11,6 +12,7 @@ from chainfill.ingest.sources.get_logs.range_response import RangeQuery, RangeRe
 from chainfill.rpc.endpoints.permits import EndpointLimits
 from chainfill.rpc.log_filter import UNFILTERED
 from tests.ingest.fake_backfill import HEAD_BLOCK, fetch_keys
+from tests.ingest.faulty_node import get_block
 from tests.rpc.fake_provider import FakeProvider, open_client
 
 LOGS_PER_BLOCK = 7
@@ -55,3 +57,17 @@ async def test_block_of_an_endpoint_that_omits_logs_is_compared_with_its_receipt
         provider.corrupt = lambda logs, first_block, _: logs[:2] + logs[3:] if first_block == 0 else logs
         async with asyncio.timeout(60):
             assert await fetch_keys(client, 0, 19) == provider.list_keys(0, 19)
+
+
+@pytest.mark.parametrize("added_count", [4, 1_000])
+@pytest.mark.parametrize("max_range", [2, 3, 4])
+async def test_cut_in_the_middle_block_of_a_narrow_range_loses_no_log(max_range, added_count):
+    generator = random.Random(1)
+    blocks = [number for number in range(150) for _ in range(generator.choice((0, 0, 0, 10, 60, 60)))]
+    provider = FakeProvider(blocks, HEAD_BLOCK)
+    provider.max_range = max_range
+    provider.corrupt = lambda logs, first_block, _: (
+        [log for log in logs[:-100] if get_block(log) == first_block][:added_count] + logs[-100:]
+    )
+    async with open_client(provider) as (client, _), asyncio.timeout(60):
+        assert await fetch_keys(client, 0, 149) == provider.list_keys(0, 149)

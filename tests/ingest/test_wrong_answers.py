@@ -256,7 +256,7 @@ async def test_head_range_over_the_result_cap_is_halved():
         provider.call_count = 0
         logs = await client.get_block_logs(headers, build_head_filter(DEFINITION.sources), 0)
     assert list_batch_keys(logs) == provider.list_keys(0, 63)
-    assert provider.call_count < 12
+    assert provider.call_count < 12 + len(headers)  # Each block takes one call for its receipts.
 
 
 async def test_block_with_a_round_log_count_needs_no_block_receipts():

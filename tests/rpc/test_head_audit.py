@@ -19,6 +19,7 @@ async def fetch_keys(client, first_block, last_block):
 
 async def test_blocks_whose_hash_filter_omits_logs_become_suspect_and_are_then_read_by_number():
     provider = FakeProvider([*range(1, 100)] * 2, head_block=100)
+    provider.receipts_refusal, provider.has_transaction_receipts = "method not found", False
     provider.corrupt_block = lambda logs: logs[:1]
     async with open_client(provider) as (client, permits), asyncio.timeout(30):
         [stats] = permits.list_trust_states("test")
@@ -45,10 +46,11 @@ async def test_cap_that_cuts_one_response_of_a_fast_and_dense_chain_makes_its_bl
 
 async def test_workaround_of_the_backfill_applies_to_the_head_and_to_its_earlier_blocks():
     node = FaultyNode(0.25, head_block=300)
-    node.omits = lambda log, query: "topics" in (query or {}) and get_index(log) % 2
+    node.omits = lambda log, query: get_index(log) % 2  # Whole receipts would complete the first blocks.
     async with open_nodes(node) as (client, permits):
         keys = [key for number in range(290, 294) for key in await fetch_keys(client, number, number)]
         assert keys != node.list_keys(290, 293)
+        node.omits = lambda log, query: "topics" in (query or {}) and get_index(log) % 2
         await run_backfill(client, permits, 200)
         for blocks in [*((number, number) for number in range(294, 298)), (294, 297), (250, 297)]:
             assert await fetch_keys(client, *blocks) == node.list_keys(*blocks)

@@ -39,7 +39,7 @@ async def fetch_keys(client, headers):
     return None
 
 
-async def test_quiet_filter_takes_about_one_call_per_poll_although_every_bloom_matches():
+async def test_quiet_filter_takes_receipts_and_about_one_call_per_poll_although_every_bloom_matches():
     provider = CountingProvider(range(0, 700, 50), 700, other_blocks=range(700))
     async with open_client(provider) as (client, _):
         headers = await client.get_headers(range(100, 700), 0)
@@ -48,6 +48,7 @@ async def test_quiet_filter_takes_about_one_call_per_poll_although_every_bloom_m
             key for start in range(0, 600, 3) for key in await fetch_keys(client, headers[start : start + 3])
         ]
     assert keys == provider.list_keys(100, 699)
+    assert provider.method_counts.pop("eth_getBlockReceipts") == 600
     assert provider.method_counts.total() < 1.15 * 200
 
 

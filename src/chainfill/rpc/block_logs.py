@@ -112,12 +112,12 @@ async def _fetch_untruncated(
         if len(partial):
             client.report(log_count=len(partial), truncation_count=len(partial) if is_truncated else None)
         if is_truncated and read_logs is not _read_narrower:
-            return await _renumber_receipt_logs(client, header, log_filter, logs)
+            return await renumber_receipt_logs(client, header, log_filter, logs)
         return logs
     raise OversizedBlockError(f"{client.endpoint.label}: block {header.number} has no receipts, and {cause}")
 
 
-async def _renumber_receipt_logs(
+async def renumber_receipt_logs(
     client: EndpointClient, header: BlockHeader, log_filter: LogFilter, logs: LogBatch
 ) -> LogBatch:
     """Return `logs` as `eth_getLogs` numbers them, since other filters may have read the block that way."""

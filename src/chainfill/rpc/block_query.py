@@ -122,13 +122,17 @@ async def _query_system_logs(
     return None
 
 
+def build_receipts_call(block_hash: bytes) -> Call:
+    return Call("eth_getBlockReceipts", (f"0x{block_hash.hex()}",))
+
+
 async def fetch_receipt_logs(client: EndpointClient, header: BlockHeader) -> LogBatch | None:
     """Return the logs of a block's receipts, or None if the endpoint serves none. Raises `RpcError`."""
     if header.is_skipped:
         return LogBatch.empty()
     if not client.limits.supports_receipts:
         return None
-    call = Call("eth_getBlockReceipts", (f"0x{header.hash.hex()}",))
+    call = build_receipts_call(header.hash)
     # Asking again costs far less than a call for each transaction.
     for _ in range(ATTEMPTS_PER_ANSWER if client.has_served_receipts and header.has_transactions else 1):
         [result] = await _call_until_found(client, [call])
@@ -201,14 +205,19 @@ async def _fetch_all_logs(client: EndpointClient, header: BlockHeader) -> LogBat
     return await fetch_transaction_logs(client, header) if receipt_logs is None else receipt_logs
 
 
-async def fetch_transaction_logs(client: EndpointClient, header: BlockHeader) -> LogBatch | None:
-    """Unlike an empty `eth_getBlockReceipts` result, this shows that the transactions have no logs."""
+async def fetch_transaction_logs(
+    client: EndpointClient, header: BlockHeader, first_index: int = 0
+) -> LogBatch | None:
+    """Unlike an empty `eth_getBlockReceipts` result, this shows that the transactions have no logs.
+
+    Only the transactions from `first_index` on are read, and at least the last one.
+    """
     if header.is_skipped:
         return LogBatch.empty()
     [block] = await _call_until_found(client, [build_header_call(header.number)])
     if has_hash(block.value, "hash", header):
         hashes = block.value.get("transactions")
-        hashes = hashes if isinstance(hashes, list) else []
+        hashes = hashes[min(first_index, len(hashes) - 1) :] if isinstance(hashes, list) else []
         results = await _call_until_found(
             client, [Call("eth_getTransactionReceipt", (value,)) for value in hashes]
         )

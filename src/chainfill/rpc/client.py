@@ -24,7 +24,7 @@ from chainfill.rpc.endpoints.permits import (
 from chainfill.rpc.errors import InvalidResponseError, RpcError
 from chainfill.rpc.failures import Failure
 from chainfill.rpc.hash_links import HashLinks
-from chainfill.rpc.head_audit import HeadAudit, audit_head_blocks
+from chainfill.rpc.head_audit import HeadAudit
 from chainfill.rpc.head_logs import HeadLogReader
 from chainfill.rpc.headers import BlockHeader, build_header_call, parse_header
 from chainfill.rpc.log_filter import LogFilter
@@ -58,7 +58,10 @@ class ChainClient:
             self.select_endpoint(index, HEAD_PRIORITY) for index in range(len(chain.endpoints))
         ]
         self._log_readers = [HeadLogReader(client) for client in self._head_clients]
-        self._head_audits = [HeadAudit() for _ in chain.endpoints]
+        self._head_audits = [
+            HeadAudit(client, reader.report_truncation, transport.start_background_task)
+            for client, reader in zip(self._head_clients, self._log_readers, strict=True)
+        ]
 
     async def check_chain_id(self, endpoint_index: int) -> None:
         """After `ChainIdMismatchError` the pool keeps the backfill off the endpoint until a check passes."""
@@ -70,7 +73,7 @@ class ChainClient:
         """Return None if the endpoint has no such block or does not support the tag."""
         if isinstance(block, int):
             return (await self.get_headers([block], endpoint_index))[0]
-        self._report_outdated_blocks(endpoint_index)  # Polls go on while the chain has no new block.
+        self._head_audits[endpoint_index].start_due_checks()  # Polls go on without new blocks.
         return await self._head_clients[endpoint_index].get_tagged_header(block)
 
     async def get_finalized_tag(self, endpoint_index: int) -> BlockHeader | None:
@@ -97,23 +100,13 @@ class ChainClient:
     ) -> LogBatch:
         """Return all logs of consecutive blocks, sorted and with timestamps. Fails past `max_log_count`."""
         client, audit = self._head_clients[endpoint_index], self._head_audits[endpoint_index]
-        if served := audit.pop_due_blocks(log_filter, client.has_omitted_block_logs):
-            report_truncation = self._log_readers[endpoint_index].report_truncation
-            self.transport.start_background_task(
-                audit_head_blocks(client, served, log_filter, report_truncation)
-            )
+        audit.start_due_checks()
         findings = None
         while findings != (findings := (client.limits.audit.workaround, client.has_system_logs)):
-            logs = await self._log_readers[endpoint_index].fetch_logs(headers, log_filter, max_log_count)
-            client.has_system_logs |= has_system_logs(logs, headers)
-        self._report_outdated_blocks(endpoint_index)
-        audit.record_blocks(headers, log_filter, logs)
-        return logs
-
-    def _report_outdated_blocks(self, endpoint_index: int) -> None:
-        client = self._head_clients[endpoint_index]
-        if blocks := self._head_audits[endpoint_index].pop_outdated_range(client.limits.audit.workaround):
-            client.report(omission_count=1, unconfirmed_blocks=blocks)
+            checked = await self._log_readers[endpoint_index].fetch_logs(headers, log_filter, max_log_count)
+            client.has_system_logs |= has_system_logs(checked.logs, headers)
+        audit.record_blocks(headers, log_filter, checked)
+        return checked.logs
 
     async def get_finalized_header(self, number: int) -> BlockHeader:
         return (await self.get_finalized_headers([number]))[0]

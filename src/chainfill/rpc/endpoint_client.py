@@ -102,8 +102,9 @@ class EndpointClient:
         results = [CallResult()] * len(calls)
         pending = list(range(len(calls)))
         failure_count = timeout_count = 0
+        max_batch_size = len(calls)
         while pending:
-            permit = await self._acquire_permit(len(pending))
+            permit = await self._acquire_permit(min(len(pending), max_batch_size))
             indexes, pending = pending[: permit.call_count], pending[permit.call_count :]
             batch = [calls[index] for index in indexes]
             timeout = max(FIRST_TIMEOUT, permit.limits.hedge_delay) * TIMEOUT_GROWTH**timeout_count
@@ -113,6 +114,9 @@ class EndpointClient:
                 partial(self._repeat_batch, batch, timeout, is_final),
                 lambda reply: reply[1] is Outcome.SUCCESS,
             )
+            if len(batch) > 1 and any(map(_is_batch_response_too_large, batch, batch_results)):
+                pending, max_batch_size = indexes + pending, len(batch) // 2
+                continue
             retried = []
             for index, result in zip(indexes, batch_results, strict=True):
                 results[index] = result
@@ -277,6 +281,12 @@ class EndpointClient:
             return parse_header(result.value, block)
         except RpcError as error:
             raise self.build_error(str(error)) from None
+
+
+def _is_batch_response_too_large(call: Call, result: CallResult) -> bool:
+    """The caller of `eth_getLogs` narrows its query instead."""
+    is_too_large = result.failure is not None and result.failure.outcome is Outcome.TOO_MANY_RESULTS
+    return is_too_large and call.method != "eth_getLogs"
 
 
 def _is_tag_absent(result: CallResult) -> bool:

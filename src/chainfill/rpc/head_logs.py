@@ -17,6 +17,7 @@ from chainfill.rpc.block_query import check_block_hash_support, fetch_receipt_lo
 from chainfill.rpc.endpoint_client import EndpointClient
 from chainfill.rpc.endpoints.permits import Outcome
 from chainfill.rpc.errors import InvalidResponseError, RpcError
+from chainfill.rpc.head_receipts import CheckedLogs, ReceiptChecker
 from chainfill.rpc.headers import BlockHeader, build_header_call
 from chainfill.rpc.log_comparison import merge_responses
 from chainfill.rpc.log_filter import UNFILTERED, LogFilter
@@ -79,6 +80,7 @@ class HeadLogReader:
         self._densities: dict[int, float] = {}
         """Moving averages of the logs per block, by filter checksum."""
         self._unfiltered_check = UnfilteredCheck(client)
+        self._receipts = ReceiptChecker(client)
         self._cut_counts: set[int] = set()
         self._last_block = 0
         self._max_log_count = self._max_unfiltered_count = 0
@@ -88,15 +90,20 @@ class HeadLogReader:
 
     async def fetch_logs(
         self, headers: Sequence[BlockHeader], log_filter: LogFilter, max_log_count: float
-    ) -> LogBatch:
+    ) -> CheckedLogs:
         """Return the sorted logs of consecutive `headers`, with timestamps. Raises `RpcError`."""
         await check_block_hash_support(self._client)
         self._last_block = max(self._last_block, headers[-1].number)
         # On a chain with at most one block in each poll, every response can be checked.
         self._cap_check_credit += len(headers) == 1
-        logs = await self._fetch_ranges(headers, _Request(log_filter, max_log_count), len(headers))
+        logs, unverified_blocks = await self._receipts.fetch_checked_logs(
+            headers,
+            log_filter,
+            lambda: self._fetch_ranges(headers, _Request(log_filter, max_log_count), len(headers)),
+        )
         timestamps = np.array([header.timestamp for header in headers], np.int64)
-        return replace(logs, block_timestamp=timestamps[logs.block_number - headers[0].number])
+        logs = replace(logs, block_timestamp=timestamps[logs.block_number - headers[0].number])
+        return CheckedLogs(logs, unverified_blocks)
 
     async def _fetch_ranges(
         self, headers: Sequence[BlockHeader], request: _Request, max_size: int

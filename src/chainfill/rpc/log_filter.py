@@ -5,7 +5,7 @@ import struct
 import zlib
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
-from functools import cached_property
+from functools import cached_property, lru_cache
 from typing import Any
 
 import msgspec
@@ -156,6 +156,16 @@ def match_topics(logs: LogBatch, topics: Sequence[bytes]) -> NDArray[np.bool_]:
     return LogFilter(tuple(topics), None).match(logs) if topics else np.zeros(len(logs), np.bool_)
 
 
+def compute_logs_bloom(logs: LogBatch) -> int:
+    """Return the bloom of all addresses and topics of `logs`, as a big-endian integer."""
+    topics = logs.topics[np.arange(logs.topics.shape[1]) < logs.topic_count[:, None]]
+    bits = 0
+    for value in {*map(bytes, logs.address), *map(bytes, topics)}:
+        bits |= compute_bloom_bits(value)
+    return bits
+
+
+@lru_cache(maxsize=4_096)
 def compute_bloom_bits(value: bytes) -> int:
     """Return the bloom of one address or topic, as a big-endian integer."""
     digest = keccak(value)

@@ -13,6 +13,7 @@ from chainfill.metastore.operations import Operation
 from chainfill.metastore.repair_requests import RepairRequest
 from chainfill.model.config.model import MAX_BLOCK
 from chainfill.rpc.endpoints.omission_stats import EndpointOmissionStats
+from chainfill.rpc.endpoints.unconfirmed_ranges import BlockRange
 
 logger = logging.getLogger(__name__)
 
@@ -30,6 +31,20 @@ class SuspectRanges:
         self._tracker = tracker
         self._list_omission_stats = list_omission_stats
         self._uncommitted: list[tuple[EndpointOmissionStats, SuspectRange]] = []
+        self._saved_ranges: list[BlockRange | None] = []
+        for stats in list_omission_stats():
+            stats.audit.abandon_recount()
+
+    def needs_saved_findings(self, operations: Sequence[Operation]) -> bool:
+        """Tell whether the endpoints' findings must be written together with `operations`."""
+        ledgers = [stats.audit for stats in self._list_omission_stats()]
+        ranges = [
+            blocks
+            for ledger in ledgers
+            for blocks in (ledger.served_blocks, ledger.pending_recount_blocks, ledger.failed_recount_blocks)
+        ]
+        has_changed, self._saved_ranges = ranges != self._saved_ranges, ranges
+        return has_changed or any(isinstance(operation, SetSuspectRanges) for operation in operations)
 
     def decide_additions(self) -> list[Operation]:
         """Return the operation that saves the endpoints' new suspect ranges, if they have any."""

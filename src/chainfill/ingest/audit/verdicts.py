@@ -14,7 +14,7 @@ import numpy as np
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.headers import BlockHeader
 from chainfill.rpc.log_comparison import subtract_logs
-from chainfill.rpc.log_filter import LogFilter, compute_bloom_bits
+from chainfill.rpc.log_filter import LogFilter, compute_logs_bloom
 
 MIN_INCOMPLETE_COUNT = 3
 MIN_INCOMPLETE_SHARE = 0.2
@@ -49,12 +49,7 @@ class BlockReading:
 
     @cached_property
     def rebuilt_bloom(self) -> int:
-        logs = self.logs
-        topics = logs.topics[np.arange(logs.topics.shape[1]) < logs.topic_count[:, None]]
-        bits = 0
-        for value in {*map(bytes, logs.address), *map(bytes, topics)}:
-            bits |= compute_bloom_bits(value)
-        return bits
+        return compute_logs_bloom(self.logs)
 
     @property
     def has_exact_bloom(self) -> bool:

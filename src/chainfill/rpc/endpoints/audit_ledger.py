@@ -10,6 +10,7 @@ from chainfill.rpc.endpoints.audit_findings import (
     Omission,
     Workaround,
 )
+from chainfill.rpc.endpoints.permits import RecountReport
 from chainfill.rpc.endpoints.unconfirmed_ranges import BlockRange
 
 FIXED_CALL_COUNT = 42
@@ -39,6 +40,18 @@ class AuditLedger(Struct, omit_defaults=True):
     """To be fetched again."""
     sources_checksum: int = 0
     positions: dict[bytes, tuple[int, int]] = {}
+    pending_recount_blocks: BlockRange | None = None
+    failed_recount_blocks: BlockRange | None = None
+    """To be fetched again, although they are not known to lack logs."""
+
+    def record_recount(self, report: RecountReport) -> None:
+        self.pending_recount_blocks = report.pending_blocks
+        if report.failed_blocks is not None:
+            self.failed_recount_blocks = _extend_range(self.failed_recount_blocks, report.failed_blocks)
+
+    def abandon_recount(self) -> None:
+        """The log counts of the pending blocks are lost, so those blocks have to be fetched again."""
+        self.record_recount(RecountReport(None, self.pending_recount_blocks))
 
     def has_other_numbering(self, other: "AuditLedger") -> bool:
         return any(other.positions.get(key, position) != position for key, position in self.positions.items())

@@ -81,14 +81,16 @@ class EndpointOmissionStats:
         self.unconfirmed_ranges = UnconfirmedRanges(saved.unconfirmed_ranges)
 
     def list_suspect_ranges(self) -> list[BlockRange]:
-        """Return the blocks to fetch again because the endpoint has omitted a log."""
+        """Return the blocks to fetch again after an omission of the endpoint, or a failed recount."""
         unconfirmed = self.unconfirmed_ranges.list_ranges() if self.omission_count else []
-        return [*filter(None, [self.audit.suspect_blocks]), *unconfirmed]
+        return [*filter(None, [self.audit.suspect_blocks, self.audit.failed_recount_blocks]), *unconfirmed]
 
     def discard_suspect_range(self, blocks: BlockRange) -> None:
         self.unconfirmed_ranges.discard_range(blocks)
         if blocks == self.audit.suspect_blocks:
             self.audit.suspect_blocks = None
+        if blocks == self.audit.failed_recount_blocks:
+            self.audit.failed_recount_blocks = None
 
     def get_required_confirmations(self) -> int:
         if not self.omission_count:
@@ -122,6 +124,8 @@ class EndpointOmissionStats:
                 self.omission_count, self._recent_omission_share, self._nonempty_count = 0, 0.0, 0
             if report.audit.history is not None:
                 self.highest_reference_log = report.audit.history.highest_reference_log
+        if report.recount is not None:
+            self.audit.record_recount(report.recount)
         if report.unconfirmed_blocks is not None and report.omission_count:
             self.audit.record_query(report.unconfirmed_blocks, is_outdated=True)  # The omission is in them.
         elif report.unconfirmed_blocks is not None:

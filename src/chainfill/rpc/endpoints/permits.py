@@ -150,6 +150,14 @@ class QueryShape(Struct, frozen=True, array_like=True):
         return self.last_block - self.first_block + 1
 
 
+class RecountReport(Struct, frozen=True, array_like=True):
+    """Each range is the first and the last of some head blocks that no receipts have verified."""
+
+    pending_blocks: tuple[int, int] | None
+    """All that await their recount."""
+    failed_blocks: tuple[int, int] | None = None
+
+
 class CallReport(Struct, omit_defaults=True):
     """The outcome of a permit. With `permit_id` 0 it carries only findings about an earlier response."""
 
@@ -200,6 +208,7 @@ class CallReport(Struct, omit_defaults=True):
     unconfirmed_blocks: tuple[int, int] | None = None
     """The first and last block of a range to fetch again if the endpoint proves to omit logs."""
     has_mixed_numbering: bool = False
+    recount: RecountReport | None = None
 
     is_probe: bool = False
     highest_reference_log: ReferenceLog | None = None

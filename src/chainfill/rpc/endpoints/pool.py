@@ -28,6 +28,7 @@ from chainfill.rpc.endpoints.permits import (
     Outcome,
     Permit,
     PermitRequest,
+    RecountReport,
     lowers_trust,
 )
 from chainfill.rpc.endpoints.rate_limiter import Grant, RateLimiter
@@ -197,8 +198,13 @@ class EndpointPool:
 
     def restore_findings(self, chain_name: str, endpoint_index: int, saved: SavedOmissionStats) -> None:
         state = self._chains[chain_name].endpoints[endpoint_index]
+        ledger = state.trust.audit
         state.trust, state.is_audited = EndpointOmissionStats(), False
         state.trust.import_state(copy.deepcopy(saved))
+        # The head's blocks are tied to the stored branch by their hashes, so they still need their recount.
+        state.trust.audit.record_recount(
+            RecountReport(ledger.pending_recount_blocks, ledger.failed_recount_blocks)
+        )
         self._chains[chain_name].limits_epoch += 1
 
     def get_waiting_count(self, chain_name: str) -> int:

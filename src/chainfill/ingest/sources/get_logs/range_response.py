@@ -92,7 +92,10 @@ class RangeResponse(NamedTuple):
     def _may_lack_logs_after(self, first_count: int, limits: EndpointLimits) -> bool:
         """Whether the endpoint may have cut the start, and added the first block's `first_count` logs."""
         blocks = self.blocks[first_count:]
-        if not first_count or self.query.block_count < MIN_PADDED_BLOCKS:
+        # Without a block between the first and the last, a cut shows in the count of one of the two.
+        if not first_count or self.query.block_count <= 2:
+            return False
+        if self.query.block_count < MIN_PADDED_BLOCKS and len(blocks) < MIN_HIDDEN_CAP:
             return False
         if needs_padding(limits) or len(blocks) < MIN_HIDDEN_CAP:
             return needs_padding(limits)
