@@ -34,6 +34,8 @@ class EtcdLocation:
     password: str | None = field(default=None, repr=False)
     node_names: dict[str, str] = field(default_factory=dict, hash=False)
     """By URL, for the bundled etcd."""
+    disk_check_urls: dict[str, str] = field(default_factory=dict, hash=False)
+    """Likewise. There the member's supervisor answers with status 503 if the member's files are gone."""
 
 
 @dataclass(frozen=True)

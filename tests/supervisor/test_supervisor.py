@@ -155,3 +155,12 @@ def test_restored_metadata_needs_no_second_backfill(testbed, mode):
     simulator.chain.post("counters/reset")
     assert_matches_ground_truth(indexer.start(), simulator.chain)
     assert simulator.chain.get("served", to_block=last_block)["events_served"] == 0
+
+
+def test_supervisor_stops_while_its_fork_server_is_paused(testbed, simulator):
+    indexer = testbed.start_indexer(simulator.config_path)
+    processes = indexer.process.list_processes()
+    psutil.Process(min(list_pids(indexer))).parent().suspend()
+    os.kill(indexer.process.pid, signal.SIGTERM)
+    assert indexer.process.wait(30) == 0
+    wait_until(lambda: not any(map(is_running, processes)), "the exit of all children")

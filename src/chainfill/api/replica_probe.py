@@ -1,15 +1,17 @@
 """Finds which etcd members are up, and which storage replicas hold every copy that they should."""
 
 import asyncio
+import ssl
 from collections.abc import Mapping
-from functools import partial
+from functools import cached_property, partial
 from urllib.parse import urlsplit
 
 import aiohttp
 
 from chainfill.api.models import ReplicaHealth
 from chainfill.metastore.backends.etcd.client import EtcdCallError, EtcdClient
-from chainfill.metastore.backends.etcd.messages import NO_MEMBER_ID, StatusRequest
+from chainfill.metastore.backends.etcd.messages import NO_MEMBER_ID, RangeRequest, StatusRequest
+from chainfill.metastore.backends.etcd.store import PROBE_KEY, build_logged_read
 from chainfill.metastore.object_catalog import ObjectCatalog
 from chainfill.metastore.storage_nodes import read_replication_reports
 from chainfill.metastore.store import MetadataUnavailableError
@@ -29,6 +31,8 @@ class ReplicaProbe:
         self._etcd_urls = sorted(metadata.urls) if isinstance(metadata, EtcdLocation) else []
         self._gateway_urls = sorted(objects.endpoints) if isinstance(objects, S3Location) else []
         self._node_names = metadata.node_names if isinstance(metadata, EtcdLocation) else {}
+        self._metadata = metadata
+        self._tls = settings.tls
         self._session = aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(PROBE_TIMEOUT_SECONDS))
 
     async def close(self) -> None:
@@ -47,13 +51,37 @@ class ReplicaProbe:
         return [*members, *replicas], under_replicated_count
 
     async def _probe_member(self, url: str) -> ReplicaHealth:
-        assert self._etcd is not None
+        is_healthy = all(await asyncio.gather(self._is_voting(url), self._has_files(url)))
+        return ReplicaHealth("metadata", urlsplit(url).netloc, is_healthy, self._node_names.get(url))
+
+    async def _is_voting(self, url: str) -> bool:
+        """A member with a hung disk still reports its leader, but applies no new Raft entry."""
+        assert self._etcd is not None and isinstance(self._metadata, EtcdLocation)
+        key = (self._metadata.key_prefix + PROBE_KEY).encode()
         try:
             status = await self._etcd.call(url, StatusRequest(), PROBE_TIMEOUT_SECONDS)
-            is_healthy = status.leader_id != NO_MEMBER_ID and not status.errors and not status.is_learner
+            if status.leader_id == NO_MEMBER_ID or status.errors or status.is_learner:
+                return False
+            await self._etcd.call(url, build_logged_read(RangeRequest(key), key), PROBE_TIMEOUT_SECONDS)
         except EtcdCallError:
-            is_healthy = False
-        return ReplicaHealth("metadata", urlsplit(url).netloc, is_healthy, self._node_names.get(url))
+            return False
+        return True
+
+    async def _has_files(self, url: str) -> bool:
+        """etcd itself does not notice that it writes to unlinked files."""
+        assert isinstance(self._metadata, EtcdLocation)
+        if (check_url := self._metadata.disk_check_urls.get(url)) is None:
+            return True
+        try:
+            async with self._session.get(check_url, ssl=self._tls_context) as response:
+                await response.read()
+                return response.status < 500
+        except (aiohttp.ClientError, TimeoutError):
+            return False
+
+    @cached_property
+    def _tls_context(self) -> ssl.SSLContext:
+        return self._tls.create_client_context()
 
     async def _probe_gateways(self) -> tuple[list[ReplicaHealth], int]:
         """The copies within an existing bucket cannot be seen."""

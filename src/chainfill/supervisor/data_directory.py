@@ -24,6 +24,8 @@ IDENTITY_FILE = "identity.json"
 SECRET_FILE = "secret"
 STORES_FILE = "stores.json"
 OBJECTS_DIRECTORY = "objects"
+METADATA_MARKER_FILE = "has_metadata"
+"""Exists once `metadata/` has held a store."""
 
 
 class DataDirectoryError(ChainfillError):
@@ -66,6 +68,25 @@ def check_identity(directory: Path, identity: Mapping[str, str]) -> bool:
 
 def write_identity(directory: Path, identity: Mapping[str, str]) -> None:
     write_file(directory / IDENTITY_FILE, msgspec.json.format(msgspec.json.encode(identity)))
+
+
+def record_metadata(directory: Path) -> None:
+    with contextlib.suppress(OSError):  # A full disk is no reason to stop.
+        write_file(directory / METADATA_MARKER_FILE, b"")
+
+
+def describe_lost_metadata(disk_description: str, marker_path: Path) -> str:
+    return (
+        f"This deployment had metadata, but there is none in {disk_description}. Put it back, run "
+        f"`chainfill restore`, or delete {marker_path} (on every node) to index everything again."
+    )
+
+
+def check_embedded_metadata(directory: Path, location: SqliteLocation) -> None:
+    """Refuse to create an empty store, which has no API keys, in place of a lost one."""
+    marker_path = directory / METADATA_MARKER_FILE
+    if marker_path.exists() and not location.path.exists():
+        raise DataDirectoryError(describe_lost_metadata(str(location.path.parent), marker_path))
 
 
 def load_local_secret(directory: Path) -> str:

@@ -12,6 +12,7 @@ import asyncio
 import contextlib
 import logging
 import random
+import signal
 import tempfile
 import time
 from collections.abc import Sequence
@@ -34,6 +35,8 @@ from chainfill.metastore.backends.etcd.messages import (
 from chainfill.metastore.backends.etcd.store import PROBE_KEY, build_logged_read
 from chainfill.runtime.errors import ChainfillError
 from chainfill.runtime.files import clear_directory, sync_path, write_file
+from chainfill.supervisor.data_directory import METADATA_MARKER_FILE, describe_lost_metadata, record_metadata
+from chainfill.supervisor.etcd_disk import EtcdDisk
 from chainfill.supervisor.etcd_recovery import (
     MemberReport,
     MemberState,
@@ -47,7 +50,7 @@ from chainfill.supervisor.etcd_server import CALL_TIMEOUT_SECONDS, get_peer_url,
 from chainfill.supervisor.etcd_wal import EMPTY_POSITION, LogPosition, read_log_position
 from chainfill.supervisor.peer_reports import PeerReports, describe_failures
 from chainfill.supervisor.processes import Process, ProcessSpec, rotate_log
-from chainfill.supervisor.topology import NodePlan, Peer, Role, Service, get_quorum
+from chainfill.supervisor.topology import DISK_REPORT, NodePlan, Peer, Role, Service, get_quorum
 from chainfill.supervisor.waiting import Waiter
 
 logger = logging.getLogger(__name__)
@@ -58,6 +61,7 @@ MAX_JOIN_BACKOFF_SECONDS = 0.4
 FOUNDER_TIMEOUT_SECONDS = 0.5
 FOUNDER_POLL_SECONDS = 0.01
 MAINTENANCE_INTERVAL_SECONDS = 20.0
+DISK_CHECK_INTERVAL_SECONDS = 0.25
 STOP_TIMEOUT_SECONDS = 1.0
 """Enough to hand over the Raft leadership. etcd keeps trying for seconds if the others stop too."""
 
@@ -67,7 +71,16 @@ class StartPreconditionError(ChainfillError):
 
 
 class EtcdMember:
-    def __init__(self, plan: NodePlan, program: Path, client: EtcdClient, reports: PeerReports) -> None:
+    def __init__(
+        self,
+        plan: NodePlan,
+        program: Path,
+        client: EtcdClient,
+        reports: PeerReports,
+        stores_only: bool = False,
+    ) -> None:
+        """With `stores_only`, the member may found an empty cluster in place of a lost one."""
+        self._stores_only = stores_only
         self._plan = plan
         self._program = program
         self._client = client
@@ -76,6 +89,9 @@ class EtcdMember:
         self._directory = plan.directory / "metadata"
         self._learner_marker = self._directory / "learner"
         """Exists while the member has certainly never been a voter."""
+        self._metadata_marker = plan.directory / METADATA_MARKER_FILE
+        self._disk: EtcdDisk | None = None
+        self._process: Process | None = None
         self._log_path = plan.directory / "logs" / "etcd.log"
         self._local_url = f"https://{plan.get_local_address(Service.ETCD_CLIENT)}"
         self._state = MemberState.WAITING
@@ -88,10 +104,15 @@ class EtcdMember:
             self._start, self._monitor, self._log_path, STOP_TIMEOUT_SECONDS,
         )  # fmt: skip
         reports.reporters[Role.METADATA] = self._get_report
+        reports.reporters[DISK_REPORT] = self._check_disk
 
     async def _get_report(self) -> MemberReport:
         position = await self._read_position()
-        return MemberReport(self._state, position)
+        return MemberReport(self._state, position, self._metadata_marker.exists())
+
+    async def _check_disk(self) -> None:
+        if self._disk is not None and await asyncio.to_thread(self._disk.has_lost_files):
+            raise ChainfillError(f"The files in {self._directory} were erased or replaced")
 
     async def _read_position(self) -> LogPosition:
         if self._learner_marker.exists():
@@ -164,6 +185,11 @@ class EtcdMember:
         if mode == StartMode.LAGGING:
             return await self._start_as_lagging_member(reports, has_timed_out)
         if mode == StartMode.BOOTSTRAP:
+            if not self._stores_only and any(report.has_had_metadata for report in reports.values()):
+                raise StartPreconditionError(
+                    describe_lost_metadata("the disks of all members", self._metadata_marker)
+                    + " Start all peers with --stores-only for a restore."
+                )
             self._discard_disk()
             await self._wait_for_previous_founder()
         process = await self._launch(None)
@@ -184,7 +210,9 @@ class EtcdMember:
     async def _collect_reports(self, has_timed_out: bool) -> dict[str, MemberReport]:
         """Return the reports of all members. This one counts as waiting, even while it reports `JOINING`."""
         reports, failures = await self._reports.collect(Role.METADATA, self._others, MemberReport)
-        reports[self._plan.name] = MemberReport(MemberState.WAITING, await self._read_position())
+        reports[self._plan.name] = msgspec.structs.replace(
+            await self._get_report(), state=MemberState.WAITING
+        )
         has_majority = len(reports) >= get_quorum(len(self._plan.metadata_peers))
         if failures and not (self._allow_missing_peers and has_majority and has_timed_out):
             raise StartPreconditionError(
@@ -287,7 +315,8 @@ class EtcdMember:
         peer_urls = {peer.name: get_peer_url(self._plan, peer) for peer in self._plan.metadata_peers}
         if members is not None:
             peer_urls = {self._get_name(member): member.peer_urls[0] for member in members}
-        return await start_etcd(
+        self._disk = EtcdDisk(self._directory)
+        self._process = await start_etcd(
             self._plan,
             self._program,
             self._directory,
@@ -295,15 +324,36 @@ class EtcdMember:
             peer_urls,
             is_new_cluster=members is None,
         )
+        return self._process
 
     async def _monitor(self) -> None:
+        async with asyncio.TaskGroup() as group:
+            group.create_task(self._watch_disk())
+            group.create_task(self._maintain_member())
+
+    async def _watch_disk(self) -> None:
+        try:
+            while True:
+                await self._check_disk()
+                await asyncio.sleep(DISK_CHECK_INTERVAL_SECONDS)
+        except (ChainfillError, OSError) as error:
+            self._kill_process(str(error))
+
+    def _kill_process(self, reason: str) -> None:
+        """Its restart copies the other members' data, if they have a quorum."""
+        assert self._process is not None
+        logger.error("Stopping etcd on %s: %s", self._plan.name, reason)
+        with contextlib.suppress(ProcessLookupError):
+            self._process.send_signal(signal.SIGKILL)
+
+    async def _maintain_member(self) -> None:
         try:
             waiter = Waiter()
             while True:
                 try:
                     await self._become_voter()
                     break
-                except (EtcdCallError, OSError) as error:
+                except (ChainfillError, OSError) as error:
                     rotate_log(self._log_path)
                     await waiter.sleep(f"etcd on {self._plan.name} is not part of a quorum yet: {error}")
             self._state = MemberState.RUNNING
@@ -326,6 +376,9 @@ class EtcdMember:
         status = await self._client.call(self._local_url, StatusRequest(), CALL_TIMEOUT_SECONDS)
         self._learner_marker.unlink(missing_ok=True)
         sync_path(self._directory)
+        # All files exist now, and a later check must have seen them.
+        await self._check_disk()
+        record_metadata(self._plan.directory)
         if status.is_learner:
             if (url := await self._find_quorum()) is None:
                 raise EtcdCallError(self._local_url, "the other members have no quorum")

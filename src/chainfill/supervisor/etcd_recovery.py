@@ -35,6 +35,8 @@ class MemberState(StrEnum):
 class MemberReport(Struct, frozen=True):
     state: MemberState
     position: LogPosition
+    has_had_metadata: bool = False
+    """Kept outside the member's disk, so it tells a lost cluster from a new one."""
 
 
 class StartMode(Enum):

@@ -15,6 +15,7 @@ from chainfill.settings import EtcdLocation, ReplicatedLocation, S3Location, cou
 from chainfill.supervisor.credentials import derive_s3_credentials
 from chainfill.supervisor.data_directory import get_embedded_locations, load_local_secret
 from chainfill.supervisor.topology import (
+    DISK_REPORT,
     LOOPBACK_HOST,
     NodePlan,
     Peer,
@@ -315,6 +316,14 @@ def _locate_bundled_etcd(peers: Sequence[Peer], local: Peer, directory: Path) ->
     ordered = [local if peer.name == local.name else peer for peer in ordered]
     urls = tuple(f"https://{peer.get_address(Service.ETCD_CLIENT)}" for peer in ordered)
     node_names = {url: peer.name for url, peer in zip(urls, ordered, strict=True)}
+    disk_check_urls = {
+        url: f"https://{peer.get_address(Service.SUPERVISOR)}/{peer.name}/{DISK_REPORT}"
+        for url, peer in zip(urls, ordered, strict=True)
+    }
     return EtcdLocation(
-        urls, node_names=node_names, ca_file=files.ca_file, certificate_file=files.certificate_file
+        urls,
+        node_names=node_names,
+        disk_check_urls=disk_check_urls,
+        ca_file=files.ca_file,
+        certificate_file=files.certificate_file,
     )

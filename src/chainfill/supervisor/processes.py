@@ -25,6 +25,8 @@ MIN_RESTART_DELAY_SECONDS = 0.1
 MAX_RESTART_DELAY_SECONDS = 2.0
 STABLE_LIFETIME_SECONDS = 10.0
 STOP_TIMEOUT_SECONDS = 3.0
+KILL_TIMEOUT_SECONDS = 2.0
+"""No exit is reported while the fork server is paused, or the process is blocked on a hung disk."""
 MAX_LOG_BYTES = 16 << 20
 
 
@@ -161,7 +163,8 @@ async def stop_process(process: Process, timeout: float) -> None:
     except TimeoutError:
         with contextlib.suppress(ProcessLookupError):
             process.send_signal(signal.SIGKILL)
-        await process.wait()
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(process.wait(), KILL_TIMEOUT_SECONDS)
 
 
 def _describe_exit(exit_code: int, log_path: Path | None) -> str:

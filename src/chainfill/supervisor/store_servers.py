@@ -13,7 +13,7 @@ from chainfill.supervisor.topology import NodePlan, Role
 
 
 async def create_etcd_members(
-    plans: Sequence[NodePlan], cleanup: contextlib.AsyncExitStack
+    plans: Sequence[NodePlan], cleanup: contextlib.AsyncExitStack, stores_only: bool
 ) -> list[EtcdMember]:
     """Prepare the members without starting them. `cleanup` must outlive their processes."""
     members, program = [], None
@@ -23,7 +23,7 @@ async def create_etcd_members(
             program = program or await find_program("etcd")
             reports, client = PeerReports(plan), EtcdClient(plan.stores.metadata)
             cleanup.push_async_callback(client.close)
-            members.append(EtcdMember(plan, program, client, reports))
+            members.append(EtcdMember(plan, program, client, reports, stores_only))
             await cleanup.enter_async_context(reports.serve())
     return members
 

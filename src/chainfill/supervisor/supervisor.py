@@ -21,8 +21,10 @@ from chainfill.settings import ProcessSettings, SqliteLocation
 from chainfill.supervisor.credentials import derive_config_key
 from chainfill.supervisor.data_directory import (
     DataDirectoryError,
+    check_embedded_metadata,
     check_identity,
     lock_data_directory,
+    record_metadata,
     write_identity,
     write_store_access,
 )
@@ -90,6 +92,9 @@ async def _run_deployment(options: SupervisorOptions, plan_deployment: Callable[
     plans = deployment.nodes
     _exclude_peers_from_proxy(plans[0])
     is_resumed = check_identity(directory, deployment.identity)
+    metadata = plans[0].stores.metadata
+    if isinstance(metadata, SqliteLocation):
+        check_embedded_metadata(directory, metadata)
     registry = ProcessRegistry(directory)
     for plan in plans:
         await _check_ports(plan)
@@ -111,11 +116,11 @@ async def _run_deployment(options: SupervisorOptions, plan_deployment: Callable[
             write_store_access(directory, plans[0])
             for plan in plans:
                 write_certificates(plan)
-        if not isinstance(plans[0].stores.metadata, SqliteLocation):
+        if not isinstance(metadata, SqliteLocation):
             from chainfill.supervisor.store_servers import create_etcd_members, create_garage_nodes
 
             with _explain_os_errors(directory):
-                members = await create_etcd_members(plans, cleanup)
+                members = await create_etcd_members(plans, cleanup, options.stores_only)
                 garage_nodes = await create_garage_nodes(plans)
             specs = [member.spec for member in members] + [node.spec for node in garage_nodes]
             storage_plans = [plan for plan in plans if plan.stores_copies]
@@ -130,6 +135,8 @@ async def _run_deployment(options: SupervisorOptions, plan_deployment: Callable[
         if options.stores_only:
             await asyncio.Future()
         await _join_cluster(deployment, forks.config)
+        if isinstance(metadata, SqliteLocation):
+            record_metadata(directory)
         local_api = create_local_api(directory, plans)
         specs = [spec for plan in plans for spec in _list_indexer_processes(plan, forks, local_api.key)]
         specs.sort(key=lambda spec: spec.role not in (Role.COORDINATOR, Role.WORKER))

@@ -10,6 +10,8 @@ from chainfill.runtime.tls import ClusterTls
 from chainfill.settings import MetadataLocation, ObjectStoreLocation, ReplicatedLocation
 
 LOOPBACK_HOST = "127.0.0.1"
+DISK_REPORT = "disk"
+"""A supervisor answers a request for this report after a check of its etcd member's files."""
 MAX_LOCAL_NODE_COUNT = 20
 """The spacing of `Service` offsets: nodes on one machine have consecutive base ports."""
 
