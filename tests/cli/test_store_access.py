@@ -1,5 +1,8 @@
 """When `repair` and `apply` stop waiting for the leader."""
 
+import contextlib
+from functools import partial
+
 import msgspec
 import pytest
 
@@ -41,3 +44,15 @@ async def test_wait_ends_without_a_leader_or_on_a_stall(
 ):
     with pytest.raises(ChainfillError, match=cause):
         await wait_without_commits(tmp_path, monkeypatch, has_leader, stall_reason)
+
+
+@pytest.mark.parametrize("failure", [None, "disk is read-only"])
+async def test_request_with_its_own_failure_reason_ignores_the_stall(tmp_path, monkeypatch, failure):
+    async def read_failure():
+        return failure
+
+    monkeypatch.setattr(
+        store_access, "wait_for_state", partial(store_access.wait_for_state, read_failure=read_failure)
+    )
+    with pytest.raises(ChainfillError, match=failure) if failure else contextlib.nullcontext():
+        assert (await wait_without_commits(tmp_path, monkeypatch, True, "provider is down")).sequence == 1

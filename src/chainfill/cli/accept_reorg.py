@@ -6,10 +6,11 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from chainfill.cli.run import DEFAULT_DATA_DIRECTORY, DataDirectoryOption
-from chainfill.cli.store_access import open_replica, run_on_store
+from chainfill.cli.store_access import open_replica, run_on_store, wait_for_state
 from chainfill.runtime.errors import ChainfillError
 
 if TYPE_CHECKING:
+    from chainfill.metastore.chain_state import ChainState
     from chainfill.metastore.store import MetadataStore
 
 
@@ -32,3 +33,16 @@ async def _accept_reorg(store: "MetadataStore", chain_name: str, block_hash: str
     if block_hash not in (replica.state.stall_reason or ""):
         raise ChainfillError(f"The stall_reason of {chain_name} does not name block {block_hash}")
     await accept_reorg(store, replica.chain_key, bytes.fromhex(block_hash[2:]))
+    epoch, sequence = replica.state.branch_epoch, replica.state.sequence
+    base_block = max(replica.state.finalized_block or 0, replica.state.backfill_end_block or 0)
+
+    def is_rolled_back(state: "ChainState") -> bool:
+        return state.is_abandoned(epoch, base_block)
+
+    def is_decided(state: "ChainState") -> bool:
+        is_confirmed = state.confirmation is not None and state.confirmation.after_sequence >= sequence
+        return is_rolled_back(state) or (is_confirmed and state.stall_reason is None)
+
+    await wait_for_state(store, replica, is_decided, get_activity=lambda _: None, requires_config=True)
+    if not is_rolled_back(replica.state):
+        raise ChainfillError(f"{chain_name} was not rolled back: its endpoints show the stored branch again.")

@@ -22,6 +22,7 @@ def apply_config_file(
     wait: Annotated[bool, typer.Option("--wait", help="Return when the new config has caught up.")] = False,
 ) -> None:
     """Change the config of a running deployment. Only what is missing is fetched."""
+    from chainfill.metastore.replica import ChainReplica
     from chainfill.metastore.stored_config import apply_config
     from chainfill.model.config import load_config
     from chainfill.model.config.changes import describe_changes
@@ -33,42 +34,55 @@ def apply_config_file(
 
     async def replace_config(store: "MetadataStore") -> None:
         await check_endpoints(config)
+        replicas = {name: ChainReplica(store, chain.definition.key) for name, chain in config.chains.items()}
+        for replica in replicas.values():
+            await replica.synchronize()
         previous_chains = await apply_config(store, config_key, config)
         changes = list(describe_changes(previous_chains, config.chains))
         for change in changes:
             print(f"{change}.", flush=True)
         # A repeated command can't tell which chains the first one added, so it waits for all.
         previous_keys = {chain.definition.key for chain in previous_chains.values() if changes}
-        for chain in config.chains.values():
-            await _report_outcome(store, chain.definition, wait, chain.definition.key not in previous_keys)
+        for name, chain in config.chains.items():
+            await _report_outcome(
+                store, replicas[name], chain.definition, wait, chain.definition.key not in previous_keys
+            )
 
     run_on_store(data_directory, replace_config)
 
 
 async def _report_outcome(
-    store: "MetadataStore", definition: "ChainDefinition", waits_for_switch: bool, is_new_chain: bool
+    store: "MetadataStore",
+    replica: "ChainReplica",
+    definition: "ChainDefinition",
+    waits_for_switch: bool,
+    is_new_chain: bool,
 ) -> None:
-    from chainfill.metastore.replica import ChainReplica
-
-    replica = ChainReplica(store, definition.key)
+    """`replica` has the state from before the command."""
+    first_sequence = replica.state.sequence
     subject = f"{definition.name}: config version {definition.version}"
     is_newest = partial(_is_newest, definition)
-    await wait_for_state(store, replica, is_newest)
+    await wait_for_state(store, replica, is_newest, requires_config=True)
     if replica.state.pending_definition is not None:
         print(f"{subject} is backfilling, and becomes active when it has caught up.", flush=True)
         if not waits_for_switch:
             return
         await wait_for_state(
-            store, replica, lambda state: state.pending_definition is None or not is_newest(state)
+            store,
+            replica,
+            lambda state: state.pending_definition is None or not is_newest(state),
+            requires_config=True,
         )
         if not is_newest(replica.state):
             raise ChainfillError(f"{subject} was replaced by a later config.")
     if waits_for_switch and is_new_chain:
-        await _wait_for_head(store, replica, subject)
+        await _wait_for_head(store, replica, subject, first_sequence)
     print(f"{subject} is active.")
 
 
-async def _wait_for_head(store: "MetadataStore", replica: "ChainReplica", subject: str) -> None:
+async def _wait_for_head(
+    store: "MetadataStore", replica: "ChainReplica", subject: str, first_sequence: int
+) -> None:
     """A new chain's config is active from the start, with nothing indexed. The head moves meanwhile."""
     from chainfill.query.snapshots import MAX_LIVE_LAG_BLOCKS
 
@@ -77,7 +91,11 @@ async def _wait_for_head(store: "MetadataStore", replica: "ChainReplica", subjec
         end_block, head_block = state.definitions[0].end_block, state.head_report.head_block
         return head_block if end_block is None else min(end_block, head_block)
 
-    await wait_for_state(store, replica, lambda state: state.head_report is not None)
+    def has_new_report(state: "ChainState") -> bool:
+        """A chain that is added again still has the last report from before its removal."""
+        return state.head_report is not None and state.head_report.after_sequence >= first_sequence
+
+    await wait_for_state(store, replica, has_new_report, requires_config=True)
     first_head_block = get_head_block(replica.state)
 
     def has_caught_up(state: "ChainState") -> bool:
@@ -87,7 +105,7 @@ async def _wait_for_head(store: "MetadataStore", replica: "ChainReplica", subjec
 
     if not has_caught_up(replica.state):
         print(f"{subject} is catching up with block {first_head_block:,}.", flush=True)
-        await wait_for_state(store, replica, has_caught_up)
+        await wait_for_state(store, replica, has_caught_up, requires_config=True)
 
 
 def _is_newest(definition: "ChainDefinition", state: "ChainState") -> bool:

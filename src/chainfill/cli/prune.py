@@ -1,6 +1,7 @@
 """`chainfill prune`."""
 
 from collections.abc import Set
+from functools import partial
 from typing import TYPE_CHECKING, Annotated
 
 import typer
@@ -40,7 +41,12 @@ async def _prune_events(
     import secrets
 
     from chainfill.metastore.commit_log import list_log_names
-    from chainfill.metastore.prune_requests import PruneRequest, list_prune_requests, submit_prune_request
+    from chainfill.metastore.prune_requests import (
+        PruneRequest,
+        list_prune_requests,
+        read_prune_failure,
+        submit_prune_request,
+    )
     from chainfill.metastore.replica import ChainReplica
     from chainfill.metastore.source_dependencies import find_stored_fingerprints, find_unused_fingerprints
     from chainfill.metastore.stored_config import read_definitions
@@ -74,7 +80,14 @@ async def _prune_events(
     print("The leader is deleting them.", flush=True)
     if waits:
         for request in requests:
-            await wait_for_state(store, replicas[request.chain_key], lambda _: True, request.key)
+            await wait_for_state(
+                store,
+                replicas[request.chain_key],
+                lambda _: True,
+                request.key,
+                lambda _: None,
+                read_failure=partial(read_prune_failure, store, request),
+            )
         print("The space is free.")
 
 

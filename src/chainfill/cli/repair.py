@@ -41,8 +41,8 @@ async def _repair_range(store: "MetadataStore", chain_name: str, first_block: in
 
     def is_complete(state: "ChainState") -> bool:
         """A changed child set lowers the watermark until its dependent sources are fetched again."""
-        active = state.definitions[0]
-        assert state.tip is not None
+        if (active := state.definition) is None or state.tip is None:
+            return False
         return (state.get_watermark(active) or 0) >= min(
             watermark, state.tip.number, active.end_block or watermark
         )
@@ -50,4 +50,4 @@ async def _repair_range(store: "MetadataStore", chain_name: str, first_block: in
     def list_record_ids(state: "ChainState") -> set[str]:
         return {record.id for record in state.records.values() if record.first_block <= watermark}
 
-    await wait_for_state(store, replica, is_complete, request.key, list_record_ids)
+    await wait_for_state(store, replica, is_complete, request.key, list_record_ids, requires_config=True)

@@ -57,15 +57,21 @@ async def wait_for_state(
     predicate: Callable[["ChainState"], bool],
     request_key: str | None = None,
     get_activity: Callable[["ChainState"], object] = lambda state: state.sequence,
+    *,
+    read_failure: Callable[[], Awaitable[str | None]] | None = None,
+    requires_config: bool = False,
 ) -> None:
     """Wait for `predicate`, unless the chain has no leader or is stalled for `LEADER_TIMEOUT_SECONDS`.
 
     The leader must also have deleted `request_key`. A stall does not count while `get_activity` changes.
+    `read_failure` returns what blocks a request that does not depend on the chain's stall.
+    With `requires_config`, the removal of the chain from the config is an error.
     """
     import time
 
     from chainfill.metastore.election import HEARTBEAT_KEY
     from chainfill.metastore.progress import get_progress
+    from chainfill.metastore.stored_config import read_definitions
 
     previous_activity, activity_time = None, time.monotonic()
     while True:
@@ -74,15 +80,20 @@ async def wait_for_state(
         state = replica.state
         if not is_pending and predicate(state):
             return
+        if requires_config and all(
+            definition.key != replica.chain_key for definition in (await read_definitions(store)).values()
+        ):
+            raise ChainfillError(f"A later config has removed chain {replica.chain_key}.")
+        stall_reason = await read_failure() if read_failure else state.stall_reason
         # Under a low rate limit, a healthy leader may commit nothing for minutes.
-        activity = get_activity(state), None if state.stall_reason else await store.get(HEARTBEAT_KEY)
+        activity = get_activity(state), None if stall_reason else await store.get(HEARTBEAT_KEY)
         progress = await get_progress(store)
         # Each restart of a failed chain commits an entry, which is no progress.
         failure_reason = progress.failure_reasons.get(replica.chain_key) if progress else None
         if activity != previous_activity and failure_reason is None:
             previous_activity, activity_time = activity, time.monotonic()
         elif time.monotonic() - activity_time > LEADER_TIMEOUT_SECONDS:
-            cause = failure_reason or state.stall_reason or "no leader is running"
+            cause = failure_reason or stall_reason or "no leader is running"
             raise ChainfillError(
                 f"No progress for {LEADER_TIMEOUT_SECONDS:g} seconds: {cause}. "
                 "The request is saved, and is carried out when the deployment can go on."

@@ -6,6 +6,8 @@ import time
 from collections.abc import Callable, Sequence
 from functools import partial
 
+from msgspec.structs import replace
+
 from chainfill.coordinator.committer import CommitCallback, Committer
 from chainfill.coordinator.head.driver import HeadDriver
 from chainfill.coordinator.maintenance.compaction import plan_merge
@@ -39,7 +41,12 @@ from chainfill.metastore.operations import (
     Prune,
     Reorg,
 )
-from chainfill.metastore.repair_requests import RepairRequest
+from chainfill.metastore.repair_requests import (
+    RepairProgress,
+    RepairRequest,
+    read_repair_progress,
+    save_repair_progress,
+)
 from chainfill.metastore.replica import ChainReplica
 from chainfill.model.config.model import ChainConfig
 from chainfill.protocol import CommitRequest, LateChild, Task
@@ -47,6 +54,7 @@ from chainfill.rpc.client import ChainClient, RpcTransport
 from chainfill.rpc.endpoints.local_permits import LocalPermitSource
 from chainfill.storage import BlobStore, ObjectStore
 from chainfill.storage.child_index import ChildIndex
+from chainfill.storage.damage_monitor import ObjectCondition
 from chainfill.storage.record_builder import create_id
 
 logger = logging.getLogger(__name__)
@@ -108,6 +116,9 @@ class ChainLeader:
         )
         self.collector = GarbageCollector(chain.definition.key, self.state, self.committer, objects)
         self._objects = objects
+        self._store = replica.store
+        self._damage = blobs.damage
+        self._saved_repair_progress: dict[RepairRequest, RepairProgress] = {}
         self._scrubber = Scrubber(self.key, self.state.objects, replica.store, blobs.verify)
         self._client = ChainClient(chain, transport, permits)
         fetcher = UnfinalizedFetcher(self.state, blobs, children, self._head.fetch_stored_logs)
@@ -152,12 +163,52 @@ class ChainLeader:
                     await self.committer.commit_operation(ActivateConfig(time.time()))
                 await asyncio.sleep(MAINTENANCE_SECONDS)
 
+    async def resume_repairs(self) -> None:
+        """Call before workers connect, so that their running repair tasks are adopted."""
+        self._saved_repair_progress = await read_repair_progress(self._store, self.key)
+        for request in self._saved_repair_progress:
+            self.repairs.start_request(request)
+        for request, progress in self._saved_repair_progress.items():
+            self.scheduler.repairs.import_progress(request, progress)
+
     async def update_repair(self, request: RepairRequest) -> bool:
-        """Start the repair if it is new. Return whether it is complete."""
-        is_complete = self._timestamps.update_repair(request) and await self.repairs.update_request(request)
+        """Start the repair if it is new. Return whether it is complete, or no longer needed."""
+        if request.object_key is None:
+            is_complete = await self._update_range_repair(request)
+        else:
+            is_complete = await self._update_object_repair(request, request.object_key)
         if is_complete:
             self._timestamps.finish_repair(request)
+            self._saved_repair_progress.pop(request, None)
+            self.scheduler.repairs.cancel_request(request)
+            self.cancels_tasks = True
         return is_complete
+
+    async def _update_range_repair(self, request: RepairRequest) -> bool:
+        saved = self._saved_repair_progress.get(request, RepairProgress())
+        self.repairs.start_request(request)
+        is_checked = saved.are_timestamps_checked or self._timestamps.update_repair(request)
+        if is_checked and await self.repairs.finish_request(request):
+            return True
+        progress = replace(self.repairs.export_progress(request), are_timestamps_checked=is_checked)
+        if request.command_id and progress != saved:
+            await save_repair_progress(self._store, self.committer.leadership, request, progress)
+            self._saved_repair_progress[request] = progress
+        return False
+
+    async def _update_object_repair(self, request: RepairRequest, key: str) -> bool:
+        """A damaged object is replaced. What cannot be replaced is dropped only once the object is lost."""
+        catalog = self.state.objects
+        if key not in catalog.blobs:
+            return True
+        condition = self._damage.watch_object(catalog.locate_blob(key))
+        if condition in (ObjectCondition.DAMAGED, ObjectCondition.LOST):
+            self.repairs.start_request(request)
+            self._timestamps.update_repair(request)
+        if condition is ObjectCondition.LOST:
+            await self._timestamps.discard_lost_page(key)
+            return await self.repairs.finish_request(request)
+        return condition is ObjectCondition.INTACT
 
     def lease_task(self, max_waiting_bytes: int) -> Task | None:
         if (
@@ -225,18 +276,30 @@ class ChainLeader:
     def _has_backlog(self) -> bool:
         return self.state.definition is None or self.scheduler.has_backlog(self.state.definition)
 
+    def _is_finished(self) -> bool:
+        """Whether all is saved and finalized through `end_block`, so that no outage can stall the chain."""
+        state, definition = self.state, self.state.definition
+        return (
+            definition is not None
+            and definition.end_block is not None
+            and state.pending_definition is None
+            and state.get_finalized_block(state.get_watermark(definition)) == definition.end_block
+            and not (self.scheduler.has_work() or self._head.has_rejected_branch())
+        )
+
     def _decide_maintenance(self) -> list[Operation]:
         state = self.state
         if not self.scheduler.has_work():
             self.stall_detector.reset(time.monotonic())
-        stall_reason = (
-            self.committer.get_stall_reason()
-            or self.scheduler.repairs.get_stall_reason()
-            or self._permits.get_stall_reason(self.name)
-            or self._head.get_stall_reason()
-            or self.worker_error
-            or self.stall_detector.get_stall_reason(time.monotonic())
-        )
+        stall_reason = self.committer.get_stall_reason() or self.scheduler.repairs.get_stall_reason()
+        if not self._is_finished():
+            stall_reason = (
+                stall_reason
+                or self._permits.get_stall_reason(self.name)
+                or self._head.get_stall_reason()
+                or self.worker_error
+                or self.stall_detector.get_stall_reason(time.monotonic())
+            )
         operations = self._suspect_ranges.decide_additions() or self._suspect_ranges.decide_progress()
         if stall_reason != state.stall_reason:
             operations.append(SetStallReason(stall_reason))

@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import logging
 import time
-from collections.abc import Awaitable, Callable
 from functools import partial
 
 import msgspec
@@ -13,15 +12,13 @@ from chainfill.coordinator.chain_cache import ChainCache
 from chainfill.coordinator.chain_leader import ENDPOINT_STATE_KEY, ChainLeader
 from chainfill.coordinator.committer import Committer
 from chainfill.coordinator.maintenance.garbage_collection import GarbageCollector
-from chainfill.coordinator.maintenance.pruning import prune_sources
+from chainfill.coordinator.maintenance.pruning import Pruner
 from chainfill.coordinator.maintenance.replication.driver import maintain_copies
 from chainfill.coordinator.scheduling.dispatcher import Dispatcher
 from chainfill.metastore.commit_log import list_log_names
 from chainfill.metastore.connect import raise_format_version
 from chainfill.metastore.election import Leadership, NotLeaderError
-from chainfill.metastore.manifest import DeactivateDefinitions
 from chainfill.metastore.progress import PROGRESS_KEY, Progress, find_lost_worker_nodes, get_progress
-from chainfill.metastore.prune_requests import PruneRequest, delete_prune_request, list_prune_requests
 from chainfill.metastore.repair_requests import delete_repair_request, list_repair_requests
 from chainfill.metastore.store import MetadataStore, MetadataUnavailableError
 from chainfill.model.config.model import ChainConfig
@@ -29,7 +26,7 @@ from chainfill.rpc.client import RpcTransport
 from chainfill.rpc.endpoints.local_permits import LocalPermitSource
 from chainfill.rpc.request_context import redact_endpoints
 from chainfill.runtime.fault_isolation import FaultBoundary
-from chainfill.storage import ObjectStore, ObjectStoreError
+from chainfill.storage import ObjectStore
 
 logger = logging.getLogger(__name__)
 
@@ -112,10 +109,14 @@ class Term:
                 self._transport,
                 self._permits,
             )
+            await leader.resume_repairs()
+            pruner = Pruner(
+                leader.key, leader.state, leader.committer, leader.collector, self._store, self._query_timeout
+            )
             async with asyncio.TaskGroup() as group:
                 group.create_task(leader.run())
                 group.create_task(self.dispatcher.serve_chain(leader))
-                group.create_task(self._prune_chain(leader))
+                group.create_task(pruner.run())
                 is_loaded.set()
                 while True:
                     await asyncio.sleep(PROGRESS_INTERVAL_SECONDS)
@@ -123,54 +124,32 @@ class Term:
                         await self._update_repairs(leader)
 
     async def _update_repairs(self, leader: ChainLeader) -> None:
-        chain_keys = {chain.definition.key for chain in self._chains.values()}
+        """The requests of a removed chain stay, since it may be added again."""
         for request in await list_repair_requests(self._store):
-            if request.chain_key not in chain_keys or (
-                request.chain_key == leader.key and await leader.update_repair(request)
-            ):
-                await delete_repair_request(self._store, request)
-
-    async def _prune_chain(self, leader: ChainLeader) -> None:
-        await self._serve_prune_requests(
-            leader.key,
-            lambda request: prune_sources(
-                leader.state, leader.committer, leader.collector, self._store, request, self._query_timeout
-            ),
-        )
+            if request.chain_key == leader.key and await leader.update_repair(request):
+                await delete_repair_request(self._store, self._leadership, request)
 
     async def _maintain_removed_chain(self, chain_key: str) -> None:
         """Its segments keep their copies until they are pruned, since the chain may be added again."""
-
-        async def prune_chain(request: PruneRequest) -> None:
-            collector = GarbageCollector(chain_key, replica.state, committer, self._objects)
-            await committer.commit(lambda: [DeactivateDefinitions()])
-            await prune_sources(
-                replica.state, committer, collector, self._store, request, self._query_timeout
-            )
-
         with self._cache.use_chain(chain_key) as (replica, _):
             await replica.synchronize()
-            committer = Committer(replica.state, replica.log, self._leadership, lambda _: None)
+            state = replica.state
+            committer = Committer(state, replica.log, self._leadership, lambda _: None)
+            collector = GarbageCollector(chain_key, state, committer, self._objects)
+            pruner = Pruner(
+                chain_key,
+                state,
+                committer,
+                collector,
+                self._store,
+                self._query_timeout,
+                is_chain_removed=True,
+            )
             async with asyncio.TaskGroup() as group:
                 group.create_task(
-                    maintain_copies(chain_key, replica.state.objects, committer, self._objects, lambda: False)
+                    maintain_copies(chain_key, state.objects, committer, self._objects, lambda: False)
                 )
-                await self._serve_prune_requests(chain_key, prune_chain)
-
-    async def _serve_prune_requests(
-        self, chain_key: str, prune_chain: Callable[[PruneRequest], Awaitable[None]]
-    ) -> None:
-        while True:
-            await asyncio.sleep(PROGRESS_INTERVAL_SECONDS)
-            try:
-                for request in await list_prune_requests(self._store):
-                    if request.chain_key == chain_key:
-                        await prune_chain(request)
-                        await delete_prune_request(self._store, request)
-            except ObjectStoreError as error:
-                logger.warning("Cannot delete pruned objects: %s", error)
-            except MetadataUnavailableError:
-                continue
+                await pruner.run()
 
     async def _publish_progress(self) -> None:
         progress = None

@@ -3,7 +3,8 @@
 import msgspec
 from msgspec import Struct
 
-from chainfill.metastore.store import MetadataStore
+from chainfill.metastore.election import Leadership
+from chainfill.metastore.store import MetadataStore, get_key_range
 
 _PREFIX = "prunes/"
 
@@ -17,6 +18,8 @@ class PruneRequest(Struct, frozen=True):
     """Set by the leader once no record needs their objects: the generation of that time."""
     deletes_inherited: bool = False
     """The operator has declared that the original of this restored deployment is gone."""
+    failure_reason: str | None = None
+    """Set by the leader while it cannot go on."""
 
     @property
     def key(self) -> str:
@@ -31,5 +34,16 @@ async def list_prune_requests(store: MetadataStore) -> list[PruneRequest]:
     return [msgspec.msgpack.decode(value, type=PruneRequest) for _, value in await store.get_prefix(_PREFIX)]
 
 
-async def delete_prune_request(store: MetadataStore, request: PruneRequest) -> None:
-    await store.transact({}, {}, [(request.key, request.key + "\0")])
+async def read_prune_failure(store: MetadataStore, request: PruneRequest) -> str | None:
+    value = await store.get(request.key)
+    return None if value is None else msgspec.msgpack.decode(value, type=PruneRequest).failure_reason
+
+
+async def update_prune_request(store: MetadataStore, leadership: Leadership, request: PruneRequest) -> None:
+    """Has no effect once `leadership` has ended."""
+    await store.transact(leadership.conditions, {request.key: msgspec.msgpack.encode(request)})
+
+
+async def delete_prune_request(store: MetadataStore, leadership: Leadership, request: PruneRequest) -> None:
+    """Has no effect once `leadership` has ended."""
+    await store.transact(leadership.conditions, {}, [get_key_range(request.key)])

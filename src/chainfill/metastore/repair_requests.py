@@ -5,7 +5,9 @@ import contextlib
 import msgspec
 from msgspec import Struct
 
-from chainfill.metastore.store import MetadataStore, MetadataUnavailableError
+from chainfill.metastore.election import Leadership
+from chainfill.metastore.manifest import RecordKind
+from chainfill.metastore.store import MetadataStore, MetadataUnavailableError, get_key_range
 
 _PREFIX = "repairs/"
 
@@ -26,6 +28,24 @@ class RepairRequest(Struct, frozen=True):
         return f"{_PREFIX}{self.chain_key}/{name}"
 
 
+class RepairProgress(Struct, frozen=True):
+    """What the next leader need not repeat for a command. An earlier value is as safe as the latest."""
+
+    repaired_blocks: tuple[tuple[RecordKind, str, tuple[tuple[int, int], ...]], ...] = ()
+    """The block ranges of each record kind and source fingerprint."""
+    attempt_ids: frozenset[str] = frozenset()
+    """The running tasks that started after the request."""
+    digests: dict[str, frozenset[int]] = {}
+    """By record id, of the changed rows that wait for a second fetch."""
+    are_timestamps_checked: bool = False
+
+
+class _StoredProgress(Struct):
+    """A further field in the value of a request."""
+
+    progress: RepairProgress = RepairProgress()
+
+
 async def submit_repair_request(store: MetadataStore, request: RepairRequest) -> None:
     await store.transact({}, {request.key: msgspec.msgpack.encode(request)})
 
@@ -40,5 +60,23 @@ async def list_repair_requests(store: MetadataStore) -> list[RepairRequest]:
     return [msgspec.msgpack.decode(value, type=RepairRequest) for _, value in await store.get_prefix(_PREFIX)]
 
 
-async def delete_repair_request(store: MetadataStore, request: RepairRequest) -> None:
-    await store.transact({}, {}, [(request.key, request.key + "\0")])
+async def read_repair_progress(store: MetadataStore, chain_key: str) -> dict[RepairRequest, RepairProgress]:
+    """Return the progress of each command for the chain."""
+    progress = {}
+    for _, value in await store.get_prefix(f"{_PREFIX}{chain_key}/"):
+        if (request := msgspec.msgpack.decode(value, type=RepairRequest)).command_id:
+            progress[request] = msgspec.msgpack.decode(value, type=_StoredProgress).progress
+    return progress
+
+
+async def save_repair_progress(
+    store: MetadataStore, leadership: Leadership, request: RepairRequest, progress: RepairProgress
+) -> None:
+    """Has no effect once `leadership` has ended."""
+    value = msgspec.msgpack.encode({**msgspec.structs.asdict(request), "progress": progress})
+    await store.transact(leadership.conditions, {request.key: value})
+
+
+async def delete_repair_request(store: MetadataStore, leadership: Leadership, request: RepairRequest) -> None:
+    """Has no effect once `leadership` has ended, since a deposed leader judges by an old state."""
+    await store.transact(leadership.conditions, {}, [get_key_range(request.key)])

@@ -178,10 +178,10 @@ class ChainReader:
         state, now = self.replica.state, time.monotonic()
         watermark = state.get_watermark(state.definition) if state.definition else None
         is_settled = self.has_current_config and state.pending_definition is None and watermark is not None
-        if is_settled and state.definition is not None and watermark == state.definition.end_block:
-            return "complete", None
         if state.stall_reason is not None:
             return "stalled", state.stall_reason
+        if is_settled and state.definition is not None and watermark == state.definition.end_block:
+            return "complete", None
         report = state.head_report
         is_near_head = report is not None and report.head_block - (watermark or 0) <= MAX_LIVE_LAG_BLOCKS
         silent_seconds = now - self._report_time

@@ -14,6 +14,7 @@ from chainfill.runtime.fairness.accounts import get_ticket, run_in_thread
 from chainfill.runtime.fairness.fair_queue import FairQueue
 from chainfill.storage.cache.disk import DiskCache
 from chainfill.storage.cache.fills import CacheFills
+from chainfill.storage.damage_monitor import DamageMonitor
 from chainfill.storage.format.layout import Footer, Part, RowGroup, compute_checksum
 from chainfill.storage.format.whole_segment import decode_segment
 from chainfill.storage.format.writer import EncodedSegment
@@ -82,6 +83,7 @@ class BlobStore:
         self.objects = objects
         self.cache = DiskCache(cache_directory, cache_bytes)
         self.fills = CacheFills(objects, self.cache)
+        self.damage = DamageMonitor(objects)
         self._download_slots = asyncio.Semaphore(CONCURRENT_DOWNLOADS)
         self._disk_queue = FairQueue(CONCURRENT_DISK_READS, MAX_DISK_DELAY_SECONDS)
         self._descriptors: dict[str, int] = {}

@@ -13,6 +13,8 @@ from chainfill.model.matching import Children
 from chainfill.storage import BlobStore, CorruptObjectError, MissingObjectError
 from chainfill.storage.record_content import align_rows, read_record_children, read_record_rows
 
+LOST_CHILDREN_DESCRIPTION = "lost children differ from those fetched again"
+
 _SourceBits = dict[str, tuple[int, int]]
 """By fingerprint, a source's bit in the stored record and in the fetched one."""
 
@@ -122,7 +124,7 @@ async def _compare_children(
     try:
         before = await read_record_children(blobs, stored)
     except (MissingObjectError, CorruptObjectError):
-        return ChildSetChange(min(bits), stored.first_block, "lost children differ from those fetched again")
+        return ChildSetChange(min(bits), stored.first_block, LOST_CHILDREN_DESCRIPTION)
     changes = []
     for fingerprint, (stored_bit, fetched_bit) in bits.items():
         old, new = _list_announcements(before, stored_bit), _list_announcements(after, fetched_bit)

@@ -120,6 +120,10 @@ class HeadDriver:
         """A worker has seen something that the stored branch may explain."""
         self._poll_request_time = time.monotonic()
 
+    def has_rejected_branch(self) -> bool:
+        """Whether an endpoint shows blocks that contradict the stored ones."""
+        return any(view.rejection_reason for view in self._follower.views)
+
     def get_stall_reason(self) -> str | None:
         is_failing = time.monotonic() - self._success_time > STALL_SECONDS
         return (self._last_error if is_failing else None) or self.network_guard.get_stall_reason()

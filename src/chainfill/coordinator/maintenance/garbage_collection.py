@@ -48,7 +48,9 @@ class GarbageCollector:
             except ObjectStoreError as error:
                 logger.warning("Cannot collect garbage on chain %s: %s", self._chain_key, error)
                 await asyncio.sleep(min(RETRY_SECONDS, MAX_SNAPSHOT_AGE_SECONDS))
-                continue
+                # One failing disk must not keep the others' garbage from becoming old enough.
+                if time.time() - self._catalog.history.generation_unix_time < MAX_SNAPSHOT_AGE_SECONDS:
+                    continue
             await self._end_generation(MAX_SNAPSHOT_AGE_SECONDS)
 
     async def pin_inherited_objects(self) -> None:

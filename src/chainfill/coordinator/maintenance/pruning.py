@@ -1,6 +1,9 @@
 """Carries out `chainfill prune`. A new leader continues where the last one stopped."""
 
 import asyncio
+import contextlib
+import logging
+import time
 
 from msgspec.structs import replace
 
@@ -8,33 +11,113 @@ from chainfill.coordinator.committer import Committer
 from chainfill.coordinator.maintenance.compaction import has_void_rows
 from chainfill.coordinator.maintenance.garbage_collection import GarbageCollector
 from chainfill.metastore.chain_state import ChainState
+from chainfill.metastore.manifest import DeactivateDefinitions
 from chainfill.metastore.operations import Prune
-from chainfill.metastore.prune_requests import PruneRequest, submit_prune_request
+from chainfill.metastore.prune_requests import (
+    PruneRequest,
+    delete_prune_request,
+    list_prune_requests,
+    update_prune_request,
+)
 from chainfill.metastore.replica import MAX_REPORT_AGE_SECONDS
 from chainfill.metastore.source_dependencies import find_used_fingerprints
-from chainfill.metastore.store import MetadataStore
+from chainfill.metastore.store import MetadataStore, MetadataUnavailableError
+from chainfill.storage import ObjectStoreError
 
-POLL_SECONDS = 0.5
+logger = logging.getLogger(__name__)
+
+POLL_SECONDS = 1.0
 MIN_GRACE_SECONDS = 10.0
 """For pages and uploads, where `query_timeout` is shorter."""
+REWRITE_TIMEOUT_SECONDS = 60.0
+"""A request reports a failure once no segment has been rewritten for this long."""
 
 
-async def prune_sources(
-    state: ChainState,
-    committer: Committer,
-    collector: GarbageCollector,
-    store: MetadataStore,
-    request: PruneRequest,
-    query_timeout: float,
-) -> None:
-    """Return once the space of the unused sources of `request` is free. Raises `ObjectStoreError`."""
-    if (generation := request.object_generation) is None:
-        await committer.commit(lambda: [Prune(request.fingerprints - find_used_fingerprints(state))])
-        while any(map(has_void_rows, state.records.values())):
+class Pruner:
+    """A request that cannot go on says why, and holds up no other."""
+
+    def __init__(
+        self,
+        chain_key: str,
+        state: ChainState,
+        committer: Committer,
+        collector: GarbageCollector,
+        store: MetadataStore,
+        query_timeout: float,
+        is_chain_removed: bool = False,
+    ) -> None:
+        self._chain_key = chain_key
+        self._state = state
+        self._committer = committer
+        self._collector = collector
+        self._store = store
+        # An API server may start a query from a replica that is a few seconds old.
+        self._grace_seconds = max(MIN_GRACE_SECONDS, query_timeout) + MAX_REPORT_AGE_SECONDS
+        self._is_chain_removed = is_chain_removed
+        self._started_ids: set[str] = set()
+        self._void_record_count = 0
+        self._rewrite_time = 0.0
+
+    async def run(self) -> None:
+        while True:
             await asyncio.sleep(POLL_SECONDS)
-        generation = state.object_generation
-        await submit_prune_request(store, replace(request, object_generation=generation))
-    # An API server may start a query from a replica that is a few seconds old.
-    await collector.collect_now(generation, max(MIN_GRACE_SECONDS, query_timeout) + MAX_REPORT_AGE_SECONDS)
-    if request.deletes_inherited:
-        await collector.collect_inherited_objects()
+            with contextlib.suppress(MetadataUnavailableError):
+                await self._serve_requests()
+
+    async def _serve_requests(self) -> None:
+        requests = [
+            request
+            for request in await list_prune_requests(self._store)
+            if request.chain_key == self._chain_key
+        ]
+        for request in requests:
+            if request.object_generation is None and request.command_id not in self._started_ids:
+                await self._drop_sources(request)
+        for request in [await self._check_rewrites(request) for request in requests]:
+            if request.object_generation is not None:
+                await self._delete_objects(request, request.object_generation)
+
+    async def _drop_sources(self, request: PruneRequest) -> None:
+        if self._is_chain_removed:
+            await self._committer.commit(lambda: [DeactivateDefinitions()])
+        await self._committer.commit(
+            lambda: [Prune(request.fingerprints - find_used_fingerprints(self._state))]
+        )
+        self._started_ids.add(request.command_id)
+        self._rewrite_time = time.monotonic()
+
+    async def _check_rewrites(self, request: PruneRequest) -> PruneRequest:
+        """Return `request`, with its generation once no object has void rows."""
+        if request.object_generation is not None:
+            return request
+        record_count = sum(map(has_void_rows, self._state.records.values()))
+        if record_count != self._void_record_count:
+            self._void_record_count, self._rewrite_time = record_count, time.monotonic()
+        generation, reason = None if record_count else self._state.object_generation, None
+        if record_count and self._is_chain_removed:
+            reason = (
+                f"chain {self._chain_key} was removed before {record_count} of its segments were rewritten; "
+                "add it again, or delete all of its events with `chainfill prune --yes`"
+            )
+        elif record_count and time.monotonic() - self._rewrite_time > REWRITE_TIMEOUT_SECONDS:
+            cause = self._state.stall_reason or "no worker is free, or the segments cannot be read"
+            reason = f"{record_count} segments wait for their rewrite: {cause}"
+        updated = replace(request, object_generation=generation, failure_reason=reason)
+        if updated != request:
+            await update_prune_request(self._store, self._committer.leadership, updated)
+        return updated
+
+    async def _delete_objects(self, request: PruneRequest, generation: int) -> None:
+        leadership = self._committer.leadership
+        try:
+            await self._collector.collect_now(generation, self._grace_seconds)
+            if request.deletes_inherited:
+                await self._collector.collect_inherited_objects()
+        except ObjectStoreError as error:
+            logger.warning("Cannot delete pruned objects: %s", error)
+            await update_prune_request(
+                self._store, leadership, replace(request, failure_reason=f"cannot delete {error}")
+            )
+        else:
+            await delete_prune_request(self._store, leadership, request)
+            self._started_ids.discard(request.command_id)

@@ -155,7 +155,6 @@ class Scheduler:
         if (
             definition is None
             or task.id in self.leases
-            or task.is_repair  # It may have started before the request that it would count for.
             or task.fetch_epoch != state.fetch_epoch
             or state.is_abandoned(task.branch_epoch, task.last_block)
         ):
@@ -166,6 +165,8 @@ class Scheduler:
             blocks.overlaps(task.first_block, task.last_block)
             for blocks in _get_sets(self._leased, task, definition)
         ):
+            return False
+        if task.is_repair and not self.repairs.adopt_attempt(task.id, task.replaces[0]):
             return False
         self._add_lease(task, definition)
         return True
@@ -209,7 +210,7 @@ class Scheduler:
         return [lease for lease in leases if block_number <= lease.task.last_block]
 
     def find_obsolete_tasks(self) -> list[str]:
-        """Return the tasks that a rollback or a config change has made useless."""
+        """Return the tasks that a rollback, a config change or a cancelled repair has made useless."""
         versions = {definition.version for definition in self._list_served_definitions()}
         return [
             task.id
@@ -217,6 +218,7 @@ class Scheduler:
             if task.definition_version not in versions
             or task.fetch_epoch != self._state.fetch_epoch
             or self._state.is_abandoned(task.branch_epoch, task.last_block)
+            or (task.is_repair and not self.repairs.is_pending(task.replaces[0]))
         ]
 
     def find_costly_discovery(self, range_cap: int | None) -> list[str]:

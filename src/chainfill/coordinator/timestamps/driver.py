@@ -66,6 +66,7 @@ class TimestampDriver:
         self._untimed_blocks: dict[str, Integers] = {}
         """By record id, for the records of the current pages."""
         self._read_lock = asyncio.Lock()
+        self._replacement_lock = asyncio.Lock()
         self._requested_blocks: set[int] = set()
         self._requests: set[TimestampRequest] = set()
         self._repairs: dict[RepairRequest, asyncio.Task[None]] = {}
@@ -86,13 +87,29 @@ class TimestampDriver:
     def update_repair(self, request: RepairRequest) -> bool:
         """Start the repair of the timestamps if it is new. Return whether it is complete."""
         if request not in self._repairs and self._is_running:
-            self._repairs[request] = self._tasks.create_task(self._repair_timestamps(request))
-        timeline = self._state.timestamps
-        has_timestamps = timeline.pages or timeline.recent_data
-        return not has_timestamps or (request in self._repairs and self._repairs[request].done())
+            key = request.object_key
+            repair = self._repair_timestamps(request) if key is None else self._replace_page(key)
+            self._repairs[request] = self._tasks.create_task(repair)
+        task = self._repairs.get(request)
+        return task is not None and task.done() and not task.cancelled() and task.exception() is None
 
     def finish_repair(self, request: RepairRequest) -> None:
-        self._repairs.pop(request, None)
+        """The repair of an object may be incomplete."""
+        if (task := self._repairs.pop(request, None)) is not None:
+            task.cancel()
+
+    async def discard_lost_page(self, object_key: str) -> None:
+        """Queries then request the timestamps that they need first."""
+        await self._committer.commit(
+            lambda: [
+                InvalidateTimestamps(page.first_block, page.last_block)
+                for page in self._find_pages(object_key)
+            ]
+        )
+
+    def _find_pages(self, object_key: str) -> list[TimestampPage]:
+        pages = self._state.timestamps.pages
+        return [page for page in pages if isinstance(page.blob, ObjectBlob) and page.blob.key == object_key]
 
     @contextlib.asynccontextmanager
     async def _guard_reads(self) -> AsyncIterator[None]:
@@ -249,10 +266,21 @@ class TimestampDriver:
         page_start: int,
         records: list[ManifestEntry] | None = None,
         needed_blocks: Integers | None = None,
+        is_replacement: bool = False,
     ) -> None:
-        """The page is complete below the first of `needed_blocks`, those of `records`, that it lacks."""
+        """The page is complete below the first of `needed_blocks`, those of `records`, that it lacks.
+
+        A replacement is built without the stored page, and saved only if it is complete.
+        """
         timeline, page_range = self._state.timestamps, (page_start, page_start + PAGE_BLOCK_COUNT - 1)
-        content, page = await self._reader.read_range(timeline, *page_range), None
+        if is_replacement:
+            assert needed_blocks is not None
+            content = timeline.recent.slice_blocks(*page_range)
+            if not np.isin(needed_blocks, content.blocks).all():
+                return
+        else:
+            content = await self._reader.read_range(timeline, *page_range)
+        page = None
         if len(content.blocks):
             data = await asyncio.to_thread(content.to_bytes)
             blob: Blob = InlineBlob(data)
@@ -267,34 +295,46 @@ class TimestampDriver:
             first_missing = int(np.setdiff1d(needed_blocks, content.blocks).min(initial=page_range[1] + 1))
             completed_range = (page_start, first_missing - 1) if first_missing > page_start else None
         record_ids = frozenset(record.id for record in records or ())
-        await self._committer.commit_operation(CompactTimestamps(timeline, page, completed_range, record_ids))
+        operation = CompactTimestamps(timeline, page, completed_range, record_ids)
+        # The cancellation of a replacement must not interrupt a commit.
+        await asyncio.shield(self._tasks.create_task(self._committer.commit_operation(operation)))
+
+    async def _replace_page(self, object_key: str) -> None:
+        """Fetch the timestamps of a damaged page again. It stays in the timeline until all have arrived."""
+        while pages := self._find_pages(object_key):
+            async with self._replacement_lock, self._guard_reads():
+                first_block = pages[0].first_block
+                last_block = min(first_block + PAGE_BLOCK_COUNT - 1, self._state.backfill_end_block or 0)
+                records = list_untimed_records(self._state, first_block, first_block + PAGE_BLOCK_COUNT - 1)
+                blocks = await self._list_needed_blocks(records, first_block, last_block)
+                missing_blocks = np.setdiff1d(blocks, self._state.timestamps.recent.blocks)
+                await self._fetcher.fetch_headers(missing_blocks.tolist(), is_urgent=False)
+                await self._fetcher.wait_for_commit()
+                await self._save_page(first_block, records, blocks, is_replacement=True)
+            await asyncio.sleep(RETRY_SECONDS)
 
     async def _repair_timestamps(self, request: RepairRequest) -> None:
-        """Discard a lost page. For an operator's repair, compare a sample of the range with its headers."""
+        """For an operator's repair, compare a sample of the range with its headers."""
+        last_block = min(request.last_block, self._state.backfill_end_block or 0)
+        while request.command_id and request.first_block <= last_block:
+            async with self._guard_reads():
+                await self._compare_sample(request.first_block, last_block)
+                return
+
+    async def _compare_sample(self, first_block: int, last_block: int) -> None:
         timeline = self._state.timestamps
-        for page in timeline.pages:
-            if isinstance(page.blob, ObjectBlob) and page.blob.key == request.object_key:
-                await self._committer.commit_operation(
-                    InvalidateTimestamps(page.first_block, page.last_block)
-                )
-        first_block, last_block = (
-            request.first_block,
-            min(request.last_block, self._state.backfill_end_block or 0),
-        )
-        if not request.command_id or first_block > last_block:
+        pages = timeline.get_pages(first_block, last_block)
+        contents = [
+            await self._reader.read_page(page)
+            for page in pages[:: len(pages) // CONCURRENT_DERIVED_PAGES + 1]
+        ]
+        stored = timeline.recent.merge(*contents).slice_blocks(first_block, last_block)
+        blocks = sorted(random.sample(stored.blocks.tolist(), min(len(stored.blocks), REPAIR_SAMPLE_COUNT)))
+        if not blocks:
             return
-        async with self._guard_reads():
-            pages = timeline.get_pages(first_block, last_block)
-            contents = [
-                await self._reader.read_page(page)
-                for page in pages[:: len(pages) // CONCURRENT_DERIVED_PAGES + 1]
-            ]
-            stored = timeline.recent.merge(*contents).slice_blocks(first_block, last_block)
-            blocks = sorted(
-                random.sample(stored.blocks.tolist(), min(len(stored.blocks), REPAIR_SAMPLE_COUNT))
+        fetched = [header.timestamp for header in await self._client.get_finalized_headers(blocks)]
+        if fetched != stored.get_timestamps(np.array(blocks, np.int64)).tolist():
+            await self._committer.commit_operation(
+                InvalidateTimestamps(first_block, last_block, are_wrong=True)
             )
-            fetched = [header.timestamp for header in await self._client.get_finalized_headers(blocks)]
-            if fetched != stored.get_timestamps(np.array(blocks, np.int64)).tolist():
-                invalidation = InvalidateTimestamps(first_block, last_block, are_wrong=True)
-                await self._committer.commit_operation(invalidation)
-                await self._fetcher.drop_rule(f"blocks {first_block} to {last_block} had wrong timestamps")
+            await self._fetcher.drop_rule(f"blocks {first_block} to {last_block} had wrong timestamps")

@@ -12,15 +12,17 @@ from chainfill.coordinator.maintenance.repair.unfinalized import UnfinalizedFetc
 from chainfill.coordinator.record_prefixes import prepare_invalidation
 from chainfill.coordinator.scheduling.scheduler import Scheduler
 from chainfill.metastore.chain_state import ChainState
-from chainfill.metastore.operations import ChildSetChange, FetchContext, Repair
+from chainfill.metastore.manifest import ObjectBlob
+from chainfill.metastore.operations import ChildSetChange, FetchContext, Operation, Repair
 from chainfill.metastore.preconditions import Rejection
 from chainfill.metastore.preconditions.records import CHANGED_CHILDREN
-from chainfill.metastore.repair_requests import RepairRequest
+from chainfill.metastore.repair_requests import RepairProgress, RepairRequest
 from chainfill.protocol import CommitRequest, LateChild
 from chainfill.rpc.errors import RpcError
 from chainfill.storage import BlobStore, ObjectStoreError
+from chainfill.storage.damage_monitor import ObjectCondition
 from chainfill.storage.record_builder import create_id
-from chainfill.storage.record_comparison import compare_records
+from chainfill.storage.record_comparison import LOST_CHILDREN_DESCRIPTION, compare_records
 
 logger = logging.getLogger(__name__)
 
@@ -44,6 +46,7 @@ class RepairDriver:
         self._blobs = blobs
         self._fetcher = fetcher
         self._fetch_block_hash = fetch_block_hash
+        self._committing_ids: set[str] = set()
         self._jobs: asyncio.Queue[Callable[[], Coroutine[object, object, object]]] = asyncio.Queue()
 
     async def run(self) -> None:
@@ -52,16 +55,26 @@ class RepairDriver:
             while True:
                 group.create_task((await self._jobs.get())())
 
-    async def update_request(self, request: RepairRequest) -> bool:
-        """Start the repair if it is new. Return whether it is complete."""
+    def start_request(self, request: RepairRequest) -> None:
+        """Has no effect on a request that has started."""
         if not self._tracker.has_request(request):
             records = self._tracker.add_request(request)
             subject = request.object_key or f"blocks {request.first_block} to {request.last_block}"
             logger.warning("Repairing %s of chain %s: %d records", subject, request.chain_key, len(records))
-        if not self._tracker.is_complete(request):
-            return False
-        await self._committer.commit(partial(self._tracker.finish_request, request))
-        return True
+
+    def export_progress(self, request: RepairRequest) -> RepairProgress:
+        return self._tracker.export_progress(request, self._committing_ids)
+
+    async def finish_request(self, request: RepairRequest) -> bool:
+        """End `request` if it is complete, and drop what it could not repair. Return whether it has ended."""
+
+        def decide_prunes() -> list[Operation]:
+            # Checked again, since a config that was committed meanwhile may need more records.
+            return [*self._tracker.finish_request(request)] if self._tracker.is_complete(request) else []
+
+        if self._tracker.is_complete(request):
+            await self._committer.commit(decide_prunes)
+        return not self._tracker.has_request(request)
 
     def submit_commit_request(self, request: CommitRequest, callback: CommitCallback) -> None:
         """Call `callback` with None once the repair is committed, or with the reason of its rejection."""
@@ -69,7 +82,10 @@ class RepairDriver:
         async def commit_request() -> None:
             assert request.difference is not None
             repair = Repair(request.record, request.context, request.replaces[0], request.difference)
+            self._committing_ids.add(request.task_id)
             rejection = await self._commit_repair(request.task_id, repair)
+            self._tracker.end_attempt(request.task_id)
+            self._committing_ids.discard(request.task_id)
             callback(None if rejection is None else rejection.reason)
 
         self._jobs.put_nowait(commit_request)
@@ -86,10 +102,16 @@ class RepairDriver:
         if rejection is None:
             self._tracker.record_success(attempt, repair.record)
         elif rejection is CHANGED_CHILDREN:
-            assert repair.difference.child_set_change is not None
-            rejection = await self._invalidate_sources(
-                repair.difference.child_set_change, repair.context.branch_epoch
-            )
+            change, children = repair.difference.child_set_change, attempt.record.children
+            assert change is not None
+            if (
+                change.description == LOST_CHILDREN_DESCRIPTION
+                and isinstance(children, ObjectBlob)
+                and self._blobs.damage.watch_object(children) is not ObjectCondition.LOST
+            ):
+                rejection = Rejection(f"object {children.key} cannot be read, and is not known to be lost")
+            else:
+                rejection = await self._invalidate_sources(change, repair.context.branch_epoch)
         if rejection is not None:
             self._tracker.record_failure(attempt_id, *rejection)
         return rejection

@@ -7,18 +7,20 @@ Rules:
 - Likewise, a task may hold wrong rows for blocks that have no record yet, so a request waits for those.
 - Changed rows are committed only once two attempts have fetched the same.
 - A record whose attempt has failed is retried with exponential backoff.
+- A new leader continues a command from its `RepairProgress`.
 """
 
-from collections.abc import Iterable, Iterator
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Set
 from dataclasses import dataclass, replace
 from itertools import product
 from typing import NamedTuple
 
 from chainfill.metastore.chain_state import ChainState
-from chainfill.metastore.coverage import Coverage, get_end_block, get_gate_mask
+from chainfill.metastore.coverage import BlockSet, Coverage, get_end_block, get_gate_mask
 from chainfill.metastore.manifest import ManifestEntry, ObjectBlob, RecordKind
 from chainfill.metastore.operations import ChildSetChange, InvalidateSources, Operation, Prune, Reorg, Repair
-from chainfill.metastore.repair_requests import RepairRequest
+from chainfill.metastore.repair_requests import RepairProgress, RepairRequest
 from chainfill.metastore.source_dependencies import (
     find_dependent_fingerprints,
     find_unused_fingerprints,
@@ -64,6 +66,8 @@ class RepairTracker:
         self._pending: dict[RepairRequest, Coverage] = {}
         self._failures: dict[str, _Failure] = {}
         """By record id."""
+        self._repaired: dict[RepairRequest, defaultdict[tuple[RecordKind, str], BlockSet]] = {}
+        self._inherited_attempt_ids: dict[RepairRequest, frozenset[str]] = {}
 
     @property
     def has_requests(self) -> bool:
@@ -89,10 +93,48 @@ class RepairTracker:
             pending.add(record)
             if request.command_id:
                 self._failures.pop(record.id, None)
-        self._pending[request] = pending
+        self._pending[request], self._repaired[request] = pending, defaultdict(BlockSet)
         for key, attempt in self.attempts.items():
             self.attempts[key] = attempt._replace(requests=tuple(set(attempt.requests) - {request}))
         return records
+
+    def export_progress(self, request: RepairRequest, finished_ids: Set[str]) -> RepairProgress:
+        """`finished_ids` have sent their rows. Adopted, one would send them again as its own second fetch."""
+        pending, records = self._pending[request], self._state.records
+        return RepairProgress(
+            tuple((*key, tuple(blocks)) for key, blocks in self._repaired[request].items()),
+            frozenset(key for key, item in self.attempts.items() if request in item.requests) - finished_ids,
+            {
+                key: failure.digests
+                for key, failure in self._failures.items()
+                if failure.digests and key in records and pending.overlaps(records[key])
+            },
+        )
+
+    def import_progress(self, request: RepairRequest, progress: RepairProgress) -> None:
+        """Call after `add_request`."""
+        for kind, fingerprint, ranges in progress.repaired_blocks:
+            self._repaired[request][kind, fingerprint] = BlockSet(ranges)
+            for blocks in ranges:
+                self._pending[request].get_blocks(kind, fingerprint).remove(*blocks)
+        for record_id, digests in progress.digests.items():
+            self._failures.setdefault(record_id, _Failure()).digests |= digests
+        self._inherited_attempt_ids[request] = progress.attempt_ids
+
+    def adopt_attempt(self, attempt_id: str, record: ManifestEntry) -> bool:
+        """Continue an attempt of an earlier leader, for the requests that are known to precede it."""
+        requests = tuple(request for request, ids in self._inherited_attempt_ids.items() if attempt_id in ids)
+        if not requests or self._state.records.get(record.id) != record:
+            return False
+        for request in requests:
+            self._inherited_attempt_ids[request] -= {attempt_id}
+        self.attempts[attempt_id] = RepairAttempt(record, requests)
+        return True
+
+    def cancel_request(self, request: RepairRequest) -> None:
+        self._pending.pop(request, None)
+        self._repaired.pop(request, None)
+        self._inherited_attempt_ids.pop(request, None)
 
     def is_complete(self, request: RepairRequest) -> bool:
         return not any(self._iterate_ranges(self._pending[request], RecordKind))
@@ -107,7 +149,8 @@ class RepairTracker:
 
         No task can fetch a removed source, and a later config must not reuse its lost or wrong rows.
         """
-        pending, unused = self._pending.pop(request), find_unused_fingerprints(self._state)
+        pending, unused = self._pending[request], find_unused_fingerprints(self._state)
+        self.cancel_request(request)
         ranges = [
             (key, *blocks)
             for kind in RecordKind
@@ -180,6 +223,9 @@ class RepairTracker:
         self._failures.pop(attempt.record.id, None)
         for request in self._pending.keys() & attempt.requests:
             self._pending[request].remove(replacement)
+            for fingerprint in filter(None, replacement.sources):
+                blocks = self._repaired[request][replacement.kind, fingerprint]
+                blocks.add(replacement.first_block, replacement.last_block)
 
     def record_failure(self, attempt_id: str, reason: str, stalls_chain: bool = False) -> None:
         """End the attempt, if it is a running one. Repeated failures stall the chain too."""

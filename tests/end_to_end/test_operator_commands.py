@@ -1,0 +1,154 @@
+"""A command exits with 0 only when its work is done, and ends when it cannot be done."""
+
+import signal
+import subprocess
+import threading
+import time
+
+from chainfill.testbed.processes import CHAINFILL_COMMAND
+from chainfill.testbed.waiting import wait_until
+from tests.end_to_end.test_apply import apply_config
+from tests.end_to_end.test_prune import ORACLE, TOKEN, format_source, measure_objects, run_prune
+from tests.end_to_end.test_storage_faults import HEAD_BLOCK, start_chain, wait_for_log
+from tests.harness.scripted_chain import build_log
+
+
+def start_command(testbed, indexer, *arguments):
+    command = [*CHAINFILL_COMMAND, *arguments, "--data-dir", indexer.data_directory]
+    process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+    testbed.call_on_exit(process.kill)
+    return process
+
+
+def intercept_history_requests(chain, callback):
+    """Call `callback` before each response that has the logs of block 1,005."""
+
+    def answer_request(request):
+        for log_filter in request["params"] if request["method"] == "eth_getLogs" else ():
+            if (
+                int(log_filter.get("fromBlock", "0x0"), 16)
+                <= 1_005
+                <= int(log_filter.get("toBlock", "0x0"), 16)
+            ):
+                callback()
+        return answer(request)
+
+    answer, chain.answer = chain.answer, answer_request
+
+
+def start_two_chains(testbed, chain):
+    """Return the indexer, its config, and the config without the chain `main`."""
+    other = testbed.start_scripted_chain(head_block=50, chain_id=7)
+    short_config = other.format_config("other") + format_source("Other", TOKEN, "other")
+    config = chain.format_config("main") + format_source("Token", TOKEN, "main") + short_config
+    indexer = testbed.start_indexer(testbed.write_config(config))
+    indexer.wait_for_watermark(HEAD_BLOCK)
+    return indexer, config, short_config
+
+
+def test_repair_of_a_removed_chain_fails_and_goes_on_when_the_chain_returns(testbed):
+    chain = start_chain(testbed, TOKEN)
+    indexer, config, short_config = start_two_chains(testbed, chain)
+    chain.add_log(1_005, build_log(TOKEN, "Note(bytes)", types=["bytes"], values=[b"omitted"]))
+    is_released = threading.Event()
+    testbed.call_on_exit(is_released.set)
+    intercept_history_requests(chain, is_released.wait)
+    repair = start_command(testbed, indexer, "repair", "main", "--from-block=1005", "--to-block=1005")
+    wait_for_log(indexer, "Repairing blocks 1005")
+
+    apply_config(testbed, indexer, short_config)
+    assert (repair.wait(60), "removed chain" in repair.stdout.read()) == (1, True)
+
+    is_released.set()
+    apply_config(testbed, indexer, config, "--wait")
+    wait_until(
+        lambda: (indexer.api.get_if_available("events", from_block=1_005, to_block=1_005) or {}).get(
+            "events"
+        ),
+        "the repaired event",
+    )
+
+
+def test_repair_ends_although_no_leader_lasts_for_a_whole_fetch(testbed):
+    chain = start_chain(testbed, TOKEN)
+    config = chain.format_config("main") + format_source("Token", TOKEN, "main")
+    indexer = testbed.start_indexer(testbed.write_config(config))
+    indexer.wait_for_watermark(HEAD_BLOCK)
+    chain.add_log(1_005, build_log(TOKEN, "Note(bytes)", types=["bytes"], values=[b"omitted"]))
+    kill_counts = []
+
+    def kill_leader():
+        time.sleep(2.5)  # The leader saves its progress once a second.
+        kill_counts.append(len(indexer.signal_processes("coordinator", signal_number=signal.SIGKILL)))
+
+    intercept_history_requests(chain, kill_leader)
+    repair = start_command(testbed, indexer, "repair", "main", "--from-block=1005", "--to-block=1005")
+
+    assert repair.wait(120) == 0, repair.stdout.read()
+    assert sum(kill_counts) >= 2
+    assert len(indexer.api.list_events(from_block=1_005, to_block=1_005, timeout=10)) == 1
+
+
+def test_apply_waits_for_the_present_head_of_a_chain_that_returns(testbed):
+    chain = start_chain(testbed, TOKEN)
+    indexer, config, short_config = start_two_chains(testbed, chain)
+    apply_config(testbed, indexer, short_config)
+    wait_until(lambda: indexer.api.get_status() is None, "the removal of the chain")
+    time.sleep(2)
+    chain.head_block += 20_000
+
+    apply_config(testbed, indexer, config, "--wait")
+
+    status = indexer.wait_for_status(lambda status: status["watermark"], "a status")
+    assert status["watermark"] >= chain.head_block - 1_000
+
+
+def test_prune_of_a_removed_chain_passes_an_unfinished_prune_of_its_source(testbed):
+    chain, other = (
+        start_chain(testbed, TOKEN, ORACLE),
+        testbed.start_scripted_chain(head_block=50, chain_id=7),
+    )
+    short_config = other.format_config("other") + format_source("Other", TOKEN, "other")
+    short_config += "[api]\nsql_timeout_seconds = 5\n"
+    config = chain.format_config("main") + format_source("Token", TOKEN, "main") + short_config
+    indexer = testbed.start_indexer(testbed.write_config(config + format_source("Oracle", ORACLE, "main")))
+    indexer.wait_for_watermark(HEAD_BLOCK)
+    apply_config(testbed, indexer, config, "--wait")
+    indexer.signal_processes("worker", signal_number=signal.SIGSTOP)
+    run_prune(indexer, "--yes")
+    wait_until(lambda: run_prune(indexer) == "Nothing to prune.\n", "the removal of the source's rows")
+    apply_config(testbed, indexer, short_config)
+
+    assert "The space is free" in run_prune(indexer, "--yes", "--wait")
+    assert measure_objects(indexer) == 0
+    indexer.signal_processes("worker", signal_number=signal.SIGCONT)
+
+
+def test_complete_chain_reports_a_deep_reorg_but_no_provider_outage(testbed):
+    chain = start_chain(testbed, TOKEN)
+    config = chain.format_config("main") + "end_block = 2900\n" + format_source("Token", TOKEN, "main")
+    indexer = testbed.start_indexer(testbed.write_config(config))
+    indexer.wait_for_status(lambda status: status["state"] == "complete", "the end of the backfill")
+
+    answer = chain.answer
+    chain.answer = lambda request: {
+        "id": request["id"],
+        "error": {"code": -32603, "message": "internal error"},
+    }
+    deadline = time.monotonic() + 8
+    while time.monotonic() < deadline:
+        assert indexer.api.get_status()["state"] == "complete"
+        time.sleep(0.2)
+    chain.reorganize(1_000)
+    chain.head_block += 1
+    chain.answer = answer
+
+    status = indexer.wait_for_status(
+        lambda status: "accept-reorg" in (status["stall_reason"] or ""), "a stall"
+    )
+    assert status["state"] == "stalled"
+    command = start_command(
+        testbed, indexer, *status["stall_reason"].split("`chainfill ")[-1].split("`")[0].split()
+    )
+    assert command.wait(60) == 0, command.stdout.read()
+    assert indexer.api.get_status()["branch_epoch"] > status["branch_epoch"]

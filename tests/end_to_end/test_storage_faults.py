@@ -1,0 +1,158 @@
+"""Objects that are missing for a while and return unchanged cost no saved row, and leave no stall."""
+
+import contextlib
+import os
+import shutil
+import subprocess
+
+from chainfill.testbed.processes import CHAINFILL_COMMAND
+from chainfill.testbed.waiting import wait_until
+from tests.end_to_end.test_apply import apply_config
+from tests.end_to_end.test_prune import ORACLE, TOKEN, format_source, run_prune
+from tests.harness.scripted_chain import RpcError, build_address, build_log
+
+HEAD_BLOCK = 3_000
+FACTORY, LATE_CHILD = build_address("factory"), build_address("late child")
+FACTORY_SOURCES = f"""
+[sources.Factory]
+events = ["Created(address indexed child)"]
+chains.main = {{ addresses = ["{FACTORY}"] }}
+
+[sources.Child]
+events = ["Note(bytes value)"]
+factories = [{{ source = "Factory", event = "Created", parameter = "child" }}]
+"""
+
+
+def start_chain(testbed, *addresses):
+    """Its logs are too large to be stored inline."""
+    chain = testbed.start_scripted_chain(head_block=HEAD_BLOCK, finality_depth=10)
+    for number in range(10, HEAD_BLOCK - 10, 10):
+        for address in addresses:
+            chain.add_log(
+                number, build_log(address, "Note(bytes)", types=["bytes"], values=[os.urandom(4_000)])
+            )
+    return chain
+
+
+def prune_history(chain, first_block):
+    def get_recent_logs(log_filter):
+        if int(log_filter.get("fromBlock", hex(first_block)), 16) < first_block:
+            raise RpcError("history has been pruned for this block")
+        return get_logs(log_filter)
+
+    get_logs, chain._eth_getlogs = chain._eth_getlogs, get_recent_logs
+
+
+@contextlib.contextmanager
+def hide_objects(indexer):
+    directory = indexer.data_directory / "objects"
+    hidden = directory.rename(directory.with_name("hidden"))
+    yield
+    shutil.copytree(hidden, directory, dirs_exist_ok=True)
+
+
+def wait_for_log(indexer, text):
+    wait_until(lambda: text in indexer.process.read_log(), f"{text!r} in the log")
+
+
+def report_damage(indexer, **parameters):
+    def is_repairing():
+        indexer.api.get_if_available("events", timeout=0, **parameters)
+        return "Repairing main" in indexer.process.read_log()
+
+    wait_until(is_repairing, "the start of a repair", interval=0.5)
+
+
+def test_deep_reorg_waits_for_the_segment_that_it_cuts(testbed):
+    chain = start_chain(testbed, TOKEN)
+    config = chain.format_config("main") + format_source("Token", TOKEN, "main")
+    indexer = testbed.start_indexer(testbed.write_config(config))
+    indexer.wait_for_watermark(HEAD_BLOCK)
+    expected = indexer.api.list_events(to_block=2_000, timeout=10)
+
+    with hide_objects(indexer):
+        chain.reorganize(HEAD_BLOCK - 50)
+        status = indexer.wait_for_status(
+            lambda status: status["branch_epoch"] or "waits for object" in (status["stall_reason"] or ""),
+            "a rollback or its delay",
+        )
+        assert status["branch_epoch"] == 0
+
+    indexer.wait_for_status(lambda status: status["branch_epoch"], "the rollback")
+    assert indexer.api.list_events(to_block=2_000, timeout=0) == expected
+
+
+def test_segment_that_returns_ends_its_repair_and_its_stall(testbed):
+    chain = start_chain(testbed, TOKEN)
+    config = chain.format_config("main") + format_source("Token", TOKEN, "main")
+    indexer = testbed.start_indexer(testbed.write_config(config))
+    indexer.wait_for_watermark(HEAD_BLOCK)
+    prune_history(chain, 2_900)
+
+    with hide_objects(indexer):
+        report_damage(indexer, to_block=2_000)
+        indexer.wait_for_status(lambda status: status["stall_reason"], "a stall")
+
+    indexer.wait_for_status(lambda status: status["state"] == "live", "the end of the stall", 60)
+    assert len(indexer.api.list_events(to_block=2_000, timeout=0)) == 200
+
+
+def test_removed_source_keeps_its_rows_in_a_segment_that_returns(testbed):
+    chain = start_chain(testbed, TOKEN, ORACLE)
+    config = chain.format_config("main") + format_source("Token", TOKEN, "main")
+    indexer = testbed.start_indexer(testbed.write_config(config + format_source("Oracle", ORACLE, "main")))
+    indexer.wait_for_watermark(HEAD_BLOCK)
+    apply_config(testbed, indexer, config, "--wait")
+    listing = run_prune(indexer).partition(",")[0]
+
+    with hide_objects(indexer):
+        report_damage(indexer, to_block=2_000)
+        wait_until(lambda: indexer.api.get_if_available("events", to_block=2_000), "the replacement")
+        # Its request is served after the one for the object.
+        command = [*CHAINFILL_COMMAND, "repair", "main", "--data-dir", indexer.data_directory]
+        subprocess.run([*command, f"--from-block={HEAD_BLOCK}", f"--to-block={HEAD_BLOCK}"], check=True)
+
+    assert run_prune(indexer).partition(",")[0] == listing == "main: 298 events"
+
+
+def test_omitted_child_discards_no_row_below_its_creation(testbed):
+    chain = start_chain(testbed, TOKEN)
+    chain.add_log(1, build_log(FACTORY, "Created(address)", [TOKEN]))
+    indexer = testbed.start_indexer(testbed.write_config(chain.format_config("main") + FACTORY_SOURCES))
+    indexer.wait_for_watermark(HEAD_BLOCK)
+    chain.add_log(2_505, build_log(FACTORY, "Created(address)", [LATE_CHILD]))
+    command = [*CHAINFILL_COMMAND, "repair", "main", "--data-dir", indexer.data_directory]
+
+    with hide_objects(indexer):
+        repair = subprocess.Popen([*command, "--from-block=2505", "--to-block=2505"])
+        testbed.call_on_exit(repair.kill)
+        wait_for_log(indexer, "Cannot discard the blocks from 2505 on")
+
+    assert repair.wait(120) == 0
+    assert indexer.api.get_status()["last_error"].endswith("fetched again from block 2505")
+
+
+def test_timestamp_page_that_returns_needs_no_provider(testbed):
+    simulator = testbed.start_simulator("small,timestamps-absent", {"chain.block_time": 0})
+    indexer = testbed.start_indexer(simulator.config_path)
+    indexer.wait_for_head()
+    indexer.wait_for_status(
+        lambda status: status["timestamp_frontier"] == status["watermark"], "all timestamps"
+    )
+    expected = indexer.api.list_events(to_block=1_000, timeout=10)
+    simulator.close()
+    indexer.stop()
+    paths = list((indexer.data_directory / "objects").rglob("*.timestamps"))
+    for path in paths:
+        path.rename(testbed.directory / path.name)
+    indexer.start()
+
+    def is_repairing():
+        indexer.api.get_if_available("events", to_block=1_000, timeout=0)
+        return ".timestamps of chain" in indexer.process.read_log()
+
+    wait_until(is_repairing, "the start of a repair", interval=0.5)
+    for path in paths:
+        (testbed.directory / path.name).rename(path)
+    assert indexer.api.list_events(to_block=1_000, timeout=0) == expected
