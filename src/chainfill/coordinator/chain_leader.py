@@ -102,7 +102,6 @@ class ChainLeader:
         """Rises when a commit may change what workers need to know."""
         self._chain = chain
         self._permits = permits
-        self._served_ranges: list[tuple[int, int] | None] = []
         self._head = HeadDriver(
             chain,
             replica,
@@ -307,9 +306,7 @@ class ChainLeader:
 
     def _build_puts(self, operations: Sequence[Operation]) -> dict[str, bytes]:
         """The next leader must know which blocks each endpoint has served, and the fault behind a repair."""
-        served_ranges = [stats.audit.served_blocks for stats in self._permits.list_trust_states(self.name)]
-        has_changed, self._served_ranges = served_ranges != self._served_ranges, served_ranges
-        if has_changed or any(isinstance(operation, SetSuspectRanges) for operation in operations):
+        if self._suspect_ranges.needs_saved_findings(operations):
             return {ENDPOINT_STATE_KEY: self._permits.export_state()}
         return {}
 

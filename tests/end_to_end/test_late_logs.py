@@ -1,0 +1,50 @@
+"""A provider whose `eth_getLogs` has only the first transaction of a new block."""
+
+import pytest
+
+from chainfill.testbed.waiting import wait_until
+from tests.harness.scripted_chain import build_address, build_log
+
+CONTRACT = build_address("contract")
+LATE_BLOCK = 101
+
+
+@pytest.fixture
+def chain(testbed):
+    chain = testbed.start_scripted_chain(head_block=LATE_BLOCK - 1, finality_depth=20)
+    for block_number in [*range(1, LATE_BLOCK + 1)] * 3:
+        chain.add_log(block_number, build_log(CONTRACT, "Ping()"))
+    get_logs = chain._eth_getlogs
+    chain._eth_getlogs = lambda log_filter: [
+        log
+        for log in get_logs(log_filter)
+        if log["blockNumber"] != hex(LATE_BLOCK) or log["logIndex"] == "0x0"
+    ]
+    return chain
+
+
+def index_late_block(testbed, chain):
+    config = chain.format_config("main")
+    config += f'[sources.Contract]\nevents = ["Ping()"]\nchains.main = {{ addresses = ["{CONTRACT}"] }}\n'
+    indexer = testbed.start_indexer(testbed.write_config(config))
+    indexer.wait_for_watermark(LATE_BLOCK - 1)
+    chain.head_block = LATE_BLOCK
+    indexer.wait_for_watermark(LATE_BLOCK)
+    return indexer
+
+
+def count_late_events(indexer):
+    return len(indexer.api.list_events(from_block=LATE_BLOCK, to_block=LATE_BLOCK, timeout=20))
+
+
+def test_first_answer_has_the_logs_of_the_receipts(testbed, chain):
+    assert count_late_events(index_late_block(testbed, chain)) == 3
+
+
+def test_block_without_receipts_is_repaired_although_a_crash_precedes_its_recount(testbed, chain):
+    chain._eth_getblockreceipts = None
+    indexer = index_late_block(testbed, chain)
+    indexer.kill()
+    del chain._eth_getlogs
+    indexer.start()
+    wait_until(lambda: count_late_events(indexer) == 3, "the repair of the block", 60)
