@@ -73,4 +73,8 @@ class ActiveConfig:
         local = self._file_config.chains.get(chain.definition.name)
         if is_applied or local is None or local.definition != chain.definition:
             return chain
-        return local if len(local.endpoints) == len(chain.endpoints) else chain
+        if len(local.endpoints) != len(chain.endpoints):
+            return chain
+        pairs = zip(local.endpoints, chain.endpoints, strict=True)
+        endpoints = tuple(dataclasses.replace(own, stored_label=stored.label) for own, stored in pairs)
+        return dataclasses.replace(local, endpoints=endpoints)

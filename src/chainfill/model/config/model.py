@@ -87,6 +87,8 @@ class Endpoint:
     account: str | None = None
     headers: tuple[tuple[str, str], ...] | UnsetType = field(default=UNSET, repr=False)
     """Unset rather than empty, so that a config without headers keeps its stored digest."""
+    stored_label: str | UnsetType = field(default=UNSET, compare=False)
+    """Set if this is a node's own URL for the endpoint that has that label in the stored config."""
 
 
 @dataclass(frozen=True)
