@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import errno
 import os
+import shutil
 from dataclasses import replace
 from pathlib import Path
 from types import SimpleNamespace
@@ -127,3 +128,25 @@ async def test_read_only_disk_fails_a_deletion_until_it_is_drained(cluster, monk
     assert cluster.list_holders(blob.key) == {"a"}
     await set_draining(cluster.store, await cluster.get_node("a"), True)
     await cluster.objects.delete([blob.key])
+
+
+async def test_segments_move_off_full_disks_to_make_space_for_missing_copies(cluster, monkeypatch):
+    def get_disk_usage(path):
+        used_bytes = sum(item.stat().st_size for item in path.rglob("*.parquet"))
+        return usage._replace(total=0, free=300_000 - used_bytes) if path.name in "abc" else usage
+
+    await cluster.commit_objects(6)
+    await cluster.run_until_stable()
+    usage = shutil.disk_usage(cluster.directory)
+    monkeypatch.setattr(shutil, "disk_usage", get_disk_usage)
+    await cluster.start_nodes("de")
+    await cluster.commit_objects(8)
+    assert {len(names) for names in await run_until_idle(cluster)} == {3}
+    assert await cluster.get_health() == (set(), 0)
+
+
+async def run_until_idle(cluster):
+    """A round that only deletes copies frees the space for the next one."""
+    for _ in range(30):
+        await cluster.driver.run_round()
+    return await cluster.run_until_stable()

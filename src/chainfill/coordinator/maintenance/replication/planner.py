@@ -4,7 +4,8 @@ Rules:
 
 - A copy is *confirmed* if its disk is in the object's placement and in an inventory taken afterwards.
 - A disk that does not answer is presumed to have its copies until it is given up.
-- Missing copies are made first, for the objects with the fewest. Copies move only when none is missing.
+- Missing copies are made first, for the objects with the fewest. Copies move only when none is missing,
+  or to make space for a missing one.
 - A disk enters a placement only after its node has verified and synced the copy.
 - A copy is deleted only if it is outside a committed placement whose copies are all confirmed.
 """
@@ -82,6 +83,9 @@ class ReplicationPlanner:
         for blob in blobs:
             for disk_id in blob.disk_ids:
                 self._used_bytes[disk_id] += blob.size
+        self._needed_bytes: Counter[StorageNode] = Counter()
+        """Of the missing copies that wait for space on each full disk."""
+        self._max_needed_size = 0
         self._holders: defaultdict[str, list[StorageNode]] = defaultdict(list)
         for node, inventory in view.inventories.items():
             for key in inventory.keys:
@@ -91,13 +95,15 @@ class ReplicationPlanner:
         self._plan.lagging_nodes.update(
             node.name for node, inventory in self._view.inventories.items() if inventory.status.is_read_only
         )
-        incomplete = []
+        complete, incomplete = [], []
         for blob in self._blobs:
             confirmed = self._list_confirmed(blob)
             if len(confirmed) < self._copy_count or any(node.is_draining for node in confirmed):
                 incomplete.append(blob)
             elif len(self._holders[blob.key]) > len(confirmed):
                 self._plan_deletions(blob)
+            else:
+                complete.append(blob)
         incomplete.sort(
             key=lambda blob: (
                 self._view.failure_counts.get(blob.key, 0),
@@ -106,6 +112,8 @@ class ReplicationPlanner:
         )
         for blob in incomplete:
             self._plan_repair(blob)
+        if self._needed_bytes:
+            self._plan_evictions(complete)
         if may_rebalance and not incomplete and not self._presumed and self._free_bytes:
             self._plan_moves()
         return self._plan
@@ -131,8 +139,41 @@ class ReplicationPlanner:
             self._plan.under_replicated_count += 1
             expected = kept + targets if len(kept + targets) == self._copy_count else self._active
             self._plan.lagging_nodes.update(node.name for node in expected if node not in confirmed)
+        if len(kept + targets) < self._copy_count and self._holders[blob.key]:
+            self._reserve_space(blob, kept + targets)
         # Without a source, one node looks for the object, and tells if it is lost.
         self._add_transfer(blob, targets if self._holders[blob.key] else targets[:1], kept + confirmed)
+
+    def _reserve_space(self, blob: ObjectBlob, members: Sequence[StorageNode]) -> None:
+        full_nodes = [
+            node
+            for node in self._free_bytes
+            if node not in members and not self._view.inventories[node].status.is_read_only
+        ]
+        if full_nodes:
+            node = min(full_nodes, key=lambda node: self._needed_bytes[node] - self._free_bytes[node])
+            self._needed_bytes[node] += blob.size
+            self._max_needed_size = max(self._max_needed_size, blob.size)
+
+    def _plan_evictions(self, blobs: Iterable[ObjectBlob]) -> None:
+        """Move copies off the full disks. A target keeps space for any missing copy, so none moves back."""
+        excess_bytes = {node: size - self._free_bytes[node] for node, size in self._needed_bytes.items()}
+        for blob in filter(self._has_free_source, blobs):
+            holders = self._list_confirmed(blob)
+            sources = (node for node in holders if excess_bytes.get(node, 0) > 0)
+            if (source := next(sources, None)) is None:
+                continue
+            kept = [node for node in holders if node is not source]
+            candidates = [
+                node
+                for node, free_bytes in self._free_bytes.items()
+                if node is not source
+                and free_bytes >= blob.size + self._max_needed_size
+                and self._transfer_counts[node] < MAX_TRANSFERS_PER_TARGET
+            ]
+            if target := self._choose_target(blob, kept, candidates):
+                self._add_transfer(blob, [target], kept)
+                excess_bytes[source] -= blob.size
 
     def _plan_moves(self) -> None:
         """Spread the copies of each object over failure domains, and the bytes over disks."""
