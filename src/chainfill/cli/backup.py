@@ -13,6 +13,8 @@ from chainfill.settings import DirectoryLocation, ObjectStoreLocation
 if TYPE_CHECKING:
     from chainfill.metastore.backup import Backup
 
+MAX_SNAPSHOT_COUNT = 3
+
 BackupArgument = Annotated[Path, typer.Argument(metavar="FILE", dir_okay=False, help="The backup file.")]
 SegmentsOption = Annotated[
     Path | None, typer.Option("--segments", file_okay=False, help="The directory with the backup's segments.")
@@ -28,17 +30,25 @@ def back_up_metadata(
     import asyncio
 
     from chainfill.metastore.backup import create_backup
-    from chainfill.runtime.files import write_file
+    from chainfill.runtime.files import create_directory, write_file
     from chainfill.supervisor.data_directory import read_store_locations
 
-    backup = run_on_store(data_directory, create_backup, must_exist=True)
+    errors: list[str] = []
     try:
-        if path.exists() and not _is_replaceable(path):
-            raise ChainfillError(f"{path} exists and is not a backup of this version. Choose another FILE.")
-        errors = []
-        if segment_directory is not None:
-            objects = read_store_locations(data_directory).objects
-            errors = asyncio.run(_copy_segments(backup, objects, DirectoryLocation(segment_directory)))
+        _check_replaceable(path)
+        # A prune or the garbage collection can delete a segment of the snapshot before it is copied.
+        for _ in range(MAX_SNAPSHOT_COUNT):
+            backup = run_on_store(data_directory, create_backup, must_exist=True)
+            if segment_directory is not None:
+                create_directory(segment_directory)
+                objects = read_store_locations(data_directory).objects
+                errors = asyncio.run(_copy_segments(backup, objects, DirectoryLocation(segment_directory)))
+            if not errors:
+                break
+        else:
+            print(f"{path} is unchanged, because this backup is incomplete.")
+            path = path.with_name(f"{path.name}.incomplete")
+        _check_replaceable(path)
         write_file(path, backup.encode())
     except OSError as error:
         raise ChainfillError(f"Cannot write {path}: {error}") from error
@@ -79,6 +89,11 @@ def _report_damaged_segments(errors: list[str]) -> None:
         )
 
 
+def _check_replaceable(path: Path) -> None:
+    if path.exists() and not _is_replaceable(path):
+        raise ChainfillError(f"{path} exists and is not a backup of this version. Choose another FILE.")
+
+
 def _is_replaceable(path: Path) -> bool:
     from chainfill.metastore.backup import Backup, BackupError
 
@@ -96,8 +111,10 @@ def restore_metadata(
     """Load a backup into an empty metadata store. Start `cluster` or `node` with --stores-only first."""
     import asyncio
 
-    from chainfill.metastore.backup import Backup, BackupError, restore_backup
-    from chainfill.metastore.connect import FORMAT_VERSION_KEY, RESTORING, create_metadata_store
+    from chainfill.api.auth.keys import list_keys
+    from chainfill.metastore.backup import Backup, BackupError, begin_restore, finish_restore
+    from chainfill.metastore.connect import create_metadata_store
+    from chainfill.storage.segment_backup import list_blobs, pin_objects
     from chainfill.supervisor.data_directory import (
         OBJECTS_DIRECTORY,
         check_identity,
@@ -116,19 +133,28 @@ def restore_metadata(
     if not (data_directory / OBJECTS_DIRECTORY).is_dir():
         locations = read_store_locations(data_directory)
 
-    async def write_store() -> list[str]:
-        errors = []
+    async def write_store() -> tuple[list[str], list[str]]:
+        is_missing = segment_directory is not None and not segment_directory.is_dir()
+        # Many tools that copy a backup leave out an empty directory.
+        if is_missing and any((await list_blobs(backup)).values()):
+            raise BackupError(f"--segments {segment_directory} is not a directory")
         async with create_metadata_store(locations.metadata) as store:
-            if await store.get(FORMAT_VERSION_KEY) in (None, RESTORING):
-                errors = await _restore_segments(backup, segment_directory, locations.objects)
-            await restore_backup(store, backup)
-        return errors
+            restore = await begin_restore(store)
+            # Otherwise the next start counts as the first, which fails without a reachable provider.
+            if not check_identity(data_directory, {}):
+                write_identity(data_directory, {})
+            namespaces = await pin_objects(backup, locations.objects, restore.deployment_id)
+            errors = await _restore_segments(backup, segment_directory, locations.objects)
+            await finish_restore(store, restore, backup, namespaces)
+            return errors, [key.name for key in await list_keys(store) if not key.revoked]
 
-    if segment_directory is not None and not segment_directory.is_dir():
-        raise BackupError(f"--segments {segment_directory} is not a directory")
-    errors = asyncio.run(write_store())
-    # Otherwise the next start counts as the first, which fails without a reachable provider.
-    if not check_identity(data_directory, {}):
-        write_identity(data_directory, {})
+    errors, key_names = asyncio.run(write_store())
     print(f"Restored {len(backup.items):,} metadata items from {path}.")
+    if key_names:
+        print(
+            "These API keys are active, even if they were revoked after the backup: "
+            f"{', '.join(map(repr, key_names))}. Revoke those again with `chainfill keys revoke NAME`."
+        )
+    else:
+        print("The backup has no active API key. Keys that were created after it are lost.")
     _report_damaged_segments(errors)

@@ -1,8 +1,10 @@
 """Backups of the metadata. One file format serves SQLite and etcd."""
 
 import gzip
+import itertools
 import time
 import zlib
+from collections.abc import Iterable, Mapping
 
 import msgspec
 
@@ -10,13 +12,23 @@ from chainfill.metastore.commit_log import LOG_PREFIX, CommitLog, list_log_names
 from chainfill.metastore.connect import FORMAT_VERSION_KEY, RESTORED_KEY, RESTORING
 from chainfill.metastore.coordinators import COORDINATOR_PREFIX
 from chainfill.metastore.election import ELECTION_PREFIX
-from chainfill.metastore.manifest import FORMAT_VERSION, MarkRestored
+from chainfill.metastore.manifest import FORMAT_VERSION, MarkRestored, Mutation, SetObjectNamespace
+from chainfill.metastore.object_keys import create_deployment_id
+from chainfill.metastore.prune_requests import list_prune_requests
 from chainfill.metastore.storage_nodes import STORAGE_PREFIX, list_storage_nodes
-from chainfill.metastore.store import STORE_ID_KEY, MetadataStore, create_store_id, get_prefix_range
+from chainfill.metastore.store import (
+    STORE_ID_KEY,
+    MetadataStore,
+    create_store_id,
+    get_key_range,
+    get_prefix_range,
+)
 from chainfill.runtime.errors import ChainfillError
 
 BATCH_BYTES = 1 << 20
 BATCH_ITEM_COUNT = 100
+_ATTEMPT_KEY = "restore/attempt"
+_DEPLOYMENT_ID_KEY = "restore/deployment_id"
 
 
 class BackupError(ChainfillError):
@@ -62,39 +74,77 @@ async def create_backup(store: MetadataStore) -> Backup:
     return Backup(int(await store.get(FORMAT_VERSION_KEY) or FORMAT_VERSION), items, disk_ids)
 
 
-def _mark_restored(store: MetadataStore, backup: Backup) -> dict[str, bytes]:
-    """Return the items of `backup`, with an entry in each log that tells its consumers of the restore."""
-    # No change feed gains an epoch per millisecond, so the time exceeds every epoch after the backup.
-    payload = msgspec.msgpack.encode([MarkRestored(time.time_ns() // 1_000_000)])
-    # The id is written first, so a process that outlived the previous store applies no restored entry.
-    store_id = {STORE_ID_KEY: create_store_id()}
-    items = {**store_id, **backup.items, **store_id, RESTORED_KEY: b"1"}
-    for name in {key.split("/")[1] for key in backup.items if key.startswith(LOG_PREFIX)}:
-        CommitLog(store, name).append_to_items(items, payload)
-    return items
+class Restore(msgspec.Struct, frozen=True):
+    """An incomplete restore."""
+
+    fence: dict[str, bytes]
+    """The conditions of its writes. A later attempt changes them."""
+    deployment_id: str
+    """The same for all attempts, so that an interrupted one leaves no pin of its own."""
 
 
-async def restore_backup(store: MetadataStore, backup: Backup) -> None:
-    """Load `backup` into a store that no indexer has used, or finish an interrupted restore.
-
-    Until it is complete, the store's format version is `RESTORING`, which keeps indexers from opening it.
-    """
-    fence = {FORMAT_VERSION_KEY: RESTORING}
-    if not await store.transact({FORMAT_VERSION_KEY: None}, fence) and not await store.transact(
-        fence, fence, [get_prefix_range(LOG_PREFIX)]
+async def begin_restore(store: MetadataStore) -> Restore:
+    """Keep indexers from opening `store`, which none may have used, and discard an interrupted restore."""
+    fence = {FORMAT_VERSION_KEY: RESTORING, _ATTEMPT_KEY: create_store_id()}
+    deployment_id = await store.get(_DEPLOYMENT_ID_KEY) or create_deployment_id().encode()
+    puts = {**fence, _DEPLOYMENT_ID_KEY: deployment_id}
+    # The storage nodes run, and have registered.
+    kept_ranges = [*map(get_key_range, (*puts, STORE_ID_KEY)), get_prefix_range(STORAGE_PREFIX)]
+    if not await store.transact({FORMAT_VERSION_KEY: None}, puts) and not await store.transact(
+        {FORMAT_VERSION_KEY: RESTORING}, puts, _list_other_ranges(kept_ranges)
     ):
         raise BackupError(
             "The metadata store is not empty. Stop all nodes, move their metadata directories away, "
             "and start `cluster` or `node` with --stores-only before the restore."
         )
+    return Restore(fence, deployment_id.decode())
+
+
+def _list_other_ranges(ranges: Iterable[tuple[str, str]]) -> list[tuple[str, str]]:
+    bounds = ["\0", *itertools.chain.from_iterable(sorted(ranges)), "\U0010ffff"]
+    return list(zip(bounds[::2], bounds[1::2], strict=True))
+
+
+def _mark_restored(store: MetadataStore, backup: Backup, namespaces: Mapping[str, str]) -> dict[str, bytes]:
+    """Return the items of `backup`, with an entry in each log that tells its consumers of the restore."""
+    # No change feed gains an epoch per millisecond, so the time exceeds every epoch after the backup.
+    marker = MarkRestored(time.time_ns() // 1_000_000)
+    # The id is written first, so a process that outlived the previous store applies no restored entry.
+    store_id = {STORE_ID_KEY: create_store_id()}
+    items = {**store_id, **backup.items, **store_id, RESTORED_KEY: b"1"}
+    for name in {key.split("/")[1] for key in backup.items if key.startswith(LOG_PREFIX)}:
+        mutations: list[Mutation] = [marker]
+        if name in namespaces:
+            mutations.append(SetObjectNamespace(namespaces[name], time.time()))
+        CommitLog(store, name).append_to_items(items, msgspec.msgpack.encode(mutations))
+    return items
+
+
+async def restore_backup(store: MetadataStore, backup: Backup) -> None:
+    """Load `backup` into a store that no indexer has used, or repeat an interrupted restore."""
+    await finish_restore(store, await begin_restore(store), backup, {})
+
+
+async def finish_restore(
+    store: MetadataStore, restore: Restore, backup: Backup, namespaces: Mapping[str, str]
+) -> None:
+    """`namespaces`, by chain key, are those under which objects are pinned. A leader chooses the others."""
+
+    async def write_items(puts: Mapping[str, bytes], deleted_keys: Iterable[str] = ()) -> None:
+        if not await store.transact(restore.fence, puts, list(map(get_key_range, deleted_keys))):
+            raise BackupError("Another restore into this metadata store has started meanwhile")
+
     batches: list[dict[str, bytes]] = [{}]
     batch_bytes = 0
-    for key, value in _mark_restored(store, backup).items():
+    for key, value in _mark_restored(store, backup, namespaces).items():
         if batch_bytes + len(value) > BATCH_BYTES or len(batches[-1]) == BATCH_ITEM_COUNT:
             batches.append({})
             batch_bytes = 0
         batches[-1][key] = value
         batch_bytes += len(value)
-    for batch in (*batches, {FORMAT_VERSION_KEY: str(backup.format_version).encode()}):
-        if not await store.transact(fence, batch):
-            raise BackupError("Another restore into this metadata store has finished meanwhile")
+    for batch in batches:
+        await write_items(batch)
+    # They were meant for the original, which may still need the objects that `--inherited` would delete.
+    for request in await list_prune_requests(store):
+        await write_items({}, [request.key])
+    await write_items({FORMAT_VERSION_KEY: b"%d" % backup.format_version}, [_ATTEMPT_KEY, _DEPLOYMENT_ID_KEY])

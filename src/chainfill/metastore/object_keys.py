@@ -21,8 +21,17 @@ class ObjectKey(NamedTuple):
     generation: int
 
 
-def create_namespace(chain_key: str) -> str:
-    return f"{chain_key}.{secrets.token_hex(6)}"
+def create_deployment_id() -> str:
+    return secrets.token_hex(6)
+
+
+def create_namespace(chain_key: str, deployment_id: str | None = None) -> str:
+    return f"{chain_key}.{deployment_id or create_deployment_id()}"
+
+
+def get_pin_prefix(chain_key: str) -> str:
+    """A pin is named by a restored deployment's namespace, and has one line for each inherited key."""
+    return f"{chain_key}.pins/"
 
 
 def build_object_key(namespace: str, generation: int, record_id: str, extension: str) -> str:

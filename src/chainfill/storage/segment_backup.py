@@ -8,6 +8,7 @@ from chainfill.metastore.backends.sqlite import SqliteStore
 from chainfill.metastore.backup import Backup, restore_backup
 from chainfill.metastore.commit_log import list_log_names
 from chainfill.metastore.manifest import ObjectBlob
+from chainfill.metastore.object_keys import create_namespace, get_pin_prefix
 from chainfill.metastore.replica import ChainReplica
 from chainfill.metastore.storage_nodes import StorageNode, register_storage_node
 from chainfill.settings import ObjectStoreLocation
@@ -19,22 +20,35 @@ from chainfill.storage.object_store.replicated.store import ReplicatedStore
 CONCURRENT_COPIES = 4
 
 
-async def _list_blobs(backup: Backup) -> list[ObjectBlob]:
-    blobs: list[ObjectBlob] = []
+async def list_blobs(backup: Backup) -> dict[str, list[ObjectBlob]]:
+    """Return the objects that `backup` names, by chain key."""
+    blobs = {}
     with tempfile.TemporaryDirectory() as directory:
         async with SqliteStore(Path(directory) / "metadata.sqlite") as store:
             await restore_backup(store, backup)
             for chain_key in await list_log_names(store):
                 await (replica := ChainReplica(store, chain_key)).synchronize()
-                blobs += map(replica.state.objects.locate_blob, replica.state.objects.blobs)
+                blobs[chain_key] = list(map(replica.state.objects.locate_blob, replica.state.objects.blobs))
     return blobs
 
 
 async def _find_absent_blobs(backup: Backup, objects: ObjectStore) -> list[ObjectBlob]:
-    blobs = await _list_blobs(backup)
+    blobs = [blob for chain_blobs in (await list_blobs(backup)).values() for blob in chain_blobs]
     namespaces = {blob.key.partition("/")[0] for blob in blobs}
     present = {key for namespace in namespaces for key in await objects.list_keys(f"{namespace}/")}
     return [blob for blob in blobs if blob.key not in present]
+
+
+async def pin_objects(backup: Backup, location: ObjectStoreLocation, deployment_id: str) -> dict[str, str]:
+    """Keep an original on the same store from deleting the objects of `backup`. Return the namespaces."""
+    namespaces = {}
+    async with contextlib.aclosing(ObjectStore.open(location)) as objects:
+        for chain_key, blobs in ({} if objects.is_exclusive else await list_blobs(backup)).items():
+            if blobs:
+                namespaces[chain_key] = create_namespace(chain_key, deployment_id)
+                content = "\n".join(blob.key for blob in blobs).encode()
+                await objects.put(get_pin_prefix(chain_key) + namespaces[chain_key], content)
+    return namespaces
 
 
 async def register_absent_nodes(backup: Backup, location: ObjectStoreLocation) -> list[str]:

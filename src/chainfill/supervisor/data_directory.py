@@ -24,6 +24,7 @@ IDENTITY_FILE = "identity.json"
 SECRET_FILE = "secret"
 STORES_FILE = "stores.json"
 OBJECTS_DIRECTORY = "objects"
+PEERS_OPTION = "--peers named"
 METADATA_MARKER_FILE = "has_metadata"
 """Exists once `metadata/` has held a store."""
 
@@ -54,9 +55,17 @@ def lock_data_directory(directory: Path) -> Iterator[None]:
         yield
 
 
-def check_identity(directory: Path, identity: Mapping[str, str]) -> bool:
+def check_identity(directory: Path, identity: Mapping[str, str], is_restore: bool = False) -> bool:
     """Refuse options that contradict the stored data. Return whether the directory was started before."""
     stored = _read_json(directory / IDENTITY_FILE)
+    if (
+        is_restore
+        and stored
+        and PEERS_OPTION in stored
+        and not (directory / "metadata" / "member" / "wal").exists()
+    ):
+        # Only etcd's log holds the names. The storage nodes register again, and placements name disk ids.
+        stored = {option: value for option, value in stored.items() if option not in (PEERS_OPTION, "--name")}
     for option, value in identity.items():
         if stored is not None and stored.get(option, value) != value:
             raise DataDirectoryError(

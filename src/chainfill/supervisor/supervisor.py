@@ -91,7 +91,7 @@ async def _run_deployment(options: SupervisorOptions, plan_deployment: Callable[
         deployment = plan_deployment()
     plans = deployment.nodes
     _exclude_peers_from_proxy(plans[0])
-    is_resumed = check_identity(directory, deployment.identity)
+    is_resumed = check_identity(directory, deployment.identity, options.stores_only)
     metadata = plans[0].stores.metadata
     if isinstance(metadata, SqliteLocation):
         check_embedded_metadata(directory, metadata)
@@ -134,6 +134,11 @@ async def _run_deployment(options: SupervisorOptions, plan_deployment: Callable[
                     await member.is_ready.wait()
         if options.stores_only:
             await asyncio.Future()
+        if not deployment.is_self_contained:
+            from chainfill.supervisor.replication_factor import check_replication_factor
+
+            checks = await cleanup.enter_async_context(asyncio.TaskGroup())
+            checks.create_task(check_replication_factor(plans[0]))
         await _join_cluster(deployment, forks.config)
         if isinstance(metadata, SqliteLocation):
             record_metadata(directory)

@@ -1,0 +1,137 @@
+"""`backup` and `restore` when they fail, are interrupted, or share objects with the original."""
+
+import asyncio
+import os
+import shutil
+
+import msgspec
+import pytest
+
+from chainfill.api.auth import keys
+from chainfill.cli.backup import back_up_metadata, restore_metadata
+from chainfill.metastore.backup import Backup, BackupError, create_backup
+from chainfill.metastore.connect import open_metadata_store
+from chainfill.metastore.manifest import RemoveRecords
+from chainfill.metastore.prune_requests import PruneRequest, list_prune_requests
+from chainfill.runtime.errors import ChainfillError
+from chainfill.settings import DirectoryLocation, SqliteLocation
+from chainfill.storage import ObjectStore
+from chainfill.supervisor.data_directory import get_embedded_locations
+from chainfill.testbed.processes import CHAINFILL_COMMAND, BackgroundProcess
+from tests.coordinator.test_garbage_collection import Deployment
+from tests.supervisor.nodes import NodeCluster
+
+pytestmark = pytest.mark.xdist_group("restore_safety")
+
+
+@pytest.fixture(scope="module")
+def original(module_testbed):
+    """A stopped deployment with segments."""
+    settings = {"chain.block_count": 100_000, "chain.event_count": 20_000}
+    indexer = module_testbed.start_indexer(module_testbed.start_simulator("small", settings).config_path)
+    indexer.wait_for_head()
+    indexer.stop()
+    return indexer
+
+
+def create_data_directory(directory):
+    (directory / "objects").mkdir(parents=True)
+    return directory
+
+
+def test_incomplete_backup_leaves_the_previous_file(original, tmp_path):
+    data_directory, path = tmp_path / "data", tmp_path / "metadata.backup"
+    shutil.copytree(
+        original.data_directory, data_directory, ignore=shutil.ignore_patterns("*-watchers", "cache")
+    )
+    path.write_bytes(previous := Backup(2, {"key": b"value"}).encode())
+    for segment_path in data_directory.glob("objects/**/*.parquet"):
+        segment_path.unlink()
+
+    with pytest.raises(ChainfillError, match="segments were not copied"):
+        back_up_metadata(path, data_directory, tmp_path / "segments")
+
+    assert path.read_bytes() == previous
+    assert Backup.decode((tmp_path / "metadata.backup.incomplete").read_bytes()).items
+
+
+def test_no_start_after_a_restore_that_was_killed_during_the_copy(original, testbed):
+    path, segment_directory = testbed.directory / "metadata.backup", testbed.directory / "segments"
+    back_up_metadata(path, original.data_directory, segment_directory)
+    indexer = testbed.create_indexer(original.config_path)
+    create_data_directory(indexer.data_directory)
+    segment_path = next(segment_directory.rglob("*.parquet"))
+    saved_path = segment_path.rename(testbed.directory / "saved")
+    os.mkfifo(segment_path)
+    command = [*CHAINFILL_COMMAND, "restore", path, "--data-dir", indexer.data_directory]
+    restore = BackgroundProcess(
+        [*command, "--segments", segment_directory], testbed.directory / "restore.log"
+    )
+    with segment_path.open("wb"):  # Returns once the restore reads this segment.
+        restore.kill()
+    saved_path.replace(segment_path)
+
+    assert indexer.start(wait=False).process.wait(60) == 1
+    assert "restore of the metadata is incomplete" in indexer.process.read_log()
+    restore_metadata(path, indexer.data_directory, segment_directory)
+    indexer.start().wait_for_head()
+
+
+def test_missing_segment_directory_is_refused_only_if_the_backup_has_segments(original, tmp_path):
+    path, data_directory = tmp_path / "metadata.backup", create_data_directory(tmp_path / "data")
+    back_up_metadata(path, original.data_directory)
+    with pytest.raises(BackupError, match="is not a directory"):
+        restore_metadata(path, data_directory, tmp_path / "absent")
+    path.write_bytes(Backup(2, {}).encode())
+    restore_metadata(path, data_directory, tmp_path / "absent")
+
+
+async def test_restore_pins_shared_objects_before_the_first_start(tmp_path):
+    path, data_directory = tmp_path / "metadata.backup", tmp_path / "data"
+    objects = ObjectStore.open(DirectoryLocation(create_data_directory(tmp_path / "shared") / "objects"))
+    data_directory.mkdir()
+    (data_directory / "objects").symlink_to(tmp_path / "shared" / "objects")
+    async with await open_metadata_store(SqliteLocation(tmp_path / "original.sqlite")) as store:
+        leader = await Deployment(store, objects).start_term()
+        key = await leader.add_record("pruned")
+        path.write_bytes((await create_backup(store)).encode())
+        await asyncio.to_thread(restore_metadata, path, data_directory)
+        await leader.append_mutation(RemoveRecords(("pruned",)))
+        assert await leader.collect_garbage(3) == {key}
+
+    # The pin is the restored deployment's own, so it does not hinder `prune --inherited`.
+    async with await open_metadata_store(get_embedded_locations(data_directory).metadata) as store:
+        restored = await Deployment(store, objects).start_term()
+        await restored.append_mutation(RemoveRecords(("pruned",)))
+        assert await restored.collect_garbage(3) == {key}
+        await restored.collector.collect_inherited_objects()
+        assert await restored.collect_garbage(0) == set()
+
+
+async def test_restore_lists_active_keys_and_drops_prune_requests(tmp_path, capsys):
+    path, data_directory = tmp_path / "metadata.backup", create_data_directory(tmp_path / "data")
+    request = PruneRequest("chain", "command", frozenset(), deletes_inherited=True)
+    async with await open_metadata_store(SqliteLocation(tmp_path / "original.sqlite")) as store:
+        for name in ("leaked", "retired"):
+            await keys.create_key(store, name, 1, 1)
+        await keys.revoke_key(store, "retired")
+        await store.transact({}, {request.key: msgspec.msgpack.encode(request)})
+        path.write_bytes((await create_backup(store)).encode())
+
+    await asyncio.to_thread(restore_metadata, path, data_directory)
+
+    assert "revoked after the backup: 'leaked'. " in capsys.readouterr().out
+    async with await open_metadata_store(get_embedded_locations(data_directory).metadata) as store:
+        assert await list_prune_requests(store) == []
+
+
+def test_peers_can_be_renamed_only_for_a_restore(testbed):
+    node = NodeCluster(testbed, peer_count=1).start().peers[0]
+    node.kill()
+    node.name = "renamed"
+    arguments = ["--name", node.name, "--peers", f"{node.name}=localhost:{node.port}"]
+    assert node.start(*arguments, "--stores-only").process.wait(30) == 1
+    node.replace_disk("metadata", None)
+    assert node.start(*arguments).process.wait(30) == 1
+    assert "was created with" in node.read_log()
+    node.start(*arguments, "--stores-only").wait_for_voter()
