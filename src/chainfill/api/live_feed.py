@@ -39,7 +39,7 @@ class LiveFeed:
     def __init__(self, reader: ChainReader, scanner: Scanner) -> None:
         self._reader = reader
         self._scanner = scanner
-        self._reads: OrderedDict[tuple[str, int, ScanRange], asyncio.Task[SharedRead]] = OrderedDict()
+        self._reads: OrderedDict[tuple[object, ...], asyncio.Task[SharedRead]] = OrderedDict()
         self._waiters: deque[asyncio.Future[None]] = deque()
         self.version = 0
         """Rises when subscribers have something to send."""
@@ -118,7 +118,7 @@ class LiveFeed:
             )
 
     async def read_shared(self, snapshot: Snapshot, scan_range: ScanRange) -> SharedRead:
-        key = (snapshot.definition.version, snapshot.feed_position.epoch, scan_range)
+        key = (snapshot.definition.cache_key, snapshot.feed_position.epoch, scan_range)
         task = self._reads.get(key)
         if task is None or (task.done() and task.exception()):
             task = self._reads[key] = asyncio.create_task(self._read_range(snapshot, scan_range))

@@ -68,7 +68,7 @@ class Committer:
         `decide` runs when no other commit can intervene.
         """
         async with self._lock:
-            entry = build_entry(self._state, decide())
+            entry = self._build_entry(decide())
             if isinstance(entry, Rejection):
                 self._record_rejection(entry)
                 return False
@@ -78,7 +78,7 @@ class Committer:
     async def commit_operation(self, operation: Operation) -> Rejection | None:
         """Commit `operation`, or return its rejection, which the caller then has to report."""
         async with self._lock:
-            entry = build_entry(self._state, [operation])
+            entry = self._build_entry([operation])
             if isinstance(entry, Rejection):
                 return entry
             await self._append(entry)
@@ -88,6 +88,17 @@ class Committer:
         """Call `callback` with None once the record is committed, or with the reason of its rejection."""
         self._commit_requests.append((request, callback))
         self._has_commit_requests.set()
+
+    def _build_entry(self, operations: Sequence[Operation]) -> PendingEntry | Rejection:
+        entry = build_entry(self._state, operations)
+        if isinstance(entry, Rejection):
+            return entry
+        if (size := len(msgspec.msgpack.encode(entry.mutations))) <= MAX_PAYLOAD_BYTES:
+            return entry
+        names = ", ".join(dict.fromkeys(type(operation).__name__ for operation in operations))
+        reason = f"the log entry for {names} has {size} bytes, over the limit of {MAX_PAYLOAD_BYTES}"
+        self._record_rejection(rejection := Rejection(reason, stalls_chain=True))
+        return rejection
 
     def _record_rejection(self, rejection: Rejection) -> None:
         logger.debug("An operation was rejected: %s", rejection.reason)

@@ -18,6 +18,7 @@ from chainfill.coordinator.scheduling.dispatcher import Dispatcher
 from chainfill.metastore.commit_log import list_log_names
 from chainfill.metastore.connect import raise_format_version
 from chainfill.metastore.election import Leadership, NotLeaderError
+from chainfill.metastore.log_identity import decide_log_start
 from chainfill.metastore.progress import PROGRESS_KEY, Progress, find_lost_worker_nodes, get_progress
 from chainfill.metastore.repair_requests import delete_repair_request, list_repair_requests
 from chainfill.metastore.store import MetadataStore, MetadataUnavailableError
@@ -99,6 +100,10 @@ class Term:
             # The election has fenced the previous leader, so this read sees its last commits. A delayed
             # commit of a failed run makes the next one fail on its sequence number, which ends the term.
             await replica.synchronize()
+            operations = await decide_log_start(replica, chain.definition.name)
+            await Committer(replica.state, replica.log, self._leadership, lambda _: None).commit(
+                lambda: operations
+            )
             leader = ChainLeader(
                 chain,
                 replica,

@@ -22,6 +22,7 @@ import msgspec
 from msgspec import Struct, field
 
 from chainfill.metastore.change_feed import ChangeFeed, FeedPosition
+from chainfill.metastore.copy_origins import CopyOrigin, update_copy_origins
 from chainfill.metastore.coverage import Coverage
 from chainfill.metastore.feed_migration import convert_rollbacks
 from chainfill.metastore.header_chain import MAX_UNFINALIZED_BLOCKS, HeaderChain, get_lowest_ancestor
@@ -47,6 +48,7 @@ from chainfill.metastore.manifest import (
     PublishChanges,
     RaiseObjectGeneration,
     RecordKind,
+    RejectLogs,
     RemoveRecords,
     ReportHead,
     RequireTimestamps,
@@ -61,6 +63,7 @@ from chainfill.metastore.manifest import (
     SetReplication,
     SetStallReason,
     SetSuspectRanges,
+    StartLog,
 )
 from chainfill.metastore.object_catalog import ObjectCatalog, ObjectHistory
 from chainfill.metastore.snapshot import PartitionKey, RollbackEntry, Snapshot, find_ancestor, find_records
@@ -101,6 +104,7 @@ class _Checkpoint(Struct):
     object_history: ObjectHistory = field(default_factory=ObjectHistory)
     timestamps: TimestampTimeline = field(default_factory=TimestampTimeline)
     suspect_ranges: SetSuspectRanges = SetSuspectRanges()
+    copy_origins: dict[str, CopyOrigin] = field(default_factory=dict)
 
 
 class ChainState:
@@ -116,6 +120,8 @@ class ChainState:
         self.timestamps = TimestampTimeline()
         self.match_rules: dict[str, MatchRule] = {}
         """By fingerprint, for the parts in use and for earlier ones that still have records."""
+        self.copy_origins: dict[str, CopyOrigin] = {}
+        """By fingerprint, for the parts of `match_rules` that were copied."""
         self.header_chain = HeaderChain()
         self.backfill_end_block: int | None = None
         self.finalized_block: int | None = None
@@ -284,7 +290,9 @@ class ChainState:
             branch_epoch=self.branch_epoch,
             rollbacks=self.rollbacks,
             timestamps=self.timestamps,
-            feed_position=FeedPosition(self.feed.epoch, self.finalized_block, self.feed.rewrites),
+            feed_position=FeedPosition(
+                self.feed.epoch, self.finalized_block, self.feed.rewrites, self.feed.log_id
+            ),
             partitions={key: tuple(self.partitions[key]) for key in keys},
             row_counts={key: dict(self._row_counts[key]) for key in keys},
         )
@@ -300,7 +308,9 @@ class ChainState:
 
     def _apply_mutation(self, mutation: Mutation) -> None:
         match mutation:
-            case AddRecord(record):
+            case AddRecord(record, inputs):
+                if inputs is not None:
+                    update_copy_origins(self.copy_origins, record, inputs, self.coverage, self.match_rules)
                 self._add_record(record)
                 self.unverified_records[record.id] = self.sequence
             case RemoveRecords(ids):
@@ -323,6 +333,8 @@ class ChainState:
                 self.header_chain.add_checkpoint(block, self.lowest_ancestor)
             case DiscardFetches():
                 self.fetch_epoch += 1
+            case RejectLogs(last_block):
+                self.header_chain.last_rejected_block = last_block
             case SetEndBlock(block):
                 self.end_block = block
             case SetFinalized(block_number, mode):
@@ -331,6 +343,8 @@ class ChainState:
                 self._set_timestamps(self.timestamps.apply_mutation(mutation))
             case PublishChanges(changes):
                 self.feed = self.feed.append_changes(changes, self.finalized_block)
+            case StartLog(log_id, min_epoch, reason):
+                self.feed = self.feed.start_log(log_id, min_epoch, reason)
             case MarkRestored(min_epoch):
                 self.objects.mark_restored()
                 self.feed = self.feed.append_restore(
@@ -349,9 +363,9 @@ class ChainState:
                 }
                 if mutation.confirmed_block is not None:
                     self.confirmation = mutation
-            case ProposeDefinition(definition):
+            case ProposeDefinition(definition, narrows_addresses):
                 self._retain_definition(self.pending_query_definition)
-                self._propose_definition(definition)
+                self._propose_definition(definition, narrows_addresses)
             case ActivateDefinition():
                 self._retain_definition(self.query_definition)
                 self.query_definition, self.pending_query_definition = self.pending_query_definition, None
@@ -399,23 +413,31 @@ class ChainState:
             retained = [*self.previous_definitions.values(), definition][-RETAINED_DEFINITIONS:]
             self.previous_definitions = {item.version: item for item in retained}
 
-    def _propose_definition(self, definition: ChainDefinition) -> None:
+    def _propose_definition(self, definition: ChainDefinition, narrows_addresses: bool) -> None:
         active, pending = self.query_definition, self.pending_query_definition
         if active is None:
-            self.query_definition = self._divide_sources(definition)
+            self.query_definition = self._divide_sources(definition, narrows_addresses)
         elif active.version == definition.version:
             self.pending_query_definition = None
         elif pending is None or pending.version != definition.version:
-            self.pending_query_definition = self._divide_sources(definition)
+            self.pending_query_definition = self._divide_sources(definition, narrows_addresses)
 
-    def _divide_sources(self, definition: ChainDefinition) -> ChainDefinition:
+    def divide_definition(
+        self, definition: ChainDefinition, narrows_addresses: bool = True
+    ) -> tuple[ChainDefinition, list[MatchRule]]:
+        """Return `definition` with the parts that a proposal would give it now, and their match rules."""
         row_counts: Counter[str] = Counter()
         for (_, fingerprints), counts in self._row_counts.items():
             for bit, fingerprint in enumerate(fingerprints):
                 row_counts[fingerprint] += sum(count for mask, count in counts.items() if mask >> bit & 1)
         stored = {rule: row_counts[key] for key, rule in self.match_rules.items() if key in row_counts}
-        definition, new_rules = divide_sources(definition, stored, self.query_definitions)
-        retained = {*row_counts, *(part.fingerprint for item in self.definitions for part in item.sources)}
+        return divide_sources(definition, stored, self.query_definitions, narrows_addresses)
+
+    def _divide_sources(self, definition: ChainDefinition, narrows_addresses: bool) -> ChainDefinition:
+        definition, new_rules = self.divide_definition(definition, narrows_addresses)
+        retained = {fingerprint for _, fingerprints in self.partitions for fingerprint in fingerprints}
+        retained.update(part.fingerprint for item in self.definitions for part in item.sources)
+        self.copy_origins = {key: item for key, item in self.copy_origins.items() if key in retained}
         self.match_rules = {key: rule for key, rule in self.match_rules.items() if key in retained}
         self.match_rules.update((rule.fingerprint, rule) for rule in new_rules)
         return definition

@@ -3,15 +3,18 @@
 Each log entry that changes such events raises the feed's epoch, which the API calls `branch_epoch`. Tasks
 and child sets follow `ChainState.branch_epoch` instead, so a repair or a config change voids none of them.
 
-The feed is bounded. The oldest changes above finality are dropped, since they cannot affect a block that
-was finalized when it was read. The oldest changes of finalized blocks are merged, and never dropped.
+The feed is bounded. Of the oldest changes above finality it keeps only the ancestors, since they cannot
+affect a block that was finalized when it was read.
+The oldest changes of finalized blocks are merged, and never dropped.
 """
 
 from bisect import bisect_right
 from collections.abc import Iterable, Iterator, Sequence
+from functools import reduce
 from operator import attrgetter
 from typing import Annotated, NamedTuple, TypeVar
 
+import numpy as np
 from msgspec import Meta, Struct
 from msgspec.structs import replace
 
@@ -20,12 +23,15 @@ from chainfill.model.config.model import MAX_BLOCK
 
 MAX_UNFINALIZED_ENTRIES = 16_384
 MAX_FINALIZED_ENTRIES = 4096
+MAX_DROPPED_ANCESTORS = 1 << 18
+"""Each takes 16 bytes. An older anchor is refused if the oldest of them lies below its block."""
 MAX_STORED_VALUES = 16
 """A stored change with more addresses or topics applies to all of them."""
 MAX_REWRITES = 3
 """Each cursor carries them."""
 
 _get_epoch = attrgetter("epoch")
+_DROPPED_ANCESTOR = np.dtype([("epoch", "<i8"), ("ancestor_block", "<i8")])
 ValueT = TypeVar("ValueT", str, bytes)
 
 
@@ -42,11 +48,12 @@ class Rewrite(Struct, frozen=True, array_like=True):
 
 
 class LostEpochs(Struct, frozen=True, array_like=True):
-    """The epochs that a restore skipped. Consumers may have seen them, but their changes are unknown."""
+    """Epochs of a lost or of another log. Consumers may have seen them, but their changes are unknown."""
 
     backup_epoch: int
     restored_epoch: int
     finalized_block: int
+    reason: ChangeReason = ChangeReason.RESTORE
 
 
 class FeedPosition(NamedTuple):
@@ -57,6 +64,8 @@ class FeedPosition(NamedTuple):
     """A block that was finalized then, if known."""
     rewrites: tuple[Rewrite, ...] | None = None
     """`ChangeFeed.rewrites` of then, if known. They tell what the restore of an older backup has undone."""
+    log_id: str | None = None
+    """`ChangeFeed.log_id` of then, if known."""
 
 
 class Scope(NamedTuple):
@@ -90,6 +99,10 @@ class ChangeFeed(Struct, frozen=True):
     rewrites: tuple[Rewrite, ...] = ()
     """A summary of `finalized_entries`, ascending in both fields."""
     lost_epochs: tuple[LostEpochs, ...] = ()
+    log_id: str = ""
+    """Random, and kept by a restore. Empty in a log that began in format 1 or 2."""
+    dropped_ancestors: bytes = b""
+    """The epochs and ancestors behind `dropped_entry` that no later one undercuts, in ascending order."""
 
     @property
     def change_count(self) -> int:
@@ -100,20 +113,38 @@ class ChangeFeed(Struct, frozen=True):
         """Return the feed with `changes` as its next epoch. `finalized_block` is the one before them."""
         epoch = self.epoch + 1
         unfinalized, finalized = list(self.unfinalized_entries), list(self.finalized_entries)
-        dropped, rewrites = self.dropped_entry, self.rewrites
+        dropped, ancestors, rewrites = self.dropped_entry, self.dropped_ancestors, self.rewrites
         for change in changes:
-            stored = replace(change, addresses=limit_values(change.addresses))
-            entry = FeedEntry(epoch, replace(stored, topics=limit_values(change.topics)))
+            entry = FeedEntry(epoch, _limit_change(change))
             if finalized_block is None or change.ancestor_block >= finalized_block:
                 unfinalized.append(entry)
             else:
                 finalized.append(entry)
                 rewrites = _append_rewrite(rewrites, Rewrite(epoch, change.ancestor_block))
         while len(unfinalized) > MAX_UNFINALIZED_ENTRIES:
+            if dropped is not None and not ancestors:
+                ancestors = _append_ancestor(ancestors, dropped)
+            ancestors = _append_ancestor(ancestors, unfinalized[0])
             dropped = _merge_entries(dropped or unfinalized[0], unfinalized.pop(0))
         while len(finalized) > MAX_FINALIZED_ENTRIES:
             finalized[:2] = [_merge_entries(*finalized[:2])]
-        return ChangeFeed(epoch, tuple(unfinalized), tuple(finalized), dropped, rewrites, self.lost_epochs)
+        return replace(
+            self,
+            epoch=epoch,
+            unfinalized_entries=tuple(unfinalized),
+            finalized_entries=tuple(finalized),
+            dropped_entry=dropped,
+            dropped_ancestors=ancestors,
+            rewrites=rewrites,
+        )
+
+    def start_log(self, log_id: str, min_epoch: int, reason: ChangeReason) -> "ChangeFeed":
+        """See `StartLog`."""
+        feed = replace(self, log_id=log_id or self.log_id)
+        if not min_epoch:
+            return feed
+        lost = LostEpochs(-1 if log_id else self.epoch, min_epoch, -1, reason)
+        return replace(feed, epoch=min_epoch, lost_epochs=(*self.lost_epochs, lost))
 
     def append_restore(
         self, min_epoch: int, changes: Sequence[Change], finalized_block: int | None
@@ -130,17 +161,25 @@ class ChangeFeed(Struct, frozen=True):
 
     def list_changes(self, position: FeedPosition) -> Iterator[Change]:
         """Yield changes that cover all that has changed since `position`."""
+        if position.log_id not in (None, self.log_id):
+            yield Change(ChangeReason.RESTORE, -1)
+            return
         for entries in (self.finalized_entries, self.unfinalized_entries):
             start_index = bisect_right(entries, position.epoch, key=_get_epoch)
             yield from (entry.change for entry in entries[start_index:])
         if self.dropped_entry is not None and position.epoch < self.dropped_entry.epoch:
             change = self.dropped_entry.change
-            yield replace(change, ancestor_block=max(change.ancestor_block, position.finalized_block or -1))
+            lowest_block = position.finalized_block or -1
+            if position.finalized_block is None and self.dropped_ancestors:
+                ancestors = np.frombuffer(self.dropped_ancestors, _DROPPED_ANCESTOR)
+                index = min(bisect_right(ancestors["epoch"], position.epoch), len(ancestors) - 1)
+                lowest_block = int(ancestors["ancestor_block"][index])
+            yield replace(change, ancestor_block=max(change.ancestor_block, lowest_block))
         for lost in self.lost_epochs:
             if lost.backup_epoch < position.epoch < lost.restored_epoch:
                 rewrites = (Rewrite(position.epoch, -1),) if position.rewrites is None else position.rewrites
                 undone = (item.ancestor_block for item in rewrites if item.epoch > lost.backup_epoch)
-                yield Change(ChangeReason.RESTORE, min([lost.finalized_block, *undone]))
+                yield Change(lost.reason, min([lost.finalized_block, *undone]))
 
 
 def find_deepest_change(changes: Iterable[Change], scope: Scope) -> Change | None:
@@ -168,17 +207,50 @@ def limit_values(values: frozenset[bytes] | None) -> frozenset[bytes] | None:
     return None if values is None or len(values) > MAX_STORED_VALUES else values
 
 
+def limit_changes(changes: Iterable[Change], max_count: int) -> tuple[Change, ...]:
+    """Return at most `max_count` changes of bounded size that cover `changes`, which have one reason."""
+    limited = list(dict.fromkeys(map(_limit_change, changes)))
+    if len(limited) > max_count:
+        limited[max_count - 1 :] = [reduce(_unite_changes, limited[max_count - 1 :])]
+    return tuple(limited)
+
+
+def _limit_change(change: Change) -> Change:
+    return replace(change, addresses=limit_values(change.addresses), topics=limit_values(change.topics))
+
+
+def _unite_changes(first: Change, second: Change) -> Change:
+    return Change(
+        first.reason,
+        min(first.ancestor_block, second.ancestor_block),
+        max(first.last_block, second.last_block),
+        unite_values(first.sources, second.sources),
+        limit_values(unite_values(first.addresses, second.addresses)),
+        limit_values(unite_values(first.topics, second.topics)),
+        first.kind if first.kind == second.kind else None,
+        unite_values(first.versions, second.versions),
+    )
+
+
+def _append_ancestor(data: bytes, entry: FeedEntry) -> bytes:
+    ancestors = np.frombuffer(data, _DROPPED_ANCESTOR)
+    kept_count = bisect_right(ancestors["ancestor_block"], entry.change.ancestor_block - 1)
+    added = np.array([(entry.epoch, entry.change.ancestor_block)], _DROPPED_ANCESTOR)
+    ancestors = np.concatenate([ancestors[:kept_count], added])
+    if len(ancestors) > MAX_DROPPED_ANCESTORS:
+        ancestors["ancestor_block"][1] = ancestors["ancestor_block"][0]
+        ancestors = ancestors[1:]
+    return ancestors.tobytes()
+
+
 def _merge_entries(earlier: FeedEntry, later: FeedEntry) -> FeedEntry:
     first, second = earlier.change, later.change
     # Cursors skip config entries, because they name their definition.
     reason = second.reason if first.reason is ChangeReason.CONFIG else first.reason
-    change = Change(
-        reason,
-        min(first.ancestor_block, second.ancestor_block),
-        max(first.last_block, second.last_block),
-        unite_values(first.sources, second.sources),
-    )
-    return FeedEntry(later.epoch, change)
+    if reason is ChangeReason.CONFIG and (first.versions or second.versions):
+        reason = ChangeReason.REPAIR
+    change = replace(_unite_changes(first, second), reason=reason, addresses=None, topics=None)
+    return FeedEntry(later.epoch, replace(change, kind=None, versions=None))
 
 
 def _append_rewrite(rewrites: Sequence[Rewrite], rewrite: Rewrite) -> tuple[Rewrite, ...]:

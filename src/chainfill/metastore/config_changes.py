@@ -127,6 +127,13 @@ def _list_address_changes(old: Source, new: Source) -> Iterator[tuple[frozenset[
             yield addresses, lower_block, higher_block - 1
 
 
+def create_part_change(
+    sources: Iterable[Source], part: Source, first_block: int, events: Iterable[Event]
+) -> Change:
+    """Return a change of `events` in the contracts of `part`, which belongs to one of `sources`."""
+    return _create_change(sources, first_block, part.end_block, _list_addresses(part), events)
+
+
 def _create_change(
     sources: Iterable[Source],
     first_block: int,

@@ -25,6 +25,8 @@ class HeaderChain(Struct):
     checkpoints: list[BlockId] = []
     may_start_with_skip: bool = False
     """The first hash of `blocks` may belong to a lower block."""
+    last_rejected_block: int = -1
+    """See `RejectLogs`."""
 
     def get_hash(self, number: int) -> bytes | None:
         if self._has_block(number):

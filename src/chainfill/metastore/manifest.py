@@ -132,6 +132,8 @@ class BlockId(Struct, frozen=True, array_like=True):
 
 class AddRecord(Struct, frozen=True, array_like=True, tag=0):
     record: ManifestEntry
+    input_fingerprints: tuple[str, ...] | None = None
+    """The sources from which the rows were copied, or none if they were fetched. None if they only moved."""
 
 
 class RemoveRecords(Struct, frozen=True, array_like=True, tag=1):
@@ -160,6 +162,12 @@ class AddCheckpoint(Struct, frozen=True, array_like=True, tag=16):
 
 class DiscardFetches(Struct, frozen=True, array_like=True, tag=17):
     """Raise the fetch epoch: an endpoint may have served another network to the running tasks."""
+
+
+class RejectLogs(Struct, frozen=True, array_like=True, tag=60):
+    """The follower has rejected logs of the blocks through `last_block`."""
+
+    last_block: int
 
 
 class FinalityMode(IntEnum):
@@ -197,6 +205,8 @@ class ReportHead(Struct, frozen=True, array_like=True, tag=6):
 
 class ProposeDefinition(Struct, frozen=True, array_like=True, tag=7):
     definition: ChainDefinition
+    narrows_addresses: bool = False
+    """See `divide_sources`. False in formats 1 and 2, whose entries must keep their parts."""
 
 
 class ActivateDefinition(Struct, frozen=True, array_like=True, tag=8):
@@ -298,6 +308,8 @@ class Change(Struct, frozen=True, array_like=True, gc=False):
     topics: frozenset[bytes] | None = None
     """The first topics of the logs."""
     kind: RecordKind | None = None
+    versions: frozenset[str] | None = None
+    """Set in a config change that concerns only the consumers that have read under these versions."""
 
 
 class PublishChanges(Struct, frozen=True, array_like=True, tag=13):
@@ -311,6 +323,16 @@ class MarkRestored(Struct, frozen=True, array_like=True, tag=14):
 
     min_epoch: int
     """Above every epoch that the change feed can have reached after the backup."""
+
+
+class StartLog(Struct, frozen=True, array_like=True, tag=50):
+    """The log is new, or answers for its chain's name again."""
+
+    log_id: str
+    """Empty if the log is not new."""
+    min_epoch: int
+    """The next epoch, above those of the name's other logs. 0 if there were none."""
+    reason: ChangeReason
 
 
 class DeactivateDefinitions(Struct, frozen=True, array_like=True, tag=32):
@@ -369,6 +391,7 @@ Mutation = (
     | SetBase
     | AddCheckpoint
     | DiscardFetches
+    | RejectLogs
     | SetFinalized
     | Rollback
     | ReportHead
@@ -384,5 +407,6 @@ Mutation = (
     | CountEvents
     | PublishChanges
     | MarkRestored
+    | StartLog
     | TimestampMutation
 )

@@ -4,13 +4,13 @@ An operation states an intent and carries the evidence that `preconditions` chec
 that it expands to are stored.
 """
 
-from collections.abc import Set
+from collections.abc import Iterable, Set
 from dataclasses import dataclass, field
 
 from msgspec import Struct
 
 from chainfill.metastore.chain_state import ChainState
-from chainfill.metastore.config_changes import find_config_changes
+from chainfill.metastore.change_feed import limit_changes
 from chainfill.metastore.coverage import BlockSet
 from chainfill.metastore.manifest import (
     PRUNE_REASON,
@@ -33,6 +33,7 @@ from chainfill.metastore.manifest import (
     PublishChanges,
     RaiseObjectGeneration,
     RecordKind,
+    RejectLogs,
     RemoveRecords,
     ReportHead,
     RequireTimestamps,
@@ -47,11 +48,17 @@ from chainfill.metastore.manifest import (
     SetReplication,
     SetStallReason,
     SetSuspectRanges,
+    StartLog,
     TimestampPage,
 )
+from chainfill.metastore.refetched_rows import find_proposal_changes, find_row_changes
 from chainfill.metastore.timestamps import PAGE_BLOCK_COUNT, TimestampTimeline
 from chainfill.model.config.model import MAX_BLOCK
 from chainfill.model.logs.block_timestamps import BlockTimestamps
+
+MAX_PUBLISHED_CHANGES = 256
+MAX_PROPOSAL_CHANGES = 16
+"""They share their log entry with a definition, which may nearly fill it."""
 
 
 class ChildSetChange(Struct, frozen=True):
@@ -79,6 +86,8 @@ class FetchContext:
     """The child sets that filtered the rows were complete through this block."""
     fetch_epoch: int | None = None
     """None if the rows were checked against stored block hashes."""
+    input_fingerprints: tuple[str, ...] = ()
+    """The stored sources from which the rows were copied instead."""
 
 
 @dataclass(frozen=True)
@@ -216,6 +225,7 @@ Bookkeeping = (
     | SetBase
     | AddCheckpoint
     | DiscardFetches
+    | RejectLogs
     | ReportHead
     | SetEndBlock
     | ProposeDefinition
@@ -226,6 +236,7 @@ Bookkeeping = (
     | SetObjectNamespace
     | SetReplication
     | SetPlacements
+    | StartLog
 )
 """Mutations that add, remove and relabel no row. Each is its own operation."""
 
@@ -270,7 +281,8 @@ def build_mutations(state: ChainState, operation: Operation) -> list[Mutation]:
     """Return the stored form of `operation`, whose preconditions hold in `state`."""
     match operation:
         case Append(record, context):
-            return [AddRecord(record), *_require_timestamps(state, record, context)]
+            added = AddRecord(record, context.input_fingerprints)
+            return [added, *_require_timestamps(state, record, context)]
         case AppendTimestamps() | CompactTimestamps() | InvalidateTimestamps():
             return _build_timestamp_mutations(state, operation)
         case Compact(record, replaced_ids):
@@ -282,12 +294,18 @@ def build_mutations(state: ChainState, operation: Operation) -> list[Mutation]:
         case Prune():
             return _build_prune_mutations(state, operation)
         case ActivateConfig():
-            changes = tuple(find_config_changes(*state.query_definitions))
-            return [ActivateDefinition(), *([PublishChanges(changes)] if changes else [])]
+            changes = find_row_changes(state, *state.query_definitions)
+            return [ActivateDefinition(), *_publish_changes(changes)]
+        case ProposeDefinition(definition):
+            changes = find_proposal_changes(state, definition)
+            return [ProposeDefinition(definition, True), *_publish_changes(changes, MAX_PROPOSAL_CHANGES)]
+        case DeactivateDefinitions() if state.query_definition is not None:
+            return [operation, PublishChanges((Change(ChangeReason.CONFIG, -1),))]
         case Reorg(ancestor, reason, unix_time):
             return [
                 Rollback(ancestor.number, ancestor.hash, reason, unix_time),
                 *map(AddRecord, operation.prefixes),
+                *_publish_changes(_list_lost_prefixes(state, operation)),
             ]
         case Finalize(number, mode, _, block_hash):
             if block_hash and not (
@@ -299,12 +317,27 @@ def build_mutations(state: ChainState, operation: Operation) -> list[Mutation]:
             return [operation]
 
 
+def _publish_changes(changes: Iterable[Change], max_count: int = MAX_PUBLISHED_CHANGES) -> list[Mutation]:
+    limited = limit_changes(changes, max_count)
+    return [PublishChanges(limited)] if limited else []
+
+
+def _list_lost_prefixes(state: ChainState, reorg: Reorg) -> list[Change]:
+    """Return the rows below the ancestor that `reorg` drops, and that are then fetched again."""
+    kept = {(prefix.kind, prefix.sources, prefix.first_block) for prefix in reorg.prefixes}
+    return [
+        Change(ChangeReason.REPAIR, record.first_block - 1)
+        for record in list_unclippable_records(state, reorg.ancestor.number)
+        if (record.kind, record.sources, record.first_block) not in kept
+    ]
+
+
 def _build_repair_mutations(state: ChainState, repair: Repair) -> list[Mutation]:
-    mutations: list[Mutation] = [RemoveRecords((repair.replaced_id,)), AddRecord(repair.record)]
+    added = AddRecord(repair.record, () if repair.difference.changes else None)
+    mutations: list[Mutation] = [RemoveRecords((repair.replaced_id,)), added]
     if (remainder := state.records[repair.replaced_id].remove_sources(repair.record.sources)).sources:
         mutations.append(AddRecord(remainder))
-    if repair.difference.changes:
-        mutations.append(PublishChanges(repair.difference.changes))
+    mutations += _publish_changes(repair.difference.changes)
     return mutations + _require_timestamps(state, repair.record, repair.context)
 
 

@@ -10,17 +10,17 @@ from dataclasses import replace
 from operator import attrgetter
 
 import msgspec
-import numpy as np
 
 from chainfill.metastore.change_feed import Scope
-from chainfill.metastore.manifest import Change, ManifestEntry
+from chainfill.metastore.manifest import Change, ManifestEntry, RecordKind
 from chainfill.metastore.snapshot import PartitionKey, Snapshot
 from chainfill.model.config.model import ChainDefinition
-from chainfill.query.filters import EventFilter, ValueSet, build_value_clauses
+from chainfill.query.filters import EventFilter, ValueSet, build_event_filter, build_value_clauses
 from chainfill.query.positions import ScanRange
-from chainfill.query.scan.scanner import Scanner, build_sort_keys
+from chainfill.query.scan.scanner import Scanner
 from chainfill.query.selection import FilterT, Selection
 from chainfill.storage.format import layout
+from chainfill.storage.record_comparison import find_first_changed_block
 
 COMPARED_PAGE_ROWS = 16_384
 MAX_COMPARISON_SECONDS = 0.5
@@ -31,13 +31,22 @@ async def narrow_change(
     scanner: Scanner, snapshots: list[Snapshot], selection: Selection[FilterT], scope: Scope, change: Change
 ) -> Change:
     """Raise the ancestor of `change` to the block before the first row in which `snapshots` differ."""
-    ancestor_block = max(change.ancestor_block, scope.first_block - 1)
+    ancestor_block = change.ancestor_block
     last_block = min(change.last_block, scope.last_block)
     saved_block = min(last_block, *(snapshot.watermark or -1 for snapshot in snapshots))
     old_names, new_names = (_list_names(snapshot.definition, change) for snapshot in snapshots)
-    if keeps_names := old_names == new_names and len(old_names) == 1:
-        snapshots = _remove_shared_parts(snapshots, change)
-    filters = [_restrict_filter(selection.get_log_filter(item.definition), change) for item in snapshots]
+    keeps_names = old_names == new_names and len(old_names) == 1
+    filters = [selection.get_log_filter(snapshot.definition) for snapshot in snapshots]
+    if scope.kind is RecordKind.CHILDREN:
+        # Any earlier creation log of the source decides whether one that passes the filter is the first.
+        filters = [
+            replace(build_event_filter(item.definition), source_mask=item.source_mask) for item in filters
+        ]
+    else:
+        ancestor_block = max(ancestor_block, scope.first_block - 1)
+        if keeps_names:
+            snapshots = _remove_shared_parts(snapshots, change)
+    filters = [_restrict_filter(item, change) for item in filters]
     deadline = time.monotonic() + MAX_COMPARISON_SECONDS
     while ancestor_block < saved_block:
         scan_range, limit = (
@@ -48,14 +57,14 @@ async def narrow_change(
             await scanner.read_page(snapshot, event_filter, scan_range, limit, scope.kind)
             for snapshot, event_filter in zip(snapshots, filters, strict=True)
         ]
-        keys = [build_sort_keys(page.logs) for page in pages]
-        changed_blocks = [
-            block
-            for page, own_keys, other_keys in zip(pages, keys, keys[::-1], strict=True)
-            for block in page.logs.block_number[~(np.isin(own_keys, other_keys) & keeps_names)][:1].tolist()
-        ]
         unread_blocks = [page.resume.block_number for page in pages if page.resume is not None]
-        ancestor_block = max(ancestor_block, min([saved_block + 1, *changed_blocks, *unread_blocks]) - 1)
+        read_block = min([saved_block + 1, *unread_blocks]) - 1
+        if keeps_names:
+            batches = (page.logs.slice_blocks(0, read_block) for page in pages)
+            changed_blocks = [block for block in [find_first_changed_block(*batches)] if block is not None]
+        else:
+            changed_blocks = [block for page in pages for block in page.logs.block_number[:1].tolist()]
+        ancestor_block = max(ancestor_block, min([read_block + 1, *changed_blocks]) - 1)
         if changed_blocks or ancestor_block < scan_range.first_block or time.monotonic() > deadline:
             break
     return msgspec.structs.replace(
@@ -65,14 +74,22 @@ async def narrow_change(
 
 def _list_names(definition: ChainDefinition, change: Change) -> list[object]:
     """Return all that decides how a row of the sources of `change` is rendered."""
+    sources = [source for source in definition.sources if source.fingerprint in (change.sources or ())]
+    if change.kind is RecordKind.CHILDREN:
+        return [
+            (
+                source.name,
+                [(definition.sources[r.parent_index].name, r.event, r.path) for r in source.factories],
+            )
+            for source in sources
+        ]
+    topics = change.topics
     return [
         (
             source.name,
-            source.events,
-            [(definition.sources[rule.parent_index].name, rule.event) for rule in source.factories],
+            [item for item in source.events if topics is None or item.anonymous or item.topic0 in topics],
         )
-        for source in definition.sources
-        if source.fingerprint in (change.sources or ())
+        for source in sources
     ]
 
 

@@ -34,7 +34,14 @@ from chainfill.query.filters import (
     list_argument_values,
     parse_hex_values,
 )
-from chainfill.query.positions import Position, ScanRange, get_block_end, get_block_start, get_position
+from chainfill.query.positions import (
+    ORDINAL_RANK_BITS,
+    Position,
+    ScanRange,
+    get_block_end,
+    get_block_start,
+    get_position,
+)
 from chainfill.query.scan.row_filter import match_logs
 from chainfill.query.scan.scanner import Scanner
 from chainfill.query.scan.timestamps import count_timed_rows, create_missing_error
@@ -43,8 +50,6 @@ from chainfill.storage.child_index import ChildIndex
 MAX_SCANS_PER_PAGE = 4
 MAX_PAGE_DATA_BYTES = 4 << 20
 """A page ends once its logs have this much data. A log that creates n children is in it n times."""
-_RANK_BITS = 24
-"""An ordinal holds the child's source, then its rank among that source's children in the log."""
 
 
 @dataclass(frozen=True)
@@ -151,7 +156,7 @@ def _find_creations(logs: LogBatch, child_filter: ChildFilter, matcher: Matcher)
     creations = creations[np.sort(np.unique(identities, return_index=True)[1])]
     groups = creations["row"] << 8 | creations["source"]
     ranks = np.arange(len(groups)) - groups.searchsorted(groups)
-    creations["ordinal"] = creations["source"].astype(np.int64) << _RANK_BITS | ranks
+    creations["ordinal"] = creations["source"].astype(np.int64) << ORDINAL_RANK_BITS | ranks
     if child_filter.addresses:
         creations["is_match"] &= child_filter.addresses.contains(_get_addresses(creations))
     matches: NDArray[np.void] = creations[creations["is_match"]]

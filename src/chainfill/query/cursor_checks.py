@@ -1,22 +1,66 @@
 """Decides from the change feed whether a cursor can continue, and under which definition. No I/O."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable
 
-from chainfill.metastore.chain_state import ChainState
+from msgspec.structs import replace
+
+from chainfill.metastore.chain_state import RETAINED_DEFINITIONS, ChainState
 from chainfill.metastore.change_feed import FeedPosition, Scope, find_deepest_change
-from chainfill.metastore.config_changes import find_config_changes
-from chainfill.metastore.manifest import Change, ChangeReason
+from chainfill.metastore.manifest import Change, ChangeReason, RecordKind
+from chainfill.metastore.refetched_rows import find_row_changes
 from chainfill.model.config.model import ChainDefinition
 from chainfill.query.cursors import Cursor
+from chainfill.query.positions import Position, translate_position
 from chainfill.query.selection import FilterT, Selection
 
 
-def list_data_changes(state: ChainState, position: FeedPosition) -> Iterator[Change]:
-    """Yield the changes since `position` for a consumer that knows the definition it has read under.
+def list_data_changes(state: ChainState, position: FeedPosition, version: str = "") -> list[Change]:
+    """Return the changes since `position` for a consumer that knows the definition it has read under.
 
-    The feed's config entries are for the active definition, and a consumer may be on another.
+    The feed's config entries are for the active definition, and a consumer may be on another. So only
+    those count that name `version`.
     """
-    return (item for item in state.feed.list_changes(position) if item.reason is not ChangeReason.CONFIG)
+    changes = list(state.feed.list_changes(position))
+    proposal_changes = [item for item in changes if version in (item.versions or ())]
+    # The definition may have had other parts before it was proposed again.
+    return [*_list_repairs_and_reorgs(changes, are_parts_known=not proposal_changes), *proposal_changes]
+
+
+def _list_repairs_and_reorgs(changes: Iterable[Change], are_parts_known: bool) -> list[Change]:
+    return [
+        item if are_parts_known else replace(item, sources=None)
+        for item in changes
+        if item.reason is not ChangeReason.CONFIG
+    ]
+
+
+def find_anchor_change(
+    state: ChainState, epoch: int, last_block: int, selection: Selection[FilterT], definition: ChainDefinition
+) -> Change | None:
+    """An anchor names no definition, and any previous one may have been active in its epoch."""
+    changes = list(state.feed.list_changes(FeedPosition(epoch)))
+    switches = [item for item in changes if item.reason is ChangeReason.CONFIG and item.versions is None]
+    if len(state.previous_definitions) >= RETAINED_DEFINITIONS:
+        switches = [replace(item, sources=None) for item in switches]
+    previous = filter(selection.is_valid_for, state.previous_definitions.values())
+    scope = selection.get_scope(definition, *previous)._replace(last_block=last_block)
+    return find_deepest_change([*_list_repairs_and_reorgs(changes, not switches), *switches], scope)
+
+
+def is_from_other_log(state: ChainState, cursor: Cursor, selection: Selection[FilterT]) -> bool:
+    """Tell whether the cursor's epoch is unrelated to those of `state`."""
+    is_lost = state.feed.epoch < cursor.branch_epoch == selection.lost_epoch
+    return is_lost or cursor.log_id != state.feed.log_id
+
+
+def find_resume_position(
+    state: ChainState, cursor: Cursor, selection: Selection[FilterT], definition: ChainDefinition
+) -> Position | None:
+    """Return the cursor's position under `definition`, or None if its log's rows have another order."""
+    previous = state.find_definition(cursor.config_version)
+    if selection.kind is RecordKind.EVENTS or previous is None or previous is definition:
+        return cursor.position
+    return translate_position(cursor.position, previous, definition)
 
 
 def get_covered_scope(
@@ -46,21 +90,30 @@ def choose_cursor_definition(
         return definition
     scope = selection.get_scope(previous, definition)
     scope = scope._replace(first_block=cursor.first_block, last_block=cursor.last_block)
-    return previous if find_deepest_change(find_config_changes(previous, definition), scope) else definition
+    has_changes = find_deepest_change(find_row_changes(state, previous, definition), scope) is not None
+    has_position = find_resume_position(state, cursor, selection, definition) is not None
+    return previous if has_changes or not has_position else definition
 
 
 def find_cursor_change(
     state: ChainState, cursor: Cursor, selection: Selection[FilterT], definition: ChainDefinition
 ) -> Change | None:
     """Return the change that `cursor` has to go back to before it continues under `definition`."""
+    if is_from_other_log(state, cursor, selection):
+        reason = ChangeReason.RESTORE if state.find_definition(cursor.config_version) else ChangeReason.CONFIG
+        scope = get_covered_scope(state, cursor, selection, definition)
+        return find_deepest_change([Change(reason, -1)], scope)
     if (cursor.branch_epoch, cursor.config_version) == (state.feed.epoch, definition.version):
         return None
-    changes = list(list_data_changes(state, cursor.feed_position))
-    versions = cursor.config_version, definition.version
+    changes = list_data_changes(state, cursor.feed_position, cursor.config_version)
+    if find_resume_position(state, cursor, selection, definition) is None:
+        block_number = cursor.position.block_number
+        changes.append(Change(ChangeReason.CONFIG, block_number - 1, block_number))
+    versions = cursor.config_version, definition.cache_key
     if versions in selection.config_changes:
         changes += selection.config_changes[versions]
     elif (previous := state.find_definition(cursor.config_version)) is not None:
-        changes += find_config_changes(previous, definition)
+        changes += find_row_changes(state, previous, definition)
     elif cursor.source_digest != selection.get_source_digest(definition) or cursor.rewrites is not None:
         # The digest omits names. It is enough only for format 1, which retained no definitions.
         changes.append(Change(ChangeReason.CONFIG, -1))

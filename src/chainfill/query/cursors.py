@@ -35,10 +35,12 @@ class Cursor(Struct, frozen=True, array_like=True):
     """Above `first_block` in descending order, and in a stream that started at the head."""
     finalized_block: _Block | None = None
     rewrites: tuple[Rewrite, ...] | None = None
+    # The cursors of format 2 end here.
+    log_id: str = ""
 
     @property
     def feed_position(self) -> FeedPosition:
-        return FeedPosition(self.branch_epoch, self.finalized_block, self.rewrites)
+        return FeedPosition(self.branch_epoch, self.finalized_block, self.rewrites, self.log_id)
 
     @property
     def position(self) -> Position:
@@ -48,7 +50,7 @@ class Cursor(Struct, frozen=True, array_like=True):
         """Return a cursor that has the rows of `snapshot` through `after`, and follows the chain."""
         definition = snapshot.definition
         is_same_config = definition.version == self.config_version
-        epoch, finalized_block, rewrites = snapshot.feed_position
+        epoch, finalized_block, rewrites, log_id = snapshot.feed_position
         return msgspec.structs.replace(
             self,
             config_version=definition.version,
@@ -60,6 +62,7 @@ class Cursor(Struct, frozen=True, array_like=True):
             first_covered_block=min(self.first_covered_block, after.block_number + 1),
             finalized_block=finalized_block,
             rewrites=rewrites,
+            log_id=log_id or "",
         )
 
 

@@ -34,16 +34,18 @@ class Selection(Generic[FilterT]):
         """`build_filter` raises `InvalidFilterError` if the definition lacks something that is named."""
         self.source_names = source_names
         self.kind = kind
-        self.config_changes: dict[tuple[str, str], list[Change]] = {}
-        """By old and new config version, the changes that were narrowed to the rows of a cursor."""
+        self.config_changes: dict[tuple[str, tuple[str, str]], list[Change]] = {}
+        """By old version and new `cache_key`, the changes that were narrowed to the rows of a cursor."""
+        self.lost_epoch: int | None = None
+        """A cursor's epoch that the log had not reached after a synchronization."""
         self._addresses = addresses
         self._build_filter = build_filter
-        self._filters: dict[str, FilterT] = {}
+        self._filters: dict[tuple[str, str], FilterT] = {}
 
     def get_filter(self, definition: ChainDefinition) -> FilterT:
-        if definition.version not in self._filters:
-            self._filters[definition.version] = self._build_filter(definition)
-        return self._filters[definition.version]
+        if definition.cache_key not in self._filters:
+            self._filters[definition.cache_key] = self._build_filter(definition)
+        return self._filters[definition.cache_key]
 
     def is_valid_for(self, definition: ChainDefinition) -> bool:
         """Tell whether `definition` has all that the query names."""

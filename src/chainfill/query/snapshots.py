@@ -17,9 +17,9 @@ from collections.abc import AsyncIterator, Awaitable, Callable
 from dataclasses import dataclass, field, replace
 from typing import Any, Literal, NamedTuple, TypeVar
 
-from chainfill.metastore.change_feed import FeedPosition, find_deepest_change
-from chainfill.metastore.config_changes import find_config_changes
+from chainfill.metastore.change_feed import find_deepest_change
 from chainfill.metastore.manifest import ReportHead
+from chainfill.metastore.refetched_rows import find_row_changes
 from chainfill.metastore.replica import MAX_REPORT_AGE_SECONDS, ChainReplica
 from chainfill.metastore.snapshot import Snapshot
 from chainfill.metastore.store import MetadataUnavailableError
@@ -28,8 +28,11 @@ from chainfill.model.config.model import MAX_BLOCK, ChainDefinition
 from chainfill.query.changed_rows import narrow_change
 from chainfill.query.cursor_checks import (
     choose_cursor_definition,
+    find_anchor_change,
     find_cursor_change,
+    find_resume_position,
     get_covered_scope,
+    is_from_other_log,
     list_data_changes,
 )
 from chainfill.query.cursors import Cursor, encode_cursor
@@ -106,7 +109,7 @@ class PinnedRange:
 
     def create_cursor(self, query_digest: int, after: Position, *, follows_chain: bool = False) -> Cursor:
         definition = self.snapshot.definition
-        epoch, finalized_block, rewrites = self.snapshot.feed_position
+        epoch, finalized_block, rewrites, log_id = self.snapshot.feed_position
         return Cursor(
             query_digest=query_digest,
             config_version=definition.version,
@@ -119,6 +122,7 @@ class PinnedRange:
             first_covered_block=after.block_number if self.scan_range.descending else 0,
             finalized_block=finalized_block,
             rewrites=rewrites,
+            log_id=log_id or "",
         )
 
 
@@ -312,17 +316,16 @@ class ChainReader:
         self, anchor: Anchor, selection: Selection[FilterT], definition: ChainDefinition
     ) -> None:
         self.check_epoch(anchor.branch_epoch)
-        changes = self.replica.state.feed.list_changes(FeedPosition(anchor.branch_epoch, anchor.block_number))
-        # An anchor names no definition, and any previous one may have been active in its epoch.
-        previous = filter(selection.is_valid_for, self.replica.state.previous_definitions.values())
-        scope = selection.get_scope(definition, *previous)._replace(last_block=anchor.block_number)
-        if change := find_deepest_change(changes, scope):
+        if change := find_anchor_change(self.replica.state, *anchor, selection, definition):
             raise ReorgError(change)
 
     def check_block(self, pinned: PinnedRange, block_number: int) -> None:
         """Raise unless the rows of `pinned` through `block_number` may be sent now."""
         state, snapshot = self.replica.state, pinned.snapshot
-        if snapshot.feed_position.epoch != state.feed.epoch:
+        if (snapshot.feed_position.epoch, snapshot.feed_position.log_id) != (
+            state.feed.epoch,
+            state.feed.log_id,
+        ):
             scope = pinned.selection.get_scope(snapshot.definition)
             scope = scope._replace(first_block=pinned.scan_range.first_block, last_block=block_number)
             if change := find_deepest_change(list_data_changes(state, snapshot.feed_position), scope):
@@ -333,19 +336,21 @@ class ChainReader:
     def select_snapshot(self, selection: Selection[FilterT], cursor: Cursor | None) -> Snapshot:
         """Return the snapshot from which `selection` is read now, after `cursor`."""
         state, definition = self.replica.state, self.select_definition(selection)
-        if cursor is not None:
+        if cursor is not None and not is_from_other_log(state, cursor, selection):
             self.check_epoch(cursor.branch_epoch)
             definition = choose_cursor_definition(state, cursor, selection, definition)
         return state.get_snapshot(definition)
 
     async def load_config_changes(self, cursor: Cursor, selection: Selection[FilterT]) -> None:
         """Fill `selection.config_changes` if `cursor` is about to change its definition."""
-        if self.replica.state.find_definition(cursor.config_version) is None:
+        is_ahead = cursor.branch_epoch > self.replica.state.feed.epoch
+        if is_ahead or self.replica.state.find_definition(cursor.config_version) is None:
             try:
                 # The cursor may come from a server that is further ahead in the log.
                 await asyncio.wait_for(self.replica.synchronize(), DEFAULT_TIMEOUT_SECONDS)
             except (MetadataUnavailableError, TimeoutError):
                 raise UnavailableError("The metadata store cannot be reached.") from None
+            selection.lost_epoch = cursor.branch_epoch
         state = self.replica.state
         previous = state.find_definition(cursor.config_version)
         if previous is None or previous is state.query_definition or not self.is_ready:
@@ -356,9 +361,9 @@ class ChainReader:
         async with self.guard_reads():
             changes = [
                 await narrow_change(self._scanner, snapshots, selection, scope, change)
-                for change in filter(scope.is_affected_by, find_config_changes(previous, definition))
+                for change in filter(scope.is_affected_by, find_row_changes(state, previous, definition))
             ]
-        selection.config_changes = {(previous.version, definition.version): changes}
+        selection.config_changes = {(previous.version, definition.cache_key): changes}
 
     def _try_pin(self, request: RangeRequest, selection: Selection[FilterT]) -> PinnedRange:
         cursor = request.cursor
@@ -373,7 +378,10 @@ class ChainReader:
             raise ReorgError(change, None if request.descending else encode_cursor(resumed))
         last_block = self.resolve_to_block(snapshot, request)
         first_block = request.first_block if cursor is None else max(request.first_block, cursor.first_block)
-        after = None if cursor is None else cursor.position
+        after = None
+        if cursor is not None:
+            state = self.replica.state
+            after = find_resume_position(state, cursor, selection, snapshot.definition) or cursor.position
         pinned = PinnedRange(
             snapshot, ScanRange(first_block, last_block, request.descending, after), selection
         )

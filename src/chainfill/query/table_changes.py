@@ -6,9 +6,9 @@ from msgspec import Struct
 
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.change_feed import FeedPosition, Scope
-from chainfill.metastore.config_changes import find_config_changes
 from chainfill.metastore.coverage import BlockSet
 from chainfill.metastore.manifest import Change
+from chainfill.metastore.refetched_rows import find_row_changes
 from chainfill.model.config.model import MAX_BLOCK, ChainDefinition
 from chainfill.query.cursor_checks import list_data_changes
 from chainfill.query.export.copy_encoder import list_copy_columns
@@ -31,7 +31,8 @@ def list_table_updates(
     changes: list[Change] = []
     previous, previous_tables = None, set()
     if cursor is not None and (previous := state.find_definition(cursor.config_version)):
-        changes = [*list_data_changes(state, cursor.position), *find_config_changes(previous, definition)]
+        changes += list_data_changes(state, cursor.position, cursor.config_version)
+        changes += find_row_changes(state, previous, definition)
         previous_tables = {(table.name, table.source, table.event) for table in list_tables(previous)}
     updates = []
     for table in list_tables(definition):

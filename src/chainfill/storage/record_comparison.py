@@ -1,5 +1,6 @@
 """Finds where a record that was fetched again differs from the stored one."""
 
+import dataclasses
 from typing import NamedTuple
 
 import numpy as np
@@ -72,6 +73,12 @@ async def _compare_rows(
                 )
                 changes[fingerprint] = _extend_change(change, rows)
     return tuple(changes.values())
+
+
+def find_first_changed_block(old: LogBatch, new: LogBatch) -> int | None:
+    """Return the first block whose logs differ in more than their sources."""
+    old, new = (dataclasses.replace(logs, source_mask=np.zeros(len(logs), np.uint64)) for logs in (old, new))
+    return next((row.block_number for row in _list_changed_rows(old, new)), None)
 
 
 def _extend_change(change: Change, rows: list[_Row]) -> Change:

@@ -109,8 +109,8 @@ class IndexedChain(StoredChain):
     async def apply_definition(self, definition, max_inline_bytes=1 << 20):
         """Fetch what `definition` lacks, and return the log indexes of the events that were fetched."""
         restored = ChainState.decode_checkpoint(self.state.sequence, self.state.encode_checkpoint())
-        restored.apply(restored.sequence + 1, [ProposeDefinition(definition)])
-        self.commit(ProposeDefinition(definition))
+        restored.apply(restored.sequence + 1, [ProposeDefinition(definition, True)])
+        self.commit(ProposeDefinition(definition, True))
         assert restored.query_definitions == self.state.query_definitions
         if self.state.pending_definition:
             self.commit(ActivateDefinition())

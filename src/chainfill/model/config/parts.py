@@ -38,9 +38,14 @@ def divide_sources(
     definition: ChainDefinition,
     stored_row_counts: Mapping[MatchRule, int],
     previous: Sequence[ChainDefinition],
+    narrows_addresses: bool = True,
 ) -> tuple[ChainDefinition, list[MatchRule]]:
-    """Return `definition` with its parts, and their match rules."""
-    stored = _StoredParts(definition, stored_row_counts, previous)
+    """Return `definition` with its parts, and their match rules.
+
+    With `narrows_addresses`, a source that both loses and gains logs gets a part for those that it keeps,
+    which is copied.
+    """
+    stored = _StoredParts(definition, stored_row_counts, previous, narrows_addresses)
     while len((division := _Division(definition, stored)).indexes) > MAX_SOURCES_PER_CHAIN:
         # The smallest stored part is fetched again, together with the new logs of its source.
         reused = [rule for rule in stored.rules if rule in division.indexes]
@@ -63,6 +68,10 @@ def find_covering_rules(rule: MatchRule, candidates: Iterable[MatchRule]) -> lis
     return [] if addresses or children else chosen
 
 
+def can_share_logs(left: MatchRule, right: MatchRule) -> bool:
+    return not _are_disjoint(left, right)
+
+
 class _StoredParts:
     """Caches all operations on address sets, since each part above the limit costs another `_Division`."""
 
@@ -71,6 +80,7 @@ class _StoredParts:
         definition: ChainDefinition,
         row_counts: Mapping[MatchRule, int],
         previous: Sequence[ChainDefinition],
+        narrows_addresses: bool,
     ) -> None:
         @cache
         def build_whole_rule(source_index: int, factories: tuple[RuleKey, ...]) -> MatchRule:
@@ -87,6 +97,8 @@ class _StoredParts:
         rules = dict(sorted((rule.fingerprint, rule) for rule in row_counts))
         self.build_whole_rule = build_whole_rule
         self.build_missing_parts = cache(_build_missing_parts)
+        self._narrows_addresses = narrows_addresses
+        self._narrow_addresses = cache(_narrow_addresses)
         self._count_rows = count_rows
         self._is_subset = cache(_is_subset)
         self._are_disjoint = cache(_are_disjoint)
@@ -110,7 +122,13 @@ class _StoredParts:
             # A factory that lost an event is fetched again in the same parts, which keeps its children.
             narrowed = (replace(rule, events=rule.events & whole.events) for rule in self.rules)
             chosen += [rule for rule in narrowed if rule.events and self._is_subset(rule, whole)]
-        return self._drop_overlapping_parts(chosen)
+        chosen = self._drop_overlapping_parts(chosen)
+        if self._narrows_addresses:
+            unused = (rule for rule in self.rules if rule not in subsets and self._count_rows(rule))
+            kept = [item for rule in unused if (item := self._narrow_addresses(rule, whole))]
+            if kept and not find_covering_rules(whole, self.rules):
+                chosen = self._drop_overlapping_parts(chosen + kept)
+        return chosen
 
     def _drop_overlapping_parts(self, rules: Sequence[MatchRule]) -> list[MatchRule]:
         kept: list[MatchRule] = []
@@ -201,6 +219,19 @@ def _is_subset(rule: MatchRule, whole: MatchRule) -> bool:
         and _get_address_region(whole).contains(_get_address_region(rule))
         and _get_child_region(whole).contains(_get_child_region(rule))
     )
+
+
+def _narrow_addresses(rule: MatchRule, whole: MatchRule) -> MatchRule | None:
+    """Return a rule for the logs of the declared addresses that both match, if there are any."""
+    narrowed = replace(
+        rule,
+        addresses=rule.addresses & whole.addresses,
+        factories=frozenset(),
+        events=rule.events & whole.events,
+        start_block=max(rule.start_block, whole.start_block),
+    )
+    has_logs = narrowed.addresses and narrowed.events and narrowed.start_block <= narrowed.end_block
+    return narrowed if has_logs and _is_subset(narrowed, whole) else None
 
 
 def _are_disjoint(left: MatchRule, right: MatchRule) -> bool:

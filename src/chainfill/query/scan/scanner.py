@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 
 from chainfill.metastore.manifest import RecordKind
 from chainfill.metastore.snapshot import PartitionKey, Snapshot
-from chainfill.model.logs import LogBatch
+from chainfill.model.logs import ConflictingLogsError, LogBatch
 from chainfill.query.filters import EventFilter
 from chainfill.query.holders.directory import HolderDirectory
 from chainfill.query.holders.lookup_client import LookupClient
@@ -24,10 +24,13 @@ from chainfill.query.planning.spans import InlineSpan
 from chainfill.query.positions import (
     Position,
     ScanRange,
+    count_rows_through,
+    create_conflict_error,
     get_block_end,
     get_block_start,
     get_position,
     merge_logs,
+    round_to_position,
 )
 from chainfill.query.scan.block_reads import read_blocks
 from chainfill.query.scan.partition_scan import NO_LOGS, READ_COST, PartitionScan
@@ -60,11 +63,11 @@ class RecordPartition(NamedTuple):
     sources: SourceMap
 
 
-def build_sort_keys(logs: LogBatch) -> NDArray[np.bytes_]:
-    keys = np.empty((len(logs), 2), ">u8")
-    keys[:, 0] = logs.block_number
-    keys[:, 1] = logs.transaction_index.astype(np.uint64) << np.uint64(32) | logs.log_index
-    return keys.view("S16")[:, 0]
+def _cut_batch(logs: LogBatch, count: int, descending: bool) -> LogBatch:
+    """Return the first `count` rows, and any log with the last one's position, which a cursor would skip."""
+    if round_to_position(logs, count) < count:
+        count = count_rows_through(logs, get_position(logs, count - 1), descending)
+    return logs.slice(0, count)
 
 
 class _MergedScan:
@@ -152,11 +155,13 @@ class Scanner:
                 await asyncio.sleep(0)
         resume = scan.progress
         if row_count > limit:
-            batches[-1] = batches[-1].slice(0, len(batches[-1]) - (row_count - limit))
+            batches[-1] = _cut_batch(
+                batches[-1], len(batches[-1]) - (row_count - limit), scan_range.descending
+            )
         logs = LogBatch.concatenate(batches) if row_count else NO_LOGS
         if row_count > limit:
-            resume = get_position(logs, limit - 1)
-        if (count := count_timed_rows(logs)) == len(logs):
+            resume = get_position(logs, len(logs) - 1)
+        if (count := round_to_position(logs, count_timed_rows(logs))) == len(logs):
             return Page(logs, resume)
         if count and allows_short_page:
             return Page(logs.slice(0, count), get_position(logs, count - 1))
@@ -170,7 +175,7 @@ class Scanner:
         while scan.progress is not None:
             # The limit makes a sparse result flow before a whole batch has been found.
             logs = await scan.read_batch(BATCH_ROWS, scan.cost + PAGE_BUDGET)
-            if count := count_timed_rows(logs):
+            if count := round_to_position(logs, count_timed_rows(logs)):
                 yield logs if count == len(logs) else logs.slice(0, count)
             if count < len(logs):
                 raise create_missing_error(snapshot, event_filter, logs)
@@ -180,7 +185,11 @@ class Scanner:
         """Return all rows of the sorted, non-empty `blocks`, in ascending order."""
         partitions = self._get_partitions(snapshot, kind, int(blocks[0]), int(blocks[-1]))
         batches = [await read_blocks(self._reader, *partition, blocks) for partition in partitions]
-        return await fill_timestamps(self._timestamps, snapshot, LogBatch.concatenate(batches).sort_unique())
+        try:
+            logs = LogBatch.concatenate(batches).sort_unique()
+        except ConflictingLogsError as error:
+            raise create_conflict_error(error) from None
+        return await fill_timestamps(self._timestamps, snapshot, logs)
 
     async def index_inline_records(self, snapshot: Snapshot) -> None:
         """Do what the next lookup would otherwise do first: about 1 ms of work for each new record."""

@@ -319,6 +319,7 @@ class TaskRunner:
             task.branch_epoch,
             min(short, default=record.last_block),
             task.fetch_epoch,
+            tuple({key for item in task.inputs or () for key in item.sources if key}),
         )
         replaces = tuple(replaced.id for replaced in task.replaces)
         difference = None

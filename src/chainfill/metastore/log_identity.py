@@ -1,0 +1,31 @@
+"""Keeps the epochs of a chain's log apart from those that other logs have had under the chain's name.
+
+Cursors carry the log's id. Anchors and older cursors have only an epoch, so the log that answers for a
+name skips every epoch that its predecessors may have used.
+"""
+
+import secrets
+import time
+
+from chainfill.metastore.commit_log import list_log_names
+from chainfill.metastore.connect import RESTORED_KEY
+from chainfill.metastore.manifest import ChangeReason, StartLog
+from chainfill.metastore.replica import ChainReplica
+
+
+async def decide_log_start(replica: ChainReplica, chain_name: str) -> list[StartLog]:
+    """Return the operation that precedes the first proposal of a term. `replica` is synchronized."""
+    store, state = replica.store, replica.state
+    other_epoch = -1
+    for chain_key in await list_log_names(store):
+        if chain_key != replica.chain_key and chain_key.rpartition("-")[0] == chain_name:
+            await (other := ChainReplica(store, chain_key)).synchronize()
+            other_epoch = max(other_epoch, other.state.feed.epoch)
+    log_id = "" if state.sequence else secrets.token_hex(4)
+    # No change feed gains an epoch per millisecond, so the time exceeds those of logs that were lost.
+    min_epoch = max(time.time_ns() // 1_000_000, other_epoch + 1)
+    if other_epoch >= state.feed.epoch:
+        return [StartLog(log_id, min_epoch, ChangeReason.CONFIG)]
+    if not log_id:
+        return []
+    return [StartLog(log_id, min_epoch if await store.get(RESTORED_KEY) else 0, ChangeReason.RESTORE)]
