@@ -152,12 +152,14 @@ async def test_config_of_the_first_release_is_migrated(store, backup_name, text,
     assert not any(b".invalid" in value for value in items.values())
 
 
-async def test_file_replaces_a_config_whose_secret_is_lost(store):
+async def test_file_replaces_only_the_urls_of_a_config_whose_secret_is_lost(store):
     await start_node(store, "a", APPLIED_CONFIG, "a lost secret")
     with pytest.raises(ChainfillError, match="another secret"):
         await apply_text(store, EDITED_CONFIG)
     await start_node(store, "a", FILE_CONFIG)
-    assert await read_sources_and_urls(store) == (["First"], [OLD_URL])
+    assert await read_sources_and_urls(store) == (["First", "Applied"], [OLD_URL])
+    await start_node(store, "a", EDITED_CONFIG)
+    assert await read_sources_and_urls(store) == (["Edited"], [OLD_URL])
 
 
 @pytest.mark.parametrize(

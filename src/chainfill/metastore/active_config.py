@@ -7,9 +7,10 @@ import asyncio
 import contextlib
 import dataclasses
 import logging
+from collections.abc import Sequence
 
 from chainfill.metastore.store import MetadataStore, MetadataUnavailableError
-from chainfill.metastore.stored_config import CONFIG_KEY, decode_config
+from chainfill.metastore.stored_config import CONFIG_KEY, ProviderConfig, decode_config
 from chainfill.model.config.changes import describe_changes
 from chainfill.model.config.endpoints import build_log_redactions
 from chainfill.model.config.model import ChainConfig, Config
@@ -43,10 +44,12 @@ class ActiveConfig:
         self._value = await self._store.get(CONFIG_KEY)
         stored = decode_config(self._settings.config_key, self._value)
         previous = self.config
+        if stored is None and (stored := decode_config(None, self._value)) is not None:
+            logger.warning("The stored rpc_urls have another secret, so this process keeps its own.")
+            stored.add_missing_endpoints(previous.chains)
         if stored is not None:
             chains = {
-                name: self._choose_endpoints(chain, name in stored.providers.applied_chains)
-                for name, chain in stored.chains.items()
+                name: self._choose_endpoints(chain, stored.providers) for name, chain in stored.chains.items()
             }
             self.config = dataclasses.replace(self._file_config, chains=chains)
             register_secrets(build_log_redactions(self.config))
@@ -68,13 +71,21 @@ class ActiveConfig:
                     return self.config
             await asyncio.sleep(RETRY_SECONDS)
 
-    def _choose_endpoints(self, chain: ChainConfig, is_applied: bool) -> ChainConfig:
+    def _choose_endpoints(self, chain: ChainConfig, providers: ProviderConfig) -> ChainConfig:
         """Each machine may reach the same endpoints under its own URLs, such as a local proxy's."""
-        local = self._file_config.chains.get(chain.definition.name)
-        if is_applied or local is None or local.definition != chain.definition:
+        name = chain.definition.name
+        local = self._file_config.chains.get(name)
+        if name in providers.applied_chains or local is None or local.definition.key != chain.definition.key:
             return chain
+        indexes: Sequence[int | None] | None = range(len(chain.endpoints))
         if len(local.endpoints) != len(chain.endpoints):
+            indexes = providers.endpoint_layouts.get(name, {}).get(len(local.endpoints))
+        if indexes is None:
             return chain
-        pairs = zip(local.endpoints, chain.endpoints, strict=True)
-        endpoints = tuple(dataclasses.replace(own, stored_label=stored.label) for own, stored in pairs)
-        return dataclasses.replace(local, endpoints=endpoints)
+        endpoints = tuple(
+            stored
+            if index is None
+            else dataclasses.replace(local.endpoints[index], stored_label=stored.label)
+            for index, stored in zip(indexes, chain.endpoints, strict=True)
+        )
+        return ChainConfig(chain.definition, endpoints)

@@ -16,11 +16,15 @@ def summarize_file(chains: Mapping[str, ChainConfig]) -> dict[str, FileChain]:
 
 
 def merge_file(
-    stored: StoredConfig, previous_file: Mapping[str, FileChain], chains: Mapping[str, ChainConfig]
+    stored: StoredConfig,
+    previous_file: Mapping[str, FileChain],
+    chains: Mapping[str, ChainConfig],
+    file_revision: int,
 ) -> None:
     """Update `stored` with the differences between `previous_file` and `chains`.
 
-    An edit counts only on the first node that restarts with it: an `apply` may come before the second.
+    An edit counts only once, since a later config may have replaced it. So it is skipped if an `apply` or
+    another node has published it after `file_revision`, the revision at which `previous_file` was merged.
     """
     current_file, providers = summarize_file(chains), stored.providers
     for name in {**previous_file, **current_file}:
@@ -30,15 +34,25 @@ def merge_file(
             continue
         if current is None:
             providers.last_edits[name] = None
+            if providers.is_published_after(file_revision, name, None):
+                continue
+            providers.record_values(name, None)
+            providers.endpoint_layouts.pop(name, None)
             stored.definitions.pop(name, None)
             providers.endpoints.pop(name, None)
             providers.applied_chains.discard(name)
         else:
-            _merge_chain(stored, chains[name], previous, [chain for chain in known if chain is not None])
+            _merge_chain(
+                stored, chains[name], previous, [chain for chain in known if chain is not None], file_revision
+            )
 
 
 def _merge_chain(
-    stored: StoredConfig, chain: ChainConfig, previous: FileChain | None, known: Sequence[FileChain]
+    stored: StoredConfig,
+    chain: ChainConfig,
+    previous: FileChain | None,
+    known: Sequence[FileChain],
+    file_revision: int,
 ) -> None:
     """`known` holds the states of the chain that are no edit, with the cluster's last edit at its end."""
     name, providers = chain.definition.name, stored.providers
@@ -48,18 +62,49 @@ def _merge_chain(
         chain.definition.version if has_new_definition else known[-1].version,
         chain.endpoints if has_new_endpoints else known[-1].endpoints,
     )
+    has_new_definition &= not providers.is_published_after(file_revision, name, chain.definition.version)
+    has_new_endpoints &= not providers.is_published_after(file_revision, name, chain.endpoints)
     if has_new_definition:
+        providers.record_values(name, chain.definition.version)
         stored.definitions[name] = chain.definition
     if name not in stored.definitions:
         return
     endpoints = providers.endpoints.get(name, chain.endpoints)
+    if has_new_endpoints:
+        providers.record_values(name, chain.endpoints)
     if has_new_endpoints and previous is not None and name in providers.applied_chains:
         endpoints = _merge_endpoints(endpoints, previous.endpoints, chain.endpoints)
     elif has_new_endpoints:
+        layouts = providers.endpoint_layouts.pop(name, {})
+        if previous is not None:
+            providers.endpoint_layouts[name] = _update_layouts(
+                layouts, len(endpoints), previous.endpoints, chain.endpoints
+            )
         endpoints = chain.endpoints
     providers.endpoints[name] = endpoints
     if has_new_definition and endpoints == chain.endpoints:
         providers.applied_chains.discard(name)
+
+
+def _update_layouts(
+    layouts: dict[int, list[int | None]],
+    stored_count: int,
+    previous: Sequence[Endpoint],
+    current: Sequence[Endpoint],
+) -> dict[int, list[int | None]]:
+    """Let the other nodes keep their own URLs for the endpoints that an edit neither adds nor removes."""
+    if len(previous) == len(current):
+        return layouts if len(current) == stored_count else {}
+    pairs = pair_endpoints(current, previous)
+    indexes = [previous.index(pairs[item.url]) if item.url in pairs else None for item in current]
+    if len(previous) == stored_count:
+        layouts = {
+            count: [None if index is None else layout[index] for index in indexes]
+            for count, layout in layouts.items()
+        }
+    elif len(current) != stored_count:
+        layouts = {}
+    return {**layouts, len(previous): indexes}
 
 
 def pair_endpoints(endpoints: Sequence[Endpoint], others: Sequence[Endpoint]) -> dict[str, Endpoint]:

@@ -23,6 +23,10 @@ class OutcomeUnknownError(MetadataUnavailableError):
     """A write may have been applied, or may still be applied later."""
 
 
+class TransactionRefusedError(ChainfillError):
+    """The store has not applied a transaction because of its size, so a retry would fail too."""
+
+
 class StoreReplacedError(MetadataUnavailableError):
     """The location now has another store, whose sequence numbers, terms and epochs are unrelated."""
 
@@ -83,7 +87,7 @@ class MetadataStore(ABC):
         """Apply `puts` and `delete_ranges` atomically if every key in `conditions` has the given value.
 
         None stands for an absent key. No put may lie in a deleted range. etcd accepts at most 128
-        operations and 1.5 MiB in one transaction.
+        operations and 1.5 MiB of `puts` in one transaction; more raises `TransactionRefusedError`.
         """
 
     @abstractmethod

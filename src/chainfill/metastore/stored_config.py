@@ -4,7 +4,9 @@ Endpoints may hold API keys, so they are encrypted. Chain definitions are not, a
 process that calls no provider needs no key.
 """
 
+import hashlib
 import os
+from collections.abc import Mapping
 from typing import TypeVar
 
 import msgspec
@@ -17,6 +19,7 @@ from chainfill.model.config.model import ChainConfig, ChainDefinition, Config, E
 from chainfill.runtime.errors import ChainfillError
 
 CONFIG_KEY = "config/current"
+MAX_PUBLISHED_VALUE_COUNT = 2000
 _NONCE_BYTES = 12
 
 ValueT = TypeVar("ValueT")
@@ -37,6 +40,27 @@ class ProviderConfig(Struct):
     """Their endpoints came from `chainfill apply`, and replace those in the nodes' files."""
     last_edits: dict[str, FileChain | None] = {}
     """The last edit that any node's file contributed. None is a removal."""
+    revision: int = 0
+    """Counts the calls of `record_values`."""
+    value_revisions: dict[bytes, int] = {}
+    """By digest, the last revision that published a definition version, endpoints or a removal (None)."""
+    endpoint_layouts: dict[str, dict[int, list[int | None]]] = {}
+    """For a file that still has an earlier number of endpoints: its index of each stored one, if any."""
+
+    def record_values(self, chain_name: str, *values: object) -> None:
+        self.revision += 1
+        for value in values:
+            digest = _hash_value(chain_name, value)
+            self.value_revisions.pop(digest, None)
+            self.value_revisions[digest] = self.revision
+        self.value_revisions = dict(list(self.value_revisions.items())[-MAX_PUBLISHED_VALUE_COUNT:])
+
+    def is_published_after(self, revision: int, chain_name: str, value: object) -> bool:
+        return self.value_revisions.get(_hash_value(chain_name, value), 0) > revision
+
+
+def _hash_value(chain_name: str, value: object) -> bytes:
+    return hashlib.sha256(msgspec.msgpack.encode((chain_name, value))).digest()[:12]
 
 
 class StoredConfig(Struct):
@@ -55,6 +79,13 @@ class StoredConfig(Struct):
             name: ChainConfig(definition, self.providers.endpoints.get(name, ()))
             for name, definition in self.definitions.items()
         }
+
+    def add_missing_endpoints(self, chains: Mapping[str, ChainConfig]) -> None:
+        """Take from `chains` the endpoints that were lost with their secret."""
+        for name, definition in self.definitions.items():
+            chain = chains.get(name)
+            if chain and chain.definition.key == definition.key and not self.providers.endpoints.get(name):
+                self.providers.endpoints[name] = chain.endpoints
 
 
 class _Record(Struct):
@@ -99,12 +130,18 @@ async def read_definitions(store: MetadataStore) -> dict[str, ChainDefinition]:
 
 async def apply_config(store: MetadataStore, key: bytes, config: Config) -> dict[str, ChainConfig]:
     """Replace the stored chains with those of `config`, and return the previous ones."""
-    applied = StoredConfig.from_chains(config.chains, is_applied=True)
     while True:
         content = await store.get(CONFIG_KEY)
         previous = StoredConfig() if content is None else decode_config(key, content)
         if previous is None:
             raise ChainfillError("The cluster's config is encrypted with another secret than this node's.")
+        applied = StoredConfig.from_chains(config.chains, is_applied=True)
         applied.providers.last_edits = previous.providers.last_edits
+        applied.providers.revision = previous.providers.revision
+        applied.providers.value_revisions = previous.providers.value_revisions
+        for name in previous.definitions.keys() - config.chains.keys():
+            applied.providers.record_values(name, None)
+        for name, chain in config.chains.items():
+            applied.providers.record_values(name, chain.definition.version, chain.endpoints)
         if await store.transact({CONFIG_KEY: content}, {CONFIG_KEY: encode_config(key, applied)}):
             return previous.chains

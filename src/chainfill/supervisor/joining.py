@@ -3,6 +3,7 @@
 import asyncio
 import logging
 
+from chainfill.metastore.commit_log import list_log_names
 from chainfill.metastore.config_merge import merge_file, summarize_file
 from chainfill.metastore.election import ELECTION_PREFIX, RENEWAL_TIMEOUT_SECONDS, get_leader
 from chainfill.metastore.legacy_config import (
@@ -11,6 +12,7 @@ from chainfill.metastore.legacy_config import (
     decode_legacy_config,
     infer_previous_file,
 )
+from chainfill.metastore.replica import ChainReplica
 from chainfill.metastore.store import MetadataStore
 from chainfill.metastore.stored_config import (
     CONFIG_KEY,
@@ -21,13 +23,15 @@ from chainfill.metastore.stored_config import (
     encode_config,
     encrypt_value,
 )
-from chainfill.model.config.model import ChainConfig
+from chainfill.model.config.model import ChainConfig, ChainDefinition
 from chainfill.runtime.protocol_version import PROTOCOL_VERSION, describe_version_mismatch
 from chainfill.supervisor.credentials import derive_config_key
 
 logger = logging.getLogger(__name__)
 
 FILE_KEY_PREFIX = "config/files/"
+FILE_REVISION_PREFIX = "config_revisions/"
+"""By node, the `ProviderConfig.revision` after its file was last merged."""
 
 
 async def wait_for_compatible_leader(store: MetadataStore, secret: str) -> None:
@@ -56,29 +60,49 @@ async def _find_incompatibility(store: MetadataStore, secret: str) -> str | None
     return None
 
 
+async def _recover_definitions(store: MetadataStore, items: dict[str, bytes | None]) -> StoredConfig | None:
+    """Return the chains, without endpoints, of a config in `items` that has another secret."""
+    if items[CONFIG_KEY] is not None or items[LEGACY_CONFIG_KEY] is None:
+        return decode_config(None, items[CONFIG_KEY])
+    # 0.1.0 encrypted the definitions too, but each commit log has its own.
+    definitions: dict[str, ChainDefinition] = {}
+    for chain_key in await list_log_names(store):
+        await (replica := ChainReplica(store, chain_key)).synchronize()
+        definitions |= {definition.name: definition for definition in replica.state.query_definitions[-1:]}
+    return StoredConfig(definitions) if definitions else None
+
+
 async def publish_file(store: MetadataStore, secret: str, node: str, chains: dict[str, ChainConfig]) -> None:
     """Store what has changed in the file of `node` since its last start, and migrate the records of 0.1.0.
 
-    Without a config that `secret` decrypts, the file becomes the config. A new node changes nothing.
+    Without a stored config, the file becomes the config. A new node changes nothing, except that it
+    supplies the endpoints that `secret` does not decrypt.
     """
     key, file_key, digest_key = derive_config_key(secret), FILE_KEY_PREFIX + node, LEGACY_DIGEST_PREFIX + node
-    current_file = summarize_file(chains)
+    current_file, revision_key = summarize_file(chains), FILE_REVISION_PREFIX + node
     while True:
         items = {
-            name: await store.get(name) for name in (CONFIG_KEY, file_key, LEGACY_CONFIG_KEY, digest_key)
+            name: await store.get(name)
+            for name in (CONFIG_KEY, file_key, revision_key, LEGACY_CONFIG_KEY, digest_key)
         }
         stored = decode_config(key, items[CONFIG_KEY])
         previous_file = decrypt_value(key, items[file_key], dict[str, FileChain])
         if stored is not None and previous_file == current_file:
             return
         stored = stored or decode_legacy_config(secret, items[LEGACY_CONFIG_KEY])
-        if stored is None:
+        if stored is None and (stored := await _recover_definitions(store, items)) is not None:
+            logger.warning(
+                "The stored rpc_urls have another secret, so those of this node's file replace them."
+            )
+            previous_file = None
+        elif stored is None:
             stored, previous_file = StoredConfig(), {}
         elif previous_file is None and (digest := items[digest_key]) is not None:
             previous_file = infer_previous_file(secret, digest, stored, chains)
         if previous_file is not None:
-            merge_file(stored, previous_file, chains)
-        puts = {file_key: encrypt_value(key, current_file)}
+            merge_file(stored, previous_file, chains, int(items[revision_key] or 0))
+        stored.add_missing_endpoints(chains)
+        puts = {file_key: encrypt_value(key, current_file), revision_key: b"%d" % stored.providers.revision}
         # Each encryption gives other bytes, so a needless write would make all other nodes retry.
         if stored != decode_config(key, items[CONFIG_KEY]):
             puts[CONFIG_KEY] = encode_config(key, stored)

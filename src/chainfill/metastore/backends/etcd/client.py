@@ -22,7 +22,7 @@ from chainfill.metastore.backends.etcd.messages import (
     WatchCreation,
     WatchRequest,
 )
-from chainfill.metastore.store import MetadataUnavailableError
+from chainfill.metastore.store import MetadataUnavailableError, TransactionRefusedError
 from chainfill.runtime.errors import ChainfillError
 from chainfill.settings import EtcdLocation
 
@@ -34,6 +34,11 @@ _STALE_LOGIN_MESSAGES = (
     "etcdserver: authentication is not enabled",
 )
 """Their status codes are shared with other errors. etcd has not applied the request."""
+_SIZE_LIMIT_MESSAGES = (
+    "etcdserver: request is too large",
+    "etcdserver: too many operations in txn request",
+    "grpc: received message larger than max",
+)
 
 
 class EtcdCallError(MetadataUnavailableError):
@@ -137,6 +142,10 @@ class EtcdClient:
         except GRPCError as error:
             if error.status == Status.UNAUTHENTICATED or error.message in _STALE_LOGIN_MESSAGES:
                 raise _StaleLoginError(url, error.message, was_sent=False) from error
+            if (error.message or "").startswith(_SIZE_LIMIT_MESSAGES):
+                raise TransactionRefusedError(
+                    f"etcd at {url} refuses the transaction: {error.message}"
+                ) from error
             raise EtcdCallError(url, error.message or error.status.name) from error
         except Exception as error:
             raise EtcdCallError(url, error) from error

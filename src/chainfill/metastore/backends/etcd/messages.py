@@ -6,6 +6,7 @@ from typing import Annotated, ClassVar, Generic, TypeVar, cast, get_args
 from pure_protobuf.annotations import Field, uint
 from pure_protobuf.message import BaseMessage
 
+COMPARE_MOD_REVISION = 2
 COMPARE_VALUE = 3
 ALARM_DEACTIVATE = 2
 ALARM_NO_SPACE = 1
@@ -39,6 +40,7 @@ class ResponseHeader(BaseMessage):
 class KeyValue(BaseMessage):
     key: Annotated[bytes, Field(1)]
     value: Annotated[bytes, Field(5)] = b""
+    mod_revision: Annotated[int, Field(3)] = 0
 
 
 @dataclass
@@ -84,11 +86,12 @@ class OperationResponse(BaseMessage):
 
 @dataclass
 class Comparison(BaseMessage):
-    """Tests the key's `version` for equality, or its `value` if `target` is `COMPARE_VALUE`."""
+    """Tests the key's `version` for equality, or the field that `target` names."""
 
     key: Annotated[bytes, Field(3)]
     target: Annotated[int, Field(2)] = 0
     version: Annotated[int | None, Field(4)] = None
+    mod_revision: Annotated[int | None, Field(6)] = None
     value: Annotated[bytes | None, Field(7)] = None
 
 

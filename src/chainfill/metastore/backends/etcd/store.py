@@ -21,6 +21,7 @@ from typing import Any
 
 from chainfill.metastore.backends.etcd.client import EtcdCallError, EtcdClient
 from chainfill.metastore.backends.etcd.messages import (
+    COMPARE_MOD_REVISION,
     COMPARE_VALUE,
     Comparison,
     DeleteRange,
@@ -38,6 +39,8 @@ from chainfill.settings import EtcdLocation
 
 PROBE_KEY = "probe"
 """Never written."""
+MAX_COMPARED_VALUE_BYTES = 1 << 12
+"""A larger condition is read and compared by revision, since it would count toward etcd's request limit."""
 MIN_HEDGE_DELAY_SECONDS = 0.2
 MAX_HEDGE_DELAY_SECONDS = 2.0
 MIN_READ_TIMEOUT_SECONDS = 3.0
@@ -85,17 +88,35 @@ class EtcdStore(MetadataStore):
         puts: Mapping[str, bytes],
         delete_ranges: Sequence[tuple[str, str]] = (),
     ) -> bool:
-        comparisons = [
-            Comparison(self._encode_key(key), version=0)
-            if value is None
-            else Comparison(self._encode_key(key), COMPARE_VALUE, value=value)
-            for key, value in conditions.items()
-        ]
         operations = [
             *(Operation(delete_range=DeleteRange(*map(self._encode_key, keys))) for keys in delete_ranges),
             *(Operation(put=Put(self._encode_key(key), value)) for key, value in puts.items()),
         ]
-        request = TransactionRequest(comparisons, operations)
+        previous_comparisons = None
+        # A failure may only mean that a large value was written again unchanged, under a new revision.
+        while (comparisons := await self._build_comparisons(conditions)) not in (None, previous_comparisons):
+            assert comparisons is not None
+            if await self._send_transaction(TransactionRequest(comparisons, operations)):
+                return True
+            previous_comparisons = comparisons
+        return False
+
+    async def _build_comparisons(self, conditions: Mapping[str, bytes | None]) -> list[Comparison] | None:
+        """Return None if a large value differs."""
+        comparisons = []
+        for name, value in conditions.items():
+            key = self._encode_key(name)
+            if value is None:
+                comparisons.append(Comparison(key, version=0))
+            elif len(value) <= MAX_COMPARED_VALUE_BYTES:
+                comparisons.append(Comparison(key, COMPARE_VALUE, value=value))
+            elif (items := (await self._read(RangeRequest(key))).items) and items[0].value == value:
+                comparisons.append(Comparison(key, COMPARE_MOD_REVISION, mod_revision=items[0].mod_revision))
+            else:
+                return None
+        return comparisons
+
+    async def _send_transaction(self, request: TransactionRequest) -> bool:
         attempts_left = len(self._urls)
         while True:
             if not self._is_preferred_healthy:

@@ -1,0 +1,147 @@
+"""Which edits of a node's file count, and whose URLs each node uses afterwards."""
+
+from pathlib import Path
+from types import SimpleNamespace
+
+import pytest
+
+from chainfill.cli.backup import back_up_metadata, restore_metadata
+from chainfill.metastore.active_config import ActiveConfig
+from chainfill.metastore.connect import create_metadata_store
+from chainfill.metastore.stored_config import read_definitions
+from chainfill.model.config.loader import parse_config
+from chainfill.settings import SqliteLocation
+from chainfill.supervisor.data_directory import get_embedded_locations
+from tests.end_to_end.test_apply import apply_config
+from tests.end_to_end.test_key_rotation import CONTRACT, SOURCE
+from tests.end_to_end.test_store_fixture import copy_fixture
+from tests.fixtures.config_0_1_0.create_backups import APPLIED_CONFIG, FILE_CONFIG
+from tests.harness.scripted_chain import build_log
+from tests.supervisor.test_joining import (
+    APPLIED_URL,
+    EDITED_CONFIG,
+    KEY,
+    NEW_URL,
+    OLD_URL,
+    OTHER_CHAIN,
+    ROTATED_CONFIG,
+    apply_text,
+    read_sources_and_urls,
+    start_node,
+)
+
+
+@pytest.fixture
+async def store(tmp_path):
+    async with create_metadata_store(SqliteLocation(tmp_path / "metadata.sqlite")) as store:
+        yield store
+
+
+def replace_hosts(text, hosts):
+    return text.replace(f'["{OLD_URL}"]', str([f"https://{host}" for host in hosts.split()]))
+
+
+async def read_active_chain(store, text, key=KEY):
+    active = await ActiveConfig.open(store, SimpleNamespace(config_key=key), parse_config(text, Path()))
+    chain = active.config.chains["main"]
+    hosts = " ".join(endpoint.url.removeprefix("https://") for endpoint in chain.endpoints)
+    return [source.name for source in chain.definition.sources], hosts
+
+
+@pytest.mark.parametrize(
+    "edited", [EDITED_CONFIG, ROTATED_CONFIG, OTHER_CHAIN], ids=["source", "url", "chain"]
+)
+async def test_edit_that_was_applied_does_not_revert_a_later_apply(store, edited):
+    for node in "ab":
+        await start_node(store, node, FILE_CONFIG)
+    await apply_text(store, edited)
+    await apply_text(store, APPLIED_CONFIG)
+    for node in "ab":
+        await start_node(store, node, edited)
+        assert list(await read_definitions(store)) == ["main"]
+        assert await read_sources_and_urls(store) == (["First", "Applied"], [OLD_URL, APPLIED_URL])
+
+
+async def test_edit_that_another_node_has_replaced_does_not_revert_a_later_apply(store):
+    for node in "ab":
+        await start_node(store, node, FILE_CONFIG)
+    await start_node(store, "a", EDITED_CONFIG)
+    await start_node(store, "a", FILE_CONFIG.replace("First", "Later"))
+    await apply_text(store, APPLIED_CONFIG)
+    await start_node(store, "b", EDITED_CONFIG)
+    assert (await read_sources_and_urls(store))[0] == ["First", "Applied"]
+
+
+async def test_new_edits_count_beside_and_after_an_applied_one(store):
+    await start_node(store, "a", FILE_CONFIG)
+    await apply_text(store, EDITED_CONFIG)
+    await apply_text(store, APPLIED_CONFIG)
+    await start_node(store, "a", EDITED_CONFIG.replace(OLD_URL, NEW_URL))
+    assert await read_sources_and_urls(store) == (["First", "Applied"], [NEW_URL, APPLIED_URL])
+    await start_node(store, "a", ROTATED_CONFIG)
+    assert await read_sources_and_urls(store) == (["First"], [NEW_URL, APPLIED_URL])
+
+
+@pytest.mark.parametrize(
+    ("edits", "expected"),
+    [
+        (["a1 a2"], "b1 b2"),
+        (["new a1 a2"], "new b1 b2"),
+        (["a2"], "b2"),
+        (["a1 a2 new", "a2 new x y"], "b2 new x y"),
+    ],
+)
+async def test_nodes_keep_their_own_urls_after_the_edit_of_another(store, edits, expected):
+    await start_node(store, "a", replace_hosts(FILE_CONFIG, "a1 a2"))
+    await start_node(store, "b", own_file := replace_hosts(FILE_CONFIG, "b1 b2"))
+    for hosts in edits:
+        await start_node(store, "a", replace_hosts(EDITED_CONFIG, hosts))
+    assert await read_active_chain(store, own_file) == (["Edited"], expected)
+
+
+async def test_own_urls_are_not_used_for_another_chain_id(store):
+    await start_node(store, "a", replace_hosts(FILE_CONFIG.replace("= 1", "= 2"), "a1"))
+    assert await read_active_chain(store, replace_hosts(FILE_CONFIG, "b1")) == (["First"], "a1")
+
+
+async def test_process_with_another_secret_follows_the_stored_sources(store):
+    await start_node(store, "a", APPLIED_CONFIG)
+    active_chain = await read_active_chain(store, replace_hosts(FILE_CONFIG, "b1"), bytes(32))
+    assert active_chain == (["First", "Applied"], "b1")
+
+
+async def test_backup_of_the_first_release_keeps_its_sources_under_a_new_secret(tmp_path):
+    copy_fixture(1, tmp_path)
+    text = (tmp_path / "chainfill.toml").read_text().replace("PROVIDER_URL", OLD_URL)
+    async with create_metadata_store(get_embedded_locations(tmp_path / "data").metadata) as store:
+        await start_node(store, "node0", text.rpartition("[sources.")[0], "a new secret")
+        [definition] = (await read_definitions(store)).values()
+    assert definition.version == parse_config(text, Path()).chains["sim"].definition.version
+
+
+def test_restore_on_a_new_machine_keeps_applied_sources_and_chains(testbed):
+    chain, other_chain = (
+        testbed.start_scripted_chain(head_block=100, finality_depth=10, chain_id=chain_id)
+        for chain_id in (424242, 424243)
+    )
+    for name in ("Ping", "Pong"):
+        chain.add_log(20, build_log(CONTRACT, f"{name}()"))
+    other_chain.add_log(30, build_log(CONTRACT, "Other()"))
+    config = chain.format_config("main") + SOURCE.format("Ping")
+    original = testbed.start_indexer(testbed.write_config(config))
+    other_config = other_chain.format_config("other") + SOURCE.format("Other").replace("main", "other")
+    apply_config(testbed, original, config + SOURCE.format("Pong") + other_config, "--wait")
+    original.wait_for_status(lambda status: status["finalized_block"] == 90, "finality", chain="other")
+    restored = testbed.create_indexer(original.config_path, name="restored")
+    arguments = testbed.directory / "metadata.backup", testbed.directory / "segments"
+    back_up_metadata(arguments[0], original.data_directory, arguments[1])
+    original.stop()
+    assert arguments[1].is_dir()
+    (restored.data_directory / "objects").mkdir(parents=True)
+    restore_metadata(arguments[0], restored.data_directory, arguments[1])
+
+    chain.head_block = 110
+    restored.start().wait_for_watermark(110)
+
+    assert [event["source"] for event in restored.api.list_events(to_block=90)] == ["Ping", "Pong"]
+    assert len(restored.get_clients("other")[0].list_events(to_block=90)) == 1
