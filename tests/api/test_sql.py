@@ -278,6 +278,11 @@ async def test_unknown_table_error_refers_to_the_list_of_tables(server):
     assert "swap does not exist" in message and message.endswith("SHOW TABLES lists them.")
 
 
+async def test_error_that_cuts_a_character_is_reported(server):
+    error = await fetch_error(server, "SELECT strftime(block_timestamp, '%Y %月') FROM events")
+    assert "%Y %月" in error["message"]
+
+
 async def test_events_table_has_every_event_as_the_api_labels_it(server, leader):
     names = ["block_number", "log_index", "address", "source", "event", "finalized"]
     result = await post_query(server, f"SELECT {', '.join(names)}, args FROM test.events")

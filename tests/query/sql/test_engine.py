@@ -13,6 +13,7 @@ from msgspec.structs import replace as replace_struct
 from chainfill.model.abi import parse_signature
 from chainfill.model.abi.columns import ColumnDecoder
 from chainfill.query.bulk import partitions
+from chainfill.query.errors import InvalidRequestError
 from chainfill.query.sql.tables import EventTable, TableDecoder, create_chain_table, list_tables
 from chainfill.query.sql.tasks import TableEncoder
 from tests.model.abi.generators import (
@@ -135,6 +136,97 @@ async def test_checksummed_address_matches_hex_columns_and_strings(tmp_path, run
     columns = ", ".join(predicates).format(f"'{address}'")
     query = f"SELECT {columns} FROM (SELECT *, recipient AS renamed FROM my_pool_Sent) AS t"
     assert run_query(query, chain) == [[True] * len(predicates)]
+
+
+MIXED_CASE_ADDRESS = "0x" + "aB" * 20
+
+
+@pytest.fixture
+async def bridge_chain(tmp_path):
+    """One log of each event. Every address and string is `MIXED_CASE_ADDRESS`."""
+    definition = parse_definition("""
+        [sources.Bridge]
+        events = [
+            "Sent(address sender, string recipient, string memo, (address owner, string target) route)",
+            "Paid(address recipient, (uint8 a, uint8 A)[] levels)",
+        ]
+        chains.test.addresses = "*"
+    """)
+    (sent, paid), text, address = definition.sources[0].events, MIXED_CASE_ADDRESS, MIXED_CASE_ADDRESS.lower()
+    logs = [
+        encode_log(sent, [address, text, text, (address, text)], block_number=0, log_index=0),
+        encode_log(paid, [address, [(1, 2)]], block_number=0, log_index=1),
+    ]
+    chain = StoredChain(tmp_path, definition, 0)
+    await chain.add_record(logs, 0, 0)
+    return chain
+
+
+@pytest.mark.parametrize("column", ["sender", "memo"])
+@pytest.mark.parametrize(
+    "query",
+    [
+        "FROM events WHERE args->>'{column}' = {text}",
+        "FROM events WHERE json_extract_string(args, '$.{column}') = {text}",
+        "FROM Bridge_Sent WHERE trim({column}) = {text}::VARCHAR",
+        "FROM Bridge_Sent WHERE {column} = ANY([{text}])",
+        "FROM Bridge_Sent WHERE {column} IN (VALUES ('x'), ({text}))",
+        "FROM Bridge_Sent WHERE {column} BETWEEN {text} AND {text}",
+        "FROM Bridge_Sent WHERE ({column}, 1) = ({text}, 1)",
+        "FROM Bridge_Sent WHERE len(list_filter([{column}], lambda x: x = {text})) = 1",
+        "FROM Bridge_Sent WHERE upper({column}) = {upper_text}",
+        "FROM Bridge_Sent JOIN unnest([{text}]) AS u(value) ON value = {column}",
+        "FROM Bridge_Sent, unnest([{column}]) AS u(value) WHERE value = {text}",
+        "WITH w(value) AS (SELECT {text}) FROM Bridge_Sent, w WHERE value = {column} AND value = {text}",
+        "FROM Bridge_Sent AS s WHERE EXISTS (FROM range(2) WHERE range = 1 AND s.{column} = {text})",
+        "SELECT {column} = {text} AS is_match FROM Bridge_Sent GROUP BY {column} = {text} HAVING is_match",
+        "SELECT max({column}) AS value FROM Bridge_Sent GROUP BY address HAVING value = {text}",
+        "FROM Bridge_Sent QUALIFY first({column}) OVER (PARTITION BY address, memo) = {text}",
+        "SELECT {column} FROM Bridge_Sent INTERSECT SELECT {text}",
+    ],
+)
+def test_constant_gets_the_case_of_the_column_that_it_meets(bridge_chain, run_query, query, column):
+    query = query.format(
+        column=column, text=f"'{MIXED_CASE_ADDRESS}'", upper_text=f"'{MIXED_CASE_ADDRESS.upper()}'"
+    )
+    assert run_query(f"SELECT count(*) FROM ({query})", bridge_chain) == [[1]]
+
+
+def test_address_and_string_of_one_name_are_told_apart_or_refused(bridge_chain, run_query):
+    text = f"'{MIXED_CASE_ADDRESS}'"
+    operands = ["s.recipient", "p.recipient", "route.owner", "route['target']"]
+    columns = ", ".join(f"{operand} = {text}" for operand in operands)
+    query = f"SELECT {columns} FROM Bridge_Sent AS s, Bridge_Paid AS p"
+    assert run_query(query, bridge_chain) == [[True] * len(operands)]
+    for query in (
+        f"FROM events WHERE args->>'recipient' = {text}",
+        f"FROM Bridge_Sent WHERE {text} IN (sender, memo)",
+    ):
+        with pytest.raises(InvalidRequestError, match="both"):
+            run_query(query, bridge_chain)
+
+
+def test_tuple_fields_that_differ_only_in_case_are_numbered(bridge_chain, run_query):
+    assert run_query("SELECT levels, levels[1].A_2 FROM Bridge_Paid", bridge_chain) == [
+        [[{"a": 1, "A_2": 2}], 2]
+    ]
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT current_setting('secret_directory')",
+        "FROM range(system.main.CURRENT_SETTING('secret_directory')::INT)",
+        "SELECT 'secret_directory'.current_setting()",
+        "FROM pg_catalog.pg_settings",
+        "SUMMARIZE pg_settings",
+        "SHOW secret_directory",
+        "SELECT json_serialize_plan('SELECT current_setting(''secret_directory'')', optimize := true)",
+    ],
+)
+def test_settings_cannot_be_read(run_query, query):
+    with pytest.raises(InvalidRequestError, match="settings"):
+        run_query(query)
 
 
 def test_repeated_names_are_numbered():

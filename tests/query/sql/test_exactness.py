@@ -73,6 +73,20 @@ def test_expression_is_exact_unless_it_is_floating_point(evaluate_expression, ex
     assert evaluate_expression(expression) == expected
 
 
+def test_time_constant_keeps_its_offset_through_a_column(evaluate_expression):
+    for table in (
+        f"(SELECT {LOCAL_TIME})",
+        f"(WITH p AS (VALUES ({LOCAL_TIME})) FROM p)",
+        f"(SELECT unnest([{LOCAL_TIME}]))",
+    ):
+        clause = f", {table} AS t(start_time)"
+        assert evaluate_expression("start_time::TIMESTAMP", clause) == "2024-04-30 22:30:00"
+        assert evaluate_expression("start_time", clause) == LOCAL_TIME.strip("'")
+        for expression in ("start_time::TIMESTAMP, start_time", "start_time::TIMESTAMP || start_time"):
+            with pytest.raises(InvalidRequestError, match="as a time and as text"):
+                evaluate_expression(expression, clause)
+
+
 def test_rewritten_expression_stays_equal_to_its_copy_in_group_by(evaluate_expression):
     assert evaluate_expression("abs(a) - 1e18", "GROUP BY abs(a) - 1e18") == "1"
     assert evaluate_expression("ABS(A) - 1e18 AS b", "GROUP BY ROLLUP (abs(a)) HAVING abs(a) > 0") == "1"

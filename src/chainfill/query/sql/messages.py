@@ -46,12 +46,19 @@ class References(Struct, tag=True):
     """The query uses the column `chain`, so only its plan tells which chains it needs."""
 
 
+class TextField(Struct, frozen=True):
+    path: tuple[str, ...]
+    """The column, then the fields within its struct or JSON value."""
+    keeps_case: bool
+    """It is a `string` argument. The others are lower-case hex."""
+
+
 class TableSchema(Struct, frozen=True):
     chain: str
     name: str
     arrow_schema: bytes
-    string_names: tuple[str, ...]
-    """The columns and struct fields that hold `string` arguments."""
+    text_fields: tuple[TextField, ...]
+    """Of the arguments."""
 
 
 class RequiredChains(Struct, tag=True):

@@ -2,7 +2,7 @@
 
 import re
 from abc import ABC, abstractmethod
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Iterator, Sequence
 from dataclasses import dataclass
 from functools import cached_property, lru_cache
 from typing import Protocol
@@ -20,9 +20,12 @@ from chainfill.model.abi.columns import (
     build_validity,
 )
 from chainfill.model.abi.decoder import EXACT, LOSSY, Integers
+from chainfill.model.abi.model import Parameter
+from chainfill.model.abi.types import is_hashed
 from chainfill.model.config.model import ChainDefinition
 from chainfill.model.logs import MAX_TOPIC_COUNT, LogBatch
 from chainfill.query.sql.identifiers import make_names_unique, quote_identifier
+from chainfill.query.sql.messages import TextField
 from chainfill.storage.format import layout
 
 # `count(*)` reads the first column, so that one is cheap to build.
@@ -83,9 +86,8 @@ class Table(ABC):
     def _list_unused_content(self, column_names: Collection[str]) -> Sequence[int]:
         """Return those of `_CONTENT_COLUMNS` that neither the event's name nor its arguments need."""
 
-    def list_string_names(self) -> list[str]:
-        """Return the columns and struct fields that hold `string` arguments, or lists of them."""
-        return []
+    @abstractmethod
+    def list_text_fields(self) -> list[TextField]: ...
 
 
 @dataclass(frozen=True)
@@ -104,6 +106,10 @@ class ChainTable(Table):
     def _list_unused_content(self, column_names: Collection[str]) -> Sequence[int]:
         is_needed = "args" in column_names or any(_are_ambiguous(events) for _, events in self.sources)
         return () if is_needed else _CONTENT_COLUMNS
+
+    def list_text_fields(self) -> list[TextField]:
+        parameters = {item for _, events in self.sources for event in events for item in event.parameters}
+        return [field for item in parameters for field in _list_text_fields(item, ("args", item.name))]
 
 
 @dataclass(frozen=True)
@@ -142,15 +148,32 @@ class EventTable(Table):
         columns = zip(self.argument_names, self.event.parameters, strict=True)
         return [column for column, parameter in columns if parameter.type in abi_types]
 
-    def list_string_names(self) -> list[str]:
-        names = []
-        fields = list(zip(self.argument_names, self.event.parameters, strict=True))
-        while fields:
-            name, parameter = fields.pop()
-            fields += [(component.name, component) for component in parameter.components]
-            if parameter.type.startswith("string") and not parameter.indexed:
-                names.append(name)
-        return names
+    def list_text_fields(self) -> list[TextField]:
+        columns = zip(self.argument_names, self.event.parameters, strict=True)
+        return [field for column, item in columns for field in _list_text_fields(item, (column,))]
+
+
+def _list_text_fields(parameter: Parameter, path: tuple[str, ...]) -> Iterator[TextField]:
+    if is_hashed(parameter) or parameter.type.startswith(("address", "bytes", "function")):
+        yield TextField(path, keeps_case=False)
+    elif parameter.type.startswith("string"):
+        yield TextField(path, keeps_case=True)
+    else:
+        names = make_names_unique([item.name for item in parameter.components])
+        for name, component in zip(names, parameter.components, strict=True):
+            yield from _list_text_fields(component, (*path, name))
+
+
+def make_fields_unique(array: pa.Array) -> pa.Array:
+    """Number the fields of its structs as columns are numbered, since DuckDB ignores letter case."""
+
+    def rename_fields(type_: pa.DataType) -> pa.DataType:
+        if pa.types.is_struct(type_):
+            names = make_names_unique([field.name for field in type_])
+            return pa.struct(zip(names, [rename_fields(field.type) for field in type_], strict=True))
+        return pa.large_list(rename_fields(type_.value_type)) if pa.types.is_large_list(type_) else type_
+
+    return array if (renamed := rename_fields(array.type)) == array.type else array.view(renamed)
 
 
 def _are_ambiguous(events: Sequence[Event]) -> bool:
@@ -203,6 +226,7 @@ class TableDecoder:
     ) -> None:
         self._min_raw_status = 0 if has_all_raw_values else LOSSY
         self._table = table
+        self._use_sql_types = use_bignum
         self._column_names = list(column_names)
         names = [table.argument_names[name] for name in column_names if name in table.argument_names]
         self._arguments = ColumnDecoder(table.source_events, table.event, names, use_bignum)
@@ -228,7 +252,8 @@ class TableDecoder:
     ) -> pa.Array:
         rows = decoded.rows
         if name in self._table.argument_names:
-            return decoded.columns[self._table.argument_names[name]]
+            array = decoded.columns[self._table.argument_names[name]]
+            return make_fields_unique(array) if self._use_sql_types else array
         match name:
             case "decode_error":
                 return build_error_column(decoded.statuses)

@@ -84,7 +84,7 @@ class SchemaTask(NamedTuple):
         for table in self.tables:
             batch = table.create_decoder(table.column_names).build_batch(LogBatch.empty(), -1)
             content = batch.schema.serialize().to_pybytes()
-            schemas.append(TableSchema(table.chain, table.name, content, tuple(table.list_string_names())))
+            schemas.append(TableSchema(table.chain, table.name, content, tuple(table.list_text_fields())))
         return schemas
 
 

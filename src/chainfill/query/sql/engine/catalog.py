@@ -30,7 +30,7 @@ class Catalog:
         self.datasets = [
             TableDataset(table, f"_chainfill_table_{index}_", api) for index, table in enumerate(tables)
         ]
-        self.string_names = {name.lower() for table in tables for name in table.string_names}
+        self.text_fields = {dataset.internal_name: dataset.table.text_fields for dataset in self.datasets}
 
     def find_datasets(self, table: Node) -> list[TableDataset]:
         return [

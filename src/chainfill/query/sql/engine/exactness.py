@@ -9,7 +9,9 @@ from collections.abc import Iterator
 from decimal import Decimal
 
 from chainfill.query.errors import InvalidRequestError
+from chainfill.query.sql.engine.hex_literals import TextFields, list_lowered_literals
 from chainfill.query.sql.engine.plan_checks import PlanFindings, check_plan
+from chainfill.query.sql.engine.plan_lineage import PlanLineage
 from chainfill.query.sql.engine.syntax import (
     Location,
     Node,
@@ -37,7 +39,7 @@ Edit = tuple[Node, Node]
 """An expression of the syntax tree, and the fields to set in it."""
 
 
-def make_exact(parser: Parser, statement: Statement) -> bool:
+def make_exact(parser: Parser, statement: Statement, text_fields: TextFields) -> bool:
     """Make constants and `abs` calls exact, and return whether any was not. Raises `InvalidRequestError`."""
     original_text, has_changed = statement.text, False
     utc_times = _convert_times_to_utc(parser, statement.tree)
@@ -47,13 +49,17 @@ def make_exact(parser: Parser, statement: Statement) -> bool:
             statement.mark_edited()
         statement.update_locations()
         tree, plan = statement.tree, parser.bind_query(statement.text)
-        findings = check_plan(plan)
+        findings = check_plan(plan, lineage := PlanLineage(plan))
         use_counts = Counter(
             get_location(node)
             for node in walk_nodes(plan)
             if "expression_class" in node and node["type"] != "OPERATOR_CAST"
         )
         edits = [*_edit_numbers(tree, findings), *_edit_times(tree, findings, utc_times, use_counts)]
+        edits += [
+            (node, {"literal": node["literal"] | {"text": node["literal"]["text"].lower()}})
+            for node in list_lowered_literals(tree, plan, lineage, text_fields)
+        ]
         for node, fields in [*edits, *_edit_copies(tree, edits, use_counts)]:
             node.update(fields)
         _remove_markers(tree)
@@ -139,10 +145,11 @@ def _edit_times(
     tree: Node, findings: PlanFindings, utc_times: dict[str, str], use_counts: Counter[Location]
 ) -> Iterator[Edit]:
     time_use_counts = Counter(map(get_location, findings.time_constants))
+    text_locations = set(map(get_location, findings.text_constants))
     for constant in _find_literals(tree, "STRING"):
         location, text = get_location(constant), constant["literal"]["text"]
         if text in utc_times and time_use_counts[location]:
-            if time_use_counts[location] < use_counts[location]:
+            if time_use_counts[location] < use_counts[location] or location in text_locations:
                 raise InvalidRequestError(f"{text!r} is used as a time and as text. Cast it to TIMESTAMPTZ.")
             yield constant, {"literal": {"kind": "STRING", "text": utc_times[text]}}
 

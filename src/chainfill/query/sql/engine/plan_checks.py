@@ -9,6 +9,7 @@ import re
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 
+from chainfill.query.sql.engine.plan_lineage import PlanLineage
 from chainfill.query.sql.engine.syntax import Node, walk_nodes
 
 _EXACT_FUNCTION = re.compile(
@@ -50,28 +51,42 @@ class PlanFindings:
     """Constants such as 1e18, where an integer would be exact."""
     time_constants: list[Node] = field(default_factory=list)
     """Strings that are cast to TIMESTAMP, which drops a UTC offset."""
+    text_constants: list[Node] = field(default_factory=list)
+    """Those of `time_constants` that reach their cast through a column which is also used as text."""
     abs_calls: list[Node] = field(default_factory=list)
     errors: list[str] = field(default_factory=list)
 
 
-def check_plan(plan: Node) -> PlanFindings:
+def check_plan(plan: Node, lineage: PlanLineage) -> PlanFindings:
     findings = PlanFindings()
     for node in walk_nodes(plan):
         if _is_cast(node):
-            _check_cast(node, findings)
+            _check_cast(node, lineage, findings)
         elif node.get("type") == "VALUE_CONSTANT":
             # DuckDB has folded the cast of a function's argument.
             if _get_type(node)["id"] in _TIMESTAMP_TYPES:
                 findings.time_constants.append(node)
         elif operands := _list_operands(node):
             _check_operation(node, operands, findings)
+    if findings.time_constants:
+        findings.text_constants += _list_constants(_list_text_references(plan, lineage), lineage)
     return findings
 
 
-def _check_cast(cast: Node, findings: PlanFindings) -> None:
+def _list_text_references(plan: Node, lineage: PlanLineage) -> list[Node]:
+    """Return the references that are a result, or an operand of anything but a cast to TIMESTAMP."""
+    operands = [*lineage.results, *(item for items in lineage.operand_lists for item in items)]
+    for node in walk_nodes(plan):
+        is_time_cast = _is_cast(node) and not _TIMESTAMP_TYPES.isdisjoint(_list_leaf_types(_get_type(node)))
+        if "expression_class" in node and not (is_time_cast or _passes_operands(node)):
+            operands += _list_operands(node)
+    return [node for node in _list_leaves(operands) if lineage.get_origins(node)]
+
+
+def _check_cast(cast: Node, lineage: PlanLineage, findings: PlanFindings) -> None:
     for source, target in _pair_types(_get_type(cast["children"][0]), _get_type(cast)):
         if source == "VARCHAR" and target in _TIMESTAMP_TYPES:
-            findings.time_constants += _list_constants(cast["children"])
+            findings.time_constants += _list_constants(cast["children"], lineage)
         if source in _FRACTION_TYPES and target in (*_WIDE_INTEGER_TYPES, "BIGNUM"):
             findings.integer_constants += _list_constants(cast["children"])
         if (source, target) == ("DOUBLE", "BIGNUM"):
@@ -84,7 +99,7 @@ def _check_cast(cast: Node, findings: PlanFindings) -> None:
 
 
 def _check_operation(node: Node, operands: list[Node], findings: PlanFindings) -> None:
-    name = _get_function_name(node)
+    name = get_function_name(node)
     if name and any(map(_has_bignum, _list_arguments(node))) and not _is_exact_call(node):
         findings.errors.append(f"`{name}` is not available for a BIGNUM. Write a::DOUBLE or a::VARCHAR.")
     rounded_types = {
@@ -153,23 +168,36 @@ def _list_arguments(call: Node) -> list[Node]:
     return [child for child in call["children"] if "expression_class" in child]
 
 
-def _list_constants(operands: list[Node]) -> Iterator[Node]:
-    """Yield the constants whose values reach the consumer of `operands` unchanged, or negated."""
+def _list_constants(operands: list[Node], lineage: PlanLineage | None = None) -> list[Node]:
+    """Return the constants whose values reach the consumer of `operands` unchanged, or negated.
+
+    With `lineage`, also those that reach it through a column.
+    """
+    leaves: dict[int, Node] = {}
+    while operands:
+        new_leaves = {id(leaf): leaf for leaf in _list_leaves(operands) if id(leaf) not in leaves}
+        leaves |= new_leaves
+        operands = [item for leaf in new_leaves.values() if lineage for item in lineage.get_origins(leaf)]
+    return [leaf for leaf in leaves.values() if leaf["type"] == "VALUE_CONSTANT"]
+
+
+def _list_leaves(operands: list[Node]) -> Iterator[Node]:
     for operand in operands:
-        name, children = _get_function_name(operand), operand.get("children", [])
-        if operand["type"] == "VALUE_CONSTANT":
-            yield operand
-        elif (
-            operand["type"] in ("CASE_EXPR", "OPERATOR_COALESCE")
-            or name in ("list_value", "row", "struct_pack")
-            or (_is_cast(operand) and _get_type(operand) == _get_type(children[0]))
-            or (name == "-" and len(children) == 1)
-        ):
-            yield from _list_constants(_list_operands(operand))
+        yield from _list_leaves(_list_operands(operand)) if _passes_operands(operand) else [operand]
+
+
+def _passes_operands(node: Node) -> bool:
+    name, children = get_function_name(node), node.get("children", [])
+    return (
+        node["type"] in ("CASE_EXPR", "OPERATOR_COALESCE", "BOUND_UNNEST")
+        or name in ("list_value", "row", "struct_pack")
+        or (_is_cast(node) and _get_type(node) == _get_type(children[0]))
+        or (name == "-" and len(children) == 1)
+    )
 
 
 def _is_exact_call(call: Node) -> bool:
-    name = _get_function_name(call)
+    name = get_function_name(call)
     # With bins, `histogram` drops the values above the last one, since BIGNUM has no maximum.
     return len(call["arguments"]) == 1 if name == "histogram" else bool(_EXACT_FUNCTION.fullmatch(name))
 
@@ -182,11 +210,15 @@ def _has_bignum(expression: Node) -> bool:
     return "BIGNUM" in _list_leaf_types(_get_type(expression))
 
 
+def has_text(expression: Node) -> bool:
+    return "return_type" in expression and "VARCHAR" in _list_leaf_types(expression["return_type"])
+
+
 def _is_fraction(operand: Node) -> bool:
     return _get_type(operand["children"][0] if _is_cast(operand) else operand)["id"] in _FRACTION_TYPES
 
 
-def _get_function_name(node: Node) -> str:
+def get_function_name(node: Node) -> str:
     """Return "" for comparisons and the other parts of SQL's syntax."""
     kind = str(node.get("type"))
     if "qname" in node and not kind.startswith("COMPARE_"):

@@ -9,9 +9,13 @@ from chainfill.query.sql.engine.catalog import TABLE_LIST_QUERY, Catalog
 from chainfill.query.sql.engine.database import Database
 from chainfill.query.sql.engine.distribution.planner import distribute_query
 from chainfill.query.sql.engine.exactness import make_exact
-from chainfill.query.sql.engine.hex_literals import lower_hex_literals
 from chainfill.query.sql.engine.results import PreparedQuery, encode_file, fetch_json_rows
-from chainfill.query.sql.engine.statement import find_references, is_table_list, parse_statement
+from chainfill.query.sql.engine.statement import (
+    check_no_settings,
+    find_references,
+    is_table_list,
+    parse_statement,
+)
 from chainfill.query.sql.engine.syntax import Statement
 from chainfill.query.sql.messages import Column, QueryRequest, Result
 
@@ -22,14 +26,15 @@ def prepare_query(database: Database, query: str, api: ApiClient) -> PreparedQue
     statement = Statement(parser, query, tree := parse_statement(parser, query))
     references = find_references(tree)
     catalog = Catalog(database, api, references)
+    check_no_settings(tree, catalog)
     if is_table_list(tree):
         statement = Statement(parser, TABLE_LIST_QUERY, parser.parse_query(TABLE_LIST_QUERY))
-    elif lower_hex_literals(tree, catalog.string_names) | catalog.qualify_ambiguous_tables(tree):
+    elif catalog.qualify_ambiguous_tables(tree):
         statement.mark_edited()
     catalog.create_placeholders()
     relation = connection.sql(statement.text)
     names = relation.columns
-    if make_exact(parser, statement):
+    if make_exact(parser, statement, catalog.text_fields):
         relation = connection.sql(statement.text)
     prepared = PreparedQuery(connection, statement.text, names, relation.types)
     catalog.replace_placeholders(statement.text)

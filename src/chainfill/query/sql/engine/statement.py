@@ -3,11 +3,14 @@
 import duckdb
 
 from chainfill.query.errors import InvalidRequestError
+from chainfill.query.sql.engine.catalog import Catalog
 from chainfill.query.sql.engine.syntax import Node, Parser, find_common_table, find_nodes, walk_scopes
 from chainfill.query.sql.messages import References
 
 TABLE_FUNCTIONS = frozenset({"generate_series", "range", "unnest", "json_each", "json_tree"})
 """The others read files, change settings, or take memory addresses."""
+_SETTING_READERS = frozenset({"current_setting", "pg_settings", "json_serialize_plan"})
+"""The functions and views that show a setting, and with it the server's paths. A plan has folded values."""
 
 
 def parse_statement(parser: Parser, query: str) -> Node:
@@ -22,6 +25,16 @@ def parse_statement(parser: Parser, query: str) -> Node:
                 f"The table functions are {', '.join(sorted(TABLE_FUNCTIONS))}."
             )
     return tree
+
+
+def check_no_settings(tree: Node, catalog: Catalog) -> None:
+    """Raises `InvalidRequestError`. SHOW gives the value of a setting if no table has its name."""
+    for node in find_nodes(tree, "FUNCTION", "BASE_TABLE", "SHOW_REF"):
+        name = node.get("function_name") or node["table_name"]
+        if name.lower() in _SETTING_READERS:
+            raise InvalidRequestError(f"{name} is not available, since a query has no access to settings.")
+        if node.get("show_type") == "SHOW" and node["query"] is None and not catalog.find_datasets(node):
+            raise InvalidRequestError(f"{name} is not an event table, and a query has no access to settings.")
 
 
 def is_table_list(tree: Node) -> bool:

@@ -71,7 +71,7 @@ class Parser:
     def _serialize(self, function: str, query: str) -> Node:
         if not (text := self.evaluate_expression(f"{function}($1)", query)):
             raise InvalidRequestError("DuckDB cannot describe this query. Write constants as '1'::BIGNUM.")
-        document: Node = json.loads(text)
+        document: Node = json.loads(text.replace('"value":NAN}', '"value":NaN}'))
         if document["error"]:
             raise InvalidRequestError(document["error_message"])
         return document

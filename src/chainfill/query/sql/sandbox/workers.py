@@ -165,6 +165,8 @@ def _catch_failure(run: Callable[[], Value]) -> Value | messages.Failure:
         return messages.Failure(str(error))
     except RecursionError:
         return messages.Failure("The query is nested too deeply.")
+    except UnicodeDecodeError as error:  # DuckDB's message has cut a character.
+        return messages.Failure(bytes(error.object).decode(errors="replace"))
     except ConnectionError:
         raise
     except duckdb.FatalException:

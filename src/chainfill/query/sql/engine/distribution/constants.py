@@ -3,7 +3,8 @@
 `now()` or a subquery would keep the clause from the fragments and from the indexes.
 """
 
-from collections.abc import Callable
+import re
+from collections.abc import Callable, Iterable, Set
 from contextlib import suppress
 
 import duckdb
@@ -42,9 +43,25 @@ _DATE_COMPARISONS = {
 """What a comparison of `$1::DATE` implies."""
 
 
+def list_declared_names(tree: Node, schemas: Iterable[object]) -> set[str]:
+    """Return a superset of the query's column names: each word of it that is not a reference or a call."""
+    values = [
+        value
+        for node in walk_nodes(tree)
+        for key, value in node.items()
+        if key not in ("function_name", "path") and (key, node.get("class")) != ("column_names", "COLUMN_REF")
+    ]
+    texts = [item for value in values for item in (value if isinstance(value, list) else [value])]
+    words = " ".join([*map(str, schemas), *(text for text in texts if isinstance(text, str))])
+    return set(re.findall(r"\w+", words.lower()))
+
+
 class ConstantEvaluator:
-    def __init__(self, database: Database, scope: Scope, distribute: Callable[[Node], object]) -> None:
-        """`distribute` splits a query that is about to be evaluated."""
+    def __init__(
+        self, database: Database, scope: Scope, declared_names: Set[str], distribute: Callable[[Node], object]
+    ) -> None:
+        """`declared_names` may be columns. `distribute` splits a query that is about to be evaluated."""
+        self._clock_keywords = _CLOCK_NAMES - declared_names
         self._database = database
         self._parser = database.parser
         self._scope = scope
@@ -68,7 +85,7 @@ class ConstantEvaluator:
     def _edit_comparison(self, comparison: Node, subject: Node, bounds: list[Node]) -> None:
         for operand in (subject, *bounds):
             is_time = _is_block_time(subject) and operand["class"] != "CONSTANT"
-            if _is_same_for_all_rows(operand) and (is_time or not is_row_expression(operand, ())):
+            if self._is_same_for_all_rows(operand) and (is_time or not is_row_expression(operand, ())):
                 select = self._parser.parse_select("SELECT 1") | {"select_list": [operand]}
                 type_name, texts = self._evaluate_query(select)
                 # DuckDB would cast the column instead. The time zone is UTC.
@@ -106,10 +123,24 @@ class ConstantEvaluator:
                 if find_common_table(node, self._scope):
                     return False
             elif node.get("class") in ("COLUMN_REF", "COLLATE") and not (
-                is_row_node(node, ()) or _reads_clock(node)
+                is_row_node(node, ()) or self._reads_clock(node)
             ):
                 return False
         return True
+
+    def _reads_clock(self, node: Node) -> bool:
+        if names := node.get("column_names"):
+            return names[0].lower() in self._clock_keywords
+        return node.get("function_name", "").lower() in _CLOCK_NAMES
+
+    def _is_same_for_all_rows(self, expression: Node) -> bool:
+        inner_ids = {id(node) for query in find_nodes(expression, "SUBQUERY") for node in walk_nodes(query)}
+        return all(
+            id(node) in inner_ids
+            or self._reads_clock(node)
+            or (is_row_node(node, ()) and node.get("class") != "COLUMN_REF")
+            for node in walk_nodes(expression)
+        )
 
     def _create_constant(self, type_name: str, text: str | None) -> Node:
         constant = self._parser.parse_expression(
@@ -122,17 +153,3 @@ class ConstantEvaluator:
 
 def _is_block_time(expression: Node) -> bool:
     return bool(expression.get("column_names", [""])[-1].lower() == "block_timestamp")
-
-
-def _reads_clock(node: Node) -> bool:
-    return (node.get("function_name") or node.get("column_names", [""])[0]).lower() in _CLOCK_NAMES
-
-
-def _is_same_for_all_rows(expression: Node) -> bool:
-    inner_ids = {id(node) for subquery in find_nodes(expression, "SUBQUERY") for node in walk_nodes(subquery)}
-    return all(
-        id(node) in inner_ids
-        or _reads_clock(node)
-        or (is_row_node(node, ()) and node.get("class") != "COLUMN_REF")
-        for node in walk_nodes(expression)
-    )

@@ -8,7 +8,7 @@ from chainfill.query.sql.engine.batches import BatchDataset
 from chainfill.query.sql.engine.catalog import Catalog
 from chainfill.query.sql.engine.database import Database
 from chainfill.query.sql.engine.distribution.aggregates import divide_wide_sum
-from chainfill.query.sql.engine.distribution.constants import ConstantEvaluator
+from chainfill.query.sql.engine.distribution.constants import ConstantEvaluator, list_declared_names
 from chainfill.query.sql.engine.distribution.fragment_scans import SOURCE_NAME, FragmentReader, ScanPlanner
 from chainfill.query.sql.engine.distribution.row_functions import is_row_expression, load_row_functions
 from chainfill.query.sql.engine.distribution.sources import find_source, is_row_query
@@ -28,12 +28,16 @@ def distribute_query(database: Database, catalog: Catalog, api: ApiClient, tree:
     """Edit `tree`, and register what it then reads. Return whether it has changed."""
     load_row_functions(database.connection)
     original = copy_tree(tree)
-    _Planner(database, catalog, api).split_selects(get_root(tree))
+    names = list_declared_names(tree, (dataset.schema for dataset in catalog.datasets))
+    _Planner(database, catalog, api, names).split_selects(get_root(tree))
     return tree != original
 
 
 class _Planner:
-    def __init__(self, database: Database, catalog: Catalog, api: ApiClient) -> None:
+    def __init__(
+        self, database: Database, catalog: Catalog, api: ApiClient, declared_names: set[str]
+    ) -> None:
+        self._declared_names = declared_names
         self._database = database
         self._catalog = catalog
         self._api = api
@@ -43,9 +47,9 @@ class _Planner:
         """The outermost comes first, so that its fragment includes the inner ones."""
         for node, scope in walk_scopes(root, {}):
             if node.get("where_clause"):
-                ConstantEvaluator(self._database, scope, self.split_selects).edit_predicate(
-                    node["where_clause"]
-                )
+                ConstantEvaluator(
+                    self._database, scope, self._declared_names, self.split_selects
+                ).edit_predicate(node["where_clause"])
         for node, scope in walk_scopes(root, {}):
             if node.get("type") == "SELECT_NODE":
                 self._split_select(node, scope, is_root=node is root)

@@ -76,6 +76,7 @@ class Splitter:
         calls = [node for node in walk_nodes(clauses) if not is_row_node(node, self._columns)]
         if (
             len(calls) != 1
+            or calls[0]["class"] != "FUNCTION"
             or (name := calls[0].get("function_name")) not in ("min", "max")
             or has_grouping(select)
         ):
@@ -101,6 +102,15 @@ class Splitter:
             return None
         split_aggregates, distinct_keys = aggregates
         partials = [partial for aggregate in split_aggregates for partial in aggregate.partials]
+        if select["aggregate_handling"] == "FORCE_AGGREGATES":
+            # DuckDB adds the columns in HAVING to GROUP BY ALL, and does not group mere constants.
+            aliases = {item["alias"].lower() for item in select["select_list"]}
+            key_names = _list_column_names(clauses["having"]) - (aliases - self._columns.keys())
+            key_names -= set(map(get_partial_name, range(len(partials))))
+            if key_names or not (
+                partials or self._columns.keys() & _list_column_names(select["select_list"])
+            ):
+                return None
         fragment: Node = select | {"modifiers": [], "qualify": None}
         if not (partials or distinct_keys or has_grouping(select)):
             is_distinct = self._modifiers.get("DISTINCT_MODIFIER", {}).get("distinct_on_targets") == []
@@ -117,8 +127,9 @@ class Splitter:
             for name, column in zip(self._columns.values(), self._list_source_columns(), strict=True)
         ]
         is_grouped_by_all = fragment["aggregate_handling"] == "FORCE_AGGREGATES"
-        if not is_grouped_by_all and (keys := [*keys, *distinct_keys]):
-            fragment |= {"group_expressions": keys, "group_sets": [list(range(len(keys)))]}
+        if not is_grouped_by_all:
+            keys = [*keys, *distinct_keys]
+            fragment |= {"group_expressions": keys, "group_sets": [list(range(len(keys)))] if keys else []}
         fragment["having"] = parser.parse_expression("count(*) > 0")
         merge: Node = fragment | {"select_list": clauses["select_list"], "where_clause": None}
         combiners = [combiner for aggregate in split_aggregates for combiner in aggregate.combiners]
@@ -206,7 +217,7 @@ class Splitter:
 
     def _reads_whole_rows(self, tree: object) -> bool:
         """Such an expression would see the partial aggregates as further columns."""
-        names = {column["column_names"][-1].lower() for column in find_nodes(tree, "COLUMN_REF")}
+        names = _list_column_names(tree)
         orders = [
             order["expression"]
             for modifier in find_nodes(tree, "ORDER_MODIFIER")
@@ -250,6 +261,10 @@ def _add_outputs(select: Node, names: Sequence[str], expressions: Sequence[Node]
     ]
     select["select_list"] = [*select["select_list"], *outputs]
     return aliases
+
+
+def _list_column_names(tree: object) -> set[str]:
+    return {column["column_names"][-1].lower() for column in find_nodes(tree, "COLUMN_REF")}
 
 
 def _get_output_name(item: Node) -> str:
