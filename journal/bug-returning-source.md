@@ -12,7 +12,8 @@ missing block, and for a returning version that is divided differently. If the v
 others, all of its rows count as changed.
 
 Publishing from the prune was rejected: it would roll back consumers although the source may never return. A reorg that has to drop a
-lost record now publishes the rows below its ancestor, which was the same mistake.
+lost record now publishes the rows below its ancestor, which was the same mistake. So was the API's child set, which joined the
+children of all divisions of a source (found by reading; `tests/storage/test_child_index.py`).
 
 **Cost.** Such a proposal raises `branch_epoch`.
 

@@ -21,6 +21,8 @@ from chainfill.rpc.endpoints.audit_findings import ReferenceLog
 from chainfill.rpc.endpoints.permits import CallReport, Permit, PermitRequest
 
 WORKER_PATH = "/v1/worker"
+STORE_ID_HEADER = "Chainfill-Store-Id"
+"""The epochs, tasks and children of a worker that outlived a restore belong to another log."""
 MIN_IDLE_SECONDS = 0.75
 """Any message shows that its sender is alive, so a heartbeat is due only after an idle time."""
 MAX_HEARTBEATS_PER_SECOND = 400

@@ -63,6 +63,8 @@ class OperatedChain(StoredChain):
         super().__init__(directory, definition, LAST_BLOCK)
         self.commit(SetFinalized(LAST_BLOCK))
         self.random, self.logs = random, generate_logs(random)
+        self.lister, self.children = ChildLister(self.scanner), ChildIndex(self.blobs)
+        """Those of an API process, which only a restore ends."""
 
     def run_operation(self, operation):
         self.commit(*build_mutations(self.state, operation))
@@ -108,6 +110,14 @@ class OperatedChain(StoredChain):
             lister, child_filter = ChildLister(self.scanner), selection.get_filter(self.definition)
             page = await lister.read_page(
                 self.snapshot, child_filter, ALL_BLOCKS, 10_000, ChildIndex(self.blobs)
+            )
+            assert (
+                page.logs
+                == (
+                    await self.lister.read_page(
+                        self.snapshot, child_filter, ALL_BLOCKS, 10_000, self.children
+                    )
+                ).logs
             )
             logs, labels = (
                 page.logs,
@@ -183,6 +193,7 @@ async def run_seed(directory, seed):
         elif backup and random.random() < 0.1:
             chain.state = ChainState.decode_checkpoint(*backup)
             chain.commit(MarkRestored(1000 * step))
+            chain.children = ChildIndex(chain.blobs)
         await chain.apply_definition(build_definition(configs[0] if step == 1 else sources))
         if random.random() < 0.4:
             chain.prune_sources()

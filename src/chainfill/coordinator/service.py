@@ -16,7 +16,7 @@ from chainfill.metastore.coordinators import register_coordinator
 from chainfill.metastore.election import Leadership, NotLeaderError
 from chainfill.metastore.store import MetadataStore, MetadataUnavailableError
 from chainfill.model.config.model import Config
-from chainfill.protocol import MAX_MESSAGE_BYTES, WORKER_DECODER, WORKER_PATH, Channel
+from chainfill.protocol import MAX_MESSAGE_BYTES, STORE_ID_HEADER, WORKER_DECODER, WORKER_PATH, Channel
 from chainfill.rpc.client import RpcTransport
 from chainfill.runtime.errors import get_first_error
 from chainfill.runtime.protocol_version import PROTOCOL_VERSION, VERSION_HEADER, describe_version_mismatch
@@ -78,6 +78,9 @@ class Coordinator:
         if (version := request.headers.get(VERSION_HEADER)) != str(PROTOCOL_VERSION):
             logger.error("%s", describe_version_mismatch(f"The worker at {request.remote}", version))
             raise web.HTTPConflict(headers={VERSION_HEADER: str(PROTOCOL_VERSION)})
+        store_id = (self._store.store_id or b"").decode()
+        if request.headers.get(STORE_ID_HEADER, store_id) != store_id:
+            raise web.HTTPPreconditionFailed
         socket = web.WebSocketResponse(max_msg_size=MAX_MESSAGE_BYTES, compress=False, timeout=0.1)
         try:
             await socket.prepare(request)

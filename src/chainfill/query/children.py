@@ -177,7 +177,7 @@ async def load_children(index: ChildIndex, snapshot: Snapshot, last_block: int) 
 class ChildLister:
     def __init__(self, scanner: Scanner) -> None:
         self._scanner = scanner
-        self._matchers: dict[tuple[ChildIndex, str], Matcher] = {}
+        self._matchers: dict[tuple[ChildIndex, tuple[str, str]], Matcher] = {}
 
     async def read_page(
         self,
@@ -239,7 +239,7 @@ class ChildLister:
 
     async def _get_matcher(self, snapshot: Snapshot, last_block: int, index: ChildIndex) -> Matcher:
         await load_children(index, snapshot, last_block)
-        key = index, snapshot.definition.version
+        key = index, snapshot.definition.cache_key
         if key not in self._matchers:
             self._matchers[key] = index.create_matcher(snapshot.definition)
         return self._matchers[key]

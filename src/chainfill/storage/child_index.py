@@ -7,11 +7,16 @@ from collections.abc import Iterable
 from chainfill.metastore.coverage import Coverage
 from chainfill.metastore.manifest import ManifestEntry, RecordKind
 from chainfill.metastore.snapshot import Snapshot
-from chainfill.model.config.model import MAX_BLOCK, ChainDefinition
+from chainfill.model.config.model import MAX_BLOCK, ChainDefinition, Source
 from chainfill.model.matching import Children, ChildSet, Matcher
 from chainfill.storage import BlobStore
 
 CONCURRENT_READS = 16
+
+
+def _get_set_key(definition: ChainDefinition, source: Source) -> str:
+    """Another division of the same source has other records, whose children may differ."""
+    return "+".join(part.fingerprint for part in definition.list_parts(source))
 
 
 class ChildIndex:
@@ -21,21 +26,27 @@ class ChildIndex:
         """The blocks whose children are loaded."""
         self.branch_epoch = 0
         self._unions: defaultdict[str, set[str]] = defaultdict(set)
-        """For a part's fingerprint, those of the divided sources whose sets include its children."""
+        """For a part's fingerprint, the keys of the divided sources' sets that include its children."""
         self._blobs = blobs
         self._read_slots = asyncio.Semaphore(CONCURRENT_READS)
         self._lock = asyncio.Lock()
 
     def create_matcher(self, definition: ChainDefinition) -> Matcher:
-        fingerprints = [source.fingerprint for source in definition.sources if source.factories]
-        return Matcher(
-            definition, {fingerprint: self.child_sets[fingerprint] for fingerprint in fingerprints}
-        )
+        return Matcher(definition, self.get_child_sets(definition))
+
+    def get_child_sets(self, definition: ChainDefinition) -> dict[str, ChildSet]:
+        """Return the sets of the sources with factories, by fingerprint."""
+        return {
+            source.fingerprint: self.child_sets[_get_set_key(definition, source)]
+            for source in definition.sources
+            if source.factories
+        }
 
     def count_children(self, definition: ChainDefinition) -> int:
-        fingerprints = {source.fingerprint for source in definition.sources if source.factories}
         last_block = MAX_BLOCK if definition.end_block is None else definition.end_block
-        return sum(self.child_sets[fingerprint].count_children(last_block) for fingerprint in fingerprints)
+        return sum(
+            child_set.count_children(last_block) for child_set in self.get_child_sets(definition).values()
+        )
 
     def truncate(self, last_block: int) -> None:
         self.coverage.truncate(last_block)
@@ -57,12 +68,13 @@ class ChildIndex:
 
     def _join_parts(self, definition: ChainDefinition) -> None:
         for source in definition.sources:
+            key = _get_set_key(definition, source)
             for part in definition.list_parts(source):
-                if source.fingerprint not in (part.fingerprint, *self._unions[part.fingerprint]):
-                    self._unions[part.fingerprint].add(source.fingerprint)
+                if key not in (part.fingerprint, *self._unions[part.fingerprint]):
+                    self._unions[part.fingerprint].add(key)
                     loaded = self.child_sets[part.fingerprint]
                     addresses = loaded.get_addresses(MAX_BLOCK)
-                    self.child_sets[source.fingerprint].add(addresses, loaded.get_creation_blocks(addresses))
+                    self.child_sets[key].add(addresses, loaded.get_creation_blocks(addresses))
 
     async def load(self, records: Iterable[ManifestEntry]) -> None:
         """Load records of the current branch epoch. Those that a rollback overtakes are discarded."""

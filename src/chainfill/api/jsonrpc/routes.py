@@ -167,7 +167,8 @@ class _Batch:
                 raise InvalidRequestError(f"fromBlock ({first_block}) is above toBlock ({last_block}).")
             async with self._context.admission.admit_lookup():
                 await load_children(self._chain.children, snapshot, first_block)
-                check_coverage(snapshot.definition, self._chain.children.child_sets, log_filter, first_block)
+                child_sets = self._chain.children.get_child_sets(snapshot.definition)
+                check_coverage(snapshot.definition, child_sets, log_filter, first_block)
                 event_filter = selection.get_filter(snapshot.definition)
                 logs = await self._scan_logs(snapshot, event_filter, ScanRange(first_block, last_block))
                 self._log_count += len(logs)
