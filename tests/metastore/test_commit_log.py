@@ -4,6 +4,7 @@ import random
 import pytest
 
 from chainfill.metastore import commit_log
+from chainfill.metastore.checksums import remove_checksum
 from chainfill.metastore.commit_log import MAX_PAYLOAD_BYTES, PART_BYTES, CommitLog, LogTail, list_log_names
 from chainfill.metastore.election import NotLeaderError, acquire_leadership
 from chainfill.metastore.store import OutcomeUnknownError
@@ -104,7 +105,8 @@ async def test_checkpoint_replaces_truncated_entries(log, leadership, store, siz
     await log.write_checkpoint(leadership, 9, b"out of order")
     assert await log.read(6) == LogTail(payload, 10, list_entries(11, 12))
     assert await log.read(7) == LogTail(None, 0, list_entries(8, 12))
-    assert sum(len(part) for _, part in await store.get_prefix("log/chain-1/part/")) == size
+    parts = await store.get_prefix("log/chain-1/part/")
+    assert sum(len(remove_checksum(key, part)) for key, part in parts) == size
 
 
 async def test_followers_stay_consistent_during_checkpoints(log, leadership, other_store):

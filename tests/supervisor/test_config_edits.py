@@ -145,3 +145,6 @@ def test_restore_on_a_new_machine_keeps_applied_sources_and_chains(testbed):
 
     assert [event["source"] for event in restored.api.list_events(to_block=90)] == ["Ping", "Pong"]
     assert len(restored.get_clients("other")[0].list_events(to_block=90)) == 1
+    restored.wait_for_status(
+        lambda status: "rpc_urls" in (status["stall_reason"] or ""), "the stall", 30, chain="other"
+    )

@@ -26,6 +26,7 @@ from chainfill.model.config.model import ChainConfig
 from chainfill.rpc.client import RpcTransport
 from chainfill.rpc.endpoints.local_permits import LocalPermitSource
 from chainfill.rpc.request_context import redact_endpoints
+from chainfill.runtime.errors import ChainfillError
 from chainfill.runtime.fault_isolation import FaultBoundary
 from chainfill.storage import ObjectStore
 
@@ -93,6 +94,8 @@ class Term:
                 await self.dispatcher.run()
 
     async def _lead_chain(self, chain: ChainConfig, is_loaded: asyncio.Event) -> None:
+        if not chain.endpoints:
+            raise ChainfillError("its rpc_urls were lost with the secret; apply a config that has them")
         with self._cache.use_chain(chain.definition.key, self.dispatcher.cancel_orphaned_tasks) as (
             replica,
             children,

@@ -8,7 +8,8 @@ from collections.abc import Iterable, Mapping
 
 import msgspec
 
-from chainfill.metastore.commit_log import LOG_PREFIX, CommitLog, list_log_names
+from chainfill.metastore.checksums import DamagedMetadataError, is_damaged
+from chainfill.metastore.commit_log import LOG_PREFIX, CommitLog, add_log_checksums, list_log_names
 from chainfill.metastore.connect import FORMAT_VERSION_KEY, RESTORED_KEY, RESTORING
 from chainfill.metastore.coordinators import COORDINATOR_PREFIX
 from chainfill.metastore.election import ELECTION_PREFIX
@@ -67,6 +68,9 @@ async def create_backup(store: MetadataStore) -> Backup:
         for key, value in others
         if not key.startswith((ELECTION_PREFIX, COORDINATOR_PREFIX, STORAGE_PREFIX, FORMAT_VERSION_KEY))
     }
+    for key, value in items.items():
+        if is_damaged(key, value):
+            raise DamagedMetadataError(key)
     for name in await list_log_names(store):
         items |= await CommitLog(store, name).export_items()
     disk_ids = {node.name: node.disk_id for node in await list_storage_nodes(store)}
@@ -136,7 +140,7 @@ async def finish_restore(
 
     batches: list[dict[str, bytes]] = [{}]
     batch_bytes = 0
-    for key, value in _mark_restored(store, backup, namespaces).items():
+    for key, value in add_log_checksums(_mark_restored(store, backup, namespaces)).items():
         if batch_bytes + len(value) > BATCH_BYTES or len(batches[-1]) == BATCH_ITEM_COUNT:
             batches.append({})
             batch_bytes = 0
@@ -147,4 +151,4 @@ async def finish_restore(
     # They were meant for the original, which may still need the objects that `--inherited` would delete.
     for request in await list_prune_requests(store):
         await write_items({}, [request.key])
-    await write_items({FORMAT_VERSION_KEY: b"%d" % backup.format_version}, [_ATTEMPT_KEY, _DEPLOYMENT_ID_KEY])
+    await write_items({FORMAT_VERSION_KEY: b"%d" % FORMAT_VERSION}, [_ATTEMPT_KEY, _DEPLOYMENT_ID_KEY])

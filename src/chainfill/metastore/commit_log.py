@@ -2,7 +2,7 @@
 
 Keys under `log/<name>/`: `head` (the last sequence number), `entry/<sequence>`, `checkpoint` (a manifest)
 and `part/<sequence>/<term>/<index>`. Truncation never removes the last entry, so a read that finds no
-entry proves that the reader is up to date.
+entry proves that the reader is up to date. All values but `head` have a checksum.
 """
 
 import asyncio
@@ -11,6 +11,7 @@ from dataclasses import dataclass
 
 import msgspec
 
+from chainfill.metastore.checksums import DamagedMetadataError, add_checksum, remove_checksum
 from chainfill.metastore.election import Leadership, NotLeaderError
 from chainfill.metastore.store import MetadataStore, MetadataUnavailableError, get_prefix_range
 
@@ -43,6 +44,14 @@ class _Manifest(msgspec.Struct, frozen=True):
 
 def _encode_head(sequence: int) -> bytes | None:
     return str(sequence).encode() if sequence else None
+
+
+def add_log_checksums(items: Mapping[str, bytes]) -> dict[str, bytes]:
+    """Return `items`, which contain results of `CommitLog.export_items`, as they are stored."""
+    return {
+        key: add_checksum(key, value) if key.startswith(LOG_PREFIX) and not key.endswith("/head") else value
+        for key, value in items.items()
+    }
 
 
 async def list_log_names(store: MetadataStore) -> list[str]:
@@ -94,9 +103,14 @@ class CommitLog:
                 self._page_entry_count = min(PAGE_ENTRY_COUNT, 2 * limit)
             if items and items[0][0] != start_key:
                 tail = await self._read_checkpoint()
+                if tail.checkpoint_sequence <= last_sequence:
+                    raise DamagedMetadataError(start_key)
                 last_sequence = tail.checkpoint_sequence
                 continue
-            tail.entries.extend(enumerate((payload for _, payload in items), last_sequence + 1))
+            for sequence, (key, value) in enumerate(items, last_sequence + 1):
+                if key != self._get_entry_key(sequence):
+                    raise DamagedMetadataError(self._get_entry_key(sequence))
+                tail.entries.append((sequence, remove_checksum(key, value)))
             last_sequence += len(items)
             if len(items) < limit:
                 return tail
@@ -108,7 +122,7 @@ class CommitLog:
     async def write_checkpoint(self, leadership: Leadership, sequence: int, payload: bytes) -> None:
         """Store `payload` as the state after the committed entry `sequence`, and truncate the log."""
         previous = await self._store.get(self._manifest_key)
-        if previous is not None and msgspec.json.decode(previous, type=_Manifest).sequence >= sequence:
+        if previous is not None and self._decode_manifest(previous).sequence >= sequence:
             return
         manifest, parts = self._split_checkpoint(sequence, leadership.term, payload)
         # The manifest condition keeps a delayed write from restoring what a later checkpoint deleted.
@@ -135,7 +149,7 @@ class CommitLog:
             key = self._get_entry_key(tail.checkpoint_sequence)
             if (payload := await self._store.get(key)) is None:
                 return await self.export_items()
-            items[key] = payload
+            items[key] = remove_checksum(key, payload)
         items[self._head_key] = b"%d" % (tail.entries[-1][0] if tail.entries else tail.checkpoint_sequence)
         return items
 
@@ -160,18 +174,24 @@ class CommitLog:
             for index, offset in enumerate(offsets)
         )
 
+    def _decode_manifest(self, record: bytes) -> _Manifest:
+        return msgspec.json.decode(remove_checksum(self._manifest_key, record), type=_Manifest)
+
     async def _read_checkpoint(self) -> LogTail:
+        previous_record = None
         while True:
             record = await self._store.get(self._manifest_key)
             if record is None:
                 raise MetadataUnavailableError(f"Commit log {self._name} is truncated and has no checkpoint")
-            manifest = msgspec.json.decode(record, type=_Manifest)
+            if record == previous_record:
+                raise DamagedMetadataError(self._prefix + "part/")
+            manifest, previous_record = self._decode_manifest(record), record
             parts = []
             for index in range(0, manifest.part_count, PAGE_PART_COUNT):
                 items = await self._store.get_range(
                     self._get_part_key(manifest, index), self._get_part_key(manifest, index + PAGE_PART_COUNT)
                 )
-                parts += [part for _, part in items]
+                parts += [remove_checksum(key, part) for key, part in items]
             # Parts are missing only if a newer checkpoint has replaced this one meanwhile.
             if len(parts) == manifest.part_count:
                 return LogTail(b"".join(parts), manifest.sequence, [])
@@ -185,7 +205,7 @@ class CommitLog:
         delete_ranges: Sequence[tuple[str, str]] = (),
     ) -> None:
         """Repeat a fenced transaction until its outcome is known, which `outcome_key` of `puts` shows."""
-        is_retry = False
+        puts, is_retry = add_log_checksums(puts), False
         while not leadership.has_ended:
             try:
                 if await self._store.transact({**leadership.conditions, **conditions}, puts, delete_ranges):

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from chainfill.model.config.model import MAX_BLOCK, ChainDefinition
 
-FORMAT_VERSION = 2
+FORMAT_VERSION = 3
 """Each version reads all earlier ones. See docs/storage-format.md."""
 REORG_REASON = "reorg"
 """`Rollback.reason` for an ordinary reorg."""

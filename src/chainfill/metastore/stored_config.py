@@ -14,6 +14,8 @@ from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from msgspec import Struct
 
+from chainfill.metastore.checksums import add_checksum, remove_checksum
+from chainfill.metastore.connect import FORMAT_VERSION_KEY
 from chainfill.metastore.store import MetadataStore
 from chainfill.model.config.model import ChainConfig, ChainDefinition, Config, Endpoint
 from chainfill.runtime.errors import ChainfillError
@@ -113,11 +115,19 @@ def encode_config(key: bytes, config: StoredConfig) -> bytes:
     return msgspec.msgpack.encode(_Record(config.definitions, encrypt_value(key, config.providers)))
 
 
+async def build_config_value(store: MetadataStore, key: bytes, config: StoredConfig) -> bytes:
+    """Add a checksum, unless the store's format version still admits releases that cannot read one."""
+    content = encode_config(key, config)
+    return (
+        content if await store.get(FORMAT_VERSION_KEY) in (b"1", b"2") else add_checksum(CONFIG_KEY, content)
+    )
+
+
 def decode_config(key: bytes | None, content: bytes | None) -> StoredConfig | None:
     """Return None without a record, or for one with another key. `key` None omits the endpoints."""
     if content is None:
         return None
-    record = msgspec.msgpack.decode(content, type=_Record)
+    record = msgspec.msgpack.decode(remove_checksum(CONFIG_KEY, content), type=_Record)
     if key is None:
         return StoredConfig(record.definitions)
     providers = decrypt_value(key, record.encrypted_providers, ProviderConfig)
@@ -143,5 +153,7 @@ async def apply_config(store: MetadataStore, key: bytes, config: Config) -> dict
             applied.providers.record_values(name, None)
         for name, chain in config.chains.items():
             applied.providers.record_values(name, chain.definition.version, chain.endpoints)
-        if await store.transact({CONFIG_KEY: content}, {CONFIG_KEY: encode_config(key, applied)}):
+        if await store.transact(
+            {CONFIG_KEY: content}, {CONFIG_KEY: await build_config_value(store, key, applied)}
+        ):
             return previous.chains

@@ -1,7 +1,8 @@
 """Starts and maintains one member of the bundled etcd.
 
 While the others have a quorum, a restarted member discards its disk, joins as a learner and is promoted
-once it has caught up. Without a quorum, `etcd_recovery` decides.
+once it has caught up. Without a quorum, `etcd_recovery` decides. A learner copies the Raft leader's
+database, so that one is verified before the disk is discarded.
 
 etcd with an empty disk opens its peer port, requests the version of every other member without a timeout,
 and answers such requests only afterwards. Two members that start this way at once deadlock. So a member
@@ -15,12 +16,13 @@ import random
 import signal
 import tempfile
 import time
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from pathlib import Path
 from typing import Any
 
 import aiohttp
 import msgspec
+from pure_protobuf.annotations import uint
 
 from chainfill.metastore.backends.etcd.client import EtcdCallError, EtcdClient
 from chainfill.metastore.backends.etcd.messages import (
@@ -29,12 +31,14 @@ from chainfill.metastore.backends.etcd.messages import (
     MemberListRequest,
     MemberPromoteRequest,
     MemberRemoveRequest,
+    MoveLeaderRequest,
     RangeRequest,
     StatusRequest,
 )
 from chainfill.metastore.backends.etcd.store import PROBE_KEY, build_logged_read
 from chainfill.runtime.errors import ChainfillError
 from chainfill.runtime.files import clear_directory, sync_path, write_file
+from chainfill.settings import EtcdLocation
 from chainfill.supervisor.data_directory import METADATA_MARKER_FILE, describe_lost_metadata, record_metadata
 from chainfill.supervisor.etcd_disk import EtcdDisk
 from chainfill.supervisor.etcd_recovery import (
@@ -47,6 +51,7 @@ from chainfill.supervisor.etcd_recovery import (
     may_start_lagging_member,
 )
 from chainfill.supervisor.etcd_server import CALL_TIMEOUT_SECONDS, get_peer_url, reclaim_space, start_etcd
+from chainfill.supervisor.etcd_verification import Verification, verify_members
 from chainfill.supervisor.etcd_wal import EMPTY_POSITION, LogPosition, read_log_position
 from chainfill.supervisor.peer_reports import PeerReports, describe_failures
 from chainfill.supervisor.processes import Process, ProcessSpec, rotate_log
@@ -62,12 +67,21 @@ FOUNDER_TIMEOUT_SECONDS = 0.5
 FOUNDER_POLL_SECONDS = 0.01
 MAINTENANCE_INTERVAL_SECONDS = 20.0
 DISK_CHECK_INTERVAL_SECONDS = 0.25
+VERIFICATION_INTERVAL_SECONDS = 300.0
+MAX_VERIFICATION_AGE_SECONDS = 5.0
+"""After this time, a member that waits to join or is damaged repeats its verification."""
+DAMAGE_REPORT = "damage"
+"""Tells a supervisor that its member's database is damaged. It verifies that by itself."""
 STOP_TIMEOUT_SECONDS = 1.0
 """Enough to hand over the Raft leadership. etcd keeps trying for seconds if the others stop too."""
 
 
 class StartPreconditionError(ChainfillError):
     """The member cannot start now. The message says what it waits for."""
+
+
+def _get_client_url(peer: Peer) -> str:
+    return f"https://{peer.get_address(Service.ETCD_CLIENT)}"
 
 
 class EtcdMember:
@@ -92,6 +106,9 @@ class EtcdMember:
         self._metadata_marker = plan.directory / METADATA_MARKER_FILE
         self._disk: EtcdDisk | None = None
         self._process: Process | None = None
+        self._is_damaged = False
+        self._next_verification_time = 0.0
+        self._leader_verification_deadline = 0.0
         self._log_path = plan.directory / "logs" / "etcd.log"
         self._local_url = f"https://{plan.get_local_address(Service.ETCD_CLIENT)}"
         self._state = MemberState.WAITING
@@ -104,11 +121,20 @@ class EtcdMember:
             self._start, self._monitor, self._log_path, STOP_TIMEOUT_SECONDS,
         )  # fmt: skip
         reports.reporters[Role.METADATA] = self._get_report
-        reports.reporters[DISK_REPORT] = self._check_disk
+        reports.reporters[DISK_REPORT] = self._check_health
+        reports.reporters[DAMAGE_REPORT] = self._request_verification
 
     async def _get_report(self) -> MemberReport:
         position = await self._read_position()
         return MemberReport(self._state, position, self._metadata_marker.exists())
+
+    async def _request_verification(self) -> None:
+        self._next_verification_time = 0.0
+
+    async def _check_health(self) -> None:
+        if self._is_damaged:
+            raise ChainfillError(f"The database in {self._directory} is damaged")
+        await self._check_disk()
 
     async def _check_disk(self) -> None:
         if self._disk is not None and await asyncio.to_thread(self._disk.has_lost_files):
@@ -125,6 +151,7 @@ class EtcdMember:
             self._state = MemberState.WAITING
             try:
                 if (url := await self._find_quorum()) is not None:
+                    await self._ensure_intact_leader()
                     return await self._join_as_learner(url)
                 return await self._start_without_quorum(waiter.elapsed_seconds > ELECTION_WAIT_SECONDS)
             except (StartPreconditionError, EtcdCallError) as error:
@@ -139,7 +166,7 @@ class EtcdMember:
         request = build_logged_read(RangeRequest(PROBE_KEY.encode()), PROBE_KEY.encode())
 
         async def read_from(peer: Peer) -> str:
-            url = f"https://{peer.get_address(Service.ETCD_CLIENT)}"
+            url = _get_client_url(peer)
             await self._client.call(url, request, QUORUM_TIMEOUT_SECONDS)
             return url
 
@@ -153,6 +180,50 @@ class EtcdMember:
             for task in tasks:
                 task.cancel()
             await asyncio.gather(*tasks, return_exceptions=True)
+
+    async def _verify_members(self, urls: Iterable[str]) -> Verification:
+        assert isinstance(self._plan.stores.metadata, EtcdLocation)
+        return await verify_members(self._client, urls, self._plan.stores.metadata.key_prefix)
+
+    async def _ensure_intact_leader(self) -> None:
+        """Raise `StartPreconditionError` while a join would replace this disk with a damaged copy."""
+        if time.monotonic() < self._leader_verification_deadline:
+            return
+        peers = {_get_client_url(peer): peer for peer in self._others}
+        result = await self._verify_members(peers)
+        await self._reports.collect(DAMAGE_REPORT, [peers[url] for url in result.damaged_urls], type(None))
+        leader_url = next((url for url, copy in result.copies.items() if copy.is_leader), None)
+        if leader_url is None:
+            raise StartPreconditionError("the Raft leader does not answer")
+        if result.intact_urls and leader_url not in result.intact_urls:
+            logger.error(
+                "etcd on %s has a damaged database, so another member takes the lead", peers[leader_url].name
+            )
+            request = MoveLeaderRequest(uint(result.copies[min(result.intact_urls)].member_id))
+            await self._client.call(leader_url, request, CALL_TIMEOUT_SECONDS)
+            raise StartPreconditionError("the Raft leader's database is damaged")
+        if not result.intact_urls and await self._read_position() != EMPTY_POSITION:
+            await asyncio.sleep(MAX_VERIFICATION_AGE_SECONDS)
+            raise StartPreconditionError(
+                "the databases of the other members are damaged or differ, so this one keeps its disk. "
+                "See Recovery in docs/deployment.md."
+            )
+        self._leader_verification_deadline = time.monotonic() + MAX_VERIFICATION_AGE_SECONDS
+
+    async def _verify_own_database(self) -> bool:
+        """Return whether it has passed. Rejoin if it is damaged, another is intact and the quorum remains."""
+        result = await self._verify_members([self._local_url, *map(_get_client_url, self._others)])
+        if self._local_url not in result.copies:
+            return False
+        self._is_damaged = self._local_url in result.damaged_urls
+        peer_count = len(self._plan.metadata_peers)
+        if not self._is_damaged:
+            return True
+        if result.intact_urls and len(result.copies) == peer_count > get_quorum(peer_count):
+            self._kill_process("its database is damaged")
+        else:
+            logger.error("etcd on %s has a damaged database, and cannot replace it now", self._plan.name)
+        return False
 
     async def _join_as_learner(self, url: str) -> Process:
         name = self._plan.name
@@ -316,6 +387,8 @@ class EtcdMember:
         if members is not None:
             peer_urls = {self._get_name(member): member.peer_urls[0] for member in members}
         self._disk = EtcdDisk(self._directory)
+        self._is_damaged = False
+        self._next_verification_time = self._leader_verification_deadline = 0.0
         self._process = await start_etcd(
             self._plan,
             self._program,
@@ -330,6 +403,18 @@ class EtcdMember:
         async with asyncio.TaskGroup() as group:
             group.create_task(self._watch_disk())
             group.create_task(self._maintain_member())
+            group.create_task(self._watch_database())
+
+    async def _watch_database(self) -> None:
+        while True:
+            # The jitter keeps two damaged members from stopping together, which would end the quorum.
+            await asyncio.sleep(random.uniform(0.5, 1) * MAX_VERIFICATION_AGE_SECONDS)
+            if self._state == MemberState.RUNNING and time.monotonic() >= self._next_verification_time:
+                self._next_verification_time = time.monotonic() + VERIFICATION_INTERVAL_SECONDS
+                with contextlib.suppress(EtcdCallError):
+                    if await self._verify_own_database():
+                        continue
+                await self._request_verification()
 
     async def _watch_disk(self) -> None:
         try:

@@ -18,9 +18,9 @@ from chainfill.metastore.stored_config import (
     CONFIG_KEY,
     FileChain,
     StoredConfig,
+    build_config_value,
     decode_config,
     decrypt_value,
-    encode_config,
     encrypt_value,
 )
 from chainfill.model.config.model import ChainConfig, ChainDefinition
@@ -105,7 +105,7 @@ async def publish_file(store: MetadataStore, secret: str, node: str, chains: dic
         puts = {file_key: encrypt_value(key, current_file), revision_key: b"%d" % stored.providers.revision}
         # Each encryption gives other bytes, so a needless write would make all other nodes retry.
         if stored != decode_config(key, items[CONFIG_KEY]):
-            puts[CONFIG_KEY] = encode_config(key, stored)
+            puts[CONFIG_KEY] = await build_config_value(store, key, stored)
         if await store.transact(
             items, puts, [(name, name + "\0") for name in (LEGACY_CONFIG_KEY, digest_key)]
         ):

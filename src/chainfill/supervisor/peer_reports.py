@@ -10,7 +10,7 @@ import msgspec
 from aiohttp import web
 
 from chainfill.runtime.errors import ChainfillError
-from chainfill.supervisor.topology import NodePlan, Peer, Role, Service
+from chainfill.supervisor.topology import NodePlan, Peer, Service
 
 REQUEST_TIMEOUT_SECONDS = 3.0
 
@@ -41,7 +41,7 @@ class PeerReports:
             await runner.cleanup()
 
     async def collect(
-        self, role: Role, peers: Iterable[Peer], report_type: type[Report]
+        self, role: str, peers: Iterable[Peer], report_type: type[Report]
     ) -> tuple[dict[str, Report], dict[str, str]]:
         """Return the reports by node name, and the cause for each peer that gave none."""
         reports: dict[str, Report] = {}

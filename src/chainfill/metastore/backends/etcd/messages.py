@@ -56,6 +56,8 @@ class RangeRequest(Request[RangeResponse]):
     range_end: Annotated[bytes | None, Field(2)] = None
     limit: Annotated[int, Field(3)] = 0
     is_serializable: Annotated[bool, Field(7)] = False
+    revision: Annotated[int, Field(4)] = 0
+    """0 is the latest."""
 
 
 @dataclass
@@ -201,6 +203,14 @@ class StatusResponse(BaseMessage):
 @dataclass
 class StatusRequest(Request[StatusResponse]):
     method = "Maintenance/Status"
+
+
+@dataclass
+class MoveLeaderRequest(Request[IgnoredResponse]):
+    """Only the Raft leader accepts it."""
+
+    method = "Maintenance/MoveLeader"
+    member_id: Annotated[uint, Field(1)]
 
 
 @dataclass

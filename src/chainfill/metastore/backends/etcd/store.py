@@ -34,6 +34,7 @@ from chainfill.metastore.backends.etcd.messages import (
     TransactionRequest,
     TransactionResponse,
 )
+from chainfill.metastore.checksums import DamagedMetadataError, is_damaged
 from chainfill.metastore.store import MetadataStore, MetadataUnavailableError, OutcomeUnknownError
 from chainfill.settings import EtcdLocation
 
@@ -221,6 +222,13 @@ class EtcdStore(MetadataStore):
             self._stall_end_time = time.monotonic() + READ_INDEX_TIMEOUT_SECONDS
 
     def _accept_reply(self, url: str, reply: RangeResponse | TransactionResponse) -> RangeResponse:
+        """Raise `EtcdCallError` for a damaged item, so that another member is asked."""
+        result = reply.responses[0].range if isinstance(reply, TransactionResponse) else reply
+        assert result is not None
+        for item in result.items:
+            key = item.key[len(self._prefix) :].decode(errors="replace")
+            if is_damaged(key, item.value):
+                raise EtcdCallError(url, DamagedMetadataError(key))
         self._raft_term = reply.header.raft_term
         self._is_preferred_healthy = True
         if url != self._preferred_url:
@@ -228,8 +236,7 @@ class EtcdStore(MetadataStore):
             self._preference_changed.set()
             self._preference_changed = asyncio.Event()
         if isinstance(reply, TransactionResponse):
-            assert reply.responses[0].range is not None
-            return RangeResponse(reply.header, reply.responses[0].range.items)
+            return RangeResponse(reply.header, result.items)
         self._read_index_term = self._raft_term
         return reply
 
