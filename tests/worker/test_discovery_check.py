@@ -1,6 +1,7 @@
 """A data fetch sees the creation events again, and must report a child that discovery does not know."""
 
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -47,7 +48,7 @@ def test_a_child_that_is_announced_before_its_known_block_is_reported(
         child_set.add(stack_bytes([CHILD], 20), np.array([known_block]))
     task = Task("task", "chain", definition.version, 0, 0, 20, sum(bits[name] for name in event_sources))
     messages = []
-    resources = SimpleNamespace(link=SimpleNamespace(send=messages.append), transport=None)
+    resources = SimpleNamespace(link=SimpleNamespace(send=messages.append), transport=Mock())
     runner = TaskRunner(task, view, chain.endpoints, resources)
     logs = build_batch([Log(10, address=FACTORY, topics=(CREATED.topic0, CHILD.rjust(32, b"\0")))])
     logs = logs.select(matcher.match(logs, task.event_mask))

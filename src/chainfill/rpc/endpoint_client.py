@@ -37,6 +37,7 @@ MAX_CONCURRENT_HEADER_BATCHES = 8
 MAX_TIMEOUTS = 2
 FIRST_TIMEOUT = 1.5
 TIMEOUT_GROWTH = 6
+PAUSE_MESSAGE = "it is rate-limited, and its Retry-After has not passed"
 
 _LOG_METHODS = ("eth_getLogs", "eth_getBlockReceipts")
 BLOCK_INDEPENDENT_OUTCOMES = (Outcome.RATE_LIMITED, Outcome.QUOTA_EXCEEDED, Outcome.TIMEOUT)
@@ -65,6 +66,8 @@ class EndpointClient:
         self.limits = EndpointLimits()
         """As of the last permit."""
         self.call_count = 0
+        self.has_skipped_calls = False
+        """Some were not sent because the endpoint was paused, so an audit has proved nothing."""
         self.latency = 0.0
         """Of the last response, without the wait for its permit."""
         self.supports_block_hash: bool | None = None
@@ -105,6 +108,12 @@ class EndpointClient:
         max_batch_size = len(calls)
         while pending:
             permit = await self._acquire_permit(min(len(pending), max_batch_size))
+            if permit.pause_seconds:
+                self.has_skipped_calls = True
+                failure = Failure(Outcome.RATE_LIMITED, PAUSE_MESSAGE, retry_after=permit.pause_seconds)
+                for index in pending:
+                    results[index] = CallResult(failure=failure)
+                break
             indexes, pending = pending[: permit.call_count], pending[permit.call_count :]
             batch = [calls[index] for index in indexes]
             timeout = max(FIRST_TIMEOUT, permit.limits.hedge_delay) * TIMEOUT_GROWTH**timeout_count
@@ -169,6 +178,8 @@ class EndpointClient:
         outcome = Outcome.SUCCESS
         while (pending := calls[len(results) :]) and outcome is Outcome.SUCCESS:
             permit = await self._acquire_permit(len(pending))
+            if permit.pause_seconds:
+                return results, Outcome.RATE_LIMITED
             batch_results, outcome = await self._send_batch(
                 permit, pending[: permit.call_count], timeout, is_final
             )

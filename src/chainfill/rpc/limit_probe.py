@@ -76,6 +76,8 @@ class LimitProbe:
         shape = measure_shape(call, len(request.calls))
         if outcome in _RANGE_OUTCOMES and shape.block_count > 1:
             return  # The caller narrows the range. The class is in doubt only once that has not helped.
+        if outcome is Outcome.TOO_MANY_RESULTS and "Receipt" in call.method:
+            return  # The caller halves the batch. The size of these receipts says nothing about others.
         if outcome in (*_RANGE_OUTCOMES, Outcome.TIMEOUT):
             shape = shape._replace(block_count=0)
         if shape == SMALLEST_SHAPE or self._search is not None or self.is_oversized(call, request.failure):

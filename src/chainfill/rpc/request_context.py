@@ -70,6 +70,9 @@ class RequestContext:
         """Send `calls` in one batch if the endpoint allows it. The first failure becomes the outcome."""
         report = self.report
         report.batch_size = min(len(calls), self.limits.max_batch_size)
+        report.has_log_call = any(call.method == "eth_getLogs" for call in calls)
+        if self.permit.is_count_binding:
+            await self._reserve_calls(len(calls) - self.permit.call_count)
         results: list[CallResult] = []
         start_time = time.monotonic()
         try:
@@ -83,6 +86,7 @@ class RequestContext:
         failures = [result.failure for result in results if result.failure is not None]
         report.refused_count = sum(failure.outcome is Outcome.RATE_LIMITED for failure in failures)
         report.failed_count = len(failures)
+        report.has_timed_out = any(failure.outcome is Outcome.TIMEOUT for failure in failures)
         if failures:
             self.record_failure(failures[0])
             report.retry_after = max(failure.retry_after for failure in failures)
@@ -98,6 +102,15 @@ class RequestContext:
         self.report.stated_limit = failure.stated_limit
         self.report.uncapped_range = failure.uncapped_range
 
+    async def _reserve_calls(self, call_count: int) -> None:
+        """Wait until the configured limit allows `call_count` more calls. This exchange reports them."""
+        chain = self.report.chain
+        while call_count > 0:
+            request = PermitRequest(chain, HEAD_PRIORITY, call_count, self.permit.endpoint_index)
+            permit = await self._permits.acquire(request)
+            self._permits.report(build_release_report(chain, permit))
+            call_count -= permit.call_count
+
     async def _send_batch(self, calls: Sequence[Call], timeout: float) -> list[CallResult]:
         start_time = time.monotonic()
         try:
@@ -109,6 +122,7 @@ class RequestContext:
         failures = [self._redact_failure(result.failure) for result in results if result.failure]
         if len(failures) == len(calls) > 1 and any(map(self._probe.is_oversized, calls, failures)):
             self.report.call_count += len(calls)
+            await self._reserve_calls(len(calls) * self.permit.is_count_binding)
             return [result for call in calls for result in await self._send_batch([call], timeout)]
         # An unrecognized error for every call of a batch may mean that the endpoint refuses this batch size.
         outcomes = {result.failure and result.failure.outcome for result in results}
@@ -182,9 +196,13 @@ class RequestContext:
         permit = await self._permits.acquire(
             PermitRequest(chain, HEAD_PRIORITY, len(calls), self.permit.endpoint_index)
         )
-        report, start_time = build_release_report(chain, permit), time.monotonic()
-        report.call_count = len(calls)
+        if permit.pause_seconds:
+            await asyncio.sleep(MAX_OWN_RETRY_AFTER)
+            return False
+        report = build_release_report(chain, permit)
         try:
+            await self._reserve_calls((len(calls) - permit.call_count) * permit.is_count_binding)
+            report.call_count, start_time = len(calls), time.monotonic()
             timeout = PROBE_TIMEOUT_HEDGE_DELAYS * permit.limits.hedge_delay
             if (failure := (await self._post_calls(calls, timeout))[0].failure) is None:
                 report.outcome, report.latency = Outcome.SUCCESS, time.monotonic() - start_time

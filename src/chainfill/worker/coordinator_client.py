@@ -38,6 +38,7 @@ from chainfill.rpc.endpoints.permits import CallReport, Permit, PermitRequest
 from chainfill.runtime.protocol_version import PROTOCOL_VERSION, VERSION_HEADER, describe_version_mismatch
 from chainfill.worker.prefetched_permits import PrefetchedPermits, lowers_limits
 from chainfill.worker.standby_connections import KEEPALIVE_SECONDS, maintain_standby_connections
+from chainfill.worker.unsaved_findings import UnsavedFindings
 
 logger = logging.getLogger(__name__)
 
@@ -91,6 +92,7 @@ class LeaderLink:
         self._must_reconnect = False
         self._worker_count = 0
         self._prefetched_permits = PrefetchedPermits()
+        self.unsaved_findings = UnsavedFindings()
 
     def send(self, message: Struct) -> None:
         """Send a message that may be lost."""
@@ -137,6 +139,7 @@ class LeaderLink:
         return permit
 
     def report(self, report: CallReport) -> None:
+        self.unsaved_findings.add_report(report, time.monotonic())
         if lowers_limits(report):
             self._release_prefetched_permits(report.chain)
             self.send(ReportCall(report))  # The other workers must learn of it at once.
@@ -220,6 +223,9 @@ class LeaderLink:
         try:
             for message in self._start_session():
                 channel.send(message)
+            # They precede the open commit requests, whose blocks they may make suspect.
+            for report in self.unsaved_findings.repeat_reports(time.monotonic()):
+                channel.send(ReportCall(report))
             for message, future in self._requests.values():
                 if not future.done():
                     channel.send(message)
@@ -260,6 +266,8 @@ class LeaderLink:
         while not self._must_reconnect and not self._is_silent(SILENCE_INTERVALS):
             await asyncio.sleep(WATCH_SECONDS)
             self._release_prefetched_permits()
+            if self._channel is not None and not self._is_silent():
+                self.unsaved_findings.discard_saved(self._channel.receive_time)
 
     def _accept_permit(self, request_id: int, permit: Permit) -> None:
         """Prefetched permits are stored before `acquire` resumes, since the same frame may revoke them."""

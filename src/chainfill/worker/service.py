@@ -113,12 +113,16 @@ class Worker:
 
     async def _refresh_config(self) -> None:
         """Permits name endpoints by index, so a task can't go on with the endpoints that it started with."""
-        previous = self._list_endpoints()
+        previous, chains = self._list_endpoints(), self._active.config.chains
         await self._active.refresh()
         current = self._list_endpoints()
         for chain_key in previous:
             if current.get(chain_key) != previous[chain_key]:
                 self._abort_tasks(chain_key, "the endpoints of its chain have changed")
+        await asyncio.sleep(0)  # The aborted tasks send their last reports.
+        for name, chain in chains.items():
+            if current.get(chain.definition.key) != chain.endpoints:
+                self._link.unsaved_findings.discard_chain(name)
 
     def _abort_tasks(self, chain_key: str, reason: str) -> None:
         for task_id, (runner, task) in list(self._runners.items()):

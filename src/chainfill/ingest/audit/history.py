@@ -32,7 +32,7 @@ from chainfill.ingest.audit.verdicts import (
 )
 from chainfill.model.config.model import MAX_BLOCK
 from chainfill.model.logs import LogBatch
-from chainfill.rpc.endpoint_client import EndpointClient
+from chainfill.rpc.endpoint_client import PAUSE_MESSAGE, EndpointClient
 from chainfill.rpc.endpoints.audit_findings import (
     AuditReport,
     HistoryReport,
@@ -63,6 +63,8 @@ async def audit_history(
     audit = _HistoryAudit(client, blocks, addresses, log_filter)
     if blocks:
         await audit.run()
+    if client.has_skipped_calls:
+        raise client.build_error(PAUSE_MESSAGE)
     audit.report.has_exact_blooms = audit.reader.has_exact_blooms
     return audit.report
 

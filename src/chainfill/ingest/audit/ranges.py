@@ -94,7 +94,7 @@ async def audit_range(client: ChainClient, served: ServedRange) -> bool:
     try:
         report.omission = await audit.run(edge_blocks, gap, sample_count > 0, bool(new_shapes))
         # Without its cause, the shape is neither trusted nor avoided, so the range is audited again.
-        audit.has_missing_logs |= audit.reader.has_inner_omission
+        audit.has_missing_logs |= audit.reader.has_inner_omission or audit.reader.client.has_skipped_calls
         report.shape = None if audit.has_missing_logs else audit.audited_shape
     finally:
         report.has_exact_blooms = audit.reader.has_exact_blooms

@@ -61,12 +61,26 @@ class AuditLedger(Struct, omit_defaults=True):
         if checksum != self.sources_checksum:
             self.sources_checksum, self.findings = checksum, replace(self.findings, audited_from=None)
 
+    def inherit_blocks(self, other: "AuditLedger") -> None:
+        """Answer for the blocks of an endpoint that is gone, since this may be its new URL."""
+        if other.served_blocks is not None:
+            self.record_query(other.served_blocks, is_outdated=False)
+        if other.suspect_blocks is not None:
+            self.record_query(other.suspect_blocks, is_outdated=True)
+        for blocks in other.pending_recount_blocks, other.failed_recount_blocks:
+            self.record_recount(RecountReport(self.pending_recount_blocks, blocks))
+
+    def record_prefetched_permits(self, permit_count: int) -> None:
+        """None of them is audited, so they bring the next sample closer."""
+        self.permit_count += permit_count
+
     def grant_sample(self) -> bool:
         """Return whether the response to the next permit is audited, and charge that in advance."""
         self.permit_count += 1
         is_due = self.permit_count >= PERMITS_PER_SAMPLE or self.extra_sample_count > 0
         if is_sampled := is_due and self.credit >= RESERVED_CALL_COUNT + SAMPLE_CALL_COUNT:
-            self.permit_count, self.extra_sample_count = 0, max(0, self.extra_sample_count - 1)
+            self.permit_count %= PERMITS_PER_SAMPLE
+            self.extra_sample_count = max(0, self.extra_sample_count - 1)
         self.credit -= SAMPLE_CALL_COUNT * is_sampled
         return is_sampled
 

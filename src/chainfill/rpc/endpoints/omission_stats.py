@@ -6,7 +6,7 @@ from msgspec import Struct, field
 
 from chainfill.rpc.endpoints.audit_findings import ReferenceLog
 from chainfill.rpc.endpoints.audit_ledger import AuditLedger
-from chainfill.rpc.endpoints.permits import CallReport
+from chainfill.rpc.endpoints.permits import CallReport, RecountReport
 from chainfill.rpc.endpoints.unconfirmed_ranges import BlockRange, UnconfirmedRanges
 
 ACCEPTED_RISK = 1e-9
@@ -79,6 +79,14 @@ class EndpointOmissionStats:
         self.lowest_reference_log = saved.lowest_reference_log
         self.has_mixed_numbering, self.audit = saved.has_mixed_numbering, saved.audit
         self.unconfirmed_ranges = UnconfirmedRanges(saved.unconfirmed_ranges)
+
+    def inherit_blocks(self, saved: SavedOmissionStats) -> None:
+        self.audit.inherit_blocks(saved.audit)
+        for blocks in saved.unconfirmed_ranges:
+            if saved.has_omitted_logs:
+                self.audit.record_recount(RecountReport(self.audit.pending_recount_blocks, blocks))
+            else:
+                self.unconfirmed_ranges.add_range(blocks)
 
     def list_suspect_ranges(self) -> list[BlockRange]:
         """Return the blocks to fetch again after an omission of the endpoint, or a failed recount."""

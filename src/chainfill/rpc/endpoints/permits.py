@@ -137,6 +137,10 @@ class Permit(Struct, omit_defaults=True):
     """The holder audits the blocks of its query."""
     prefetched_ids: list[int] = []
     """Further permits for one call each, on any blocks. See `PrefetchedPermits`."""
+    pause_seconds: float = 0.0
+    """If positive, no call is allowed: the endpoint has asked for this pause, and another one is ready."""
+    is_count_binding: bool = False
+    """The rate has a configured limit, so calls beyond `call_count` need further permits."""
 
 
 class QueryShape(Struct, frozen=True, array_like=True):
@@ -168,6 +172,8 @@ class CallReport(Struct, omit_defaults=True):
     call_count: int = 0
     batch_size: int = 0
     """Calls per HTTP request."""
+    has_log_call: bool = False
+    has_timed_out: bool = False
     failed_count: int = 0
     refused_count: int = 0
     """Calls refused for their rate."""

@@ -18,6 +18,7 @@ from typing import NamedTuple
 import msgspec
 
 from chainfill.model.config.model import DEFAULT_FINALITY_DEPTH, MAX_BLOCK, ChainConfig
+from chainfill.rpc.endpoints.audit_ledger import PERMITS_PER_SAMPLE
 from chainfill.rpc.endpoints.limits import CapValues
 from chainfill.rpc.endpoints.omission_stats import EndpointOmissionStats, SavedOmissionStats
 from chainfill.rpc.endpoints.permits import (
@@ -89,6 +90,10 @@ class _Chain:
     def list_addresses(self) -> list[bytes]:
         return [address for source in self.config.definition.sources for address in source.addresses]
 
+    def get_saved_key(self, state: EndpointState) -> str:
+        """It is the same on every node, whichever URL that has for the endpoint."""
+        return f"{self.config.definition.key} {state.endpoint.stored_label or state.endpoint.label}"
+
     def get_best_head(self) -> int:
         states = (
             state for state in self.endpoints if not (state.wrong_chain_reason or state.exclusion_reason)
@@ -139,6 +144,7 @@ class EndpointPool:
             self._requeue(now)
         chains = [chain for chain in self._chains.values() if chain.requests]
         permits = [permit for chain in chains for permit in self._start_probes(chain, now)]
+        permits += (permit for chain in chains for permit in self._refuse_paused_requests(chain, now))
         while True:
             next_time = self._requeue_time if chains else math.inf
             best: tuple[tuple[bool, float, int], _Chain, _QueueKey, int] | None = None
@@ -177,6 +183,11 @@ class EndpointPool:
             state.in_flight_count -= 1
             state.limiter.adjust(report.call_count - lease.call_count)
             state.record_exchange(report, lease.grant, now)
+            state.update_pause(now)
+        else:
+            # Its permit is of an earlier term, and so may precede an omission that is still being audited.
+            for blocks in report.served_ranges:
+                state.trust.audit.record_query(blocks, state.trust.audit.extra_sample_count > 0)
         if has_health_changed := state.is_healthy != was_healthy:
             self._requeue_time = now
         if has_health_changed or state.history_start > history_start or lowers_trust(report):
@@ -230,7 +241,12 @@ class EndpointPool:
         return None if None in caps else max(cap or 0 for cap in caps)
 
     def allows_topic_scans(self, chain_name: str) -> bool:
-        return not all(state.requires_address for state in self._get_usable_endpoints(chain_name))
+        """Where one endpoint requires addresses, another has to be eligible for every block."""
+        chain, states = self._chains[chain_name], self._get_usable_endpoints(chain_name)
+        scanning = [state for state in states if not state.requires_address]
+        return len(scanning) == len(states) or any(
+            self._serves_all_blocks(chain, state) for state in scanning
+        )
 
     def list_trust_states(self, chain_name: str) -> list[EndpointOmissionStats]:
         return [state.trust for state in self._chains[chain_name].endpoints]
@@ -263,30 +279,32 @@ class EndpointPool:
     def export_state(self) -> bytes:
         return msgspec.msgpack.encode(
             {
-                key: _SavedEndpoint(
+                chain.get_saved_key(state): _SavedEndpoint(
                     state.caps.values,
                     state.limiter.estimated_limit,
                     state.trust.export_state(),
                     state.limiter.rate,
                 )
-                for key, state in self._get_endpoints_by_key().items()
+                for chain in self._chains.values()
+                for state in chain.endpoints
             }
         )
 
     def import_state(self, data: bytes, now: float) -> None:
         saved_endpoints = msgspec.msgpack.decode(data, type=dict[str, _SavedEndpoint])
-        for key, state in self._get_endpoints_by_key().items():
-            if (saved := saved_endpoints.get(key)) is not None:
+        for chain in self._chains.values():
+            new_states = []
+            for state in chain.endpoints:
+                if (saved := saved_endpoints.pop(chain.get_saved_key(state), None)) is None:
+                    new_states.append(state)
+                    continue
                 state.caps.restore(saved.caps, now)
                 state.trust.import_state(saved.trust)
                 state.limiter.restore(saved.estimated_limit, saved.rate)
-
-    def _get_endpoints_by_key(self) -> dict[str, EndpointState]:
-        return {
-            f"{chain.config.definition.key} {state.endpoint.label}": state
-            for chain in self._chains.values()
-            for state in chain.endpoints
-        }
+            for key, saved in saved_endpoints.items():
+                if key.startswith(f"{chain.config.definition.key} "):
+                    for state in new_states or chain.endpoints:
+                        state.trust.inherit_blocks(saved.trust)
 
     def _get_usable_endpoints(self, chain_name: str) -> list[EndpointState]:
         endpoints = self._chains[chain_name].endpoints
@@ -313,6 +331,8 @@ class EndpointPool:
         """Select the endpoints of each request anew, and drop the leases whose report is lost."""
         self._requeue_time = now + REQUEUE_INTERVAL
         for chain in self._chains.values():
+            for state in chain.endpoints:
+                state.update_pause(now)
             chain.queues = {}
             for ticket, (request, _) in chain.requests.items():
                 self._push(chain, ticket, request)
@@ -376,11 +396,12 @@ class EndpointPool:
 
     def _choose_endpoint(self, chain: _Chain, key: _QueueKey, now: float) -> tuple[float, int]:
         """Return the earliest time at which an endpoint is ready, and the least busy one at that time."""
-        best = (math.inf, 0, 0)
+        best, (request, _) = (math.inf, 0, 0), chain.requests[chain.queues[key][0][1]]
         for index, state in enumerate(chain.endpoints):
             is_probed = state.is_audited if key.is_log_query else state.probe_time > -math.inf
             if key.endpoint_mask >> index & 1 and (key.is_pinned or is_probed):
-                ready_time = max(now, state.get_ready_time(key.is_head, key.is_pinned))
+                window_time = state.limiter.window.get_ready_time(state.limit_call_count(request.call_count))
+                ready_time = max(now, window_time, state.get_ready_time(key.is_head, key.is_pinned))
                 best = min(best, (ready_time, state.in_flight_count, index))
         return best[0], best[2]
 
@@ -388,15 +409,13 @@ class EndpointPool:
         _, ticket = heapq.heappop(chain.queues[key])
         request = self._remove(chain, ticket)
         state = chain.endpoints[endpoint_index]
-        # A batch must fit the provider's burst allowance.
-        call_count = min(
-            request.call_count, state.caps.values.max_batch_size, max(2, int(state.limiter.rate / 4))
-        )
+        call_count = state.limit_call_count(request.call_count)
         prefetched_ids = list(
             itertools.islice(self._tickets, self._count_prefetched_permits(chain, state, request))
         )
         grant = state.grant(call_count + len(prefetched_ids), key.is_head, key.is_pinned, now)
         state.in_flight_count += len(prefetched_ids)
+        state.trust.audit.record_prefetched_permits(len(prefetched_ids))
         self._leases.update(dict.fromkeys(prefetched_ids, _Lease(state, grant, 1)))
         self._leases[ticket] = _Lease(state, grant, call_count)
         if not key.is_head:
@@ -416,24 +435,49 @@ class EndpointPool:
             limits,
             is_sampled=key.is_log_query and state.trust.audit.grant_sample(),
             prefetched_ids=prefetched_ids,
+            is_count_binding=state.limiter.window.has_limit,
         )
 
     def _count_prefetched_permits(self, chain: _Chain, state: EndpointState, request: PermitRequest) -> int:
         """Under a rate limit there are none, since each call has to wait for those of lower blocks."""
         if not request.prefetch_count or state.limiter.has_limit or not state.is_healthy:
             return 0
-        widest_request = PermitRequest(
-            "", chain.start_block, last_block=chain.get_best_head(), is_log_query=True
-        )
-        if self._get_ineligibility(chain, state, widest_request):
+        # Any request may take one, and none of them is sampled.
+        if (
+            not state.is_audited
+            or state.trust.audit.extra_sample_count
+            or not self._serves_all_blocks(chain, state)
+        ):
             return 0
-        return min(request.prefetch_count, int(state.limiter.rate * PREFETCH_SECONDS))
+        return min(request.prefetch_count, int(state.limiter.rate * PREFETCH_SECONDS), PERMITS_PER_SAMPLE)
+
+    def _serves_all_blocks(self, chain: _Chain, state: EndpointState) -> bool:
+        request = PermitRequest("", chain.start_block, last_block=chain.get_best_head(), is_log_query=True)
+        return self._get_ineligibility(chain, state, request) is None
+
+    def _refuse_paused_requests(self, chain: _Chain, now: float) -> list[Permit]:
+        """Answer the requests that name a paused endpoint, so that their callers can turn to another."""
+        if not any(state.is_paused for state in chain.endpoints) or not any(
+            state.is_healthy and not state.exclusion_reason for state in chain.endpoints
+        ):
+            return []
+        permits = []
+        for ticket, (request, _) in list(chain.requests.items()):
+            if (
+                request.endpoint_index is not None
+                and (state := chain.endpoints[request.endpoint_index]).is_paused
+            ):
+                self._remove(chain, ticket)
+                pause_seconds = state.limiter.get_pause_seconds(now)
+                limits = state.get_limits()
+                permits.append(Permit(ticket, request.endpoint_index, 1, limits, pause_seconds=pause_seconds))
+        return permits
 
     def _start_probes(self, chain: _Chain, now: float) -> list[Permit]:
         """Answer waiting backfill requests with the probes that are due. Their callers then ask again."""
         permits = []
         for index, state in enumerate(chain.endpoints):
-            if now < state.next_probe_time or state.wrong_chain_reason:
+            if now < state.next_probe_time or state.wrong_chain_reason or state.is_paused:
                 continue
             age = now - state.probe_time
             is_blocked = state.history_start > 0 and any(

@@ -15,6 +15,8 @@ See journal/rate-learning.md.
 import math
 from typing import NamedTuple
 
+from chainfill.rpc.endpoints.call_window import CallWindow
+
 INITIAL_RATE = 20.0
 PROBE_BURST_CALLS = 32
 RESTART_RATE = 4.0
@@ -52,6 +54,7 @@ class RateLimiter:
     def __init__(self, max_rate: float | None = None) -> None:
         self.max_rate = max_rate or MAX_RATE
         self.rate = max_rate or INITIAL_RATE
+        self.window = CallWindow(max_rate)
         self.estimated_limit: float | None = None
         self._next_time = self._next_head_time = -math.inf
         self._pause_time = self._resume_time = -math.inf
@@ -77,6 +80,9 @@ class RateLimiter:
         """A head call does not wait for the debt of a backfill batch, but adds to it."""
         return max(self._resume_time, self._next_head_time if is_head else self._next_time)
 
+    def get_pause_seconds(self, now: float) -> float:
+        return max(0.0, self._resume_time - now)
+
     def get_probe_lead(self) -> float:
         """Return how far probes may run ahead of the rate. They are few, and a start waits for each."""
         return 0.0 if self.has_limit or self._resume_time > -math.inf else PROBE_BURST_CALLS / self.rate
@@ -92,6 +98,7 @@ class RateLimiter:
         floor = max(now - BURST_SECONDS, self._resume_time)
         was_paced = max(self._next_time, self.get_ready_time(is_head)) >= now - BURST_SECONDS / 3
         grant = Grant(now, self.rate, was_paced, self._sequence)
+        self.window.add_calls(call_count, now)
         self._sequence += call_count
         self._paced_count += call_count * grant.was_paced
         self._next_time = max(self._next_time, floor) + call_count / self.rate
@@ -109,7 +116,7 @@ class RateLimiter:
     def limit_rate(self, max_rate: float | None) -> None:
         """Apply a configured limit. The lowest one of an account holds."""
         if max_rate is not None and max_rate < self.max_rate:
-            self.max_rate = max_rate
+            self.max_rate, self.window = max_rate, CallWindow(max_rate)
             self.rate = min(self.rate, max_rate)
 
     def restore(self, estimated_limit: float | None, rate: float) -> None:

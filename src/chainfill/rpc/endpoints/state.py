@@ -16,6 +16,8 @@ MIN_HEDGE_DELAY = 1.0
 INITIAL_SLOW_LATENCY = 2.0
 MIN_SLOW_CALL_LATENCY = 0.6
 HEDGE_QUANTILE = 0.97
+MAX_AWAITED_PAUSE = 5.0
+"""An endpoint that asks for a longer pause is unhealthy until it ends, if the chain has another."""
 IDLE_SECONDS = 0.01
 """Beyond its own share of the rate, the head gets the calls that the backfill leaves unused for this long."""
 
@@ -42,6 +44,7 @@ class EndpointState:
         self.wrong_chain_reason: str | None = None
         self.is_audited = False
         """Its history has passed in this term, and since its last persistent fault."""
+        self.is_paused = False
         self.probe_id = 0
         self.probe_time = -math.inf
         """When the last probe started or ended."""
@@ -50,9 +53,9 @@ class EndpointState:
         self.in_flight_count = 0
         self.last_error: str | None = None
         self.last_success_time = -math.inf
-        self._omission_time = -math.inf
+        self._omission_time = self._log_success_time = -math.inf
         self._failure_count = 0
-        self._has_failed_query = False
+        self._has_failed_query = self._has_hanging_logs = False
         self._retry_time = -math.inf
         self._slow_query_latency = INITIAL_SLOW_LATENCY
         self._slow_call_latency = MIN_SLOW_CALL_LATENCY
@@ -63,7 +66,8 @@ class EndpointState:
 
     @property
     def is_healthy(self) -> bool:
-        return self._failure_count < UNHEALTHY_FAILURE_COUNT and self.wrong_chain_reason is None
+        is_failing = self._failure_count >= UNHEALTHY_FAILURE_COUNT
+        return not (is_failing or self.is_paused) and self.wrong_chain_reason is None
 
     @property
     def history_start(self) -> int:
@@ -72,6 +76,15 @@ class EndpointState:
     @property
     def requires_address(self) -> bool:
         return self.caps.values.requires_address or self.trust.audit.findings.workaround.requires_address
+
+    def update_pause(self, now: float) -> None:
+        max_seconds = 0.0 if self.is_paused else MAX_AWAITED_PAUSE
+        self.is_paused = self.has_alternative and self.limiter.get_pause_seconds(now) > max_seconds
+
+    def limit_call_count(self, call_count: int) -> int:
+        """A batch must fit the provider's burst allowance."""
+        burst_count = min(max(2, int(self.limiter.rate / 4)), self.limiter.window.max_call_count)
+        return min(call_count, self.caps.values.max_batch_size, burst_count)
 
     def get_ready_time(self, is_head: bool, is_pinned: bool) -> float:
         ready_time = min(
@@ -177,10 +190,12 @@ class EndpointState:
             and self.caps.is_transient(report.error_signature)
         ):
             outcome = Outcome.UNKNOWN_ERROR  # Other methods draw this error too, so it may be a rate limit.
-        if outcome is Outcome.CANCELLED:
-            if report.call_count and report.latency > self.get_limits().hedge_delay:
+        # A caller that expects failures reports even a timeout as a success.
+        has_timed_out = report.has_log_call and report.has_timed_out and self.has_alternative
+        if outcome is Outcome.CANCELLED or (outcome is Outcome.SUCCESS and has_timed_out):
+            if has_timed_out or (report.call_count and report.latency > self.get_limits().hedge_delay):
                 self.last_error = f"no response within {report.latency:.0f} s"
-                self._record_failure(report, grant, now)
+                self._record_failure(report, grant, now, is_unanswered=True)
             return
 
         if outcome is Outcome.SUCCESS:
@@ -194,7 +209,7 @@ class EndpointState:
             self.caps.record_failure(report, now)
             self.needs_history_probe |= outcome is Outcome.PRUNED
             if outcome in _HEALTH_FAILURES:
-                self._record_failure(report, grant, now)
+                self._record_failure(report, grant, now, is_unanswered=outcome is Outcome.TIMEOUT)
 
         refused_count = report.refused_count
         if outcome is Outcome.UNKNOWN_ERROR and self.caps.is_transient(report.error_signature):
@@ -218,15 +233,21 @@ class EndpointState:
             estimate = _update_quantile(self._slow_call_latency, report.latency)
             self._slow_call_latency = max(estimate, MIN_SLOW_CALL_LATENCY)
         # An endpoint may serve headers and fail every `eth_getLogs` call.
-        if report.query is not None or not self._has_failed_query:
+        has_logs = report.query is not None or (report.has_log_call and not report.failed_count)
+        if has_logs:
+            self._log_success_time, self._has_hanging_logs = now, False
+        if report.query is not None or not (self._has_failed_query or self._has_hanging_logs):
             self.last_success_time = now
             self._failure_count = 0
             self._has_failed_query = False
 
-    def _record_failure(self, report: CallReport, grant: Grant, now: float) -> None:
+    def _record_failure(self, report: CallReport, grant: Grant, now: float, is_unanswered: bool) -> None:
         # A success during the request shows that the trouble lies with the range, not the endpoint.
-        if grant.time < self.last_success_time:
+        # Polls of the head succeed during any long wait, so there it has to be a success of `eth_getLogs`.
+        is_hanging = is_unanswered and report.has_log_call and self.has_alternative
+        if grant.time < (self._log_success_time if is_hanging else self.last_success_time):
             return
+        self._has_hanging_logs |= is_hanging
         if report.outcome is Outcome.RATE_LIMITED and now - self.last_success_time < MAX_BACKOFF:
             return
         has_never_answered = report.outcome is Outcome.TIMEOUT and self.trust.head_block is None

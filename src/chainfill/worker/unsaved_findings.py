@@ -1,0 +1,50 @@
+"""The findings that a worker repeats to the next leader. No I/O and no clock."""
+
+from collections import deque
+
+from chainfill.rpc.endpoints.audit_findings import AuditReport
+from chainfill.rpc.endpoints.permits import CallReport
+
+SAVE_SECONDS = 5.0
+"""A leader that is heard this long after a report has saved it, or else would have lost its term."""
+
+
+class UnsavedFindings:
+    def __init__(self) -> None:
+        self._reports: deque[tuple[float, CallReport]] = deque()
+        """With the time at which each was last sent."""
+
+    def add_report(self, report: CallReport, now: float) -> None:
+        """Keep the part of `report` that decides which blocks are fetched again, and how."""
+        # Each leader audits the history anew.
+        audit = None if report.is_probe else report.audit
+        if audit is not None:
+            has_findings = audit.omission or audit.read_blocks
+            audit = (
+                AuditReport(omission=audit.omission, read_blocks=audit.read_blocks) if has_findings else None
+            )
+        findings = CallReport(
+            report.chain,
+            report.endpoint_index,
+            served_ranges=report.served_ranges,
+            has_unrequested_logs=report.has_unrequested_logs,
+            omission_count=report.omission_count,
+            truncation_count=report.truncation_count,
+            unconfirmed_blocks=report.unconfirmed_blocks,
+            has_mixed_numbering=report.has_mixed_numbering,
+            audit=audit,
+        )
+        if findings != CallReport(report.chain, report.endpoint_index):
+            self._reports.append((now, findings))
+
+    def discard_saved(self, leader_time: float) -> None:
+        """`leader_time` is that of the leader's last message."""
+        while self._reports and self._reports[0][0] < leader_time - SAVE_SECONDS:
+            self._reports.popleft()
+
+    def discard_chain(self, chain_name: str) -> None:
+        self._reports = deque(entry for entry in self._reports if entry[1].chain != chain_name)
+
+    def repeat_reports(self, now: float) -> list[CallReport]:
+        self._reports = deque((now, report) for _, report in self._reports)
+        return [report for _, report in self._reports]

@@ -1,0 +1,113 @@
+"""What the pool carries into the next term, and how it turns from one endpoint to another."""
+
+import asyncio
+import bisect
+import dataclasses
+import random
+
+import pytest
+from aiohttp import web
+
+from chainfill.rpc.endpoints.audit_findings import AuditReport, HistoryReport, Omission, Workaround
+from chainfill.rpc.endpoints.audit_ledger import PERMITS_PER_SAMPLE
+from chainfill.rpc.endpoints.permits import HEAD_PRIORITY, Outcome, QueryShape, RecountReport
+from chainfill.rpc.errors import RpcError
+from tests.ingest.faulty_node import FaultyNode, fetch_logs, open_nodes
+from tests.rpc.fake_provider import list_batch_keys
+from tests.rpc.test_endpoint_pool import Driver, build_chain, raise_rate
+
+OMISSION = AuditReport(omission=Omission(5, "it omits logs", workaround=Workaround(drops_topics=True)))
+
+
+def start_successor(driver, **endpoint_fields):
+    chain = build_chain()
+    endpoints = (dataclasses.replace(chain.endpoints[0], **endpoint_fields),)
+    successor = Driver(dataclasses.replace(chain, endpoints=endpoints))
+    successor.pool.import_state(driver.pool.export_state(), 0.0)
+    return successor, successor.pool.list_trust_states("test")[0]
+
+
+def test_findings_survive_a_failover_to_a_node_with_its_own_url():
+    driver = Driver(build_chain())
+    driver.report(audit=OMISSION)
+    _, stats = start_successor(driver, label="proxy", stored_label="e0")
+    assert stats.audit.findings.workaround.drops_topics
+
+
+def test_new_url_answers_for_the_blocks_of_the_old_one():
+    driver = Driver(build_chain())
+    driver.finish(driver.acquire(), served_ranges=((10, 20),))
+    driver.report(recount=RecountReport((90, 95)))
+    successor, stats = start_successor(driver, label="other")
+    successor.report(audit=OMISSION)
+    assert stats.list_suspect_ranges() == [(10, 20), (90, 95)]
+
+
+def test_blocks_that_were_served_under_the_last_leaders_permit_become_suspect():
+    driver = Driver(build_chain())
+    permit = driver.acquire()
+    successor, stats = start_successor(driver)
+    successor.finish(permit, served_ranges=((10, 20),))
+    successor.report(audit=OMISSION)
+    assert stats.list_suspect_ranges() == [(10, 20)]
+
+
+def test_prefetched_permits_count_toward_the_next_sample():
+    driver = Driver(build_chain())
+    raise_rate(driver)
+    permit_count = sample_count = 0
+    while permit_count < 10 * PERMITS_PER_SAMPLE:
+        permit = driver.acquire(is_log_query=True, prefetch_count=30)
+        assert permit.prefetched_ids
+        sample_count += permit.is_sampled
+        for permit_id in [permit.permit_id, *permit.prefetched_ids]:
+            permit_count += 1
+            driver.report(permit_id=permit_id, call_count=1, query=QueryShape(0, 9))
+    assert sample_count >= 9
+
+
+def test_pruned_endpoint_allows_no_topic_scans_beside_one_that_requires_addresses():
+    driver = Driver(build_chain(endpoint_count=2))
+    driver.report(requires_address=True)
+    assert driver.pool.allows_topic_scans("test")
+    driver.report(
+        endpoint_index=1, is_probe=True, audit=AuditReport(history=HistoryReport(history_start=500))
+    )
+    assert not driver.pool.allows_topic_scans("test")
+
+
+@pytest.mark.parametrize("max_rate", [1, 2.5, 10, 40, 200])
+def test_no_second_has_more_calls_than_the_configured_limit(max_rate):
+    driver, generator, times = Driver(build_chain(max_requests_per_second=max_rate)), random.Random(1), []
+    while driver.now < 30:
+        is_head = generator.random() < 0.2
+        fields = {"priority": HEAD_PRIORITY, "endpoint_index": 0} if is_head else {}
+        permit = driver.acquire(call_count=generator.choice([1, 3, 100]), **fields)
+        times += [driver.now] * permit.call_count
+    assert max(bisect.bisect_right(times, start + 1) - index for index, start in enumerate(times)) <= max_rate
+    assert len(times) > 0.6 * 30 * max_rate
+
+
+def test_endpoint_whose_log_queries_hang_is_unhealthy_although_its_polls_succeed():
+    driver = Driver(build_chain(endpoint_count=2))
+    for _ in range(4):
+        permit = driver.acquire(endpoint_index=1)
+        driver.now += 10
+        driver.finish(driver.acquire(HEAD_PRIORITY, endpoint_index=1))
+        driver.finish(permit, Outcome.CANCELLED, has_log_call=True, latency=10.0)
+    assert not driver.pool.describe_endpoints("test")[1].is_healthy
+    driver.finish(driver.acquire(HEAD_PRIORITY, endpoint_index=1), has_log_call=True)
+    assert driver.pool.describe_endpoints("test")[1].is_healthy
+
+
+async def test_long_retry_after_fails_the_calls_of_one_endpoint_and_leaves_the_backfill_to_the_other():
+    async def refuse_request(_request):
+        return web.Response(status=429, headers={"Retry-After": "300"})
+
+    paused, healthy = (FaultyNode(10, first_block=500, head_block=2_000) for _ in range(2))
+    paused.handle_request = refuse_request
+    async with open_nodes(paused, healthy) as (client, permits), asyncio.timeout(60):
+        with pytest.raises(RpcError, match="Retry-After"):
+            await client.get_header("latest", 0)
+        assert not permits.describe_endpoints("test")[0].is_healthy
+        assert list_batch_keys(await fetch_logs(client, 0, 1_500)) == healthy.list_keys(0, 1_500)
