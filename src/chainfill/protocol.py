@@ -203,6 +203,8 @@ class GrantPermit(Struct, frozen=True, tag=14):
 class LeaderHeartbeat(Struct, frozen=True, tag=15):
     awaited_blocks: AwaitedBlocks
     worker_count: int
+    probed_chains: tuple[str, ...] = ()
+    """Names of the chains whose endpoints the worker should call, to show whether its node reaches them."""
 
 
 class ShedTasks(Struct, frozen=True, tag=16):

@@ -4,6 +4,8 @@ import asyncio
 import contextlib
 import gc
 import logging
+import math
+import time
 
 from aiohttp import web
 
@@ -13,7 +15,7 @@ from chainfill.coordinator.term import Term
 from chainfill.metastore.active_config import ActiveConfig
 from chainfill.metastore.connect import open_metadata_store
 from chainfill.metastore.coordinators import register_coordinator
-from chainfill.metastore.election import Leadership, NotLeaderError
+from chainfill.metastore.election import TAKEOVER_SECONDS, Leadership, NotLeaderError
 from chainfill.metastore.store import MetadataStore, MetadataUnavailableError
 from chainfill.model.config.model import Config
 from chainfill.protocol import MAX_MESSAGE_BYTES, STORE_ID_HEADER, WORKER_DECODER, WORKER_PATH, Channel
@@ -27,6 +29,8 @@ logger = logging.getLogger(__name__)
 
 GC_THRESHOLD = 20_000
 """With the default, full collections take a fifth of the time of a leader of 1,000 workers."""
+MIN_HANDOVER_INTERVAL_SECONDS = 60.0
+"""If no coordinator reaches one chain's endpoints, the other chains must not suffer constant failovers."""
 
 
 class _ConfigChangedError(Exception):
@@ -49,6 +53,8 @@ class Coordinator:
         self._objects = objects
         self._cache = ChainCache(store, BlobStore(objects, settings.cache_directory, settings.cache_bytes))
         self._term: Term | None = None
+        self._handover_time = -math.inf
+        """When a term last ended because a chain's endpoints were unreachable."""
 
     async def run(self) -> None:
         application = web.Application()
@@ -95,6 +101,8 @@ class Coordinator:
         async with asyncio.TaskGroup() as group:
             following = group.create_task(self._cache.follow_chains(self._active))
             registering = group.create_task(self._register_url(url))
+            # After a handover, the other coordinators go first.
+            await asyncio.sleep(max(0.0, self._handover_time + 2 * TAKEOVER_SECONDS - time.monotonic()))
             leadership = await self._election.acquire_leadership(self._settings.node, url)
             following.cancel()
             registering.cancel()
@@ -109,6 +117,14 @@ class Coordinator:
     async def _end_term_on_config_change(self) -> None:
         await self._active.wait_for_change()
         raise _ConfigChangedError
+
+    async def _end_term_if_cut_off(self, term: Term) -> None:
+        while True:
+            await asyncio.sleep(STANDBY_INTERVAL_SECONDS)
+            is_allowed = time.monotonic() - self._handover_time >= MIN_HANDOVER_INTERVAL_SECONDS
+            if is_allowed and (name := term.dispatcher.find_unreachable_chain()):
+                self._handover_time = time.monotonic()
+                raise NotLeaderError(f"the endpoints of chain {name} answer the workers, but not this node")
 
     async def _lead(self, leadership: Leadership) -> None:
         """Run until the term ends, which raises an exception group."""
@@ -130,6 +146,7 @@ class Coordinator:
                     self._active.config.api.sql_timeout_seconds,
                 )
                 group.create_task(self._term.run())
+                group.create_task(self._end_term_if_cut_off(self._term))
         finally:
             self._term = None
 

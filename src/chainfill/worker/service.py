@@ -29,6 +29,8 @@ from chainfill.protocol import (
     WorkerMessage,
 )
 from chainfill.rpc.client import RpcTransport
+from chainfill.rpc.endpoint_client import EndpointClient
+from chainfill.rpc.headers import build_header_call
 from chainfill.rpc.request_context import redact_endpoints
 from chainfill.runtime.errors import ChainfillError, get_first_error
 from chainfill.runtime.fault_isolation import FaultBoundary
@@ -92,6 +94,7 @@ class Worker:
         self._discarded_chains: set[str] = set()
         """Their messages are ignored until the next session, whose start releases the tasks among them."""
         self._runners: dict[str, tuple[TaskRunner, asyncio.Task[None]]] = {}
+        self._probes: dict[Endpoint, asyncio.Task[object]] = {}
         self._capacity = MIN_CAPACITY
         self._fill_time = float("-inf")
         self._is_saturated = False
@@ -114,6 +117,8 @@ class Worker:
     async def _refresh_config(self) -> None:
         """Permits name endpoints by index, so a task can't go on with the endpoints that it started with."""
         previous, chains = self._list_endpoints(), self._active.config.chains
+        while self._probes:
+            self._probes.popitem()[1].cancel()
         await self._active.refresh()
         current = self._list_endpoints()
         for chain_key in previous:
@@ -207,7 +212,9 @@ class Worker:
 
     def _handle_message(self, message: LeaderMessage) -> None:
         match message:
-            case LeaderHeartbeat(awaited_blocks):
+            case LeaderHeartbeat(awaited_blocks, probed_chains=probed_chains):
+                for chain_name in probed_chains:
+                    self._start_probes(chain_name)
                 self._sinks.flush_due(awaited_blocks)
                 for runner, _ in self._runners.values():
                     runner.report_scan()
@@ -225,6 +232,14 @@ class Worker:
                 self._link.send(runner.get_status())
             case ShedTasks(chain_key, count) if self._is_saturated:
                 self._shed_tasks(chain_key, count)
+
+    def _start_probes(self, chain_name: str) -> None:
+        """The reports of these calls tell the leader whether this node reaches the chain's endpoints."""
+        chain, transport = self._active.config.chains.get(chain_name), self._resources.transport
+        for index, endpoint in enumerate(chain.endpoints if chain else ()):
+            if chain and (endpoint not in self._probes or self._probes[endpoint].done()):
+                client = EndpointClient(chain, transport, self._link, index)
+                self._probes[endpoint] = self._group.create_task(client.call([build_header_call("latest")]))
 
     def _shed_tasks(self, chain_key: str, task_count: int) -> None:
         """Stop the `task_count` tasks that give back the most calls."""

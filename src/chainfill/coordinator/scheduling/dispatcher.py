@@ -9,6 +9,8 @@ from collections import Counter
 from collections.abc import Iterable
 from functools import partial
 
+import msgspec
+
 from chainfill.coordinator.chain_leader import ChainLeader
 from chainfill.coordinator.scheduling.sessions import WorkerSession
 from chainfill.coordinator.scheduling.task_assigner import (
@@ -36,6 +38,7 @@ from chainfill.protocol import (
     get_worker_idle_seconds,
 )
 from chainfill.rpc.endpoints.local_permits import LocalPermitSource
+from chainfill.rpc.endpoints.reachability import LEADER_PROCESS
 from chainfill.runtime.fault_isolation import FaultBoundary
 
 logger = logging.getLogger(__name__)
@@ -47,6 +50,7 @@ MAX_ADOPTION_SECONDS = 3.0
 """A new leader assigns nothing while workers keep arriving with the tasks that they still run."""
 HEARTBEAT_INTERVAL_SECONDS = 0.5
 MIN_TICK_SECONDS = 0.02
+PROBE_INTERVAL_SECONDS = 2.0
 FRAMES_PER_ITERATION = 32
 """A commit takes about ten iterations of the event loop, so overload must not lengthen them."""
 REVOCATION_INTERVAL_SECONDS = 1.0
@@ -81,7 +85,7 @@ class Dispatcher:
         """Both by chain key."""
         self._orphaned_tasks: list[tuple[WorkerSession, str]] = []
         self._is_running = True
-        self._adoption_time = self._heartbeat_time = 0.0
+        self._adoption_time = self._heartbeat_time = self._probe_time = 0.0
         self._has_changes = asyncio.Event()
         self._frame_slots = asyncio.Semaphore(FRAMES_PER_ITERATION)
         self._frame_count = 0
@@ -117,6 +121,11 @@ class Dispatcher:
             with self._guards[chain.key]:
                 progress[name] = chain.progress.get_progress()
         return progress
+
+    def find_unreachable_chain(self) -> str | None:
+        """Return a chain whose endpoints answer the workers, but not the leader."""
+        reachability = self._permits.reachability
+        return next((name for name in self._chains if reachability[name].is_cut_off(LEADER_PROCESS)), None)
 
     def count_workers(self) -> dict[str, int]:
         return dict(Counter(session.node for session in self._sessions.values()))
@@ -235,7 +244,7 @@ class Dispatcher:
         match message:
             case ReportCall() if message.report.chain in self._chain_names:
                 # Also while the chain restarts, or its permits would stay in flight.
-                self._permits.report(message.report)
+                self._permits.report(message.report, session.node)
                 if (chain := self._chains.get(message.report.chain)) is not None:
                     chain.scheduler.call_count += message.report.call_count
             case ChainFailed() if message.chain in self._guards:
@@ -284,6 +293,7 @@ class Dispatcher:
         awaited_sessions: set[WorkerSession] = set()
         for key, assigner in self._assigners.items():
             with self._guards[key]:
+                self._move_unreachable_tasks(assigner)
                 blocks[key] = assigner.chain.list_awaited_blocks()
                 awaited_sessions |= assigner.check_awaited_tasks(blocks[key], now)
                 assigner.idle_sessions.rebuild(self._sessions.values())
@@ -292,6 +302,38 @@ class Dispatcher:
         for session in self._sessions.values():
             if session in awaited_sessions or session.needs_heartbeat(heartbeat.worker_count, now):
                 session.send_heartbeat(heartbeat)
+        if now - self._probe_time >= PROBE_INTERVAL_SECONDS:
+            self._probe_time = now
+            self._request_probes(heartbeat)
+
+    def _request_probes(self, heartbeat: LeaderHeartbeat) -> None:
+        """Have a worker call the endpoints on each node whose calls fail, or on all if the leader's do."""
+        for node, session in {session.node: session for session in self._sessions.values()}.items():
+            names = tuple(
+                name
+                for name in self._chains
+                if any(self._permits.is_node_suspect(name, suspect) for suspect in (node, LEADER_PROCESS))
+            )
+            if names:
+                session.send_heartbeat(msgspec.structs.replace(heartbeat, probed_chains=names))
+
+    def _move_unreachable_tasks(self, assigner: TaskAssigner) -> None:
+        """Take the chain's tasks from the nodes that can't reach its endpoints, if another node is left."""
+        key, reachability = assigner.chain.key, self._permits.reachability[assigner.chain.name]
+        sessions = self._sessions.values()
+        has_alternative = not all(reachability.is_cut_off(session.node) for session in sessions)
+        for session in sessions:
+            if not (has_alternative and reachability.is_cut_off(session.node)):
+                session.unreachable_chains.discard(key)
+            elif key not in session.unreachable_chains:
+                session.unreachable_chains.add(key)
+                logger.warning(
+                    "Worker %s cannot reach the endpoints of chain %s; moving its tasks",
+                    session.name,
+                    assigner.chain.name,
+                )
+                for task_id in [task_id for task_id, chain in session.task_chains.items() if chain == key]:
+                    assigner.cancel_task(task_id)
 
     def _check_sessions(self, now: float) -> None:
         """Take tasks from workers that are silent, or can't save while others can."""

@@ -51,6 +51,8 @@ class WorkerSession:
         """Tasks per chain, so that a chain whose provider hangs can't occupy the others' slots."""
         self.error: str | None = None
         self.error_time = 0.0
+        self.unreachable_chains: set[str] = set()
+        """Its node gets no response from their endpoints, while another node does."""
         self.task_chains: dict[str, str] = {}
         self.fetching_tasks: defaultdict[str, set[str]] = defaultdict(set)
         """By chain. A task that only waits for a frontier or a commit takes no slot."""
@@ -65,7 +67,8 @@ class WorkerSession:
         self.error = error
 
     def count_idle_slots(self, chain: str) -> int:
-        return 0 if self.error else self.capacity - len(self.fetching_tasks[chain])
+        is_blocked = self.error or chain in self.unreachable_chains
+        return 0 if is_blocked else self.capacity - len(self.fetching_tasks[chain])
 
     def needs_heartbeat(self, worker_count: int, now: float) -> bool:
         """The worker's intervals follow `worker_count`, so a busy worker must learn of a change too."""

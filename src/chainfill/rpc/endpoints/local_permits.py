@@ -14,6 +14,7 @@ from chainfill.rpc.endpoints.permits import (
     build_release_report,
 )
 from chainfill.rpc.endpoints.pool import EndpointPool
+from chainfill.rpc.endpoints.reachability import LEADER_PROCESS, Reachability
 
 MIN_TIMER_DELAY = 0.002
 """uvloop's clock has a resolution of 1 ms, so a shorter timer would spin."""
@@ -24,6 +25,7 @@ class LocalPermitSource:
 
     def __init__(self, chains: Mapping[str, ChainConfig]) -> None:
         self._pool = EndpointPool(chains)
+        self.reachability = {name: Reachability() for name in chains}
         self._loop = asyncio.get_running_loop()
         self._callbacks: dict[int, Callable[[Permit], None]] = {}
         """By ticket."""
@@ -55,7 +57,9 @@ class LocalPermitSource:
         del self._callbacks[ticket]
         self._pool.cancel(chain, ticket)
 
-    def report(self, report: CallReport) -> None:
+    def report(self, report: CallReport, node: str = LEADER_PROCESS) -> None:
+        if (reachability := self.reachability.get(report.chain)) is not None:
+            reachability.record_report(node, report, self._loop.time())
         self._pool.record_report(report, self._loop.time())
         self._request_dispatch()
 
@@ -70,6 +74,10 @@ class LocalPermitSource:
     def restore_findings(self, chain: str, endpoint_index: int, saved: SavedOmissionStats) -> None:
         """Forget what an endpoint's responses have shown about its logs since `copy_findings`."""
         self._pool.restore_findings(chain, endpoint_index, saved)
+
+    def is_node_suspect(self, chain: str, node: str) -> bool:
+        """Whether the calls of `node` have been failing for a while."""
+        return self.reachability[chain].is_suspect(node, self._loop.time())
 
     def get_waiting_count(self, chain: str) -> int:
         """Count the backfill requests that wait for a permit."""

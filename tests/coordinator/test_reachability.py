@@ -1,0 +1,53 @@
+"""Tasks move away from a node that can't reach the provider, but not during the provider's own outage."""
+
+import asyncio
+
+from chainfill.protocol import CancelTask, Heartbeat, Hello, LeaderHeartbeat, ReportCall, Task
+from chainfill.rpc.endpoints import reachability
+from chainfill.rpc.endpoints.permits import CallReport, Outcome
+from chainfill.rpc.endpoints.reachability import Reachability
+from tests.coordinator.model import DEFINITION
+from tests.coordinator.test_dispatcher import ScriptedChannel, leader  # noqa: F401
+
+SUCCESS = CallReport("test", 0, call_count=1)
+FAILURE = CallReport("test", 0, outcome=Outcome.UNAVAILABLE, call_count=1, failed_count=1)
+
+
+def test_outage_of_the_provider_cuts_no_node_off():
+    nodes = Reachability()
+    for now in range(60):
+        nodes.record_report("a", FAILURE, now)
+        nodes.record_report("b", SUCCESS if now < 2 else FAILURE, now)
+    assert nodes.is_suspect("a", 60)
+    assert not nodes.is_cut_off("a")
+    nodes.record_report("b", SUCCESS, 60)
+    assert not nodes.is_cut_off("a")
+
+
+def test_node_is_cut_off_until_one_of_its_calls_is_answered():
+    nodes = Reachability()
+    for now in range(10):
+        nodes.record_report("a", FAILURE, now)
+        nodes.record_report("b", SUCCESS, now)
+    assert (nodes.is_cut_off("a"), nodes.is_cut_off("b")) == (True, False)
+    nodes.record_report("a", SUCCESS, 10)
+    assert not nodes.is_cut_off("a")
+
+
+async def test_worker_whose_calls_fail_is_probed_and_loses_its_task(leader, monkeypatch):  # noqa: F811
+    monkeypatch.setattr(reachability, "SUSPICION_SECONDS", 0.0)
+    monkeypatch.setattr(reachability, "CUT_OFF_SECONDS", 0.1)
+    task = Task("task", DEFINITION.key, DEFINITION.version, 0, 0, 999, 0b001)
+    failing, healthy = ScriptedChannel(), leader.connect_worker(Heartbeat(0, None))
+    failing.frames.put_nowait([Hello("failing", "other node", [task], {})])
+    leader.tasks.append(asyncio.create_task(leader._dispatcher.serve_worker(failing)))
+
+    async with asyncio.timeout(30):
+        while not any(message.probed_chains for message in failing.list_messages(LeaderHeartbeat)):
+            failing.frames.put_nowait([ReportCall(FAILURE)])
+            await asyncio.sleep(0.05)
+        assert not failing.list_messages(CancelTask)
+        while not failing.list_messages(CancelTask):
+            failing.frames.put_nowait([ReportCall(FAILURE)])
+            healthy.frames.put_nowait([ReportCall(SUCCESS)])
+            await asyncio.sleep(0.05)
