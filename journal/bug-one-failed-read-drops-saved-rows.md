@@ -8,6 +8,7 @@
 | Cut a segment for an omitted child | The whole record and all later ones |
 | Got a report of a damaged timestamp page | The page, unread |
 | Finished the repair of a shared segment | The rows of a removed source |
+| Got a new record while it read the prefixes of a deep reorg (found in review) | That record. The commit is now rejected |
 | Could not compare stored children (found in review) | All that depends on them |
 
 The same cause kept a chain `stalled` for good: only a fetch could end the repair of an object, even after the object had returned.
@@ -22,4 +23,4 @@ Making timestamp pages wait for the 90 s alone would have turned an ordinary los
 **Cost.** A repair starts about a second later. A deep reorg or a child correction that meets a really lost segment stalls for 90 s.
 An object that is missing for longer than that, and then returns, still counts as lost.
 
-**Tests.** `tests/end_to_end/test_storage_faults.py`, `tests/storage/test_damage_monitor.py`.
+**Tests.** `tests/end_to_end/test_storage_faults.py`, `tests/storage/test_damage_monitor.py`, `tests/coordinator/test_record_prefixes.py`.

@@ -4,6 +4,9 @@ import contextlib
 import os
 import shutil
 import subprocess
+import time
+
+import pytest
 
 from chainfill.testbed.processes import CHAINFILL_COMMAND
 from chainfill.testbed.waiting import wait_until
@@ -156,3 +159,31 @@ def test_timestamp_page_that_returns_needs_no_provider(testbed):
     for path in paths:
         (testbed.directory / path.name).rename(path)
     assert indexer.api.list_events(to_block=1_000, timeout=0) == expected
+
+
+@pytest.mark.parametrize("is_finalized", [True, False])
+def test_lost_children_are_fetched_again_from_a_slow_provider(testbed, is_finalized):
+    chain = testbed.start_scripted_chain(head_block=100, finality_depth=10)
+    config_path = testbed.write_config(chain.format_config("main") + FACTORY_SOURCES)
+    if not is_finalized:
+        indexer = testbed.start_indexer(config_path)
+        indexer.wait_for_watermark(100)
+    for index in range(10_000):
+        chain.add_log(101, build_log(FACTORY, "Created(address)", [build_address(index)]))
+    chain.head_block = 200 if is_finalized else 101
+    if is_finalized:
+        indexer = testbed.start_indexer(config_path)
+    indexer.wait_for_watermark(chain.head_block)
+    indexer.stop()
+    (path,) = (indexer.data_directory / "objects").rglob("*.children")
+    path.unlink()
+
+    def answer_slowly(request):
+        time.sleep(2 if request["method"] == "eth_getLogs" and is_finalized else 0)
+        return answer(request)
+
+    answer, chain.answer = chain.answer, answer_slowly
+    chain.head_block += 1
+    chain.add_log(chain.head_block, build_log(build_address(0), "Note(bytes)", types=["bytes"], values=[b""]))
+    indexer.start().wait_for_watermark(chain.head_block)
+    assert len(indexer.api.list_events(from_block=chain.head_block, timeout=10)) == 1

@@ -9,6 +9,7 @@ from chainfill.cli.store_access import run_on_store
 from chainfill.runtime.errors import ChainfillError
 
 if TYPE_CHECKING:
+    from chainfill.metastore.object_catalog import ObjectCatalog
     from chainfill.metastore.storage_nodes import StorageNode
     from chainfill.metastore.store import MetadataStore
 
@@ -23,24 +24,37 @@ def drain_node(
     cancels: Annotated[bool, typer.Option("--cancel", help="Let the node hold segments again.")] = False,
 ) -> None:
     """Move a storage node's segments to the other nodes, so that it can be removed."""
-    from chainfill.metastore.storage_nodes import list_storage_nodes, set_draining
+    import secrets
+
+    from chainfill.metastore.storage_nodes import (
+        StorageNode,
+        list_storage_nodes,
+        register_storage_node,
+        set_draining,
+    )
     from chainfill.settings import ReplicatedLocation
     from chainfill.supervisor.data_directory import read_store_locations
 
     stores = read_store_locations(data_directory)
     if not isinstance(stores.objects, ReplicatedLocation):
         raise ChainfillError("`drain` needs a `cluster` or `node` that runs without --s3-bucket.")
+    peer_names = list(stores.objects.addresses)
 
     async def change_node(store: "MetadataStore") -> None:
         nodes = {node.name: node for node in await list_storage_nodes(store)}
-        if name not in nodes:
-            raise ChainfillError(f"Unknown storage node {name!r}. The nodes are {', '.join(nodes)}.")
+        if name not in nodes and name not in peer_names:
+            names = ", ".join(dict.fromkeys([*nodes, *peer_names]))
+            raise ChainfillError(f"Unknown storage node {name!r}. The nodes are {names}.")
         remaining_count = sum(node.name != name and not node.is_draining for node in nodes.values())
         if not cancels and remaining_count < stores.replication_factor:
             raise ChainfillError(
                 f"Without {name}, {remaining_count} storage nodes would remain for "
                 f"{stores.replication_factor} copies of each segment. Add a storage node first."
             )
+        if name not in nodes:
+            # A storage peer that was gone before a restore is awaited until it is registered as drained.
+            nodes[name] = StorageNode(name, "", secrets.randbits(48))
+            await register_storage_node(store, nodes[name])
         if not await set_draining(store, nodes[name], not cancels):
             raise ChainfillError(f"{name} has just registered again. Repeat the command.")
         print(f"{name} takes segments again." if cancels else f"The leader is draining {name}.", flush=True)
@@ -49,6 +63,14 @@ def drain_node(
             print(f"{name} holds no segment that is needed, and can be removed.")
 
     run_on_store(data_directory, change_node, must_exist=True)
+
+
+def _may_need_disk(catalog: "ObjectCatalog", key: str, disk_id: int) -> bool:
+    """A copy can be on a disk that no placement names: in its Garage, or after a restore."""
+    disk_ids, replication_factor = catalog.locate_blob(key).disk_ids, catalog.history.replication_factor
+    is_from_garage = not catalog.blobs[key].disk_ids
+    required_count = replication_factor if is_from_garage else replication_factor // 2 + 1
+    return disk_id in disk_ids or len(catalog.history.disk_ids.intersection(disk_ids)) < required_count
 
 
 async def _wait_until_empty(store: "MetadataStore", node: "StorageNode") -> None:
@@ -71,7 +93,7 @@ async def _wait_until_empty(store: "MetadataStore", node: "StorageNode") -> None
             catalog = replica.state.objects
             # Until then, a late commit may count a copy on this disk toward its majority.
             is_excluded &= node.disk_id in catalog.history.replaced_disk_ids
-            copy_count += sum(node.disk_id in catalog.locate_blob(key).disk_ids for key in catalog.blobs)
+            copy_count += sum(_may_need_disk(catalog, key, node.disk_id) for key in catalog.blobs)
         if not any(
             item.disk_id == node.disk_id and item.is_draining for item in await list_storage_nodes(store)
         ):

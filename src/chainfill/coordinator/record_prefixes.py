@@ -52,10 +52,11 @@ async def add_reorg_prefixes(state: ChainState, blobs: BlobStore, reorg: Reorg) 
     """
     records = list_unclippable_records(state, reorg.ancestor.number)
     try:
-        prefixes, _ = await _build_prefixes(blobs, records, reorg.ancestor)
+        prefixes, lost_records = await _build_prefixes(blobs, records, reorg.ancestor)
     except ObjectStoreError as error:
         raise RpcError(f"the rollback to block {reorg.ancestor.number} waits for {error}") from error
-    return dataclasses.replace(reorg, prefixes=prefixes)
+    lost_ids = frozenset(record.id for record in lost_records)
+    return dataclasses.replace(reorg, prefixes=prefixes, lost_record_ids=lost_ids)
 
 
 async def _build_prefixes(

@@ -167,6 +167,8 @@ class Reorg:
     unix_time: float
     prefixes: tuple[ManifestEntry, ...] = field(default=(), kw_only=True)
     """For `list_unclippable_records`, the parts through `ancestor`, which are kept."""
+    lost_record_ids: frozenset[str] = field(default=frozenset(), kw_only=True)
+    """Those of them that get no prefix, because their objects are lost."""
     is_chain_id_checked: bool = False
     """This field and those below are the evidence that only a reorg below finality needs."""
     disagreeing_endpoints: tuple[str, ...] = ()

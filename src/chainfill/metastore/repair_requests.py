@@ -56,6 +56,13 @@ async def report_corrupt_object(store: MetadataStore, chain_key: str, object_key
         await submit_repair_request(store, RepairRequest(chain_key, object_key=object_key))
 
 
+async def is_object_repaired(store: MetadataStore, chain_key: str, object_key: str) -> bool:
+    """Tell whether the object is known to have no pending request."""
+    with contextlib.suppress(MetadataUnavailableError):
+        return await store.get(RepairRequest(chain_key, object_key=object_key).key) is None
+    return False
+
+
 async def list_repair_requests(store: MetadataStore) -> list[RepairRequest]:
     return [msgspec.msgpack.decode(value, type=RepairRequest) for _, value in await store.get_prefix(_PREFIX)]
 

@@ -12,6 +12,8 @@ STORAGE_PREFIX = "storage/"
 NODE_PREFIX = STORAGE_PREFIX + "nodes/"
 REPORT_PREFIX = STORAGE_PREFIX + "reports/"
 REPLICATION_FACTOR_KEY = STORAGE_PREFIX + "replication-factor"
+MIGRATED_PREFIX = STORAGE_PREFIX + "migrated/"
+"""Has a chain's key once all its objects have had all their copies, so that Garage may have stopped."""
 MAX_MEMBERSHIP_AGE_SECONDS = 3.0
 """A process reads the list of nodes again when its own is this old."""
 
@@ -19,7 +21,7 @@ MAX_MEMBERSHIP_AGE_SECONDS = 3.0
 class StorageNode(Struct, frozen=True):
     name: str
     address: str
-    """Empty for a node of a restored backup that has not started yet."""
+    """Empty for a node that has not started since the metadata was created or restored."""
     disk_id: int
     """Random. An empty disk gets a new one, so no placement names it."""
     zone: str = ""

@@ -62,11 +62,9 @@ class ChainView:
     async def load_children(self, handle_error: Callable[[ObjectStoreError], Awaitable[None]]) -> None:
         """Load the records that the leader sends, until cancelled."""
         while await self._has_unloaded.wait():
-            try:
-                await self.children.load(self._unloaded)
-            except ObjectStoreError as error:
-                await handle_error(error)
-                await asyncio.sleep(RETRY_SECONDS)
+            # Every failure is reported, since the repair of one record may need the children of another.
+            loads = [self._load_record(record, self.children.branch_epoch) for record in self._unloaded]
+            errors = list(filter(None, await asyncio.gather(*loads)))
             self._unloaded = [
                 record for record in self._unloaded if not self.children.coverage.contains(record)
             ]
@@ -74,3 +72,15 @@ class ChainView:
                 self._has_unloaded.clear()
             async with self._progress:
                 self._progress.notify_all()
+            for error in errors:
+                await handle_error(error)
+            if errors:
+                await asyncio.sleep(RETRY_SECONDS)
+
+    async def _load_record(self, record: ManifestEntry, branch_epoch: int) -> ObjectStoreError | None:
+        try:
+            if branch_epoch == self.children.branch_epoch:
+                await self.children.load([record])
+        except ObjectStoreError as error:
+            return error
+        return None

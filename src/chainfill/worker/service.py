@@ -10,7 +10,7 @@ from functools import partial
 from chainfill.ingest.sources.get_logs.merge_memory import MergeBudget
 from chainfill.metastore.active_config import ActiveConfig
 from chainfill.metastore.connect import open_metadata_store
-from chainfill.metastore.repair_requests import report_corrupt_object
+from chainfill.metastore.repair_requests import is_object_repaired, report_corrupt_object
 from chainfill.metastore.store import MetadataStore
 from chainfill.model.config.model import Config, Endpoint
 from chainfill.protocol import (
@@ -91,6 +91,7 @@ class Worker:
         self._views: dict[str, ChainView] = {}
         self._child_loaders: dict[str, asyncio.Task[None]] = {}
         self._boundaries: dict[str, FaultBoundary] = {}
+        self._reported_keys: set[str] = set()
         self._discarded_chains: set[str] = set()
         """Their messages are ignored until the next session, whose start releases the tasks among them."""
         self._runners: dict[str, tuple[TaskRunner, asyncio.Task[None]]] = {}
@@ -277,8 +278,14 @@ class Worker:
             self._sinks.set_error(error)
 
     async def _handle_load_error(self, chain: str, error: ObjectStoreError) -> None:
-        await self._handle_store_error(chain, error)
-        if isinstance(error, MissingObjectError | CorruptObjectError):
+        """A new session brings the repaired record. It cancels repair tasks, so it waits for their end."""
+        if not isinstance(error, MissingObjectError | CorruptObjectError):
+            await self._handle_store_error(chain, error)
+        elif error.key not in self._reported_keys:
+            self._reported_keys.add(error.key)
+            await report_corrupt_object(self._store, chain, error.key)
+        elif await is_object_repaired(self._store, chain, error.key):
+            self._reported_keys.discard(error.key)
             self._link.reconnect()
 
 

@@ -11,7 +11,7 @@ import time
 from chainfill.coordinator.committer import Committer
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.manifest import RaiseObjectGeneration, SetObjectNamespace
-from chainfill.metastore.object_keys import MAX_SNAPSHOT_AGE_SECONDS, create_namespace
+from chainfill.metastore.object_keys import MAX_SNAPSHOT_AGE_SECONDS, create_namespace, get_pin_prefix
 from chainfill.metastore.operations import Operation
 from chainfill.storage import ObjectStore, ObjectStoreError
 
@@ -26,7 +26,7 @@ class GarbageCollector:
         self._catalog = state.objects
         self._committer = committer
         self._objects = objects
-        self._pin_prefix = f"{chain_key}.pins/"
+        self._pin_prefix = get_pin_prefix(chain_key)
 
     @property
     def _pin_key(self) -> str:

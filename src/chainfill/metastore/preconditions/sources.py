@@ -27,12 +27,19 @@ def check_invalidation(state: ChainState, invalidation: InvalidateSources) -> Re
 
 
 def check_reorg_prefixes(state: ChainState, reorg: Reorg) -> Rejection | None:
-    stored = list(map(_identify_rows, list_unclippable_records(state, reorg.ancestor.number)))
+    records = list_unclippable_records(state, reorg.ancestor.number)
+    stored = list(map(_identify_rows, records))
     if any(
         _identify_rows(item) not in stored or item.last_block != reorg.ancestor.number
         for item in reorg.prefixes
     ):
         return Rejection(f"a prefix is not that of a stored record through block {reorg.ancestor.number}")
+    # A worker may have committed a record while the prefixes were read.
+    kept = list(map(_identify_rows, reorg.prefixes))
+    if any(
+        _identify_rows(record) not in kept and record.id not in reorg.lost_record_ids for record in records
+    ):
+        return Rejection(f"the prefixes do not keep all rows through block {reorg.ancestor.number}")
     return None
 
 

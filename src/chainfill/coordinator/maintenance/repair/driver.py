@@ -145,6 +145,12 @@ class RepairDriver:
     async def _repair_window(self, targets: dict[str, RepairTarget]) -> None:
         """`targets` is keyed by attempt id."""
         branch_epoch = self._state.branch_epoch
+        await self._fetcher.load_children(next(iter(targets.values())).definition)
+        ready = {key: target for key, target in targets.items() if self._fetcher.has_children(target)}
+        for attempt_id in targets.keys() - ready.keys():
+            self._tracker.record_failure(attempt_id, "its children wait for their own repair")
+        if not (targets := ready):
+            return
         records = await self._fetcher.fetch_records(list(targets.values()))
         for (attempt_id, target), record in zip(targets.items(), records, strict=True):
             context = FetchContext(target.definition.version, branch_epoch, record.last_block)

@@ -1,5 +1,6 @@
 """Builds the replacements of unfinalized records, from logs that are checked against the header chain."""
 
+import contextlib
 from collections.abc import Awaitable, Callable, Iterable
 
 from chainfill.coordinator.maintenance.repair.tracker import RepairTarget
@@ -10,7 +11,7 @@ from chainfill.model.config.model import ChainDefinition
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.errors import RpcError
 from chainfill.rpc.invalid_logs import InvalidLogScope
-from chainfill.storage import BlobStore
+from chainfill.storage import BlobStore, CorruptObjectError, MissingObjectError
 from chainfill.storage.child_index import ChildIndex
 from chainfill.storage.record_builder import MAX_INLINE_BYTES, RecordBuilder, list_fingerprints, select_rows
 
@@ -41,6 +42,16 @@ class UnfinalizedFetcher:
         self._children = children
         self._fetch_logs = fetch_logs
 
+    async def load_children(self, definition: ChainDefinition) -> None:
+        """A damaged object may be the one under repair, and `has_children` tells who needs it."""
+        with contextlib.suppress(MissingObjectError, CorruptObjectError):
+            await self._children.synchronize(self._state.build_child_snapshot(definition))
+
+    def has_children(self, target: RepairTarget) -> bool:
+        record, definition, source_mask = target
+        gate_mask = get_gate_mask(definition, record.kind, source_mask)
+        return self._children.coverage.get_frontier(definition, gate_mask) >= record.last_block
+
     async def fetch_records(self, targets: list[RepairTarget]) -> list[ManifestEntry]:
         """Return a saved replacement for each target of one window. Raises `RpcError`, `ObjectStoreError`."""
         definition = targets[0].definition
@@ -53,7 +64,7 @@ class UnfinalizedFetcher:
             scope = InvalidLogScope(definition.sources, {})
             with scope.activate():
                 logs = await self._fetch_logs(definition, first_block, last_block)
-            await self._children.synchronize(self._state.build_child_snapshot(definition))
+            await self.load_children(definition)
             scope.check_children(self._children.create_matcher(definition).child_sets)
             for target, builder in zip(targets, builders, strict=True):
                 self._append_rows(target, builder, logs)
@@ -66,8 +77,7 @@ class UnfinalizedFetcher:
 
     def _append_rows(self, target: RepairTarget, builder: RecordBuilder, logs: LogBatch) -> None:
         record, definition, source_mask = target
-        gate_mask = get_gate_mask(definition, record.kind, source_mask)
-        if self._children.coverage.get_frontier(definition, gate_mask) < record.last_block:
+        if not self.has_children(target):
             raise RpcError(f"the children through block {record.last_block} changed during the request")
         matcher = self._children.create_matcher(definition)
         logs = logs.slice_blocks(record.first_block, record.last_block)

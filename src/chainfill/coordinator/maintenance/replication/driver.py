@@ -21,6 +21,7 @@ from chainfill.metastore.object_catalog import ObjectCatalog
 from chainfill.metastore.operations import Operation
 from chainfill.metastore.repair_requests import report_corrupt_object
 from chainfill.metastore.storage_nodes import (
+    MIGRATED_PREFIX,
     REPORT_PREFIX,
     ReplicationReport,
     StorageNode,
@@ -172,6 +173,8 @@ class ReplicationDriver:
         )
         if report != self._report:
             puts, self._report = {REPORT_PREFIX + self._chain_key: msgspec.json.encode(report)}, None
+            if not report.under_replicated_count:
+                puts[MIGRATED_PREFIX + self._chain_key] = b"1"
             await self._store.transact(self._committer.leadership.conditions, puts)
             self._report = report
 

@@ -8,9 +8,10 @@ from random import Random
 import msgspec
 
 from chainfill.metastore.manifest import ObjectBlob
-from chainfill.metastore.storage_nodes import StorageNode
+from chainfill.metastore.storage_nodes import MIGRATED_PREFIX, StorageNode
+from chainfill.metastore.store import MetadataUnavailableError
 from chainfill.settings import ReplicatedLocation
-from chainfill.storage.errors import ObjectStoreError
+from chainfill.storage.errors import CorruptObjectError, MissingObjectError, ObjectStoreError
 from chainfill.storage.format.layout import compute_checksum
 from chainfill.storage.object_store.interface import ObjectStore
 from chainfill.storage.object_store.replicated.client import StorageClient
@@ -79,16 +80,25 @@ class ReplicatedStore(ObjectStore):
         try:
             has_local_copy = self.get_local_path(blob.key) is not None
             return await self._reader.read_range(blob, start, stop, is_intact, has_local_copy)
-        except ObjectStoreError:
-            nodes = await self.membership.get_nodes(blob.key)
-            if (
-                blob.disk_ids
-                or self._location.garage is None
-                or not any(node.has_garage_files for node in nodes)
-            ):
+        except ObjectStoreError as error:
+            if self._location.garage is None or not await self._may_be_in_garage(blob):
                 raise
-        self._garage = self._garage or ObjectStore.open(self._location.garage)
-        return await self._garage.read_blob(blob, start, stop, is_intact)
+            self._garage = self._garage or ObjectStore.open(self._location.garage)
+            try:
+                return await self._garage.read_blob(blob, start, stop, is_intact)
+            except (MissingObjectError, CorruptObjectError):
+                raise error from None  # It is missing only if the storage nodes say so too.
+
+    async def _may_be_in_garage(self, blob: ObjectBlob) -> bool:
+        """Until the migration ends, Garage also stands in for copies that were made and lost again."""
+        namespace, nodes = blob.key.partition("/")[0], await self.membership.get_nodes(blob.key)
+        # Only the keys of release 0.1.0 have a chain key alone as their namespace.
+        if "." in namespace or not any(node.has_garage_files for node in nodes):
+            return False
+        try:
+            return await self.membership.store.get(MIGRATED_PREFIX + namespace) is None
+        except MetadataUnavailableError as error:
+            raise ObjectStoreError(blob.key, f"cannot tell whether Garage has it: {error}") from None
 
     async def verify_blob(self, blob: ObjectBlob) -> None:
         """Have each holder check its copy. The leader finds a discarded one missing from the inventory."""
