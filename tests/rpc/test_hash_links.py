@@ -7,13 +7,13 @@ from chainfill.model.logs.columns import ROW_COLUMNS
 from chainfill.rpc.hash_links import HashLinks
 
 
-def record_response(links, blocks, filter_checksum=0, fork_block=10**9):
+def record_response(links, blocks, fork_block=10**9):
     """The blocks from `fork_block` on have the hashes of another network."""
     columns = {name: np.zeros((len(blocks), *shape), dtype) for name, (dtype, shape) in ROW_COLUMNS.items()}
     logs = LogBatch(**columns, data_offsets=np.zeros(len(blocks) + 1, np.int64), data=np.empty(0, np.uint8))
     logs.block_number[:] = logs.block_hash.view(np.int64)[:, 0] = blocks
     logs.block_hash[:, -1] = logs.block_number >= fork_block
-    links.record_logs(logs, blocks[0], filter_checksum)
+    links.record_logs(logs, blocks[0])
 
 
 def list_numbers(links, last_block=1_000):
@@ -35,18 +35,16 @@ def test_response_of_a_fork_is_verified_although_it_repeats_a_block_and_a_later_
     assert list_numbers(links) == [300, 200]
 
 
-def test_filters_vouch_for_each_other_only_if_they_share_a_hash():
+def test_response_that_shares_only_lower_blocks_with_another_filter_is_verified():
     links = HashLinks()
-    record_response(links, range(0, 101, 10), 1)
-    record_response(links, range(0, 100, 7), 2)
-    record_response(links, range(0, 96, 5), 3, fork_block=0)
-    assert list_numbers(links) == [100, 95]
+    record_response(links, range(0, 101, 10))
+    record_response(links, range(0, 100, 7), fork_block=80)
+    record_response(links, range(0, 91, 5))
+    assert list_numbers(links) == [100, 98]
 
 
-def test_repeated_block_is_verified_unless_a_higher_check_has_passed_in_between():
+def test_repeated_block_is_verified():
     links = HashLinks()
-    for checked_block, expected_numbers in (40, [50]), (60, []):
+    for _ in range(3):
         record_response(links, [50])
-        links.record_passed_check(checked_block)
-        record_response(links, [50])
-        assert list_numbers(links) == expected_numbers
+        assert list_numbers(links) == [50]

@@ -120,6 +120,7 @@ class ChainLeader:
         self._saved_repair_progress: dict[RepairRequest, RepairProgress] = {}
         self._scrubber = Scrubber(self.key, self.state.objects, replica.store, blobs.verify)
         self._client = ChainClient(chain, transport, permits)
+        self._client.get_anchor = self._head.network_guard.get_anchor
         fetcher = UnfinalizedFetcher(self.state, blobs, children, self._head.fetch_stored_logs)
         self.repairs = RepairDriver(
             self.state, self.scheduler, self.committer, blobs, fetcher, self._fetch_block_hash

@@ -12,7 +12,7 @@ import msgspec
 from chainfill.model.logs import LogBatch
 from chainfill.rpc.endpoint_client import BLOCK_INDEPENDENT_OUTCOMES, EndpointClient
 from chainfill.rpc.endpoints.permits import Outcome
-from chainfill.rpc.errors import BlockHashMismatchError, PositionConflictError, RpcError
+from chainfill.rpc.errors import BlockHashMismatchError, PositionConflictError, RejectedLogsError, RpcError
 from chainfill.rpc.headers import BlockHeader, build_header_call
 from chainfill.rpc.invalid_logs import check_invalid_logs
 from chainfill.rpc.log_comparison import merge_responses
@@ -36,7 +36,7 @@ _BLOCK_FAILURES = (*BLOCK_INDEPENDENT_OUTCOMES, Outcome.UNAVAILABLE, Outcome.UNK
 """Failures that another way of asking would not avoid."""
 
 
-class MissingLogsError(RpcError):
+class MissingLogsError(RejectedLogsError):
     """The endpoint has neither logs nor receipts for a block with transactions."""
 
 

@@ -8,8 +8,15 @@ from typing import Any, Literal
 
 from chainfill.model.config.model import DEFAULT_FINALITY_DEPTH, ChainConfig
 from chainfill.model.logs import LogBatch
+from chainfill.rpc.anchored_calls import Anchor, read_header, send_anchored_calls
 from chainfill.rpc.block_query import has_system_logs
-from chainfill.rpc.endpoint_client import BLOCK_INDEPENDENT_OUTCOMES, EndpointClient
+from chainfill.rpc.calls import Call, CallResult
+from chainfill.rpc.endpoint_client import (
+    BLOCK_INDEPENDENT_OUTCOMES,
+    FIRST_TIMEOUT,
+    PAUSE_MESSAGE,
+    EndpointClient,
+)
 from chainfill.rpc.endpoints.audit_findings import AuditReport
 from chainfill.rpc.endpoints.permits import (
     HEAD_PRIORITY,
@@ -35,6 +42,9 @@ from chainfill.rpc.transport.http import RpcTransport
 __all__ = ["BlockHeader", "ChainClient", "RpcTransport"]
 
 MAX_HEADER_TIMEOUT = 60.0
+ANCHOR_ATTEMPTS = 8
+"""A load balancer may send several requests in a row to a backend that lags."""
+MAX_ANCHORED_ERRORS = 4
 
 HistoryAuditor = Callable[..., Awaitable[AuditReport]]
 
@@ -53,6 +63,8 @@ class ChainClient:
         self.limits: dict[int, EndpointLimits] = {}
         """By endpoint index, as of its last backfill permit."""
         self.hash_links = HashLinks()
+        self.get_anchor: Callable[[int, int], Anchor | None] | None = None
+        """If set, finalized headers need the anchor that it returns for their endpoint and last block."""
         self._permits = permits
         self._head_clients = [
             self.select_endpoint(index, HEAD_PRIORITY) for index in range(len(chain.endpoints))
@@ -91,6 +103,58 @@ class ChainClient:
     async def get_headers(self, numbers: Sequence[int], endpoint_index: int) -> list[BlockHeader | None]:
         return await self._head_clients[endpoint_index].get_headers(numbers, raises_if_pruned=False)
 
+    async def fetch_anchored_hashes(
+        self, numbers: Sequence[int], anchor: Anchor, endpoint_index: int, priority: int = HEAD_PRIORITY
+    ) -> dict[int, bytes] | None:
+        """Return the hashes that a backend with `anchor` serves for `numbers`, or None if none has it."""
+        calls = [build_header_call(number) for number in numbers]
+        if (results := await self.call_anchored(calls, anchor, endpoint_index, priority)) is None:
+            return None
+        headers = zip(numbers, map(read_header, results, numbers), strict=True)
+        return {number: header.hash for number, header in headers if header and header.number == number}
+
+    async def call_anchored(
+        self,
+        calls: Sequence[Call],
+        anchor: Anchor,
+        endpoint_index: int,
+        priority: int = HEAD_PRIORITY,
+        attempt_count: int = ANCHOR_ATTEMPTS,
+    ) -> list[CallResult] | None:
+        """Return the results of backends that have `anchor`, or None if `attempt_count` batches lack it."""
+        client, results = self.select_endpoint(endpoint_index, priority), list[CallResult]()
+        miss_count = error_count = 0
+        while miss_count < attempt_count:
+            call_count = len(calls) - len(results) + 1
+            permit = await self._permits.acquire(
+                PermitRequest(self.chain.definition.name, priority, call_count, endpoint_index)
+            )
+            if permit.pause_seconds:
+                raise client.build_error(PAUSE_MESSAGE)
+            with self._open_context(permit) as exchange:
+                timeout = max(FIRST_TIMEOUT, permit.limits.hedge_delay) * (1 + error_count)
+                batch, has_anchor = await send_anchored_calls(
+                    exchange, calls[len(results) :], anchor, timeout
+                )
+                report = exchange.report
+                has_error = report.outcome not in (Outcome.SUCCESS, Outcome.UNKNOWN_BLOCK, Outcome.PRUNED)
+                # Nodes word a missing block in many ways, which are no failure of the endpoint.
+                is_about_block = has_anchor and report.outcome not in BLOCK_INDEPENDENT_OUTCOMES
+                if not has_error or (is_about_block and permit.call_count > 1):
+                    report.outcome = Outcome.SUCCESS
+            error_count += has_error
+            if has_error and error_count < min(attempt_count, MAX_ANCHORED_ERRORS):
+                await wait_before_retry(error_count)
+            elif has_error and not is_about_block:
+                raise client.build_error(report.error)
+            elif has_anchor:
+                results, miss_count, error_count = results + batch, 0, 0
+                if len(results) == len(calls):
+                    return results
+            else:
+                miss_count += 1
+        return None
+
     async def get_block_logs(
         self,
         headers: Sequence[BlockHeader],
@@ -120,16 +184,15 @@ class ChainClient:
         avoided_endpoints = 0
         with StallTracker(self.report) as stall:
             while pending:
-                request = self.build_request(pending[0], pending[-1], len(pending), avoided_endpoints)
+                call_count = len(pending) + (self.get_anchor is not None)
+                request = self.build_request(pending[0], pending[-1], call_count, avoided_endpoints)
                 request.priority = request.priority if priority is None else priority
                 with await self.open_exchange(request) as exchange:
-                    batch = pending[: exchange.permit.call_count]
                     timeout = min(
                         2 * exchange.limits.hedge_delay * (1 + stall.failure_count), MAX_HEADER_TIMEOUT
                     )
-                    received = await _request_headers(exchange, batch, timeout)
-                    if absent := [number for number in batch if number not in received]:
-                        received |= await self._resolve_absent_headers(exchange, absent)
+                    batch = pending[: exchange.permit.call_count]
+                    received = await self._request_finalized_headers(exchange, batch, timeout)
                 headers |= received
                 pending[: len(batch)] = [number for number in batch if number not in received]
                 if received:
@@ -140,6 +203,25 @@ class ChainClient:
                     stall.record_failure(exchange.endpoint, batch[0], batch[-1], exchange.report.error)
                     await wait_before_retry(stall.failure_count)
         return [headers[number] for number in numbers]
+
+    async def _request_finalized_headers(
+        self, exchange: RequestContext, numbers: list[int], timeout: float
+    ) -> dict[int, BlockHeader]:
+        anchor = self.get_anchor and self.get_anchor(exchange.permit.endpoint_index, numbers[-1])
+        if self.get_anchor and anchor is None:
+            exchange.report.error = f"it has not shown a stored block from {numbers[-1]} on"
+            return {}
+        calls = [build_header_call(number) for number in numbers]
+        results, has_anchor = await send_anchored_calls(exchange, calls, anchor, timeout)
+        if anchor is not None and not has_anchor:
+            exchange.report.error = exchange.report.error or f"it does not have block {anchor.number}"
+            return {}
+        numbers = numbers[: len(results)]
+        headers = _parse_headers(exchange, numbers, results)
+        if absent := [number for number in numbers if number not in headers]:
+            resolved = await self._resolve_absent_headers(exchange, absent)
+            headers |= {number: item for number, item in resolved.items() if item.is_skipped or not anchor}
+        return headers
 
     async def _resolve_absent_headers(
         self, exchange: RequestContext, numbers: list[int]
@@ -181,6 +263,9 @@ class ChainClient:
                 self._probe_endpoint(permit, permit.probe_from_block, audit_history)
             )
         self.limits[permit.endpoint_index] = permit.limits
+        return self._open_context(permit)
+
+    def _open_context(self, permit: Permit) -> RequestContext:
         endpoint = self.chain.endpoints[permit.endpoint_index]
         return RequestContext(self.chain.definition, endpoint, permit, self.transport, self._permits)
 
@@ -218,11 +303,10 @@ class ChainClient:
             self._permits.report(report)
 
 
-async def _request_headers(
-    exchange: RequestContext, numbers: list[int], timeout: float
+def _parse_headers(
+    exchange: RequestContext, numbers: list[int], results: list[CallResult]
 ) -> dict[int, BlockHeader]:
     headers = {}
-    results = await exchange.send([build_header_call(number) for number in numbers], timeout)
     for number, result in zip(numbers, results, strict=True):
         if result.value is not None:
             try:

@@ -15,7 +15,11 @@ class UnsupportedTagError(RpcError):
     """An endpoint rejects the `finalized` tag as an invalid parameter."""
 
 
-class InvalidResponseError(RpcError):
+class RejectedLogsError(RpcError):
+    """An endpoint's logs are provably wrong or incomplete. A path with fewer checks must not fetch them."""
+
+
+class InvalidResponseError(RejectedLogsError):
     """A response contradicts itself or an earlier one."""
 
 
@@ -31,5 +35,5 @@ class PositionConflictError(InvalidResponseError):
     """Two different logs have the same block number, transaction index and log index."""
 
 
-class BlockHashMismatchError(RpcError):
+class BlockHashMismatchError(RejectedLogsError):
     """The logs of a block have another block hash than its header."""

@@ -1,13 +1,9 @@
 """Finds the few block hashes that tie all responses of a task to one chain. No I/O and no clock.
 
 A URL may serve another network for any one response. A block's hash stands for all blocks below it, so a
-response is from the stored branch if its highest block is. That block needs no verification of its own if:
-
-- another response has it below its own highest block, or
-- a later response repeats it, and a check of a higher block has passed in between.
-
-The latest responses of two filters also vouch for each other if they share a block. Merging them compares
-the hashes of all blocks that they share.
+response is from the stored branch if its highest block is. That block needs no verification of its own only
+if another response has it below its own highest block. A shared lower block says nothing about a fork above
+it, and a block that is repeated may come from the same lagging backend again.
 
 See journal/network-identity-and-finality.md.
 """
@@ -26,7 +22,6 @@ from chainfill.rpc.reference_logs import build_reference_log, has_reference_log
 EDGE_LOG_COUNT = 64
 """Responses overlap at their ends, so only the hashes of this many logs at each end are remembered."""
 MAX_LINKED_HASHES = 8_192
-SAMPLE_LOG_COUNT = 256
 
 
 @dataclass(slots=True)
@@ -35,30 +30,20 @@ class _UnverifiedBlock:
     """Its `address` is empty if only the header is known."""
     first_block: int
     """Of the responses that depend on it."""
-    has_later_check: bool = False
 
 
 class HashLinks:
     def __init__(self) -> None:
         self._unverified: dict[bytes, _UnverifiedBlock] = {}
         self._linked_hashes: set[bytes] = set()
-        self._samples: dict[int, tuple[bytes, set[bytes]]] = {}
-        """By filter checksum, the highest hash of its latest response and a sample of the others."""
 
     def list_unverified_blocks(self, last_block: int) -> tuple[ReferenceLog, ...]:
         """Return the blocks that must be on the stored branch before those through `last_block` are saved."""
-        samples, covered_hashes, blocks = dict(self._samples.values()), set[bytes](), []
-        entries = (entry for entry in self._unverified.values() if entry.first_block <= last_block)
-        for entry in sorted(entries, key=lambda entry: entry.log.block_number, reverse=True):
-            sample = samples.get(entry.log.block_hash, set())
-            if covered_hashes.isdisjoint(sample):
-                blocks.append(entry.log)
-            covered_hashes |= sample
-        return tuple(blocks)
+        blocks = (entry.log for entry in self._unverified.values() if entry.first_block <= last_block)
+        return tuple(sorted(blocks, key=lambda block: block.block_number, reverse=True))
 
-    def record_logs(self, logs: LogBatch, first_block: int, filter_checksum: int) -> None:
+    def record_logs(self, logs: LogBatch, first_block: int) -> None:
         """Record the sorted response to a range query from `first_block`."""
-        self._samples.pop(filter_checksum, None)
         if not logs:
             return
         highest, lowest_block = build_reference_log(logs, len(logs) - 1), logs.block_number.item(0)
@@ -75,10 +60,6 @@ class HashLinks:
             self._linked_hashes.clear()
         for hashes in logs.block_hash[:EDGE_LOG_COUNT], logs.block_hash[-EDGE_LOG_COUNT:]:
             self._linked_hashes.update(_list_hashes(hashes))
-        # Sampling by block number makes the responses of different filters choose the same blocks.
-        mask = (1 << (len(logs) // SAMPLE_LOG_COUNT).bit_length()) - 1
-        sample = set(_list_hashes(logs.block_hash[np.flatnonzero(logs.block_number & mask == 0)]))
-        self._samples[filter_checksum] = highest.block_hash, sample
 
     def record_headers(self, headers: Sequence[BlockHeader], first_block: int) -> None:
         """Record ascending `headers` on which the blocks from `first_block` depend."""
@@ -87,15 +68,9 @@ class HashLinks:
                 ancestors = [header.parent_hash] if header.parent_hash in self._unverified else []
                 self._add_block(ReferenceLog(header.number, b"", None, header.hash), first_block, ancestors)
 
-    def record_passed_check(self, block_number: int) -> None:
-        for entry in self._unverified.values():
-            entry.has_later_check |= entry.log.block_number < block_number
-
     def _add_block(self, log: ReferenceLog, first_block: int, ancestors: list[bytes]) -> None:
         first_block = min([first_block, *(self._unverified.pop(key).first_block for key in ancestors)])
-        if (entry := self._unverified.get(log.block_hash)) is not None and entry.has_later_check:
-            del self._unverified[log.block_hash]
-        elif entry is None and log.block_hash not in self._linked_hashes:
+        if log.block_hash not in self._unverified and log.block_hash not in self._linked_hashes:
             self._unverified[log.block_hash] = _UnverifiedBlock(log, first_block)
         else:
             for entry in self._unverified.values():

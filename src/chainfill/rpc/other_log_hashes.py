@@ -5,6 +5,7 @@ from chainfill.rpc.block_query import has_hash
 from chainfill.rpc.calls import Call
 from chainfill.rpc.endpoint_client import EndpointClient, is_conclusive
 from chainfill.rpc.endpoints.audit_findings import ReferenceLog
+from chainfill.rpc.errors import RejectedLogsError
 from chainfill.rpc.headers import BlockHeader, build_header_call
 from chainfill.rpc.reference_logs import build_reference_filter, has_reference_log
 
@@ -40,6 +41,5 @@ async def check_branch_by_transactions(client: EndpointClient, header: BlockHead
         raise client.build_error(f"block {header.number} changed while its logs were read")
     transactions = {str(value).lower() for value in block.value.get("transactions") or ()}
     if any(f"0x{value.tobytes().hex()}" not in transactions for value in logs.transaction_hash):
-        raise client.build_error(
-            f"a log of block {header.number} is from a transaction that its header lacks"
-        )
+        cause = f"a log of block {header.number} is from a transaction that its header lacks"
+        raise RejectedLogsError(f"{client.endpoint.label}: {cause}")

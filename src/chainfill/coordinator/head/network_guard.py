@@ -7,12 +7,14 @@ import math
 import time
 from collections import deque
 from collections.abc import Awaitable, Callable
+from typing import NamedTuple
 
 from chainfill.coordinator.head.network_state import MIN_INTERVAL_SECONDS, NetworkState
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.manifest import BlockId
 from chainfill.metastore.preconditions.branch import WRONG_NETWORK_ADVICE
 from chainfill.model.config.model import DEFAULT_FINALITY_DEPTH
+from chainfill.rpc.anchored_calls import Anchor
 from chainfill.rpc.client import ChainClient
 from chainfill.rpc.endpoints.local_permits import LocalPermitSource
 from chainfill.rpc.endpoints.omission_stats import SavedOmissionStats
@@ -23,6 +25,11 @@ logger = logging.getLogger(__name__)
 
 MISSING_BLOCK_ATTEMPTS = 8
 """A load balancer may send several requests in a row to a backend that lags."""
+
+
+class _VerifiedAnchor(NamedTuple):
+    anchor: Anchor
+    branch_epoch: int
 
 
 class NetworkGuard:
@@ -45,8 +52,10 @@ class NetworkGuard:
         self._labels = [endpoint.label for endpoint in client.chain.endpoints]
         self._network = NetworkState(len(self._labels))
         self._head_conflicts: dict[int, str | None] = {}
-        self._shared_blocks: dict[int, BlockId] = {}
-        """By lagging endpoint, a block of the stored branch that it should have."""
+        self._shared_blocks: dict[int, tuple[BlockId, int]] = {}
+        """By lagging endpoint, a block of the stored branch that it should have, and the branch epoch."""
+        self._anchors: dict[int, _VerifiedAnchor] = {}
+        """By endpoint, the block of the stored branch that its last check has found."""
         self._verified_findings: dict[int, SavedOmissionStats] = {}
         self._callbacks: deque[tuple[float, Callable[[], None]]] = deque()
         self._urgent_time = -math.inf
@@ -71,6 +80,22 @@ class NetworkGuard:
 
     def is_endpoint_verified(self, endpoint_index: int) -> bool:
         return self._network.endpoints[endpoint_index].exclusion_reason is None
+
+    def has_head_conflict(self, endpoint_index: int) -> bool:
+        return self._head_conflicts.get(endpoint_index) is not None
+
+    def get_anchor(self, endpoint_index: int, last_block: int) -> Anchor | None:
+        """Return a block of the endpoint that ties the blocks through `last_block` to the stored branch."""
+        entry = self._anchors.get(endpoint_index)
+        last_block = min(last_block, self._state.backfill_end_block or 0)
+        if (
+            entry is not None
+            and entry.anchor.number >= last_block
+            and not self._state.is_abandoned(entry.branch_epoch, entry.anchor.number)
+        ):
+            return entry.anchor
+        self.request_check(endpoint_index)
+        return None
 
     def request_check(self, endpoint_index: int) -> None:
         self._network.endpoints[endpoint_index].is_requested = True
@@ -144,13 +169,13 @@ class NetworkGuard:
 
     async def _find_mismatch(self, endpoint_index: int) -> str | None:
         """Compare the highest block that workers may fetch. Its hash stands for all below it."""
-        number = self._state.backfill_end_block
+        number, epoch = self._state.backfill_end_block, self._state.branch_epoch
         assert number is not None
         expected = BlockId(number, self._state.get_block_hash(number) or b"")
-        block_hash = await self._fetch_hash(expected, endpoint_index)
+        block_hash = await self._fetch_hash(expected, endpoint_index, epoch)
         if block_hash == expected.hash:
             return None
-        if block_hash is None and await self._is_lagging(expected, endpoint_index):
+        if block_hash is None and await self._is_lagging(expected, endpoint_index, epoch):
             return None
         cause = (
             f"it does not have block {number}, so it is syncing or serves another network"
@@ -165,17 +190,22 @@ class NetworkGuard:
             pass
         return f"{cause}. {WRONG_NETWORK_ADVICE}"
 
-    async def _fetch_hash(self, expected: BlockId, endpoint_index: int) -> bytes | None:
+    async def _fetch_hash(self, expected: BlockId, endpoint_index: int, epoch: int) -> bytes | None:
+        """If it is that of `expected`, a stored block of branch `epoch`, the endpoint gets a new anchor."""
         for _ in range(MISSING_BLOCK_ATTEMPTS):
             if header := await self._client.get_header(expected.number, endpoint_index):
+                if header.hash == expected.hash:
+                    anchor = Anchor(header.number, header.hash, header.is_skipped)
+                    self._anchors[endpoint_index] = _VerifiedAnchor(anchor, epoch)
                 return header.hash
             # The parent of the first block that a node has is known only by this field.
             child = await self._client.get_header(expected.number + 1, endpoint_index)
             if child is not None and child.parent_hash == expected.hash:
+                self._anchors[endpoint_index] = _VerifiedAnchor(Anchor(child.number, child.hash), epoch)
                 return expected.hash
         return None
 
-    async def _is_lagging(self, expected: BlockId, endpoint_index: int) -> bool:
+    async def _is_lagging(self, expected: BlockId, endpoint_index: int, epoch: int) -> bool:
         """Tell whether an endpoint that has `expected` shares the history that this one has so far."""
         if (head := await self._client.get_header("latest", endpoint_index)) is None:
             return False
@@ -185,9 +215,12 @@ class NetworkGuard:
                 with contextlib.suppress(RpcError):
                     shared, base = await self._client.get_headers([number, expected.number], other_index)
                     if shared is not None and base is not None and base.hash == expected.hash:
-                        self._shared_blocks[endpoint_index] = BlockId(number, shared.hash)
+                        self._shared_blocks[endpoint_index] = BlockId(number, shared.hash), epoch
                         break
         # While the others are down, the block that they confirmed last serves instead.
-        if (block := self._shared_blocks.get(endpoint_index)) is None:
+        if endpoint_index not in self._shared_blocks:
             return False
-        return await self._fetch_hash(block, endpoint_index) == block.hash
+        block, epoch = self._shared_blocks[endpoint_index]
+        if self._state.is_abandoned(epoch, block.number):
+            return False
+        return await self._fetch_hash(block, endpoint_index, epoch) == block.hash

@@ -1,10 +1,12 @@
 """Verifies that the block hashes on which a fetched record depends are those of the stored branch.
 
 The blocks are requested after `NetworkGuard` has seen the stored branch again. So a response of another
-network passes only if the endpoint is rerouted a second time, exactly for that request.
+network passes only if the endpoint is rerouted a second time, exactly for that request. Each request has an
+anchor, so a backend that has stopped on an abandoned branch cannot confirm its own logs.
 """
 
 import asyncio
+import contextlib
 import logging
 from collections.abc import Callable, Sequence
 from functools import partial
@@ -14,16 +16,16 @@ from msgspec.structs import replace
 
 from chainfill.coordinator.head.network_guard import NetworkGuard
 from chainfill.coordinator.head.network_state import RETRY_SECONDS
-from chainfill.ingest.audit.reader import AuditReader
 from chainfill.metastore.chain_state import ChainState
 from chainfill.metastore.manifest import ManifestEntry, RecordKind
 from chainfill.protocol import CommitRequest
+from chainfill.rpc.anchored_calls import Anchor
 from chainfill.rpc.client import ChainClient
-from chainfill.rpc.endpoint_client import EndpointClient
 from chainfill.rpc.endpoints.audit_findings import ReferenceLog
-from chainfill.rpc.log_filter import UNFILTERED
+from chainfill.rpc.errors import RpcError
 from chainfill.rpc.other_log_hashes import is_log_of_block
 from chainfill.rpc.reference_logs import build_reference_filter, has_reference_log
+from chainfill.storage.blob_store import gather_or_cancel
 
 logger = logging.getLogger(__name__)
 
@@ -37,12 +39,19 @@ class _PendingRecord(NamedTuple):
     reject: Callable[[str], None]
 
 
+class _Verification(NamedTuple):
+    last_block: int
+    """The ancestors of the verified block are on the stored branch through this one."""
+    branch_epoch: int
+
+
 class RecordVerifier:
     def __init__(self, state: ChainState, client: ChainClient, guard: NetworkGuard) -> None:
         self._state = state
         self._clients = [client.select_endpoint(index, 0) for index in range(len(client.chain.endpoints))]
+        self._client = client
         self._guard = guard
-        self._verified_hashes: set[bytes] = set()
+        self._verified_hashes: dict[bytes, _Verification] = {}
         self._queue: asyncio.Queue[_PendingRecord] = asyncio.Queue()
 
     def submit_record(
@@ -83,7 +92,8 @@ class RecordVerifier:
             if not request.record.last_block_hash and request.record.last_block in end_blocks
         }
         is_discarded = highest.context.fetch_epoch not in (None, self._state.fetch_epoch)
-        reason = None if is_discarded else await self._find_mismatch(highest.unverified_blocks, hashes)
+        blocks, last_block = highest.unverified_blocks, highest.record.last_block
+        reason = None if is_discarded else await self._find_mismatch(blocks, last_block, hashes)
         if reason is not None:
             logger.warning("Chain %s fetches blocks again: %s", highest.chain, reason)
         # The hash of a log must not be compared with that of a header on such a chain.
@@ -97,66 +107,77 @@ class RecordVerifier:
             else:
                 reject(reason)
 
+    def _is_verified(self, block: ReferenceLog, last_block: int) -> bool:
+        """Tell whether the ancestors of `block` are known to be on the stored branch through `last_block`."""
+        if block.block_hash == self._state.header_chain.get_hash(block.block_number):
+            return True
+        verification, number = (
+            self._verified_hashes.get(block.block_hash),
+            min(block.block_number, last_block),
+        )
+        return (
+            verification is not None
+            and number <= verification.last_block
+            and not self._state.is_abandoned(verification.branch_epoch, number)
+        )
+
     async def _find_mismatch(
-        self, blocks: Sequence[ReferenceLog], hashes: dict[int, bytes | None]
+        self, blocks: Sequence[ReferenceLog], last_block: int, hashes: dict[int, bytes | None]
     ) -> str | None:
-        """Also fill in the missing `hashes` that an endpoint serves along with a verified one."""
-        state = self._state
+        """Also fill in the missing `hashes` that an endpoint serves. The record ends at `last_block`."""
+        guard = self._guard
         if len(self._verified_hashes) > MAX_VERIFIED_HASHES:
             self._verified_hashes.clear()
-        pending = [
-            block
-            for block in blocks
-            if block.block_hash not in self._verified_hashes
-            and block.block_hash != state.header_chain.get_hash(block.block_number)
-        ]
+        pending = [block for block in blocks if not self._is_verified(block, last_block)]
         for _ in range(MAX_ATTEMPTS):
-            for endpoint_index, client in enumerate(self._clients):
+            for endpoint_index in sorted(range(len(self._clients)), key=guard.has_head_conflict):
                 missing = [number for number, block_hash in hashes.items() if block_hash is None]
-                if not ((pending or missing) and self._guard.is_endpoint_verified(endpoint_index)):
+                if not ((pending or missing) and guard.is_endpoint_verified(endpoint_index)):
                     continue
-                expected = {(block.block_number, block.block_hash) for block in pending}
-                expected = expected or {(state.blocks[0].number, state.blocks[0].hash)}
-                served = await _fetch_hashes(client, {*missing, *dict(expected)})
-                if expected & served.items():
+                if (anchor := guard.get_anchor(endpoint_index, last_block)) is None:
+                    continue
+                verification = _Verification(anchor.number, self._state.branch_epoch)
+                with contextlib.suppress(RpcError):
+                    numbers = sorted({*missing, *(block.block_number for block in pending)})
+                    served = await self._client.fetch_anchored_hashes(numbers, anchor, endpoint_index, 0)
+                    if served is None:
+                        continue
                     hashes.update({number: served.get(number) for number in missing})
-                verdicts = await asyncio.gather(
-                    *(_verify_block(client, block, served.get(block.block_number)) for block in pending)
-                )
-                if False in verdicts:
-                    number = pending[verdicts.index(False)].block_number
-                    return f"a response had block {number} of another network or branch"
-                pairs = list(zip(pending, verdicts, strict=True))
-                self._verified_hashes.update(block.block_hash for block, verdict in pairs if verdict)
-                pending = [block for block, verdict in pairs if not verdict]
+                    verdicts = await gather_or_cancel(
+                        self._verify_block(endpoint_index, block, served.get(block.block_number), anchor)
+                        for block in pending
+                    )
+                    if False in verdicts:
+                        number = pending[verdicts.index(False)].block_number
+                        return f"a response had block {number} of another network or branch"
+                    pairs = list(zip(pending, verdicts, strict=True))
+                    verified = (block.block_hash for block, verdict in pairs if verdict)
+                    self._verified_hashes.update(dict.fromkeys(verified, verification))
+                    pending = [block for block, verdict in pairs if not verdict]
             if not pending:
                 return None
             await asyncio.sleep(RETRY_SECONDS)
             is_verified = asyncio.Event()
-            self._guard.call_when_verified(is_verified.set)
+            guard.call_when_verified(is_verified.set)
             await is_verified.wait()
         return f"no endpoint confirms the hash of block {pending[0].block_number}"
 
-
-async def _fetch_hashes(client: EndpointClient, numbers: set[int]) -> dict[int, bytes]:
-    """Unlike `get_headers`, this spends no calls on finding out why a header is missing."""
-    samples = await AuditReader(client, UNFILTERED).read_headers(sorted(numbers))
-    return {sample.header.number: sample.header.hash for sample in samples}
-
-
-async def _verify_block(
-    client: EndpointClient, block: ReferenceLog, header_hash: bytes | None
-) -> bool | None:
-    """Return whether the endpoint has `block`, or None if it shows no hash at that height."""
-    if header_hash == block.block_hash:
-        return True
-    if not block.address:
-        return None if header_hash is None else False
-    if header_hash is not None:
-        is_same_block = await is_log_of_block(client, block, header_hash)
-        client.has_other_log_hashes |= is_same_block
-        return is_same_block
-    # Some nodes serve old logs but not their headers.
-    log_filter = build_reference_filter(block).apply_workaround(client.limits.audit.workaround)
-    [result] = await client.call([log_filter.build_range_call(block.block_number, block.block_number)])
-    return (result.logs is not None and has_reference_log(result.logs, block)) or None
+    async def _verify_block(
+        self, endpoint_index: int, block: ReferenceLog, header_hash: bytes | None, anchor: Anchor
+    ) -> bool | None:
+        """Return whether the endpoint has `block`, or None if it shows no hash at that height."""
+        client = self._clients[endpoint_index]
+        if header_hash == block.block_hash:
+            return True
+        if not block.address:
+            return None if header_hash is None else False
+        if header_hash is not None:
+            is_same_block = await is_log_of_block(client, block, header_hash)
+            client.has_other_log_hashes |= is_same_block
+            return is_same_block
+        # Some nodes serve old logs but not their headers.
+        limits = self._client.limits.get(endpoint_index, client.limits)
+        log_filter = build_reference_filter(block).apply_workaround(limits.audit.workaround)
+        call = log_filter.build_range_call(block.block_number, block.block_number)
+        results = await self._client.call_anchored([call], anchor, endpoint_index, 0) or []
+        return any(result.logs and has_reference_log(result.logs, block) for result in results) or None

@@ -311,11 +311,9 @@ class FilterStream:
 
     def _record_checks(self, context: RequestContext, batch: Batch, checks: list[CheckResult]) -> None:
         self._cursor.record_checks(batch, checks, is_rate_limited=context.report.refused_count > 0)
-        links = self._client.hash_links
-        links.record_headers([check.header for check in checks if check.header], self.next_block)
+        headers = [check.header for check in checks if check.header]
+        self._client.hash_links.record_headers(headers, self.next_block)
         failed = next((check for check in checks if not check.has_passed), None)
-        if checks and not (failed or context.limits.has_omitted_logs):
-            links.record_passed_check(max(check.block_number for check in checks))
         is_omission = failed is not None
         if failed is not None and not failed.has_log_array:
             context.report.missing_block = failed.block_number
@@ -348,7 +346,7 @@ class FilterStream:
             self._cursor.exclude_blocks(list_ambiguous_blocks(result.logs or LogBatch.empty()))
             return False
         insertion, refuted = self._cursor.record_response(batch, response, logs, endpoint_index, is_fallback)
-        self._client.hash_links.record_logs(logs, query.first_block, self.log_filter.checksum)
+        self._client.hash_links.record_logs(logs, query.first_block)
         self._record_insertion(insertion, endpoint_index)
         if (
             batch.is_forward
